@@ -1,0 +1,64 @@
+//! What a node needs of its machine: a disk, threads to block on, and chance.
+//!
+//! Cluster code reaches these only through [`Host`], and time only through `tokio::time`, so the
+//! simulation can run the same code on one thread and replay it from a seed.
+
+mod disk;
+mod memory_disk;
+mod real_disk;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub use disk::{Disk, File};
+pub use memory_disk::{Fault, MemoryDisk};
+pub use real_disk::RealDisk;
+
+#[derive(Clone)]
+pub struct Host {
+    pub disk: Arc<dyn Disk>,
+    chance: Arc<Mutex<ChaCha8Rng>>,
+    simulated: bool,
+}
+
+impl Host {
+    /// This machine, with `data` as the root of the disk.
+    pub fn real(data: impl Into<PathBuf>) -> std::io::Result<Self> {
+        let chance = Arc::new(Mutex::new(ChaCha8Rng::from_os_rng()));
+        Ok(Self { disk: Arc::new(RealDisk::open(data.into())?), chance, simulated: false })
+    }
+
+    /// A host that starts no thread and draws only from `seed`.
+    pub fn simulated(disk: Arc<dyn Disk>, seed: u64) -> Self {
+        Self { disk, chance: Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))), simulated: true }
+    }
+
+    pub fn random(&self) -> u64 {
+        self.chance.lock().next_u64()
+    }
+
+    /// Runs disk IO or long computation off the async threads. Once polled, `work` may go on to
+    /// its end even if the caller stops waiting.
+    pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.simulated {
+            // Mostly prompt and now and then slow, so that other tasks and crashes come between.
+            let draw = self.random();
+            let delay_ms = if draw.is_multiple_of(16) { (draw >> 8) % 40 } else { 0 };
+            match delay_ms {
+                0 => tokio::task::yield_now().await,
+                _ => tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await,
+            }
+            return work();
+        }
+        match tokio::task::spawn_blocking(work).await {
+            Ok(value) => value,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

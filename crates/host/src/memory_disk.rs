@@ -1,0 +1,239 @@
+//! A disk in memory that loses exactly what a real one may lose.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::disk::{Disk, File, folder_of};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fault {
+    #[default]
+    None,
+    /// Creating and appending fail; an append may leave half of its bytes.
+    Full,
+    /// Every sync fails.
+    FailingSync,
+    /// This many more changes succeed, and then none, as if the machine stopped there.
+    StopAfter(u64),
+}
+
+/// Clones share one disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    files: BTreeMap<String, Inode>,
+    synced_files: BTreeMap<String, Inode>,
+    /// Changes to names since their folder's last sync, oldest first. Each is atomic.
+    unsynced: Vec<Vec<(String, Option<Inode>)>>,
+    fault: Fault,
+}
+
+type Inode = Arc<Mutex<Content>>;
+
+#[derive(Default)]
+struct Content {
+    bytes: Vec<u8>,
+    synced: usize,
+}
+
+impl MemoryDisk {
+    pub fn set_fault(&self, fault: Fault) {
+        self.0.lock().fault = fault;
+    }
+
+    /// A separate disk with what this one would hold if the power failed now.
+    pub fn after_power_loss(&self, seed: u64) -> MemoryDisk {
+        let (state, mut chance) = (self.0.lock(), ChaCha8Rng::seed_from_u64(seed));
+        let mut files = state.synced_files.clone();
+        let mut stopped_folders = Vec::new();
+        for change in &state.unsynced {
+            let folder = folder_of(&change[0].0);
+            if stopped_folders.contains(&folder) || chance.random_bool(0.5) {
+                stopped_folders.push(folder);
+            } else {
+                apply(&mut files, change);
+            }
+        }
+        Self::holding(&files, |content| match chance.random_bool(0.5) {
+            true => content.synced,
+            false => chance.random_range(content.synced..=content.bytes.len()),
+        })
+    }
+
+    /// A separate disk with all that this one holds, synced or not.
+    pub fn copy(&self) -> MemoryDisk {
+        Self::holding(&self.0.lock().files, |content| content.bytes.len())
+    }
+
+    /// Every file's path and length.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        self.0
+            .lock()
+            .files
+            .iter()
+            .map(|(path, inode)| (path.clone(), inode.lock().bytes.len() as u64))
+            .collect()
+    }
+
+    /// Earlier maps of the file do not see the damage.
+    pub fn flip_bit(&self, path: &str, bit: u64) {
+        self.0.lock().files[path].lock().bytes[(bit / 8) as usize] ^= 1 << (bit % 8);
+    }
+
+    fn holding(files: &BTreeMap<String, Inode>, mut kept: impl FnMut(&Content) -> usize) -> Self {
+        let copies = files.iter().map(|(path, inode)| {
+            let content = inode.lock();
+            let bytes = content.bytes[..kept(&content)].to_vec();
+            (path.clone(), Arc::new(Mutex::new(Content { synced: bytes.len(), bytes })))
+        });
+        let files: BTreeMap<_, _> = copies.collect();
+        Self(Arc::new(Mutex::new(State { synced_files: files.clone(), files, ..State::default() })))
+    }
+
+    fn inode(&self, path: &str) -> io::Result<Inode> {
+        self.0.lock().files.get(path).cloned().ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    /// Counts one change to the disk, and fails it under the fault `stopped_by`.
+    fn step(&self, stopped_by: Option<Fault>) -> io::Result<()> {
+        match &mut self.0.lock().fault {
+            Fault::StopAfter(0) => return Err(io::Error::other("the machine has stopped")),
+            Fault::StopAfter(left) => *left -= 1,
+            Fault::Full if stopped_by == Some(Fault::Full) => return Err(ErrorKind::StorageFull.into()),
+            fault if stopped_by == Some(*fault) => return Err(io::Error::other("sync failed")),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn change_names(&self, change: Vec<(String, Option<Inode>)>) {
+        let mut state = self.0.lock();
+        apply(&mut state.files, &change);
+        state.unsynced.push(change);
+    }
+}
+
+fn apply(files: &mut BTreeMap<String, Inode>, change: &[(String, Option<Inode>)]) {
+    for (path, inode) in change {
+        match inode {
+            Some(inode) => files.insert(path.clone(), inode.clone()),
+            None => files.remove(path),
+        };
+    }
+}
+
+fn below<'a>(folder: &str, path: &'a str) -> Option<&'a str> {
+    if folder.is_empty() { Some(path) } else { path.strip_prefix(folder)?.strip_prefix('/') }
+}
+
+impl Disk for MemoryDisk {
+    fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
+        self.step(Some(Fault::Full))?;
+        let inode = Inode::default();
+        self.change_names(vec![(path.to_owned(), Some(inode.clone()))]);
+        Ok(Box::new(MemoryFile { disk: self.clone(), inode }))
+    }
+
+    fn reopen(&self, path: &str, length: u64) -> io::Result<Box<dyn File>> {
+        self.step(None)?;
+        let inode = self.inode(path)?;
+        {
+            let mut content = inode.lock();
+            content.bytes.resize(length as usize, 0);
+            content.synced = content.synced.min(length as usize);
+        }
+        Ok(Box::new(MemoryFile { disk: self.clone(), inode }))
+    }
+
+    fn map(&self, path: &str) -> io::Result<Bytes> {
+        let inode = self.inode(path)?;
+        let bytes = &inode.lock().bytes;
+        let mut padded = vec![0; bytes.len() + 64];
+        let start = padded.as_ptr().align_offset(64);
+        padded[start..][..bytes.len()].copy_from_slice(bytes);
+        Ok(Bytes::from_owner(padded).slice(start..start + bytes.len()))
+    }
+
+    fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        let inode = self.inode(path)?;
+        let content = inode.lock();
+        let rest = content.bytes.get(offset as usize..).unwrap_or_default();
+        Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
+    }
+
+    fn length(&self, path: &str) -> io::Result<u64> {
+        Ok(self.inode(path)?.lock().bytes.len() as u64)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        assert_eq!(folder_of(from), folder_of(to), "a rename stays in its folder");
+        self.step(None)?;
+        self.change_names(vec![(from.to_owned(), None), (to.to_owned(), Some(self.inode(from)?))]);
+        Ok(())
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        for (file, _) in self.files() {
+            if file == path || below(path, &file).is_some() {
+                self.step(None)?;
+                self.change_names(vec![(file, None)]);
+            }
+        }
+        Ok(())
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let state = self.0.lock();
+        let names = state.files.keys().filter_map(|path| below(folder, path)?.split('/').next());
+        let mut names: Vec<String> = names.map(str::to_owned).collect();
+        names.sort();
+        names.dedup();
+        Ok(names)
+    }
+
+    fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        self.step(Some(Fault::FailingSync))?;
+        let state = &mut *self.0.lock();
+        for change in state.unsynced.extract_if(.., |change| folder_of(&change[0].0) == folder) {
+            apply(&mut state.synced_files, &change);
+        }
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(if self.0.lock().fault == Fault::Full { 0 } else { 1 << 40 })
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    inode: Inode,
+}
+
+impl File for MemoryFile {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let step = self.disk.step(Some(Fault::Full));
+        let written = match &step {
+            Ok(()) => bytes.len(),
+            Err(error) if error.kind() == ErrorKind::StorageFull => bytes.len() / 2,
+            Err(_) => 0,
+        };
+        self.inode.lock().bytes.extend_from_slice(&bytes[..written]);
+        step
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.disk.step(Some(Fault::FailingSync))?;
+        let mut content = self.inode.lock();
+        content.synced = content.bytes.len();
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+use std::fs;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::disk::{Disk, File, folder_of};
+
+/// A folder of the machine's file system, locked against other processes.
+pub struct RealDisk {
+    root: PathBuf,
+    /// Held while making folders, so that none is seen before it is durable.
+    making_folders: Mutex<()>,
+    _lock: fs::File,
+}
+
+impl RealDisk {
+    pub fn open(root: PathBuf) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        make_folder(&root)?;
+        let lock = fs::File::open(&root)?;
+        lock.try_lock().map_err(|_| io::Error::other(format!("another process uses {}", root.display())))?;
+        // A process that was killed leaves unsynced bytes in the page cache. Whatever its successor
+        // reads there it will vouch for, so it has to be on the disk first.
+        sync_tree(&root)?;
+        Ok(Self { root, making_folders: Mutex::new(()), _lock: lock })
+    }
+}
+
+fn make_folder(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    make_folder(parent)?;
+    fs::create_dir_all(folder)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        for entry in fs::read_dir(path)? {
+            sync_tree(&entry?.path())?;
+        }
+    }
+    fs::File::open(path)?.sync_all()
+}
+
+impl Disk for RealDisk {
+    fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
+        {
+            let _guard = self.making_folders.lock();
+            make_folder(&self.root.join(folder_of(path)))?;
+        }
+        // Truncating in place would pull the pages from under anyone who has the old file mapped.
+        self.remove(path)?;
+        Ok(Box::new(fs::File::create_new(self.root.join(path))?))
+    }
+
+    fn reopen(&self, path: &str, length: u64) -> io::Result<Box<dyn File>> {
+        let file = fs::OpenOptions::new().append(true).open(self.root.join(path))?;
+        file.set_len(length)?;
+        Ok(Box::new(file))
+    }
+
+    #[allow(unsafe_code)]
+    fn map(&self, path: &str) -> io::Result<Bytes> {
+        let file = fs::File::open(self.root.join(path))?;
+        // SAFETY: the folder is locked against other nodes, and this one never rewrites or cuts a
+        // file that it maps.
+        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file)? }))
+    }
+
+    fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut file = fs::File::open(self.root.join(path))?;
+        let length = file.metadata()?.len().saturating_sub(offset).min(length as u64);
+        let mut content = Vec::with_capacity(length as usize);
+        file.seek(SeekFrom::Start(offset))?;
+        file.take(length).read_to_end(&mut content)?;
+        Ok(content.into())
+    }
+
+    fn length(&self, path: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.root.join(path))?.len())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let path = self.root.join(path);
+        let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        removed.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.root.join(folder)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        fs::File::open(self.root.join(folder))?.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let volume = rustix::fs::statvfs(&self.root)?;
+        Ok(volume.f_bavail * volume.f_frsize)
+    }
+}
+
+impl File for fs::File {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_all(bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,56 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A BLAKE3 hash.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+
+    /// Hashes each field behind its length, so that no two lists of fields collide.
+    pub fn of_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for field in fields {
+            hasher.update(&(field.len() as u64).to_le_bytes()).update(field);
+        }
+        Self(hasher.finalize().into())
+    }
+
+    /// One digest for a set of changes. It ignores their order, and so how they were sharded.
+    pub fn of_set(members: impl IntoIterator<Item = Digest>) -> Self {
+        let mut members: Vec<Digest> = members.into_iter().collect();
+        members.sort_unstable();
+        Self::of_fields(members.iter().map(|member| &member.0[..]))
+    }
+
+    /// The next link of a hash chain: this history, then `write` under its number.
+    pub fn then(self, number: crate::Snapshot, write: Digest) -> Self {
+        Self::of_fields([&self.0[..], &number.0.to_le_bytes(), &write.0])
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        blake3::Hash::from(self.0).fmt(f)
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.to_string()[..12])
+    }
+}
+
+impl std::str::FromStr for Digest {
+    type Err = crate::Error;
+
+    fn from_str(hex: &str) -> crate::Result<Self> {
+        let hash =
+            blake3::Hash::from_hex(hex).map_err(|_| crate::Error::invalid("a digest is 64 hex digits"))?;
+        Ok(Self(hash.into()))
+    }
+}

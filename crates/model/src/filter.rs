@@ -1,0 +1,51 @@
+use serde::{Deserialize, Serialize};
+
+use crate::Value;
+
+/// Which documents a search may return. A filter never changes a score.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Filter {
+    /// The attribute is present and is one of the values. `eq` is this with one value.
+    In {
+        attribute: String,
+        values: Vec<Value>,
+    },
+    /// The integer attribute is present and `min <= value <= max`. Empty if `min > max`.
+    Range {
+        attribute: String,
+        min: i64,
+        max: i64,
+    },
+    /// True when empty.
+    And(Vec<Filter>),
+    /// False when empty.
+    Or(Vec<Filter>),
+    Not(Box<Filter>),
+    Match(Match),
+}
+
+/// A Boolean search of the text, with its words already analyzed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Match {
+    /// One or more tokens at consecutive positions.
+    Phrase(Vec<Pattern>),
+    /// An occurrence of each side, in either order and not overlapping, with the later one's first
+    /// position 1 to `distance` past the earlier one's last. It occurs over the span of both.
+    /// A side is a `Phrase`, a `Near`, or an `Or` of such sides.
+    Near {
+        left: Box<Match>,
+        right: Box<Match>,
+        distance: u32,
+    },
+    And(Vec<Match>),
+    Or(Vec<Match>),
+    Not(Box<Match>),
+}
+
+/// What one token must be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pattern {
+    Term(String),
+    /// `*` stands for any run of characters, the empty one too, and `?` for exactly one.
+    Wildcard(String),
+}

@@ -1,0 +1,71 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// A position in the log. It is both a write's number and the name of the state after it.
+    Snapshot(u64)
+}
+number! {
+    /// The log position that created a collection, so one made again under its name is another.
+    CollectionId(u64)
+}
+number! {
+    /// A shard's place in its collection, from 0.
+    ShardId(u32)
+}
+number! {
+    /// A node, across restarts and replaced disks. From 1.
+    NodeId(u32)
+}
+
+/// A document's id. Ordered by its UTF-8 bytes, which is the order of ties.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DocId(Box<str>);
+
+impl DocId {
+    pub const MAX_BYTES: usize = 256;
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// The shard that holds every version of this document. Frozen: stored data depends on it.
+    pub fn shard(&self, shards: u32) -> ShardId {
+        let hash = blake3::hash(self.0.as_bytes());
+        let head = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        ShardId((u64::from_le_bytes(*head) % u64::from(shards)) as u32)
+    }
+}
+
+impl From<&str> for DocId {
+    fn from(id: &str) -> Self {
+        Self(id.into())
+    }
+}
+
+impl From<String> for DocId {
+    fn from(id: String) -> Self {
+        Self(id.into())
+    }
+}
+
+impl fmt::Display for DocId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

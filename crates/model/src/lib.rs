@@ -1,0 +1,26 @@
+//! The words that every other crate shares: documents, queries, scores, the rank key and errors.
+//!
+//! Nothing here does IO. The serde forms are the compact ones that nodes store and exchange; the
+//! JSON that clients see is in `tideline-api`.
+
+pub mod analyzer;
+mod digest;
+mod document;
+mod error;
+mod filter;
+mod ids;
+mod query;
+mod rank;
+mod scan;
+mod schema;
+pub mod score;
+
+pub use digest::Digest;
+pub use document::{Change, Document, Value, Write};
+pub use error::{Error, ErrorCode, Result};
+pub use filter::{Filter, Match, Pattern};
+pub use ids::{CollectionId, DocId, NodeId, ShardId, Snapshot};
+pub use query::{Answer, Hit, Include, Profile, Query, QueryTerm, Ranking, Rrf, Search, TextQuery, Weights};
+pub use rank::{RankKey, Score};
+pub use scan::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
+pub use schema::{AttributeKind, Metric, Schema};

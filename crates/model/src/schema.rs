@@ -1,0 +1,34 @@
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// What a collection's documents look like. Fixed when the collection is made.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Schema {
+    /// `None` for a collection without vectors.
+    pub dimensions: Option<u32>,
+    pub metric: Metric,
+    pub attributes: BTreeMap<String, AttributeKind>,
+    /// The attribute that segments are ordered by. It changes speed only.
+    pub cluster_by: Option<String>,
+}
+
+impl Schema {
+    pub const MAX_DIMENSIONS: u32 = 8192;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Metric {
+    Dot,
+    #[default]
+    Cosine,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttributeKind {
+    Keyword,
+    Integer,
+    Boolean,
+}

@@ -1,0 +1,87 @@
+//! How nodes reach each other. Cluster code sees only [`Network`] and [`Handler`], so the
+//! simulation can put a hostile network in the place of the real one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tideline_model::NodeId;
+
+/// Who answers a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Service {
+    Log,
+    Replication,
+    /// Copies of whole replicas. They have connections of their own, so they hold up nothing else.
+    Copy,
+    Search,
+}
+
+/// Why a call has no reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoReply {
+    /// The request never left this node.
+    NotSent,
+    /// The peer may or may not have acted on the request, and may still.
+    Lost,
+}
+
+/// One node's way out. A node may address itself.
+#[async_trait]
+pub trait Network: Send + Sync {
+    fn me(&self) -> NodeId;
+
+    /// Says where a node listens. Until then it can't be reached.
+    fn introduce(&self, node: NodeId, address: &str);
+
+    /// The request may be lost, late, or handled twice.
+    async fn call(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, NoReply>;
+
+    /// Queues a search frame for the long-lived stream to `to`. Frames may be lost, late, repeated
+    /// or reordered.
+    fn send(&self, to: NodeId, frame: Bytes);
+}
+
+/// One node's way in.
+#[async_trait]
+pub trait Handler: Send + Sync {
+    /// Runs to its end even if the caller gives up. `None` leaves the caller with `NoReply::Lost`.
+    async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes>;
+
+    /// Must not block.
+    fn frame(&self, from: NodeId, frame: Bytes);
+
+    /// A stream to or from `peer` broke or could not be made, so frames were probably lost. It
+    /// saves waiting; a silent peer may never cause it.
+    fn link_lost(&self, peer: NodeId);
+}
+
+impl dyn Network {
+    /// A call with both ends encoded by [`encode`].
+    pub async fn ask<Reply: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: &(impl Serialize + Sync),
+        timeout: Duration,
+    ) -> Result<Reply, NoReply> {
+        decode(&self.call(to, service, encode(request), timeout).await?).ok_or(NoReply::Lost)
+    }
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("messages have known lengths").into()
+}
+
+pub fn decode<Message: DeserializeOwned>(bytes: &[u8]) -> Option<Message> {
+    postcard::from_bytes(bytes).ok()
+}
