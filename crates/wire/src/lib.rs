@@ -1,6 +1,16 @@
 //! How nodes reach each other. Cluster code sees only [`Network`] and [`Handler`], so the
 //! simulation can put a hostile network in the place of the real one.
 
+mod inbound;
+mod local;
+mod outbound;
+pub mod tls;
+
+mod proto {
+    #![allow(clippy::too_many_lines)]
+    tonic::include_proto!("tideline.peer");
+}
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +20,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 
+pub use local::{LocalHub, LocalNetwork};
+pub use outbound::TlsNetwork;
+
+/// The largest call, reply or batch. A 64 MiB write must fit, with room for its encoding.
+const MAX_MESSAGE_BYTES: usize = 512 << 20;
+
 /// Who answers a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Service {
@@ -18,6 +34,10 @@ pub enum Service {
     /// Copies of whole replicas. They have connections of their own, so they hold up nothing else.
     Copy,
     Search,
+}
+
+impl Service {
+    const ALL: [Service; 4] = [Service::Log, Service::Replication, Service::Copy, Service::Search];
 }
 
 /// Why a call has no reply.
@@ -63,6 +83,16 @@ pub trait Handler: Send + Sync {
     /// A stream to or from `peer` broke or could not be made, so frames were probably lost. It
     /// saves waiting; a silent peer may never cause it.
     fn link_lost(&self, peer: NodeId);
+}
+
+/// Hands a call to its handler on a task of its own, which outlives a caller that gives up.
+async fn dispatch(
+    handler: Arc<dyn Handler>,
+    from: NodeId,
+    service: Service,
+    request: Bytes,
+) -> Result<Bytes, NoReply> {
+    tokio::spawn(handler.call(from, service, request)).await.ok().flatten().ok_or(NoReply::Lost)
 }
 
 impl dyn Network {

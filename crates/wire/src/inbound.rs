@@ -1,0 +1,76 @@
+//! The listening half of the real network.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tideline_model::NodeId;
+use tokio::net::TcpListener;
+use tonic::transport::Server;
+use tonic::transport::server::TcpIncoming;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::outbound::{CONNECTION_WINDOW_BYTES, SENDER_HEADER, STREAM_WINDOW_BYTES};
+use crate::proto::peer_server::{Peer, PeerServer};
+use crate::proto::{Batch, Question, Reply};
+use crate::tls::{self, Credentials};
+use crate::{Handler, MAX_MESSAGE_BYTES, Service, dispatch};
+
+/// Only frees the connections of peers that vanished; callers notice silence themselves.
+const TCP_KEEPALIVE: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) fn listen(
+    listener: TcpListener,
+    credentials: &Credentials,
+    handler: Arc<dyn Handler>,
+) -> io::Result<()> {
+    let service = PeerServer::new(Inbound(handler)).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE));
+    let server = Server::builder()
+        .tls_config(credentials.as_server().timeout(HANDSHAKE_TIMEOUT))
+        .map_err(io::Error::other)?
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        // A node that wakes from a pause finds many calls that their senders gave up on.
+        .http2_max_pending_accept_reset_streams(Some(10_000));
+    tokio::spawn(async move {
+        let ended = server.serve_with_incoming(service, incoming).await;
+        panic!("the peer port stopped listening: {ended:?}");
+    });
+    Ok(())
+}
+
+struct Inbound(Arc<dyn Handler>);
+
+fn sender<T>(request: &Request<T>) -> Result<NodeId, Status> {
+    let proven = || {
+        let claimed = NodeId(request.metadata().get(SENDER_HEADER)?.to_str().ok()?.parse().ok()?);
+        tls::belongs_to(request.peer_certs()?.first()?, claimed).then_some(claimed)
+    };
+    proven().ok_or_else(|| Status::unauthenticated("the certificate is not the sender's"))
+}
+
+#[async_trait]
+impl Peer for Inbound {
+    async fn call(&self, request: Request<Question>) -> Result<Response<Reply>, Status> {
+        let from = sender(&request)?;
+        let Question { service, payload } = request.into_inner();
+        let service = Service::ALL.into_iter().find(|known| *known as u32 == service);
+        let service = service.ok_or_else(|| Status::unimplemented("unknown service"))?;
+        match dispatch(self.0.clone(), from, service, payload).await {
+            Ok(payload) => Ok(Response::new(Reply { payload })),
+            Err(_) => Err(Status::aborted("no reply")),
+        }
+    }
+
+    async fn frames(&self, request: Request<Streaming<Batch>>) -> Result<Response<Reply>, Status> {
+        let from = sender(&request)?;
+        let mut batches = request.into_inner();
+        while let Some(batch) = batches.message().await.inspect_err(|_| self.0.link_lost(from))? {
+            batch.frames.into_iter().for_each(|frame| self.0.frame(from, frame));
+        }
+        Ok(Response::new(Reply::default()))
+    }
+}

@@ -1,0 +1,68 @@
+//! A network inside one process: for a node that runs alone, and for tests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tideline_model::NodeId;
+use tokio::runtime::Handle;
+
+use crate::{Handler, Network, NoReply, Service, dispatch};
+
+#[derive(Clone, Default)]
+pub struct LocalHub(Arc<RwLock<BTreeMap<NodeId, Arc<dyn Handler>>>>);
+
+pub struct LocalNetwork {
+    me: NodeId,
+    hub: LocalHub,
+    runtime: Handle,
+}
+
+impl LocalHub {
+    pub fn join(&self, me: NodeId) -> Arc<LocalNetwork> {
+        Arc::new(LocalNetwork { me, hub: self.clone(), runtime: Handle::current() })
+    }
+
+    fn handler(&self, node: NodeId) -> Option<Arc<dyn Handler>> {
+        self.0.read().get(&node).cloned()
+    }
+}
+
+impl LocalNetwork {
+    pub fn serve(&self, handler: Arc<dyn Handler>) {
+        self.hub.0.write().insert(self.me, handler);
+    }
+}
+
+#[async_trait]
+impl Network for LocalNetwork {
+    fn me(&self) -> NodeId {
+        self.me
+    }
+
+    fn introduce(&self, _: NodeId, _: &str) {}
+
+    async fn call(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, NoReply> {
+        let handler = self.hub.handler(to).ok_or(NoReply::NotSent)?;
+        tokio::time::timeout(timeout, dispatch(handler, self.me, service, request))
+            .await
+            .unwrap_or(Err(NoReply::Lost))
+    }
+
+    fn send(&self, to: NodeId, frame: Bytes) {
+        // On another task, as over a socket: the sender may hold a lock that the handler takes.
+        if let Some(handler) = self.hub.handler(to) {
+            let from = self.me;
+            self.runtime.spawn(async move { handler.frame(from, frame) });
+        }
+    }
+}

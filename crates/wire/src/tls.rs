@@ -1,0 +1,83 @@
+//! The cluster's certificates. One authority signs one certificate for each node, and the name in
+//! it is the node's id, so a node can neither speak nor listen as another.
+//!
+//! They are valid from 1975 to 4096: a clock that jumps must not cut a node off.
+
+use std::io;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls_pki_types::{CertificateDer, ServerName};
+use tideline_model::NodeId;
+use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
+
+/// Admits nodes to one cluster. Only whoever adds nodes needs it. All PEM.
+#[derive(Clone)]
+pub struct Authority {
+    pub certificate: String,
+    pub key: String,
+}
+
+/// What one node shows and trusts. All PEM.
+#[derive(Clone)]
+pub struct Credentials {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Authority {
+    pub fn generate() -> io::Result<Self> {
+        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "Tideline cluster authority");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let certificate = params.self_signed(&key).map_err(io::Error::other)?;
+        Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
+    }
+
+    pub fn issue(&self, node: NodeId) -> io::Result<Credentials> {
+        let sign = || {
+            let issuer = Issuer::from_ca_cert_pem(&self.certificate, KeyPair::from_pem(&self.key)?)?;
+            let key = KeyPair::generate()?;
+            let mut params = CertificateParams::new([name_of(node)])?;
+            params.distinguished_name.push(DnType::CommonName, name_of(node));
+            params.extended_key_usages =
+                vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+            let certificate = params.signed_by(&key, &issuer)?.pem();
+            Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
+        };
+        sign().map_err(|error: rcgen::Error| io::Error::other(error))
+    }
+}
+
+impl Credentials {
+    pub(crate) fn as_server(&self) -> ServerTlsConfig {
+        ServerTlsConfig::new()
+            .identity(self.identity())
+            .client_ca_root(Certificate::from_pem(&self.authority))
+    }
+
+    pub(crate) fn as_client_of(&self, node: NodeId) -> ClientTlsConfig {
+        let authority = Certificate::from_pem(&self.authority);
+        ClientTlsConfig::new().identity(self.identity()).ca_certificate(authority).domain_name(name_of(node))
+    }
+
+    fn identity(&self) -> Identity {
+        Identity::from_pem(&self.certificate, &self.key)
+    }
+}
+
+fn name_of(node: NodeId) -> String {
+    format!("node-{node}.tideline")
+}
+
+/// Whether a certificate, which the handshake has traced to the authority, is `node`'s.
+pub(crate) fn belongs_to(certificate: &CertificateDer, node: NodeId) -> bool {
+    let name = ServerName::try_from(name_of(node)).expect("a node's name is a DNS name");
+    webpki::EndEntityCert::try_from(certificate)
+        .is_ok_and(|leaf| leaf.verify_is_valid_for_subject_name(&name).is_ok())
+}
