@@ -1,0 +1,55 @@
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, Digest, Schema, ShardId, Snapshot};
+
+use crate::{Shard, ShardKey};
+
+/// What a client asks for when it creates a collection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CollectionSpec {
+    pub name: String,
+    pub schema: Schema,
+    /// By default one for each node, but from 4 to 32.
+    pub shards: Option<u32>,
+    /// By default 3, or as many as there are nodes.
+    pub replicas: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Collection {
+    pub id: CollectionId,
+    pub name: Arc<str>,
+    pub schema: Arc<Schema>,
+    pub replicas: u32,
+    /// The newest write's number, or the position that created the collection.
+    pub last_write: Snapshot,
+    /// [`Digest::then`] over every write's number and digest. It doesn't depend on the sharding.
+    pub chain: Digest,
+    /// Indexed by [`ShardId`].
+    pub shards: Vec<Arc<Shard>>,
+}
+
+impl Collection {
+    pub const MAX_SHARDS: u32 = 4096;
+
+    pub fn shard_count(&self) -> u32 {
+        self.shards.len() as u32
+    }
+
+    pub fn shard(&self, shard: ShardId) -> Option<&Arc<Shard>> {
+        self.shards.get(shard.0 as usize)
+    }
+
+    pub fn keyed_shards(&self) -> impl Iterator<Item = (ShardKey, &Arc<Shard>)> {
+        let key = |index| ShardKey { collection: self.id, shard: ShardId(index) };
+        (0..).map(key).zip(&self.shards)
+    }
+
+    /// Whether `spec` asks for nothing but what this collection already is.
+    pub(crate) fn satisfies(&self, spec: &CollectionSpec) -> bool {
+        *self.schema == spec.schema
+            && spec.shards.is_none_or(|shards| shards == self.shard_count())
+            && spec.replicas.is_none_or(|replicas| replicas == self.replicas)
+    }
+}

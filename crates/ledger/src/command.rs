@@ -1,0 +1,137 @@
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, ShardId, Snapshot};
+
+use crate::{Backlog, CollectionSpec, Incarnation, NodeSpec, ShardKey};
+
+/// A record of the log. Fields that quote the ledger make a late duplicate harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Command {
+    /// Adds nodes, or changes what is said of known ones. A removed id never comes back.
+    AddNodes(Vec<NodeSpec>),
+    DrainNode {
+        node: NodeId,
+        draining: bool,
+    },
+    /// Refused while the node holds a replica.
+    RemoveNode(NodeId),
+    /// Gives a node that has just started its incarnation, if `replaces` is still the latest.
+    Register {
+        node: NodeId,
+        replaces: Option<Incarnation>,
+        /// Drawn once for each start.
+        nonce: u64,
+    },
+    /// Its outcome is the collection's id, also if it was there already.
+    CreateCollection {
+        spec: CollectionSpec,
+        /// The position of a fresh ledger. Refused if the name has been dropped since.
+        seen: Snapshot,
+    },
+    /// Fine if it is gone already.
+    DropCollection(CollectionId),
+    Commit(Commit),
+    Report {
+        node: NodeId,
+        incarnation: Incarnation,
+        progress: Vec<Progress>,
+        /// How much of each shard's queue to keep for replicas that have fallen behind.
+        keep: Backlog,
+    },
+    /// Starts a move, in place of any that is under way. It ends by itself, once reports show that
+    /// `from` is no longer needed.
+    MoveReplica {
+        shard: ShardKey,
+        /// The shard's `placed_at` when the move was planned.
+        placed_at: Snapshot,
+        from: NodeId,
+        to: NodeId,
+    },
+    CancelMove {
+        shard: ShardKey,
+        placed_at: Snapshot,
+    },
+    /// The leader proposes `ticks() + 1` once it has seen `ticks()` for [`crate::TICK_INTERVAL`].
+    Tick(u64),
+}
+
+/// A write whose parts are stored.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Commit {
+    pub collection: CollectionId,
+    pub key: Key,
+    /// The whole write's digest.
+    pub digest: Digest,
+    /// Once the ledger's position is this or more, holders may have collected the parts.
+    pub expires: Snapshot,
+    /// One for each shard that the write touches, in the shards' order.
+    pub parts: Vec<PartCopies>,
+}
+
+/// One shard's share of a write, and who has it on disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PartCopies {
+    pub shard: ShardId,
+    /// The hash of the part's bytes.
+    pub name: Digest,
+    pub bytes: u64,
+    /// [`Digest::of_set`] of its changes, which extends the shard's chain.
+    pub changes: Digest,
+    pub holders: Vec<(NodeId, Incarnation)>,
+}
+
+/// A replica's checkpoint holds every write to its shard numbered up to `durable`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Progress {
+    pub shard: ShardKey,
+    /// The replica's `since`: a node may lose a shard, delete it, and be given it again.
+    pub since: Snapshot,
+    pub durable: Snapshot,
+}
+
+/// An idempotency key, hashed with its collection to a fixed size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key([u8; 16]);
+
+impl Key {
+    pub fn chosen(collection: CollectionId, key: &str) -> Self {
+        Self(shorten(Digest::of_fields([&collection.0.to_le_bytes(), key.as_bytes()])))
+    }
+
+    /// For a write that came without a key, so that retries within the cluster are safe too.
+    pub fn drawn(random: u128) -> Self {
+        Self(random.to_le_bytes())
+    }
+}
+
+pub(crate) fn shorten(digest: Digest) -> [u8; 16] {
+    *digest.0.first_chunk().expect("a digest has 32 bytes")
+}
+
+/// A position by which the command's effect is in the ledger. For a commit it is the write's
+/// number, for a creation the collection's id, and for a registration the incarnation.
+pub type Outcome = Result<Snapshot, Refusal>;
+
+/// Why this delivery of a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("shard {0} has the write on too few of its current replicas")]
+    TooFewCopies(ShardId),
+    #[error("the write waited so long that its parts may have been collected")]
+    Expired,
+    #[error("the cluster changed while the request was under way")]
+    Outdated,
+    /// Planning the command again from a newer ledger would not help.
+    #[error(transparent)]
+    Other(#[from] Error),
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        let message = refusal.to_string();
+        match refusal {
+            Refusal::TooFewCopies(shard) => Error::new(ErrorCode::ShardUnavailable, message).at([shard]),
+            Refusal::Expired | Refusal::Outdated => Error::new(ErrorCode::Overloaded, message),
+            Refusal::Other(error) => error,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Error, ErrorCode, Snapshot};
+
+use crate::command::shorten;
+use crate::{Command, Commit, Key, Ledger, Outcome};
+
+/// The least time between two ticks. A slow or restarted timer only makes keys last longer.
+pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
+const TICKS_IN_GENERATION: u64 = 6;
+/// 24 hours, and one more for timers that run fast.
+const TICKS_KEPT: u64 = 25 * TICKS_IN_GENERATION;
+
+/// The idempotency keys of recent writes. Only voters hold them. They are kept by the hour, so a
+/// clone shares all but the newest, and a whole hour expires at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Keys {
+    generations: VecDeque<Arc<Generation>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Generation {
+    /// Its keys were all committed before this tick.
+    ends_at_tick: u64,
+    /// Until this position, only the keys stop a duplicate of one of its commits.
+    expires: Snapshot,
+    /// Half of the write's digest, and its number.
+    writes: BTreeMap<Key, ([u8; 16], Snapshot)>,
+}
+
+impl Keys {
+    /// [`Ledger::apply`], except that a commit with a known key gets its first answer again.
+    pub fn apply(&mut self, ledger: &mut Ledger, at: Snapshot, command: &Command) -> Outcome {
+        if let Command::Commit(commit) = command
+            && let Some(outcome) = self.recall(commit)
+        {
+            return outcome;
+        }
+        let effective = ledger.apply(at, command)?;
+        match command {
+            Command::Commit(commit) => self.remember(commit, at, ledger.ticks()),
+            Command::Tick(_) => self.generations.retain(|generation| {
+                ledger.ticks() < generation.ends_at_tick + TICKS_KEPT || at < generation.expires
+            }),
+            _ => {}
+        }
+        Ok(effective)
+    }
+
+    fn recall(&self, commit: &Commit) -> Option<Outcome> {
+        let &(digest, number) = self.generations.iter().find_map(|each| each.writes.get(&commit.key))?;
+        if digest != shorten(commit.digest) {
+            let message = format!("write {number} had this idempotency key and another body");
+            return Some(Err(Error::new(ErrorCode::Conflict, message).into()));
+        }
+        Some(Ok(number))
+    }
+
+    fn remember(&mut self, commit: &Commit, number: Snapshot, ticks: u64) {
+        if self.generations.back().is_none_or(|newest| newest.ends_at_tick <= ticks) {
+            let ends_at_tick = ticks + TICKS_IN_GENERATION;
+            self.generations.push_back(Arc::new(Generation { ends_at_tick, ..Generation::default() }));
+        }
+        let newest = Arc::make_mut(self.generations.back_mut().expect("there is a generation"));
+        newest.expires = newest.expires.max(commit.expires);
+        newest.writes.insert(commit.key, (shorten(commit.digest), number));
+    }
+}

@@ -1,0 +1,100 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
+
+use crate::{Collection, Incarnation, Node, Shard, ShardKey};
+
+/// The cluster's state at one position of the log. A clone shares all that doesn't change later.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ledger {
+    pub(crate) position: Snapshot,
+    pub(crate) placed_at: Snapshot,
+    pub(crate) ticks: u64,
+    pub(crate) nodes: Arc<BTreeMap<NodeId, Arc<Node>>>,
+    pub(crate) removed_nodes: Arc<BTreeSet<NodeId>>,
+    pub(crate) collections: BTreeMap<CollectionId, Arc<Collection>>,
+    pub(crate) names: Arc<BTreeMap<String, CollectionId>>,
+    /// When each name was last dropped.
+    pub(crate) dropped: Arc<BTreeMap<String, Snapshot>>,
+}
+
+impl Ledger {
+    /// The position of the last command that took effect.
+    pub fn position(&self) -> Snapshot {
+        self.position
+    }
+
+    /// The position that last gave any node a replica or took one away.
+    pub fn placed_at(&self) -> Snapshot {
+        self.placed_at
+    }
+
+    pub fn ticks(&self) -> u64 {
+        self.ticks
+    }
+
+    /// In the order of their ids.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = &Node> {
+        self.nodes.values().map(Arc::as_ref)
+    }
+
+    /// Whether `other` surely has the same nodes. It is cheap, and may say no when they are equal.
+    pub fn shares_nodes_with(&self, other: &Ledger) -> bool {
+        Arc::ptr_eq(&self.nodes, &other.nodes)
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        self.node(node)?.incarnation
+    }
+
+    /// In the order of their names.
+    pub fn collections(&self) -> impl Iterator<Item = &Arc<Collection>> {
+        self.names.values().map(|id| &self.collections[id])
+    }
+
+    /// Fails with `not_found`.
+    pub fn collection(&self, name: &str) -> Result<&Arc<Collection>> {
+        let absent = || Error::new(ErrorCode::NotFound, format!("there is no collection named {name}"));
+        self.names.get(name).map(|id| &self.collections[id]).ok_or_else(absent)
+    }
+
+    /// Fails with `not_found`.
+    pub fn collection_by_id(&self, id: CollectionId) -> Result<&Arc<Collection>> {
+        self.collections.get(&id).ok_or_else(|| Error::new(ErrorCode::NotFound, "the collection was dropped"))
+    }
+
+    pub fn shard(&self, key: ShardKey) -> Option<&Arc<Shard>> {
+        self.collections.get(&key.collection)?.shard(key.shard)
+    }
+
+    /// Every shard of every collection.
+    pub fn shards(&self) -> impl Iterator<Item = (ShardKey, &Arc<Shard>)> {
+        self.collections.values().flat_map(|collection| collection.keyed_shards())
+    }
+
+    /// The shards that `node` holds or is being given.
+    pub fn shards_on(&self, node: NodeId) -> impl Iterator<Item = (ShardKey, &Arc<Shard>)> {
+        self.shards().filter(move |(_, shard)| shard.holder(node).is_some())
+    }
+
+    /// The snapshot that a request reads: the one it `asked` for, or else the newest. Only a fresh
+    /// ledger can tell that a snapshot doesn't exist yet, or which is the newest.
+    pub fn snapshot_for(&self, collection: &Collection, asked: Option<Snapshot>) -> Result<Snapshot> {
+        let Some(asked) = asked else { return Ok(collection.last_write) };
+        if asked > self.position {
+            return Err(Error::invalid(format!("snapshot {asked} doesn't exist yet")));
+        }
+        let name = &collection.name;
+        if asked.0 < collection.id.0 && self.dropped.contains_key(&**name) {
+            let message = format!("snapshot {asked} is from before {name} was dropped and made again");
+            return Err(Error::new(ErrorCode::SnapshotPurged, message));
+        }
+        Ok(asked)
+    }
+}

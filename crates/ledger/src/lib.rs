@@ -1,0 +1,25 @@
+//! The state that the log replicates: nodes, collections, where each shard lives, and the writes
+//! that some replica may still lack. It changes only by [`Command`]s, deterministically.
+//!
+//! Voters apply every command through [`Keys::apply`]. A command *took effect* if the ledger's
+//! position is the command's afterwards. Other nodes need only those commands, and apply them with
+//! [`Ledger::apply`]. Any command may reach the log twice, or long after its sender died.
+//!
+//! `docs/safety/writes.md` argues why these rules lose no write.
+
+mod collection;
+mod command;
+mod keys;
+mod ledger;
+mod node;
+mod placement;
+mod rules;
+mod shard;
+
+pub use collection::{Collection, CollectionSpec};
+pub use command::{Command, Commit, Key, Outcome, PartCopies, Progress, Refusal};
+pub use keys::{Keys, TICK_INTERVAL};
+pub use ledger::Ledger;
+pub use node::{Incarnation, Node, NodeSpec};
+pub use placement::Placer;
+pub use shard::{Backlog, Link, Move, Pending, Replica, Shard, ShardKey};

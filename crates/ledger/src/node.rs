@@ -1,0 +1,31 @@
+use serde::{Deserialize, Serialize};
+use tideline_model::{NodeId, Snapshot};
+
+/// One start of a node, named by the log position that registered it. Whatever an earlier start
+/// promised to keep may have gone with its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub Snapshot);
+
+/// What an operator says of a node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub id: NodeId,
+    pub name: String,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Where clients reach it.
+    pub url: String,
+    pub machine: String,
+    pub zone: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Node {
+    pub spec: NodeSpec,
+    /// `None` until it first starts.
+    pub incarnation: Option<Incarnation>,
+    /// A draining node is given no new replicas.
+    pub draining: bool,
+    /// Tells a repeat of the latest registration from a rival one.
+    pub(crate) nonce: u64,
+}

@@ -1,0 +1,55 @@
+use std::collections::BTreeMap;
+
+use tideline_model::NodeId;
+
+use crate::{Ledger, Node};
+
+/// Chooses nodes for replicas: apart first, by machine and then by zone, and evenly after that.
+pub struct Placer<'a> {
+    ledger: &'a Ledger,
+    candidates: Vec<Candidate<'a>>,
+}
+
+struct Candidate<'a> {
+    node: &'a Node,
+    /// Replicas that this placer gave it. They count first, so a collection is even by itself.
+    given: usize,
+    held: usize,
+}
+
+impl<'a> Placer<'a> {
+    pub fn new(ledger: &'a Ledger) -> Self {
+        let mut held = BTreeMap::<NodeId, usize>::new();
+        for replica in ledger.shards().flat_map(|(_, shard)| shard.holders()) {
+            *held.entry(replica.node).or_default() += 1;
+        }
+        let candidate = |node: &'a Node| Candidate {
+            node,
+            given: 0,
+            held: held.get(&node.spec.id).copied().unwrap_or(0),
+        };
+        Self { ledger, candidates: ledger.nodes().filter(|node| !node.draining).map(candidate).collect() }
+    }
+
+    /// The best `usable` node, not draining, for one more replica of a shard that is on `beside`.
+    pub fn place(&mut self, beside: &[NodeId], usable: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let others: Vec<&Node> = beside.iter().filter_map(|&id| self.ledger.node(id)).collect();
+        let is_free = |id| !beside.contains(&id) && usable(id);
+        let free = self.candidates.iter_mut().filter(|candidate| is_free(candidate.node.spec.id));
+        let best = free.min_by_key(|Candidate { node, given, held }| {
+            let machine_mates = others.iter().filter(|other| other.spec.machine == node.spec.machine);
+            let zone_mates = others.iter().filter(|other| other.spec.zone == node.spec.zone);
+            (machine_mates.count(), zone_mates.count(), *given, *held)
+        })?;
+        best.given += 1;
+        Some(best.node.spec.id)
+    }
+
+    pub(crate) fn place_shard(&mut self, replicas: u32) -> Vec<NodeId> {
+        let mut chosen = Vec::new();
+        for _ in 0..replicas {
+            chosen.push(self.place(&chosen, |_| true).expect("there are at least as many nodes as replicas"));
+        }
+        chosen
+    }
+}

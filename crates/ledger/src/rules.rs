@@ -1,0 +1,262 @@
+//! What each command does to the ledger, and when it is refused.
+
+use std::sync::Arc;
+
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot};
+
+use crate::{
+    Backlog, Collection, CollectionSpec, Command, Commit, Incarnation, Ledger, Move, Node, NodeSpec, Outcome,
+    PartCopies, Placer, Progress, Refusal, Replica, Shard, ShardKey,
+};
+
+const DEFAULT_REPLICAS: u32 = 3;
+/// A few shards let one node index in parallel and the cluster grow; many make small collections dear.
+const DEFAULT_SHARDS: std::ops::RangeInclusive<u32> = 4..=32;
+
+impl Ledger {
+    /// Applies the command at log position `at`. If it changes nothing, the position stays too.
+    /// It knows nothing of idempotency keys: voters call [`crate::Keys::apply`] instead.
+    pub fn apply(&mut self, at: Snapshot, command: &Command) -> Outcome {
+        assert!(at > self.position, "command {at} comes after position {}", self.position);
+        let effective = match command {
+            Command::AddNodes(specs) => self.add_nodes(at, specs),
+            Command::DrainNode { node, draining } => self.drain_node(at, *node, *draining),
+            Command::RemoveNode(node) => self.remove_node(at, *node),
+            Command::Register { node, replaces, nonce } => self.register(at, *node, *replaces, *nonce),
+            Command::CreateCollection { spec, seen } => self.create_collection(at, spec, *seen),
+            Command::DropCollection(id) => Ok(self.drop_collection(at, *id)),
+            Command::Commit(commit) => self.commit(at, commit),
+            Command::Report { node, incarnation, progress, keep } => {
+                self.report(at, *node, *incarnation, progress, *keep)
+            }
+            Command::MoveReplica { shard, placed_at, from, to } => {
+                self.start_move(at, *shard, *placed_at, *from, *to)
+            }
+            Command::CancelMove { shard, placed_at } => {
+                self.placed_shard(*shard, *placed_at)?;
+                Ok(self.set_move(at, *shard, None))
+            }
+            Command::Tick(count) => self.tick(at, *count),
+        }?;
+        self.position = self.position.max(effective);
+        Ok(effective)
+    }
+
+    fn add_nodes(&mut self, at: Snapshot, specs: &[NodeSpec]) -> Outcome {
+        let mut effective = self.position;
+        for spec in specs {
+            let known = self.node(spec.id);
+            if self.removed_nodes.contains(&spec.id) || known.is_some_and(|node| node.spec == *spec) {
+                continue;
+            }
+            let node = match known {
+                Some(known) => Node { spec: spec.clone(), ..*known },
+                None => Node { spec: spec.clone(), incarnation: None, draining: false, nonce: 0 },
+            };
+            Arc::make_mut(&mut self.nodes).insert(spec.id, Arc::new(node));
+            effective = at;
+        }
+        Ok(effective)
+    }
+
+    fn drain_node(&mut self, at: Snapshot, node: NodeId, draining: bool) -> Outcome {
+        if self.known_node(node)?.draining == draining {
+            return Ok(self.position);
+        }
+        self.node_mut(node).draining = draining;
+        Ok(at)
+    }
+
+    fn remove_node(&mut self, at: Snapshot, node: NodeId) -> Outcome {
+        if self.removed_nodes.contains(&node) {
+            return Ok(self.position);
+        }
+        let name = &self.known_node(node)?.spec.name;
+        if let held @ 1.. = self.shards_on(node).count() {
+            let message = format!("node {name} still holds {held} replicas: drain it first");
+            return Err(Error::new(ErrorCode::Conflict, message).into());
+        }
+        Arc::make_mut(&mut self.nodes).remove(&node);
+        Arc::make_mut(&mut self.removed_nodes).insert(node);
+        Ok(at)
+    }
+
+    fn register(&mut self, at: Snapshot, id: NodeId, replaces: Option<Incarnation>, nonce: u64) -> Outcome {
+        let node = self.known_node(id)?;
+        if node.incarnation != replaces {
+            let repeated = node.incarnation.filter(|_| node.nonce == nonce);
+            return repeated.map(|incarnation| incarnation.0).ok_or(Refusal::Outdated);
+        }
+        let node = self.node_mut(id);
+        (node.incarnation, node.nonce) = (Some(Incarnation(at)), nonce);
+        let held: Vec<ShardKey> = self.shards_on(id).map(|(key, _)| key).collect();
+        for key in held {
+            self.shard_mut(key).holder_mut(id).expect("the node holds this shard").durable = None;
+        }
+        Ok(at)
+    }
+
+    fn create_collection(&mut self, at: Snapshot, spec: &CollectionSpec, seen: Snapshot) -> Outcome {
+        if let Ok(existing) = self.collection(&spec.name) {
+            let message = format!("collection {} exists with other settings", spec.name);
+            let conflict = Error::new(ErrorCode::Conflict, message).into();
+            return existing.satisfies(spec).then_some(Snapshot(existing.id.0)).ok_or(conflict);
+        }
+        if self.dropped.get(&spec.name).is_some_and(|&dropped| dropped > seen) {
+            return Err(Refusal::Outdated);
+        }
+        let (shards, replicas) = self.layout_for(spec)?;
+        let mut placer = Placer::new(self);
+        let collection = Collection {
+            id: CollectionId(at.0),
+            name: spec.name.as_str().into(),
+            schema: Arc::new(spec.schema.clone()),
+            replicas,
+            last_write: at,
+            chain: Digest::default(),
+            shards: (0..shards).map(|_| Arc::new(Shard::new(placer.place_shard(replicas), at))).collect(),
+        };
+        Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
+        self.collections.insert(collection.id, Arc::new(collection));
+        self.placed_at = at;
+        Ok(at)
+    }
+
+    /// The numbers of shards and of replicas.
+    fn layout_for(&self, spec: &CollectionSpec) -> Result<(u32, u32), Error> {
+        let nodes = self.nodes().filter(|node| !node.draining).count() as u32;
+        let shards = spec.shards.unwrap_or(nodes.clamp(*DEFAULT_SHARDS.start(), *DEFAULT_SHARDS.end()));
+        let replicas = spec.replicas.unwrap_or(nodes.min(DEFAULT_REPLICAS));
+        if !(1..=Collection::MAX_SHARDS).contains(&shards) {
+            return Err(Error::invalid(format!("shards: must be from 1 to {}", Collection::MAX_SHARDS)));
+        }
+        if !(1..=nodes).contains(&replicas) {
+            return Err(Error::invalid(format!("replicas: must be from 1 to {nodes}, the number of nodes")));
+        }
+        Ok((shards, replicas))
+    }
+
+    fn drop_collection(&mut self, at: Snapshot, id: CollectionId) -> Snapshot {
+        let Some(collection) = self.collections.remove(&id) else { return self.position };
+        Arc::make_mut(&mut self.names).remove(&*collection.name);
+        Arc::make_mut(&mut self.dropped).insert(collection.name.to_string(), at);
+        self.placed_at = at;
+        at
+    }
+
+    fn commit(&mut self, at: Snapshot, commit: &Commit) -> Outcome {
+        let collection = self.collection_by_id(commit.collection)?;
+        if self.position >= commit.expires {
+            return Err(Refusal::Expired);
+        }
+        if !commit.parts.is_sorted_by(|a, b| a.shard < b.shard) {
+            return Err(Error::invalid("a commit's parts must be in the order of their shards").into());
+        }
+        for part in &commit.parts {
+            self.check_part(collection, part)?;
+        }
+        let collection = self.collection_mut(commit.collection);
+        (collection.last_write, collection.chain) = (at, collection.chain.then(at, commit.digest));
+        for part in &commit.parts {
+            Arc::make_mut(&mut collection.shards[part.shard.0 as usize]).append(at, part);
+        }
+        Ok(at)
+    }
+
+    fn check_part(&self, collection: &Collection, part: &PartCopies) -> Result<(), Refusal> {
+        let shard = collection.shard(part.shard).ok_or_else(|| Error::invalid("no such shard"))?;
+        let has_copy = |replica: &Replica| {
+            self.incarnation(replica.node).is_some_and(|now| part.holders.contains(&(replica.node, now)))
+        };
+        if !shard.has_quorum(has_copy) {
+            return Err(Refusal::TooFewCopies(part.shard));
+        }
+        if shard.pending.len() >= Shard::MAX_PENDING {
+            let message = format!("the replicas of shard {} of {} lag", part.shard, collection.name);
+            return Err(Error::new(ErrorCode::Overloaded, message).at([part.shard]).into());
+        }
+        Ok(())
+    }
+
+    fn report(
+        &mut self,
+        at: Snapshot,
+        node: NodeId,
+        incarnation: Incarnation,
+        progress: &[Progress],
+        keep: Backlog,
+    ) -> Outcome {
+        if self.incarnation(node) != Some(incarnation) {
+            return Err(Refusal::Outdated);
+        }
+        let mut effective = self.position;
+        for &Progress { shard: key, since, durable } in progress {
+            let replica = self.shard(key).and_then(|shard| shard.holder(node));
+            if !replica.is_some_and(|replica| replica.since == since && replica.durable < Some(durable)) {
+                continue;
+            }
+            let shard = self.shard_mut(key);
+            shard.holder_mut(node).expect("the node holds this shard").durable = Some(durable);
+            shard.try_to_end_move(at);
+            shard.trim(keep);
+            if shard.placed_at == at {
+                self.placed_at = at;
+            }
+            effective = at;
+        }
+        Ok(effective)
+    }
+
+    fn start_move(
+        &mut self,
+        at: Snapshot,
+        key: ShardKey,
+        placed_at: Snapshot,
+        from: NodeId,
+        to: NodeId,
+    ) -> Outcome {
+        let shard = self.placed_shard(key, placed_at)?;
+        self.known_node(to)?;
+        let is_replica = |node| shard.replicas.iter().any(|replica| replica.node == node);
+        if !is_replica(from) || is_replica(to) {
+            return Err(Error::invalid(format!("{key} can't move from node {from} to node {to}")).into());
+        }
+        let to = Replica { node: to, since: at, durable: None };
+        Ok(self.set_move(at, key, Some(Move { from, to, through: shard.last_write() })))
+    }
+
+    fn set_move(&mut self, at: Snapshot, key: ShardKey, moving: Option<Move>) -> Snapshot {
+        let shard = self.shard_mut(key);
+        (shard.moving, shard.placed_at) = (moving, at);
+        self.placed_at = at;
+        at
+    }
+
+    fn tick(&mut self, at: Snapshot, count: u64) -> Outcome {
+        if count != self.ticks + 1 {
+            return Err(Refusal::Outdated);
+        }
+        self.ticks = count;
+        Ok(at)
+    }
+
+    fn placed_shard(&self, key: ShardKey, placed_at: Snapshot) -> Result<&Arc<Shard>, Refusal> {
+        self.shard(key).filter(|shard| shard.placed_at == placed_at).ok_or(Refusal::Outdated)
+    }
+
+    fn known_node(&self, id: NodeId) -> Result<&Node, Error> {
+        self.node(id).ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no node {id}")))
+    }
+
+    fn node_mut(&mut self, id: NodeId) -> &mut Node {
+        Arc::make_mut(Arc::make_mut(&mut self.nodes).get_mut(&id).expect("the node was looked up"))
+    }
+
+    fn collection_mut(&mut self, id: CollectionId) -> &mut Collection {
+        Arc::make_mut(self.collections.get_mut(&id).expect("the collection was looked up"))
+    }
+
+    fn shard_mut(&mut self, key: ShardKey) -> &mut Shard {
+        Arc::make_mut(&mut self.collection_mut(key.collection).shards[key.shard.0 as usize])
+    }
+}

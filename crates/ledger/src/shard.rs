@@ -1,0 +1,167 @@
+use std::collections::VecDeque;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
+
+use crate::PartCopies;
+
+/// A shard of a particular collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardKey {
+    pub collection: CollectionId,
+    pub shard: ShardId,
+}
+
+impl fmt::Display for ShardKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "shard {} of collection {}", self.shard, self.collection)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shard {
+    /// The nodes that searches may ask. A move's newcomer is not among them until it ends.
+    pub replicas: Vec<Replica>,
+    pub moving: Option<Move>,
+    /// The position that last changed `replicas` or `moving`.
+    pub placed_at: Snapshot,
+    /// The last write that has left `pending`. A replica that lacks it has to copy a peer.
+    pub trimmed: Link,
+    /// The writes after `trimmed`, oldest first.
+    pub pending: VecDeque<Pending>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replica {
+    pub node: NodeId,
+    /// The position that gave the shard to this node.
+    pub since: Snapshot,
+    /// How far its checkpoint goes, by the word of the node's current incarnation.
+    pub durable: Option<Snapshot>,
+}
+
+/// While a replica moves, a write needs a majority both with `from` and with `to` in its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Move {
+    pub from: NodeId,
+    pub to: Replica,
+    /// The shard's last write before the move: up to here, only the old majority was asked.
+    pub through: Snapshot,
+}
+
+/// A shard's history up to one write. The default is that of a shard never written to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    pub number: Snapshot,
+    /// [`Digest::then`] over the number and the changes of each of the shard's parts.
+    pub chain: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pending {
+    pub link: Link,
+    /// The hash of the part's bytes.
+    pub part: Digest,
+    pub bytes: u64,
+}
+
+/// The size of a run of parts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Backlog {
+    pub writes: u64,
+    pub bytes: u64,
+}
+
+impl Backlog {
+    pub fn exceeds(self, limit: Backlog) -> bool {
+        self.writes > limit.writes || self.bytes > limit.bytes
+    }
+}
+
+impl Shard {
+    /// Commits are refused while the queue is this long, which takes a majority that can't checkpoint.
+    pub const MAX_PENDING: usize = 16_384;
+
+    pub(crate) fn new(nodes: Vec<NodeId>, at: Snapshot) -> Self {
+        let replicas = nodes.into_iter().map(|node| Replica { node, since: at, durable: None }).collect();
+        Self { replicas, moving: None, placed_at: at, trimmed: Link::default(), pending: VecDeque::new() }
+    }
+
+    pub fn head(&self) -> Link {
+        self.pending.back().map_or(self.trimmed, |pending| pending.link)
+    }
+
+    /// The number of the newest write that touched this shard; 0 if none has.
+    pub fn last_write(&self) -> Snapshot {
+        self.head().number
+    }
+
+    /// The replicas, and a move's newcomer.
+    pub fn holders(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter().chain(self.moving.iter().map(|moving| &moving.to))
+    }
+
+    pub fn holder(&self, node: NodeId) -> Option<&Replica> {
+        self.holders().find(|replica| replica.node == node)
+    }
+
+    pub fn pending_after(&self, number: Snapshot) -> impl Iterator<Item = &Pending> {
+        self.pending.range(self.pending.partition_point(|pending| pending.link.number <= number)..)
+    }
+
+    pub fn backlog_after(&self, number: Snapshot) -> Backlog {
+        let add = |sum: Backlog, bytes| Backlog { writes: sum.writes + 1, bytes: sum.bytes + bytes };
+        self.pending_after(number).map(|pending| pending.bytes).fold(Backlog::default(), add)
+    }
+
+    /// Whether those that `count` are a majority of the replicas, before a move and after it.
+    pub fn has_quorum(&self, counts: impl Fn(&Replica) -> bool) -> bool {
+        let after_move = self.moving.is_none_or(|moving| self.has_majority_after(&moving, &counts));
+        after_move && self.is_majority(self.replicas.iter().filter(|replica| counts(replica)).count())
+    }
+
+    fn has_majority_after(&self, moving: &Move, counts: impl Fn(&Replica) -> bool) -> bool {
+        let staying = self.holders().filter(|replica| replica.node != moving.from);
+        self.is_majority(staying.filter(|replica| counts(replica)).count())
+    }
+
+    fn is_majority(&self, count: usize) -> bool {
+        count > self.replicas.len() / 2
+    }
+
+    pub(crate) fn holder_mut(&mut self, node: NodeId) -> Option<&mut Replica> {
+        let newcomer = self.moving.iter_mut().map(|moving| &mut moving.to);
+        self.replicas.iter_mut().chain(newcomer).find(|replica| replica.node == node)
+    }
+
+    pub(crate) fn append(&mut self, number: Snapshot, part: &PartCopies) {
+        let link = Link { number, chain: self.head().chain.then(number, part.changes) };
+        self.pending.push_back(Pending { link, part: part.name, bytes: part.bytes });
+    }
+
+    /// Ends the move, if the newcomer and a majority of the new set hold all that came before it.
+    pub(crate) fn try_to_end_move(&mut self, at: Snapshot) {
+        let Some(moving) = self.moving else { return };
+        let caught_up = |replica: &Replica| replica.durable >= Some(moving.through);
+        if caught_up(&moving.to) && self.has_majority_after(&moving, caught_up) {
+            self.replicas.retain(|replica| replica.node != moving.from);
+            self.replicas.push(moving.to);
+            (self.moving, self.placed_at) = (None, at);
+        }
+    }
+
+    /// Forgets the writes that are in every checkpoint, and beyond `keep` those in a majority's.
+    pub(crate) fn trim(&mut self, keep: Backlog) {
+        let mut backlog = self.backlog_after(Snapshot(0));
+        while let Some(&Pending { link, bytes, .. }) = self.pending.front() {
+            let holds = |replica: &Replica| replica.durable >= Some(link.number);
+            if !(self.holders().all(holds) || backlog.exceeds(keep) && self.has_quorum(holds)) {
+                break;
+            }
+            self.pending.pop_front();
+            self.trimmed = link;
+            backlog = Backlog { writes: backlog.writes - 1, bytes: backlog.bytes - bytes };
+        }
+    }
+}
