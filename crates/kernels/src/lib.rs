@@ -1,0 +1,103 @@
+//! SIMD behind safe functions. Every instruction set gives the same bits.
+//!
+//! Holding an [`Isa`] proves that this processor has it, which is what makes the calls safe.
+
+#![allow(unsafe_code)]
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+#[cfg(target_arch = "aarch64")]
+mod neon;
+mod portable;
+mod tiles;
+
+use tiles::Tiles;
+
+/// Codes are padded to a multiple of this many bytes: one cache line, and the widest register.
+pub const LINE_BYTES: usize = 64;
+/// The longest code whose sum of products cannot overflow an `i32`.
+pub const MAX_CODE_BYTES: usize = 1 << 16;
+
+/// An instruction set that this processor has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Isa(Kind);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    #[cfg(target_arch = "x86_64")]
+    Avx512Vnni,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "aarch64")]
+    Neon,
+    Portable,
+}
+
+impl Isa {
+    pub fn best() -> Self {
+        Self::available().next().expect("portable code runs anywhere")
+    }
+
+    /// Fastest first.
+    pub fn available() -> impl Iterator<Item = Self> {
+        let kinds = [
+            #[cfg(target_arch = "x86_64")]
+            (Kind::Avx512Vnni, avx512::is_available()),
+            #[cfg(target_arch = "x86_64")]
+            (Kind::Avx2, is_x86_feature_detected!("avx2")),
+            #[cfg(target_arch = "aarch64")]
+            (Kind::Neon, std::arch::is_aarch64_feature_detected!("dotprod")),
+            (Kind::Portable, true),
+        ];
+        kinds.into_iter().filter(|&(_, present)| present).map(|(kind, _)| Self(kind))
+    }
+
+    /// Multiplies each of the chosen `rows` of `codes` with each query, exactly. The sum for query
+    /// `q` and `rows[r]` goes to `sums[q * rows.len() + r]`.
+    ///
+    /// A row is as long as a query, a multiple of [`LINE_BYTES`]. Each is read from memory once,
+    /// however many queries there are, and rows that were not chosen are not read at all.
+    pub fn code_dots(self, codes: &[u8], rows: &[u32], queries: &[&[i8]], sums: &mut [i32]) {
+        let Some(tiles) = Tiles::new(codes, rows, queries, sums) else { return };
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `available` saw the features before it made `self`.
+            Kind::Avx512Vnni => unsafe { avx512::code_dots(tiles) },
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: as above.
+            Kind::Avx2 => unsafe { avx2::code_dots(tiles) },
+            #[cfg(target_arch = "aarch64")]
+            // SAFETY: as above.
+            Kind::Neon => unsafe { neon::code_dots(tiles) },
+            Kind::Portable => portable::code_dots(tiles),
+        }
+    }
+
+    /// The dot product that scores are defined by, before it is rounded to `f32`.
+    pub fn exact_dot(self, a: &[f32], b: &[f32]) -> f64 {
+        assert_eq!(a.len(), b.len(), "vectors of one collection have one length");
+        self.vectorize(
+            #[inline(always)]
+            || portable::exact_dot(a, b),
+        )
+    }
+
+    /// Runs plain code compiled for this instruction set, so that its loops use the widest
+    /// registers. Rust neither fuses nor reorders float operations, so no result changes.
+    ///
+    /// Only what is inlined gains: mark the closure and what it calls `#[inline(always)]`.
+    #[inline]
+    pub fn vectorize<T>(self, work: impl FnOnce() -> T) -> T {
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `available` saw the features before it made `self`.
+            Kind::Avx512Vnni => unsafe { avx512::vectorize(work) },
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: as above.
+            Kind::Avx2 => unsafe { avx2::vectorize(work) },
+            _ => work(),
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Plain Rust, for any processor.
+
+use crate::tiles::{Kernel, Line, TILE_ROWS, Tile, Tiles};
+
+const LANES: usize = 16;
+
+struct Portable;
+
+pub fn code_dots(tiles: Tiles) {
+    // SAFETY: this kernel needs no special instructions.
+    unsafe { tiles.run::<Portable, 2>() }
+}
+
+impl Kernel for Portable {
+    unsafe fn multiply<const N: usize>(tile: &Tile, queries: [&[Line<i8>]; N]) -> [[i32; TILE_ROWS]; N] {
+        queries.map(|query| tile.rows.map(|row| code_dot(row.as_flattened(), query.as_flattened())))
+    }
+}
+
+fn code_dot(row: &[u8], query: &[i8]) -> i32 {
+    // Never wraps, given `MAX_CODE_BYTES`; a check for it would keep the loop from being vectorized.
+    row.iter().zip(query).fold(0, |sum, (&x, &q)| sum.wrapping_add(i32::from(x) * i32::from(q)))
+}
+
+/// The order of these additions is part of every vector score.
+#[inline(always)]
+pub fn exact_dot(a: &[f32], b: &[f32]) -> f64 {
+    let ((a_whole, a_rest), (b_whole, b_rest)) = (a.as_chunks::<LANES>(), b.as_chunks::<LANES>());
+    let mut lanes = [0.0; LANES];
+    for (a, b) in a_whole.iter().zip(b_whole) {
+        for i in 0..LANES {
+            lanes[i] += f64::from(a[i]) * f64::from(b[i]);
+        }
+    }
+    for (lane, (&a, &b)) in lanes.iter_mut().zip(a_rest.iter().zip(b_rest)) {
+        *lane += f64::from(a) * f64::from(b);
+    }
+    for width in [8, 4, 2, 1] {
+        for i in 0..width {
+            lanes[i] += lanes[i + width];
+        }
+    }
+    lanes[0]
+}

@@ -1,0 +1,114 @@
+//! The bound, and why it holds.
+//!
+//! With `u` the block's axis, a row is `x = βu + r` with `r = s·c + e`, and a query is `q = αu + p`
+//! with `p = t·d + f`, where `c` and `d` are the codes and `e` and `f` what they lost. These are
+//! definitions of `r`, `e`, `p` and `f` in real numbers, so whatever `u`, `β`, `s`, `α` and `t` are:
+//!
+//! ```text
+//! q·x = β(q·u) + ts(d·c)  +  p·e + f·(sc) + α(u·r)
+//! ```
+//!
+//! The first two terms are the estimate, and `d·c` is an exact integer. By Cauchy-Schwarz, and
+//! since `α` is `q·u`, the rest is at most `|p||e| + |f||sc| + |q||u·r|` in size: the radius.
+//!
+//! **Rounding.** `α`, the lengths, the estimate, the radius and the score's own lanes are all
+//! computed in `f64`, each by at most 8,192 additions, so each is off by less than `2^-39` of a
+//! product of lengths. No such product exceeds `4|q||x|`, since rounding to the nearest `β` or code
+//! never lengthens a vector. `f64` neither overflows nor loses anything of that size to underflow,
+//! as a non-zero `|q||x|` lies between `2^-298` and `2^93`. The few such errors, and `|u|` being 1
+//! only to `2^-23`, which scales a term that is itself under `2^-21|q||x|` unless `β` is subnormal,
+//! are covered by [`ROUNDING`] `·|q||x|` and by doubling `|u·r|`. Stored lengths are rounded up: too much costs time,
+//! too little loses a hit.
+//!
+//! So estimate ± radius encloses the `f64` that the score is rounded from. Rounding to `f32` is
+//! monotone, so the rounded ends enclose the score, subnormal or not.
+
+use tideline_kernels::Isa;
+
+use crate::layout::{self, CODE_BIAS, Measures};
+use crate::split::split;
+
+/// Over a hundred times the sum of all `f64` errors, and far too small to let a row survive.
+const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bound {
+    Lower,
+    Upper,
+}
+
+/// A query, coded for one block.
+pub struct Probe {
+    pub(crate) codes: Vec<i8>,
+    /// What the rows' bias adds to every product.
+    bias: i32,
+    along: f64,
+    step: f64,
+    rest: f64,
+    lost: f64,
+    whole: f64,
+}
+
+/// The [`Measures`] of some rows, by field, so that all queries can sweep them with SIMD.
+pub struct Columns<const N: usize>([[f64; N]; 5]);
+
+/// Writes a row's biased codes and returns its measures.
+pub fn encode_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [u8]) -> Measures {
+    let split = split(isa, row, axis, |value| f64::from(value as f32), bytemuck::cast_slice_mut(codes));
+    codes.iter_mut().for_each(|code| *code = code.wrapping_add(CODE_BIAS));
+    Measures {
+        along: split.along as f32,
+        step: split.step as f32,
+        lost: round_up(split.lost),
+        kept: round_up(split.kept),
+        slack: round_up(2.0 * split.skew + ROUNDING * split.whole),
+    }
+}
+
+fn round_up(value: f64) -> f32 {
+    let nearest = value as f32;
+    if f64::from(nearest) < value { nearest.next_up() } else { nearest }
+}
+
+impl Probe {
+    pub(crate) fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
+        let mut codes = vec![0; layout::width(query.len())];
+        let split = split(isa, query, axis, |value| value, &mut codes);
+        let bias = i32::from(CODE_BIAS) * codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(code.into()));
+        let crate::split::Split { along, step, rest, lost, whole, .. } = split;
+        Self { codes, bias, along, step, rest, lost, whole }
+    }
+
+    /// `sums` are this probe's products with the codes of the rows in `columns`.
+    #[inline(always)]
+    pub(crate) fn bounds<const N: usize>(
+        &self,
+        bound: Bound,
+        sums: &[i32],
+        columns: &Columns<N>,
+        out: &mut [f32],
+    ) {
+        let [along, step, lost, kept, slack] = &columns.0;
+        let sign = if bound == Bound::Upper { 1.0 } else { -1.0 };
+        let (rest, own_lost, whole) = (sign * self.rest, sign * self.lost, sign * self.whole);
+        for i in 0..N.min(sums.len()).min(out.len()) {
+            let product = f64::from(sums[i].wrapping_sub(self.bias));
+            let estimate = self.along * along[i] + self.step * step[i] * product;
+            let radius = rest * lost[i] + own_lost * kept[i] + whole * slack[i];
+            out[i] = (estimate + radius) as f32;
+        }
+    }
+}
+
+impl<const N: usize> Columns<N> {
+    pub fn gather(measures: &[Measures], rows: &[u32]) -> Self {
+        let mut columns = [[0.0; N]; 5];
+        for (i, &row) in rows.iter().enumerate() {
+            let Measures { along, step, lost, kept, slack } = measures[row as usize];
+            for (column, value) in columns.iter_mut().zip([along, step, lost, kept, slack]) {
+                column[i] = f64::from(value);
+            }
+        }
+        Self(columns)
+    }
+}

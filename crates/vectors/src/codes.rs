@@ -1,0 +1,100 @@
+use tideline_kernels::{Isa, LINE_BYTES};
+use tideline_model::{Error, Result};
+
+use crate::bound::{Bound, Columns, Probe};
+use crate::layout::{self, BLOCK_ROWS, Measures};
+
+/// Rows bounded at a time: few enough that their sums and measures stay in cache.
+const BATCH_ROWS: usize = 256;
+
+/// A segment's codes, read in place. Making one costs nothing.
+#[derive(Clone, Copy)]
+pub struct Codes<'a> {
+    bytes: &'a [u8],
+    dimensions: usize,
+    rows: u32,
+}
+
+/// Up to [`BLOCK_ROWS`] rows, numbered from 0.
+#[derive(Clone, Copy)]
+pub struct Block<'a> {
+    axis: &'a [f32],
+    codes: &'a [u8],
+    measures: &'a [Measures],
+    presence: &'a [u64],
+}
+
+impl<'a> Codes<'a> {
+    /// `bytes` is all that a [`crate::Builder`] wrote for `rows` rows, already checked for damage.
+    /// It must start at a multiple of 8 in memory, and is scanned fastest at a multiple of 64.
+    pub fn new(bytes: &'a [u8], dimensions: u32, rows: u32) -> Result<Self> {
+        let dimensions = dimensions as usize;
+        let expected = (rows / BLOCK_ROWS) as usize * layout::block_bytes(dimensions, BLOCK_ROWS as usize)
+            + layout::block_bytes(dimensions, (rows % BLOCK_ROWS) as usize);
+        if bytes.len() != expected {
+            return Err(Error::corrupt(format!("codes: {} bytes, expected {expected}", bytes.len())));
+        }
+        assert!(bytes.is_empty() || bytes.as_ptr().cast::<u64>().is_aligned(), "codes are read in place");
+        Ok(Self { bytes, dimensions, rows })
+    }
+
+    pub fn has_vector(&self, row: u32) -> bool {
+        self.block(row / BLOCK_ROWS).has_vector(row % BLOCK_ROWS)
+    }
+
+    /// The block that starts at row `number * BLOCK_ROWS`.
+    pub fn block(&self, number: u32) -> Block<'a> {
+        let rows = (self.rows - number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
+        let mut start = number as usize * layout::block_bytes(self.dimensions, BLOCK_ROWS as usize);
+        let [axis, codes, measures, presence] = layout::part_bytes(self.dimensions, rows).map(|bytes| {
+            let part = &self.bytes[start..][..bytes];
+            start += bytes.next_multiple_of(LINE_BYTES);
+            part
+        });
+        use bytemuck::cast_slice;
+        Block {
+            axis: cast_slice(axis),
+            codes,
+            measures: cast_slice(measures),
+            presence: cast_slice(presence),
+        }
+    }
+}
+
+impl<'a> Block<'a> {
+    pub fn has_vector(&self, row: u32) -> bool {
+        self.presence[row as usize / 64] >> (row % 64) & 1 == 1
+    }
+
+    /// Bit `row % 64` of word `row / 64` is set if the row has a vector.
+    pub fn presence(&self) -> &'a [u64] {
+        self.presence
+    }
+
+    pub fn probe(&self, isa: Isa, query: &[f32]) -> Probe {
+        Probe::new(isa, query, self.axis)
+    }
+
+    /// Bounds the score of each of `rows` for each of this block's `probes`, in one pass over the
+    /// rows' codes. The bound for probe `p` and `rows[r]` goes to `out[p * rows.len() + r]`.
+    ///
+    /// Both bounds are 0 for a row without a vector.
+    pub fn bounds(&self, isa: Isa, bound: Bound, rows: &[u32], probes: &[&Probe], out: &mut [f32]) {
+        assert_eq!(out.len(), rows.len() * probes.len(), "one bound for each row and probe");
+        let queries: Vec<&[i8]> = probes.iter().map(|probe| &probe.codes[..]).collect();
+        let mut sums = vec![0; rows.len().min(BATCH_ROWS) * probes.len()];
+        for (number, batch) in rows.chunks(BATCH_ROWS).enumerate() {
+            let sums = &mut sums[..batch.len() * probes.len()];
+            isa.code_dots(self.codes, batch, &queries, sums);
+            let columns = Columns::<BATCH_ROWS>::gather(self.measures, batch);
+            for ((probe, sums), out) in
+                probes.iter().zip(sums.chunks(batch.len())).zip(out.chunks_mut(rows.len()))
+            {
+                isa.vectorize(
+                    #[inline(always)]
+                    || probe.bounds(bound, sums, &columns, &mut out[number * BATCH_ROWS..]),
+                );
+            }
+        }
+    }
+}
