@@ -1,0 +1,68 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_host::Disk;
+use tideline_ledger::{NodeSpec, TICK_INTERVAL};
+use tideline_model::NodeId;
+
+#[derive(Clone)]
+pub struct Config {
+    /// This node. It adds itself to the ledger.
+    pub me: NodeSpec,
+    /// The founding voters and their addresses, the same on every node. Once the cluster is
+    /// founded, they are only where a node that has just started asks first.
+    pub seeds: BTreeMap<NodeId, String>,
+    /// How many voters to grow to: 3 or 5. A cluster founded by one voter keeps one, because that
+    /// voter's old disk would never ask the others.
+    pub voters: usize,
+    /// Holds the mark that says the cluster has been founded. With more than one voter it must
+    /// outlive the data folder; a lone node may pass its data disk.
+    pub marks: Arc<dyn Disk>,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The least number of entries between two snapshots, and how many are kept behind the last.
+    pub snapshot_entries: u64,
+    pub snapshot_chunk_bytes: usize,
+    /// How many commands a node keeps for followers. One further behind gets the whole ledger.
+    pub feed_commands: usize,
+    /// How many nodes follow each node.
+    pub fan_out: usize,
+    /// How long a node may be silent before its vote and its replicas move.
+    pub dead_after: Duration,
+    pub tick_interval: Duration,
+    /// How many replicas may be moving at once.
+    pub concurrent_moves: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            snapshot_entries: 10_000,
+            snapshot_chunk_bytes: 1 << 20,
+            feed_commands: 4096,
+            fan_out: 16,
+            dead_after: Duration::from_secs(5 * 60),
+            tick_interval: TICK_INTERVAL,
+            concurrent_moves: 8,
+        }
+    }
+}
+
+impl Settings {
+    /// Reaches compaction, relays and repair with a few nodes, writes and seconds.
+    pub fn small() -> Self {
+        Self {
+            snapshot_entries: 16,
+            snapshot_chunk_bytes: 1024,
+            feed_commands: 8,
+            fan_out: 1,
+            dead_after: Duration::from_secs(10),
+            tick_interval: Duration::from_secs(5),
+            concurrent_moves: 2,
+        }
+    }
+}
