@@ -1,0 +1,93 @@
+//! The attempts that a node is working on, for any coordinator.
+
+use std::collections::BTreeMap;
+
+use tideline_model::{Error, ErrorCode, NodeId, RankKey, ShardId};
+
+use crate::dispatch::RENEWAL_TICKS;
+use crate::{Ask, AttemptId, Order, Reply};
+
+/// An attempt whose coordinator says nothing for this long is dropped. That stops the work of a
+/// coordinator that died, or whose `Cancel` was lost or overtook its `Ask`.
+const LEASE_TICKS: u32 = 3 * RENEWAL_TICKS;
+
+/// One shard's work in one attempt. Dropping it must stop the work.
+pub trait Job {
+    fn advise(&mut self, cutoff: &RankKey);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Lease<J> {
+    jobs: BTreeMap<ShardId, J>,
+    quiet_ticks: u32,
+}
+
+/// Nothing is kept of an attempt that is over. A request that is repeated after that runs again,
+/// which the proof allows for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Desk<J> {
+    leases: BTreeMap<(NodeId, AttemptId), Lease<J>>,
+    max_attempts: usize,
+}
+
+impl<J: Job> Desk<J> {
+    pub fn new(max_attempts: usize) -> Self {
+        Self { leases: BTreeMap::new(), max_attempts }
+    }
+
+    /// Carries out an order and returns the replies. `start` begins the jobs of a new request.
+    pub fn obey(
+        &mut self,
+        from: NodeId,
+        attempt: AttemptId,
+        order: Order,
+        start: impl FnOnce(Ask) -> BTreeMap<ShardId, J>,
+    ) -> Vec<Reply> {
+        let is_full = self.leases.len() >= self.max_attempts;
+        let lease = self.leases.get_mut(&(from, attempt));
+        let jobs = lease.map(|lease| {
+            lease.quiet_ticks = 0;
+            &mut lease.jobs
+        });
+        match (order, jobs) {
+            (Order::Ask(ask), None) if is_full => {
+                let error = Error::new(ErrorCode::Overloaded, "too many searches are running on the node");
+                return ask.parts.iter().map(|part| Reply::Refused(part.shard, error.clone())).collect();
+            }
+            (Order::Ask(ask), None) => {
+                self.leases.insert((from, attempt), Lease { jobs: start(ask), quiet_ticks: 0 });
+            }
+            (Order::Cutoff(cutoff), Some(jobs)) => jobs.values_mut().for_each(|job| job.advise(&cutoff)),
+            (Order::Probe, jobs) => {
+                return vec![Reply::Running(jobs.iter().flat_map(|jobs| jobs.keys().copied()).collect())];
+            }
+            (Order::Cancel, _) => drop(self.leases.remove(&(from, attempt))),
+            (Order::Ask(_), Some(_)) | (Order::Cutoff(_), None) => {}
+        }
+        Vec::new()
+    }
+
+    /// Call after the shard's last frame was sent, or a probe could report it lost.
+    pub fn finish(&mut self, from: NodeId, attempt: AttemptId, shard: ShardId) {
+        let Some(lease) = self.leases.get_mut(&(from, attempt)) else { return };
+        lease.jobs.remove(&shard);
+        if lease.jobs.is_empty() {
+            self.leases.remove(&(from, attempt));
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.leases.retain(|_, lease| {
+            lease.quiet_ticks += 1;
+            lease.quiet_ticks < LEASE_TICKS
+        });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.leases.is_empty()
+    }
+
+    pub fn jobs(&mut self) -> impl Iterator<Item = &mut J> {
+        self.leases.values_mut().flat_map(|lease| lease.jobs.values_mut())
+    }
+}

@@ -1,0 +1,292 @@
+//! Gets each shard of a round answered by one of its replicas, or says why that can't be done.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, RankKey, Result, ShardId, Snapshot};
+
+use crate::replicas::{Replicas, exhausted};
+use crate::{Ask, AttemptId, Fault, Order, Part, Pruning, Reply, RoundId};
+
+/// How often both ends are told that time has passed. They count ticks and read no clock, so a
+/// node that was itself paused doesn't wake up to blame its peers.
+pub const TICK: Duration = Duration::from_millis(50);
+/// A node that has been quiet for this many ticks is probed. Probes are answered beside the scan,
+/// so a long scan is not silence.
+const PROBE_TICKS: u32 = 2;
+/// A node that has been quiet for this many is given up. Each further turn doubles it.
+const SILENCE_TICKS: u32 = 8;
+/// Even a talkative node is probed this often, which renews its lease.
+pub(crate) const RENEWAL_TICKS: u32 = 16;
+
+/// The coordinator's end of a round: replies and ticks go in, and orders come out of its dispatch.
+pub trait Round {
+    type Output;
+
+    fn dispatch(&mut self) -> &mut Dispatch;
+
+    fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply);
+
+    fn tick(&mut self) {
+        self.dispatch().tick();
+    }
+
+    /// Acts on all that came in since the last call. `Some` ends the round.
+    fn advance(&mut self) -> Option<Result<Self::Output>>;
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub round: RoundId,
+    pub collection: CollectionId,
+    pub snapshot: Snapshot,
+    /// An encoded [`Task`](crate::Task).
+    pub task: Bytes,
+    pub targets: Vec<Target>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub part: Part,
+    /// The preferred first.
+    pub replicas: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Assignment {
+    part: Part,
+    replicas: Replicas,
+    /// The latest attempt, which is the only one that is listened to.
+    asked: Option<(NodeId, u32)>,
+}
+
+/// An attempt that some shard has yet to answer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Attempt {
+    node: NodeId,
+    open: BTreeSet<ShardId>,
+    age_ticks: u32,
+    quiet_ticks: u32,
+    patience_ticks: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Dispatch {
+    round: RoundId,
+    /// What every node is asked, but for the parts.
+    ask: Ask,
+    shards: BTreeMap<ShardId, Assignment>,
+    unasked: BTreeSet<ShardId>,
+    attempts: BTreeMap<u32, Attempt>,
+    attempts_made: u32,
+    /// A refusal that any replica would repeat.
+    fatal: Option<Error>,
+    orders: Vec<(NodeId, AttemptId, Order)>,
+    faults: Vec<(NodeId, Fault)>,
+    /// Shards asked again because an attempt brought no answer.
+    pub failovers: u32,
+}
+
+impl Dispatch {
+    pub(crate) fn new(plan: Plan, pruning: Pruning) -> Self {
+        let Plan { round, collection, snapshot, task, targets } = plan;
+        let assign = |Target { part, replicas }| {
+            (part.shard, Assignment { part, replicas: Replicas::new(replicas), asked: None })
+        };
+        let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
+        Self {
+            round,
+            ask: Ask { collection, snapshot, task, pruning, parts: Vec::new() },
+            unasked: shards.keys().copied().collect(),
+            shards,
+            attempts: BTreeMap::new(),
+            attempts_made: 0,
+            fatal: None,
+            orders: Vec::new(),
+            faults: Vec::new(),
+            failovers: 0,
+        }
+    }
+
+    /// The frames to send.
+    pub fn take_orders(&mut self) -> Vec<(NodeId, AttemptId, Order)> {
+        std::mem::take(&mut self.orders)
+    }
+
+    /// What went wrong at which node, for later searches to avoid.
+    pub fn take_faults(&mut self) -> Vec<(NodeId, Fault)> {
+        std::mem::take(&mut self.faults)
+    }
+
+    /// The shards that have yet to answer.
+    pub fn awaited(&self) -> Vec<ShardId> {
+        let open = self.attempts.values().flat_map(|attempt| &attempt.open);
+        open.chain(&self.unasked).copied().collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub fn link_lost(&mut self, node: NodeId) {
+        self.abandon(|attempt| attempt.node == node, &Fault::Unreachable);
+    }
+
+    /// Orders every node to stop.
+    pub fn cancel(&mut self) {
+        self.order_all(&Order::Cancel);
+        self.attempts.clear();
+    }
+
+    pub(crate) fn tick(&mut self) {
+        for attempt in self.attempts.values_mut() {
+            attempt.age_ticks += 1;
+            attempt.quiet_ticks += 1;
+        }
+        self.abandon(|attempt| attempt.quiet_ticks >= attempt.patience_ticks, &Fault::Silent);
+        for (&number, attempt) in &self.attempts {
+            if attempt.quiet_ticks.is_multiple_of(PROBE_TICKS)
+                || attempt.age_ticks.is_multiple_of(RENEWAL_TICKS)
+            {
+                self.orders.push((attempt.node, AttemptId { round: self.round, number }, Order::Probe));
+            }
+        }
+    }
+
+    /// Takes note of a reply, and hands it back if it is data from a shard's latest attempt.
+    pub(crate) fn receive(&mut self, from: NodeId, id: AttemptId, reply: Reply) -> Option<Reply> {
+        if id.round != self.round {
+            return None;
+        }
+        if let Some(attempt) = self.attempts.get_mut(&id.number).filter(|attempt| attempt.node == from) {
+            attempt.quiet_ticks = 0;
+        }
+        let is_latest =
+            |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.asked == Some((from, id.number)));
+        match &reply {
+            Reply::Hits(shard, _) if is_latest(shard) => return Some(reply),
+            Reply::Ended(shard, ..) | Reply::Answer(shard, _) if is_latest(shard) => {
+                self.close(id.number, *shard);
+                return Some(reply);
+            }
+            Reply::Refused(shard, error) if is_latest(shard) => self.refused(id.number, *shard, error),
+            Reply::Running(running) => {
+                let open = &self.attempts.get(&id.number).filter(|attempt| attempt.node == from)?.open;
+                let lost: Vec<ShardId> = open.iter().filter(|it| !running.contains(it)).copied().collect();
+                lost.into_iter().for_each(|shard| self.fail_over(id.number, shard, &Fault::Lost));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Asks a replica of each shard that needs one, with one frame for each node.
+    pub(crate) fn ask(&mut self) -> Result<()> {
+        if let Some(error) = self.fatal.clone() {
+            return Err(error);
+        }
+        let mut batches = BTreeMap::<NodeId, (Vec<ShardId>, u32)>::new();
+        let mut hopeless = Vec::new();
+        for shard in std::mem::take(&mut self.unasked) {
+            let Some((node, turns)) = self.shards[&shard].replicas.next() else {
+                hopeless.push(shard);
+                continue;
+            };
+            let (shards, most_turns) = batches.entry(node).or_default();
+            shards.push(shard);
+            *most_turns = turns.max(*most_turns);
+        }
+        if let Some(first) = hopeless.first() {
+            return Err(exhausted(self.shards[first].replicas.verdict(), hopeless));
+        }
+        batches.into_iter().for_each(|(node, (shards, turns))| self.open(node, shards, turns));
+        Ok(())
+    }
+
+    pub(crate) fn is_answered(&self) -> bool {
+        self.attempts.is_empty() && self.unasked.is_empty()
+    }
+
+    pub(crate) fn open_attempts(&self) -> usize {
+        self.attempts.len()
+    }
+
+    /// Sends `cutoff` to every node that is scanning, and with any later request.
+    pub(crate) fn advise(&mut self, cutoff: RankKey) {
+        if let Pruning::Advised { cutoff: latest, .. } = &mut self.ask.pruning {
+            *latest = Some(cutoff.clone());
+            self.order_all(&Order::Cutoff(cutoff));
+        }
+    }
+
+    /// Asks shards that have answered once more, and from now on gives no advice.
+    pub(crate) fn repair(&mut self, shards: &[ShardId], proven: Option<RankKey>) {
+        self.ask.pruning = Pruning::Proven(proven);
+        shards.iter().for_each(|&shard| self.strike(shard, &Fault::Lost));
+    }
+
+    fn open(&mut self, node: NodeId, shards: Vec<ShardId>, turns: u32) {
+        let number = self.attempts_made;
+        self.attempts_made += 1;
+        let mut ask = self.ask.clone();
+        for shard in &shards {
+            let assignment = self.shards.get_mut(shard).expect("only targets are asked");
+            assignment.asked = Some((node, number));
+            ask.parts.push(assignment.part.clone());
+        }
+        let (open, patience_ticks) = (shards.into_iter().collect(), SILENCE_TICKS << turns);
+        self.attempts.insert(number, Attempt { node, open, age_ticks: 0, quiet_ticks: 0, patience_ticks });
+        self.orders.push((node, AttemptId { round: self.round, number }, Order::Ask(ask)));
+    }
+
+    /// Returns whether the attempt was still waiting for the shard.
+    fn close(&mut self, number: u32, shard: ShardId) -> bool {
+        let Some(attempt) = self.attempts.get_mut(&number) else { return false };
+        let was_open = attempt.open.remove(&shard);
+        if attempt.open.is_empty() {
+            self.attempts.remove(&number);
+        }
+        was_open
+    }
+
+    fn refused(&mut self, number: u32, shard: ShardId, error: &Error) {
+        match error.code {
+            ErrorCode::InvalidRequest | ErrorCode::TooLarge | ErrorCode::SnapshotPurged => {
+                self.fatal = Some(error.clone());
+            }
+            _ => self.fail_over(number, shard, &Fault::Refused(error.clone())),
+        }
+    }
+
+    fn abandon(&mut self, is_hopeless: impl Fn(&Attempt) -> bool, fault: &Fault) {
+        let hopeless: Vec<_> = self.attempts.extract_if(.., |_, attempt| is_hopeless(attempt)).collect();
+        for (number, attempt) in hopeless {
+            // A node that is merely slow should not scan on for nobody. One that is unreachable is
+            // left to its lease, since a frame for it would only lose the link again.
+            if *fault == Fault::Silent {
+                self.orders.push((attempt.node, AttemptId { round: self.round, number }, Order::Cancel));
+            }
+            self.failovers += attempt.open.len() as u32;
+            attempt.open.into_iter().for_each(|shard| self.strike(shard, fault));
+        }
+    }
+
+    fn fail_over(&mut self, number: u32, shard: ShardId, fault: &Fault) {
+        if self.close(number, shard) {
+            self.failovers += 1;
+            self.strike(shard, fault);
+        }
+    }
+
+    fn strike(&mut self, shard: ShardId, fault: &Fault) {
+        let assignment = self.shards.get_mut(&shard).expect("only targets are asked");
+        if let Some((node, _)) = assignment.asked.take() {
+            assignment.replicas.strike(node, fault);
+            self.faults.push((node, fault.clone()));
+        }
+        self.unasked.insert(shard);
+    }
+
+    fn order_all(&mut self, order: &Order) {
+        for (&number, attempt) in &self.attempts {
+            self.orders.push((attempt.node, AttemptId { round: self.round, number }, order.clone()));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What coordinators and shards say to each other. Each frame is encoded on its own, so one that
+//! doesn't decode, such as a cutoff of NaN, is lost alone.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tideline_model::{
+    CollectionId, Digest, DocId, Error, Include, RankKey, ShardId, ShardQuery, Snapshot, Statistics,
+    TextQuery,
+};
+
+/// Never used twice, not even by a coordinator that restarts with an empty disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RoundId {
+    /// Drawn at random when the coordinator starts.
+    pub life: u64,
+    pub number: u64,
+}
+
+/// One request to one node, for one or more of its shards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub round: RoundId,
+    pub number: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Frame {
+    Order(AttemptId, Order),
+    Reply(AttemptId, Reply),
+}
+
+/// From the coordinator. Each one also renews the attempt's lease.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Order {
+    Ask(Ask),
+    /// Advice: what ranks after this key is unlikely to be served.
+    Cutoff(RankKey),
+    /// Asks for [`Reply::Running`].
+    Probe,
+    Cancel,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ask {
+    pub collection: CollectionId,
+    pub snapshot: Snapshot,
+    /// A [`Task`], encoded once for all nodes.
+    pub task: Bytes,
+    pub pruning: Pruning,
+    pub parts: Vec<Part>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Task {
+    /// Answered with the shard's [`Statistics`].
+    Statistics(TextQuery),
+    Scan(ShardQuery),
+    /// Answered with an `Option<Document>` for each of the first one or more of the part's ids.
+    Fetch(Include),
+}
+
+/// One shard's part in a round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Part {
+    pub shard: ShardId,
+    /// The write that a replica must have applied before it answers.
+    pub needs: Snapshot,
+    /// The documents to fetch, if that is the task.
+    pub ids: Vec<DocId>,
+}
+
+/// What a scan may withhold.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Pruning {
+    /// It follows cutoffs, and keeps the coordinator told of its best `reports` hits.
+    Advised { cutoff: Option<RankKey>, reports: u32 },
+    /// It follows this cutoff alone. The coordinator holds k hits at or before it.
+    Proven(Option<RankKey>),
+}
+
+/// From a node that was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    /// Exact candidates, in no order.
+    Hits(ShardId, Vec<RankKey>),
+    /// The last page of hits travels with the ending, so a short scan is one frame.
+    Ended(ShardId, Vec<RankKey>, Ending),
+    /// The encoded answer to a task other than a scan.
+    Answer(ShardId, Bytes),
+    Refused(ShardId, Error),
+    /// The shards of this attempt that have yet to send their last frame.
+    Running(Vec<ShardId>),
+}
+
+/// What a score depends on besides the query.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Basis {
+    pub snapshot: Snapshot,
+    /// Of the corpus-wide statistics.
+    pub digest: Digest,
+}
+
+/// What a shard vouches for when its scan is over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ending {
+    pub attempt: AttemptId,
+    pub basis: Basis,
+    /// The shard's own share of the statistics.
+    pub share: Statistics,
+    /// Every candidate at or before this key was sent. `None`: every candidate was.
+    pub floor: Option<RankKey>,
+    /// How many candidates rank at or before the floor.
+    pub hits: u32,
+    /// All matches, if they were asked for.
+    pub count: Option<u64>,
+    /// The least that the shard would have sent with no cutoff. Only for the profile.
+    pub hits_without_cutoff: u32,
+}
+
+impl Basis {
+    pub fn new(snapshot: Snapshot, sums: &Statistics) -> Self {
+        let numbers = [sums.documents, sums.tokens].into_iter().chain(sums.holding.iter().copied());
+        Self { snapshot, digest: Digest::of(&numbers.flat_map(u64::to_le_bytes).collect::<Vec<u8>>()) }
+    }
+}

@@ -1,0 +1,41 @@
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tideline_model::{NodeId, Result, ShardId};
+
+use crate::{AttemptId, Dispatch, Plan, Pruning, Reply, Round};
+
+/// A round in which each shard answers in one frame: statistics, or documents.
+#[derive(Clone, Debug)]
+pub struct Gather {
+    dispatch: Dispatch,
+    /// By shard, so an answer that arrives twice counts once.
+    answers: BTreeMap<ShardId, Bytes>,
+}
+
+impl Gather {
+    pub fn new(plan: Plan) -> Self {
+        Self { dispatch: Dispatch::new(plan, Pruning::Proven(None)), answers: BTreeMap::new() }
+    }
+}
+
+impl Round for Gather {
+    type Output = BTreeMap<ShardId, Bytes>;
+
+    fn dispatch(&mut self) -> &mut Dispatch {
+        &mut self.dispatch
+    }
+
+    fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
+        if let Some(Reply::Answer(shard, answer)) = self.dispatch.receive(from, attempt, reply) {
+            self.answers.insert(shard, answer);
+        }
+    }
+
+    fn advance(&mut self) -> Option<Result<Self::Output>> {
+        if let Err(error) = self.dispatch.ask() {
+            return Some(Err(error));
+        }
+        self.dispatch.is_answered().then(|| Ok(std::mem::take(&mut self.answers)))
+    }
+}

@@ -1,0 +1,87 @@
+//! The check that stands between every search and its client.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_model::{RankKey, ShardId, Snapshot, Statistics};
+
+use crate::{AttemptId, Basis, Ending};
+
+/// All that arrived from one shard in its latest attempt.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Testimony {
+    pub attempt: AttemptId,
+    pub hits: BTreeSet<RankKey>,
+    pub ending: Option<Ending>,
+}
+
+/// Why the hits at hand may not be the answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// These shards may hold a winner that isn't here. At least k real hits rank at or before
+    /// `cutoff`, so they can be asked again with it.
+    Shards { shards: Vec<ShardId>, cutoff: Option<RankKey> },
+    /// The statistics that everything was scored with are not those of the corpus.
+    Statistics,
+}
+
+/// The best `k` of the whole corpus, best first, or the reason why that isn't certain.
+/// `testimonies` has an entry for every shard of the collection.
+pub fn prove<'a>(
+    k: usize,
+    snapshot: Snapshot,
+    sums: &Statistics,
+    testimonies: &'a BTreeMap<ShardId, Testimony>,
+) -> Result<Vec<&'a RankKey>, Doubt> {
+    let basis = Basis::new(snapshot, sums);
+    let sound = testimonies.values().filter(|testimony| testimony.ending_on(basis).is_some());
+    let mut top = best(k, sound.flat_map(|testimony| &testimony.hits));
+    top.sort_unstable();
+    let kth = top.last().copied().filter(|_| top.len() == k);
+
+    let mut shares = Statistics::default();
+    let mut shards = Vec::new();
+    for (&shard, testimony) in testimonies {
+        match testimony.ending_on(basis) {
+            Some(ending) if !testimony.lacks_hits() && clears(kth, ending) => shares.add(&ending.share),
+            _ => shards.push(shard),
+        }
+    }
+    if !shards.is_empty() {
+        return Err(Doubt::Shards { shards, cutoff: kth.cloned() });
+    }
+    if shares == *sums { Ok(top) } else { Err(Doubt::Statistics) }
+}
+
+/// Whether all that the shard withheld ranks after the k-th hit. With fewer than k hits, anything
+/// withheld would be a winner.
+fn clears(kth: Option<&RankKey>, ending: &Ending) -> bool {
+    ending.floor.as_ref().is_none_or(|floor| kth.is_some_and(|kth| kth <= floor))
+}
+
+impl Testimony {
+    fn ending_on(&self, basis: Basis) -> Option<&Ending> {
+        self.ending.as_ref().filter(|ending| ending.attempt == self.attempt && ending.basis == basis)
+    }
+
+    /// Only hits up to the floor are counted. One beyond it, sent before the floor was known or by
+    /// a second run of a repeated request, must not stand in for one that was lost.
+    pub(crate) fn lacks_hits(&self) -> bool {
+        self.ending
+            .as_ref()
+            .is_some_and(|ending| self.hits_through(ending.floor.as_ref()).count() < ending.hits as usize)
+    }
+
+    pub(crate) fn hits_through(&self, last: Option<&RankKey>) -> impl Iterator<Item = &RankKey> + use<'_> {
+        last.map_or_else(|| self.hits.range::<RankKey, _>(..), |last| self.hits.range(..=last))
+    }
+}
+
+/// The best `k` of `keys`, in no order.
+pub(crate) fn best<'a>(k: usize, keys: impl Iterator<Item = &'a RankKey>) -> Vec<&'a RankKey> {
+    let mut keys: Vec<&RankKey> = keys.collect();
+    if keys.len() > k {
+        keys.select_nth_unstable(k);
+        keys.truncate(k);
+    }
+    keys
+}

@@ -1,0 +1,105 @@
+//! Which of a shard's replicas to ask next, and what to say when none is left.
+
+use tideline_model::{Error, ErrorCode, NodeId, ShardId};
+
+/// Why an attempt brought no answer for a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Fault {
+    /// The node answers, but a frame went missing or the proof failed.
+    Lost,
+    /// The node answers no probe. It may be paused, cut off or very slow.
+    Silent,
+    /// The connection broke or could not be made.
+    Unreachable,
+    Refused(Error),
+}
+
+/// A replica is passed over for a while each time it earns this many strikes.
+const STRIKES_A_TURN: u32 = 3;
+/// It is given up after this many turns, so every round ends.
+const TURNS: u32 = 4;
+
+impl Fault {
+    fn strikes(&self) -> u32 {
+        match self {
+            Fault::Lost => 1,
+            Fault::Silent => STRIKES_A_TURN,
+            // The link that broke may have been an old one to a node that is back.
+            Fault::Unreachable => 2 * STRIKES_A_TURN,
+            Fault::Refused(_) => TURNS * STRIKES_A_TURN,
+        }
+    }
+
+    fn code(&self) -> ErrorCode {
+        use ErrorCode::*;
+        match self {
+            Fault::Lost | Fault::Silent => Incomplete,
+            Fault::Refused(error) if matches!(error.code, Overloaded | ShardRejoining | CorruptData) => {
+                error.code
+            }
+            Fault::Unreachable | Fault::Refused(_) => ShardUnavailable,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Replica {
+    node: NodeId,
+    strikes: u32,
+    last_fault: ErrorCode,
+}
+
+/// One shard's replicas, the preferred first, and how each has done in this round.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Replicas(Vec<Replica>);
+
+impl Replicas {
+    pub fn new(nodes: Vec<NodeId>) -> Self {
+        let fresh = |node| Replica { node, strikes: 0, last_fault: ErrorCode::ShardUnavailable };
+        Self(nodes.into_iter().map(fresh).collect())
+    }
+
+    /// The node to ask, and how many turns it has used up.
+    pub fn next(&self) -> Option<(NodeId, u32)> {
+        let turns = self.0.iter().map(|replica| (replica.node, replica.strikes / STRIKES_A_TURN));
+        turns.filter(|&(_, turns)| turns < TURNS).min_by_key(|&(_, turns)| turns)
+    }
+
+    pub fn strike(&mut self, node: NodeId, fault: &Fault) {
+        if let Some(replica) = self.0.iter_mut().find(|replica| replica.node == node) {
+            replica.strikes += fault.strikes();
+            replica.last_fault = fault.code();
+        }
+    }
+
+    /// Of the reasons that the replicas gave, the one that says most about when to try again.
+    pub fn verdict(&self) -> ErrorCode {
+        use ErrorCode::*;
+        let given = |code: &ErrorCode| self.0.iter().any(|replica| replica.last_fault == *code);
+        let reasons = [Overloaded, ShardRejoining, Incomplete, ShardUnavailable, CorruptData];
+        reasons.into_iter().find(given).unwrap_or(ShardUnavailable)
+    }
+}
+
+/// The error for `shards`, which all have no replica left for the reason `code`.
+pub(crate) fn exhausted(code: ErrorCode, shards: Vec<ShardId>) -> Error {
+    let reason = match code {
+        ErrorCode::Overloaded => "no replica has room for the search on",
+        ErrorCode::ShardRejoining => "no replica has caught up yet on",
+        ErrorCode::Incomplete => "the search was cut off from every replica of",
+        ErrorCode::CorruptData => "every replica is damaged on",
+        _ => "there is no live replica of",
+    };
+    Error::new(code, format!("{reason} {}", name_shards(&shards))).at(shards)
+}
+
+/// Such as "shard 3" or "shards 0, 1, 2, 3, 4, 5, 6, 7 and 392 more".
+pub fn name_shards(shards: &[ShardId]) -> String {
+    const NAMED: usize = 8;
+    let names = shards.iter().take(NAMED).map(ShardId::to_string).collect::<Vec<_>>().join(", ");
+    match shards.len() {
+        1 => format!("shard {names}"),
+        count if count <= NAMED => format!("shards {names}"),
+        count => format!("shards {names} and {} more", count - NAMED),
+    }
+}
