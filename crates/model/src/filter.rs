@@ -49,3 +49,40 @@ pub enum Pattern {
     /// `*` stands for any run of characters, the empty one too, and `?` for exactly one.
     Wildcard(String),
 }
+
+impl Pattern {
+    pub fn as_str(&self) -> &str {
+        match self {
+            Pattern::Term(text) | Pattern::Wildcard(text) => text,
+        }
+    }
+
+    pub fn matches(&self, token: &str) -> bool {
+        match self {
+            Pattern::Term(term) => term == token,
+            Pattern::Wildcard(wildcard) => wildcard_matches(wildcard, token),
+        }
+    }
+}
+
+/// On a mismatch only the latest `*` need take one more character, so no pattern is exponential.
+fn wildcard_matches(wildcard: &str, token: &str) -> bool {
+    let (mut wanted, mut given) = (wildcard.chars(), token.chars());
+    let mut after_star = None;
+    loop {
+        match wanted.next() {
+            Some('*') if wanted.as_str().is_empty() => return true,
+            Some('*') => after_star = Some((wanted.clone(), given.clone())),
+            want => match (want, given.next()) {
+                (None, None) => return true,
+                (Some(want), Some(got)) if want == got || want == '?' => {}
+                (_, None) => return false,
+                (_, Some(_)) => {
+                    let Some((rest, from)) = &mut after_star else { return false };
+                    from.next();
+                    (wanted, given) = (rest.clone(), from.clone());
+                }
+            },
+        }
+    }
+}

@@ -3,12 +3,15 @@
 //! Nothing here does IO. The serde forms are the compact ones that nodes store and exchange; the
 //! JSON that clients see is in `tideline-api`.
 
+mod admit;
 pub mod analyzer;
 mod digest;
 mod document;
 mod error;
 mod filter;
+mod highlight;
 mod ids;
+mod match_syntax;
 mod query;
 mod rank;
 mod scan;
@@ -19,6 +22,7 @@ pub use digest::Digest;
 pub use document::{Change, Document, Value, Write};
 pub use error::{Error, ErrorCode, Result};
 pub use filter::{Filter, Match, Pattern};
+pub use highlight::highlights;
 pub use ids::{CollectionId, DocId, NodeId, ShardId, Snapshot};
 pub use query::{Answer, Hit, Include, Profile, Query, QueryTerm, Ranking, Rrf, Search, TextQuery, Weights};
 pub use rank::{RankKey, Score};

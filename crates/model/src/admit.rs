@@ -1,0 +1,242 @@
+//! The one door for requests. What has been admitted is within every limit, and can be scored.
+//!
+//! Admission scales vectors under `cosine`, and scaling again may move a bit, so a write or a
+//! search must be admitted exactly once.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    AttributeKind, Change, DocId, Document, Error, Filter, Metric, Query, Ranking, Result, Rrf, Schema,
+    Search, TextQuery, Value, Weights, Write, score,
+};
+
+impl Schema {
+    pub const MAX_ATTRIBUTES: usize = 256;
+    pub const MAX_NAME_BYTES: usize = 256;
+
+    /// Whether a collection may be made with this schema.
+    pub fn check(&self) -> Result<()> {
+        if let Some(dimensions) = self.dimensions {
+            within_limits("dimensions", dimensions, 1, Self::MAX_DIMENSIONS)?;
+        }
+        within_limits("the number of attributes", self.attributes.len(), 0, Self::MAX_ATTRIBUTES)?;
+        for name in self.attributes.keys() {
+            within_limits("attributes: a name's length in bytes", name.len(), 1, Self::MAX_NAME_BYTES)?;
+        }
+        if let Some(name) = &self.cluster_by {
+            self.kind_of(name).map_err(|error| error.within("cluster_by"))?;
+        }
+        Ok(())
+    }
+
+    /// Errors count upserts and deletes apart, as a client sent them: `upsert[3].vector[7]`.
+    pub fn admit_write(&self, mut write: Write) -> Result<Write> {
+        let mut ids = BTreeSet::new();
+        let (mut upserts, mut deletes) = (0, 0);
+        for change in &mut write.changes {
+            match change {
+                Change::Upsert(document) => {
+                    let admitted = self.admit_content(document);
+                    admitted
+                        .and_then(|()| check_id(&document.id, &mut ids).map_err(|e| e.within("id")))
+                        .map_err(|error| Error::invalid(format!("upsert[{upserts}].{error}")))?;
+                    upserts += 1;
+                }
+                Change::Delete(id) => {
+                    check_id(id, &mut ids)
+                        .map_err(|error| error.within(format_args!("delete[{deletes}]")))?;
+                    deletes += 1;
+                }
+            }
+        }
+        Ok(write)
+    }
+
+    pub fn admit_search(&self, mut search: Search) -> Result<Search> {
+        within_limits("k", search.k, 1, Search::MAX_K)?;
+        if let Some(text) = search.query.text() {
+            let tokens = text.terms.iter().map(|term| term.repeats as usize).sum();
+            within_limits("text: the number of tokens", tokens, 0, TextQuery::MAX_TOKENS)?;
+        }
+        match &mut search.query {
+            Query::Ranked(Ranking::Listing | Ranking::Text(_)) => {}
+            Query::Ranked(Ranking::Vector(vector)) => self.admit_vector(vector)?,
+            Query::Ranked(Ranking::Sum { vector, weights, .. }) => {
+                weights.check()?;
+                self.admit_vector(vector)?;
+            }
+            Query::Rrf(rrf) => {
+                rrf.check(search.k)?;
+                self.admit_vector(&mut rrf.vector)?;
+            }
+        }
+        if let Some(after) = &search.after {
+            within_limits("after.id: its length in bytes", after.id.as_str().len(), 1, DocId::MAX_BYTES)?;
+        }
+        if let Some(filter) = &search.filter {
+            self.check_filter(filter, 1, &mut 0).map_err(|error| Error::invalid(format!("filter{error}")))?;
+        }
+        Ok(search)
+    }
+
+    fn admit_content(&self, document: &mut Document) -> Result<()> {
+        for (name, value) in &document.attributes {
+            self.check_kind(name, value.kind()).map_err(|error| error.within("attributes"))?;
+        }
+        document.vector.as_mut().map_or(Ok(()), |vector| self.admit_vector(vector))
+    }
+
+    fn admit_vector(&self, vector: &mut Vec<f32>) -> Result<()> {
+        let refuse = |why: &str| Err(Error::invalid(why).within("vector"));
+        match self.dimensions {
+            None => return refuse("the collection was made without dimensions"),
+            Some(dimensions) if dimensions as usize != vector.len() => {
+                return refuse(&format!(
+                    "has {} dimensions, but the collection has {dimensions}",
+                    vector.len()
+                ));
+            }
+            Some(_) => {}
+        }
+        if let Some(at) = vector.iter().position(|x| x.is_nan() || x.abs() > Document::MAX_COMPONENT) {
+            let why = format!("vector[{at}]: {:e} must be finite and at most 1e12 in size", vector[at]);
+            return Err(Error::invalid(why));
+        }
+        if self.metric == Metric::Cosine {
+            let Some(scaled) = score::to_unit_length(vector) else {
+                return refuse("the zero vector has no direction, so the cosine metric can't score it");
+            };
+            *vector = scaled;
+        }
+        Ok(())
+    }
+
+    /// An error's message continues the path to this filter: `.and[2].not: ...`.
+    fn check_filter(&self, filter: &Filter, depth: usize, clauses: &mut usize) -> Result<()> {
+        let here = |error: Error| error.within("");
+        *clauses += 1;
+        within_limits("the depth of nesting", depth, 1, Filter::MAX_DEPTH).map_err(here)?;
+        let under = |step: String, error: Error| Error::invalid(format!(".{step}{error}"));
+        match filter {
+            Filter::In { attribute, values } => {
+                self.kind_of(attribute).map_err(here)?;
+                within_limits("the number of values", values.len(), 0, Filter::MAX_VALUES).map_err(here)?;
+                values.iter().try_for_each(|value| self.check_kind(attribute, value.kind())).map_err(here)?;
+            }
+            Filter::Range { attribute, .. } => {
+                self.check_kind(attribute, AttributeKind::Integer).map_err(here)?
+            }
+            Filter::And(parts) | Filter::Or(parts) => {
+                let name = if matches!(filter, Filter::And(_)) { "and" } else { "or" };
+                for (at, part) in parts.iter().enumerate() {
+                    self.check_filter(part, depth + 1, clauses)
+                        .map_err(|e| under(format!("{name}[{at}]"), e))?;
+                }
+            }
+            Filter::Not(part) => {
+                self.check_filter(part, depth + 1, clauses).map_err(|e| under("not".into(), e))?
+            }
+            Filter::Match(expression) => *clauses += expression.check().map_err(|e| e.within(".match"))?,
+        }
+        within_limits("the number of clauses and words", *clauses, 1, Filter::MAX_CLAUSES).map_err(here)
+    }
+
+    fn check_kind(&self, name: &str, given: AttributeKind) -> Result<()> {
+        let declared = self.kind_of(name)?;
+        if declared == given {
+            return Ok(());
+        }
+        Err(Error::invalid(format!("{name:?} holds {}, not {}", declared.plural(), given.plural())))
+    }
+
+    fn kind_of(&self, name: &str) -> Result<AttributeKind> {
+        self.attributes.get(name).copied().ok_or_else(|| {
+            let name: String = name.chars().take(Self::MAX_NAME_BYTES).collect();
+            let hint = match self.attributes.keys().min_by_key(|known| strsim::osa_distance(known, &name)) {
+                Some(nearest) => format!("did you mean {nearest:?}?"),
+                None => "the collection has none".to_owned(),
+            };
+            Error::invalid(format!("unknown attribute {name:?}; {hint}"))
+        })
+    }
+}
+
+impl Document {
+    /// Keeps every weighted sum of dot products finite in f32.
+    pub const MAX_COMPONENT: f32 = 1e12;
+}
+
+impl Filter {
+    pub const MAX_DEPTH: usize = 32;
+    /// The words of `match` expressions count too.
+    pub const MAX_CLAUSES: usize = 16_384;
+    /// In one `in`.
+    pub const MAX_VALUES: usize = 1_000_000;
+}
+
+impl Weights {
+    pub const MAX: f32 = 1e6;
+
+    fn check(self) -> Result<()> {
+        for (side, weight) in [("text", self.text), ("vector", self.vector)] {
+            if weight.is_nan() || weight <= 0.0 || weight > Self::MAX {
+                return Err(Error::invalid(format!(
+                    "fusion.sum.{side} must be above 0 and at most 1e6, not {weight}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Rrf {
+    pub const DEFAULT_WINDOW: u32 = 1_000;
+    pub const MAX_WINDOW: u32 = 100_000;
+    pub const DEFAULT_CONSTANT: u32 = 60;
+    pub const MAX_CONSTANT: u32 = 10_000;
+
+    fn check(&self, k: u32) -> Result<()> {
+        within_limits("fusion.rrf.window", self.window, 1, Self::MAX_WINDOW)?;
+        within_limits("fusion.rrf.constant", self.constant, 0, Self::MAX_CONSTANT)?;
+        if k > self.window {
+            return Err(Error::invalid(format!("k is {k}, but fusion.rrf.window is only {}", self.window)));
+        }
+        Ok(())
+    }
+}
+
+impl Value {
+    pub fn kind(&self) -> AttributeKind {
+        match self {
+            Value::Keyword(_) => AttributeKind::Keyword,
+            Value::Integer(_) => AttributeKind::Integer,
+            Value::Boolean(_) => AttributeKind::Boolean,
+        }
+    }
+}
+
+impl AttributeKind {
+    fn plural(self) -> &'static str {
+        match self {
+            AttributeKind::Keyword => "keywords",
+            AttributeKind::Integer => "integers",
+            AttributeKind::Boolean => "booleans",
+        }
+    }
+}
+
+fn check_id<'a>(id: &'a DocId, seen: &mut BTreeSet<&'a DocId>) -> Result<()> {
+    within_limits("an id's length in bytes", id.as_str().len(), 1, DocId::MAX_BYTES)?;
+    if seen.insert(id) {
+        Ok(())
+    } else {
+        Err(Error::invalid(format!("{:?} appears twice in this write", id.as_str())))
+    }
+}
+
+fn within_limits<N: PartialOrd + std::fmt::Display>(what: &str, value: N, min: N, max: N) -> Result<()> {
+    if min <= value && value <= max {
+        return Ok(());
+    }
+    Err(Error::invalid(format!("{what} must be {min} to {max}, not {value}")))
+}

@@ -1,0 +1,97 @@
+//! Turns text into tokens. A token's position is its place in the sequence, from 0.
+//!
+//! Frozen: tokens decide scores. On ASCII a token is a maximal run of letters and digits,
+//! lowercased. The rule for other text is in `unicode.rs`, and agrees with that one on ASCII.
+
+mod unicode;
+
+use std::ops::Range;
+
+/// Calls `visit` with each token and the bytes of `text` that it came from.
+///
+/// The ranges ascend. They repeat only where one character gives several tokens, as `½` does.
+pub fn for_each_token(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
+    let bytes = text.as_bytes();
+    let mut scratch = String::new();
+    let mut end = 0;
+    while end < bytes.len() {
+        // An ASCII separator ends a token whatever surrounds it, so the stretches between such
+        // separators can be analyzed apart, each by the cheapest rule that covers its bytes.
+        let start = end;
+        let mut seen = 0;
+        while let Some(kind @ 1..) = bytes.get(end).map(|&byte| BYTE_KINDS[usize::from(byte)]) {
+            seen |= kind;
+            end += 1;
+        }
+        if seen == PLAIN {
+            visit(&text[start..end], start..end);
+        } else if seen & BEYOND_ASCII != 0 {
+            unicode::split(text, start..end, &[], &mut visit);
+        } else if seen != 0 {
+            scratch.clear();
+            scratch.push_str(&text[start..end]);
+            scratch.make_ascii_lowercase();
+            visit(&scratch, start..end);
+        }
+        end += 1;
+    }
+}
+
+pub fn tokens(text: &str) -> Vec<String> {
+    let mut tokens = Vec::new();
+    for_each_token(text, |token, _| tokens.push(token.to_owned()));
+    tokens
+}
+
+/// The tokens of `text` when the characters in `kept` count as letters.
+pub(crate) fn tokens_keeping(text: &str, kept: &[char]) -> Vec<String> {
+    let mut tokens = Vec::new();
+    unicode::split(text, 0..text.len(), kept, &mut |token, _| tokens.push(token.to_owned()));
+    tokens
+}
+
+const PLAIN: u8 = 1;
+const CAPITAL: u8 = 2;
+const BEYOND_ASCII: u8 = 4;
+
+/// 0 for an ASCII separator.
+const BYTE_KINDS: [u8; 256] = {
+    let mut kinds = [BEYOND_ASCII; 256];
+    let mut byte = 0;
+    while byte < 128 {
+        kinds[byte] = match byte as u8 {
+            b'a'..=b'z' | b'0'..=b'9' => PLAIN,
+            b'A'..=b'Z' => CAPITAL,
+            _ => 0,
+        };
+        byte += 1;
+    }
+    kinds
+};
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const TRICKY: &str =
+        "[a-cA-C1 .<=\u{301}\u{338}\u{ad}\u{200b}éßİ½™東京ｶﾞ\u{1100}\u{1161}\u{11a8}ก\u{e31}]{0,24}";
+
+    proptest! {
+        #[test]
+        fn the_ascii_shortcut_changes_nothing(text in prop_oneof![TRICKY, any::<String>()]) {
+            let (mut fast, mut slow) = (Vec::new(), Vec::new());
+            for_each_token(&text, |token, bytes| fast.push((token.to_owned(), bytes)));
+            unicode::split(&text, 0..text.len(), &[], &mut |token, bytes| slow.push((token.to_owned(), bytes)));
+            prop_assert_eq!(fast, slow);
+        }
+
+        #[test]
+        fn composed_and_decomposed_text_agree(text in TRICKY) {
+            use unicode_normalization::UnicodeNormalization;
+            prop_assert_eq!(tokens(&text.nfc().collect::<String>()), tokens(&text));
+            prop_assert_eq!(tokens(&text.nfd().collect::<String>()), tokens(&text));
+        }
+    }
+}

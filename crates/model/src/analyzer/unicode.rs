@@ -1,0 +1,160 @@
+//! The token rule for all of Unicode 16.0. It never consults the standard library's character
+//! tables, which move with the toolchain.
+//!
+//! 1. Invisible characters are dropped, except the zero-width space, which separates.
+//! 2. The rest is cut into clusters: a character and the marks that follow it.
+//! 3. A cluster that starts with anything but a letter or a number separates tokens.
+//! 4. Every other cluster is case folded and brought to NFKC.
+//! 5. In scripts that don't put spaces between words each cluster is a token, and a phrase finds a
+//!    word. So is a number that is no digit, such as a footnote's `²`. Other clusters join up.
+
+use std::ops::Range;
+
+use caseless::Caseless;
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::decompose_compatible;
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
+use unicode_script::{Script, UnicodeScript};
+
+type Visit<'a> = dyn FnMut(&str, Range<usize>) + 'a;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Class {
+    Joining,
+    Alone,
+    Mark,
+    Invisible,
+    Separator,
+}
+
+/// Visits the tokens in `text[bytes]`. The characters in `kept` count as letters.
+pub fn split(text: &str, bytes: Range<usize>, kept: &[char], visit: &mut Visit) {
+    let mut token = Token { text: String::new(), bytes: 0..0, is_alone: false, kept, visit };
+    let mut cluster = String::new();
+    let mut cluster_bytes = 0..0;
+    for (offset, c) in text[bytes.clone()].char_indices() {
+        let start = bytes.start + offset;
+        if class(c, kept) == Class::Invisible {
+            continue;
+        }
+        if cluster.is_empty() || !continues_cluster(&cluster, c) {
+            token.add_cluster(&cluster, cluster_bytes.clone());
+            cluster.clear();
+            cluster_bytes.start = start;
+        }
+        cluster.push(c);
+        cluster_bytes.end = start + c.len_utf8();
+    }
+    token.add_cluster(&cluster, cluster_bytes);
+    token.finish();
+}
+
+/// The token being built.
+struct Token<'a, 'v> {
+    text: String,
+    bytes: Range<usize>,
+    is_alone: bool,
+    kept: &'a [char],
+    visit: &'a mut Visit<'v>,
+}
+
+impl Token<'_, '_> {
+    fn add_cluster(&mut self, cluster: &str, bytes: Range<usize>) {
+        let Some(first) = cluster.chars().next() else { return };
+        // Judged before NFKC, or `Acme™` would become `acmetm`.
+        match class(first, self.kept) {
+            Class::Joining if cluster.len() == 1 => self.add(first.to_ascii_lowercase(), &bytes),
+            Class::Joining => fold(cluster).for_each(|c| self.add(c, &bytes)),
+            Class::Alone => {
+                self.finish();
+                fold(cluster).for_each(|c| self.add(c, &bytes));
+                self.finish();
+            }
+            Class::Mark | Class::Invisible | Class::Separator => self.finish(),
+        }
+    }
+
+    fn add(&mut self, c: char, bytes: &Range<usize>) {
+        match class(c, self.kept) {
+            Class::Invisible => return,
+            Class::Mark if self.text.is_empty() => return,
+            Class::Mark => {}
+            Class::Separator => return self.finish(),
+            class @ (Class::Joining | Class::Alone) => {
+                if self.is_alone || class == Class::Alone {
+                    self.finish();
+                }
+                self.is_alone = class == Class::Alone;
+            }
+        }
+        if self.text.is_empty() {
+            self.bytes.start = bytes.start;
+        }
+        self.text.push(c);
+        self.bytes.end = bytes.end;
+    }
+
+    fn finish(&mut self) {
+        if !self.text.is_empty() {
+            (self.visit)(&self.text, self.bytes.clone());
+            self.text.clear();
+        }
+    }
+}
+
+/// The standard's compatibility caseless form (definition D146), composed again.
+fn fold(cluster: &str) -> impl Iterator<Item = char> {
+    cluster.nfd().default_case_fold().nfkd().default_case_fold().nfkc()
+}
+
+/// Marks, characters that NFKC turns into marks, and the later parts of a Hangul syllable.
+fn continues_cluster(cluster: &str, c: char) -> bool {
+    if c.is_ascii() {
+        return false;
+    }
+    let mut first = None;
+    decompose_compatible(c, |part| _ = first.get_or_insert(part));
+    match first.unwrap_or(c) {
+        '\u{1161}'..='\u{11ff}' => cluster.starts_with(|base: char| base.script() == Script::Hangul),
+        first => class(first, &[]) == Class::Mark,
+    }
+}
+
+fn class(c: char, kept: &[char]) -> Class {
+    use GeneralCategory::*;
+    if c.is_ascii() {
+        return if c.is_ascii_alphanumeric() || kept.contains(&c) {
+            Class::Joining
+        } else {
+            Class::Separator
+        };
+    }
+    match c.general_category() {
+        Format if c == '\u{200b}' => Class::Separator,
+        Format => Class::Invisible,
+        _ if is_invisible_letter_or_mark(c) => Class::Invisible,
+        NonspacingMark | SpacingMark | EnclosingMark => Class::Mark,
+        DecimalNumber => Class::Joining,
+        OtherNumber => Class::Alone,
+        UppercaseLetter | LowercaseLetter | TitlecaseLetter => Class::Joining,
+        ModifierLetter | OtherLetter | LetterNumber if is_unspaced(c) => Class::Alone,
+        ModifierLetter | OtherLetter | LetterNumber => Class::Joining,
+        _ => Class::Separator,
+    }
+}
+
+/// The grapheme joiner, variation selectors, Hangul fillers and Khmer's inherent vowels.
+fn is_invisible_letter_or_mark(c: char) -> bool {
+    matches!(
+        u32::from(c),
+        0x34f | 0x115f | 0x1160 | 0x17b4 | 0x17b5 | 0x180b..=0x180f | 0x3164 | 0xfe00..=0xfe0f | 0xffa0 | 0xe0100..=0xe01ef
+    )
+}
+
+/// Hangul has spaces, but attaches particles to its words, which would hide them from a search.
+fn is_unspaced(c: char) -> bool {
+    use Script::*;
+    let is_long_vowel_sign = matches!(c, 'ー' | 'ｰ');
+    is_long_vowel_sign
+        || matches!(c.script(), Han | Hiragana | Katakana | Bopomofo | Hangul | Thai | Lao | Khmer | Myanmar)
+}
