@@ -1,0 +1,218 @@
+//! The right answer to a search, by reading every document. Every served answer must equal it.
+//!
+//! There is no index here, no compression and no shortcut. It shares with the engine only the
+//! definitions in `tideline-model`: tokens, score formulas and the order of results. A search
+//! takes two passes over the documents of a snapshot, which may come in any order:
+//!
+//! 1. a [`Census`] counts documents, tokens and the holders of each term;
+//! 2. a [`Contest`] scores each document that passes the filter, and keeps the best.
+//!
+//! [`search`] runs both, and [`History`] keeps the documents for it. Documents and searches must
+//! have been admitted by their schema, since that is where `cosine` scales vectors.
+
+mod filter;
+mod history;
+
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub use filter::passes;
+pub use history::History;
+use tideline_model::score::{self, Bm25};
+use tideline_model::{
+    DocId, Document, Query, RankKey, Ranking, Score, Search, Statistics, TextQuery, analyzer,
+};
+
+/// A document and the tokens of its text.
+#[derive(Clone, Debug)]
+pub struct Analyzed {
+    pub document: Document,
+    pub tokens: Vec<String>,
+}
+
+impl From<Document> for Analyzed {
+    fn from(document: Document) -> Self {
+        Self { tokens: analyzer::tokens(&document.text), document }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Expected {
+    /// Best first.
+    pub hits: Vec<RankKey>,
+    /// All matches, whatever `k` and `after` are.
+    pub count: u64,
+}
+
+/// Answers `search` over the documents that `live` yields. It is called once for each pass.
+pub fn search<I>(search: &Search, live: impl Fn() -> I) -> Expected
+where
+    I: Iterator<Item: Borrow<Analyzed>>,
+{
+    let mut census = Census::new(search);
+    live().for_each(|document| census.add(document.borrow()));
+    let mut contest = Contest::new(search, &census.statistics);
+    live().for_each(|document| contest.add(document.borrow()));
+    contest.finish()
+}
+
+/// The first pass. Filters play no part in it.
+#[derive(Clone, Debug)]
+pub struct Census<'a> {
+    query: Option<&'a TextQuery>,
+    pub statistics: Statistics,
+}
+
+impl<'a> Census<'a> {
+    pub fn new(search: &'a Search) -> Self {
+        let query = search.query.text();
+        let holding = vec![0; query.map_or(0, |query| query.terms.len())];
+        Self { query, statistics: Statistics { documents: 0, tokens: 0, holding } }
+    }
+
+    pub fn add(&mut self, document: &Analyzed) {
+        self.statistics.documents += 1;
+        self.statistics.tokens += document.tokens.len() as u64;
+        if let Some(query) = self.query {
+            for term in frequencies(query, document).into_keys() {
+                self.statistics.holding[term] += 1;
+            }
+        }
+    }
+}
+
+/// How often the document holds each term that it holds at all, by the term's place in the query.
+fn frequencies(query: &TextQuery, document: &Analyzed) -> BTreeMap<usize, u32> {
+    let mut frequencies = BTreeMap::new();
+    for token in &document.tokens {
+        if let Ok(term) = query.terms.binary_search_by(|term| term.term.cmp(token)) {
+            *frequencies.entry(term).or_default() += 1;
+        }
+    }
+    frequencies
+}
+
+/// The second pass.
+#[derive(Clone, Debug)]
+pub struct Contest<'a> {
+    search: &'a Search,
+    bm25: Bm25,
+    matches: u64,
+    best: Best,
+    /// The two rankings that RRF fuses.
+    by_text: Best,
+    by_vector: Best,
+}
+
+impl<'a> Contest<'a> {
+    /// `corpus` is the census of the whole snapshot.
+    pub fn new(search: &'a Search, corpus: &Statistics) -> Self {
+        let window = if let Query::Rrf(rrf) = &search.query { rrf.window } else { 0 };
+        Self {
+            search,
+            bm25: Bm25::new(search.query.text().unwrap_or(&TextQuery::default()), corpus),
+            matches: 0,
+            best: Best::new(search.k),
+            by_text: Best::new(window),
+            by_vector: Best::new(window),
+        }
+    }
+
+    pub fn add(&mut self, document: &Analyzed) {
+        if self.search.filter.as_ref().is_some_and(|filter| !passes(filter, document)) {
+            return;
+        }
+        let key = |score| RankKey { score, id: document.document.id.clone() };
+        match &self.search.query {
+            Query::Ranked(ranking) => {
+                if let Some(score) = self.score(ranking, document) {
+                    self.add_match(key(score));
+                }
+            }
+            Query::Rrf(rrf) => {
+                self.by_text.extend(self.text_score(&rrf.text, document).map(key));
+                self.by_vector.extend(vector_score(&rrf.vector, document).map(key));
+            }
+        }
+    }
+
+    /// Takes in a contest of the same search that saw other documents of the same snapshot.
+    pub fn merge(&mut self, other: Self) {
+        self.matches += other.matches;
+        self.best.extend(other.best.keys);
+        self.by_text.extend(other.by_text.keys);
+        self.by_vector.extend(other.by_vector.keys);
+    }
+
+    pub fn finish(mut self) -> Expected {
+        if let Query::Rrf(rrf) = &self.search.query {
+            let (by_text, by_vector) = (self.by_text.ranks(), self.by_vector.ranks());
+            for id in by_text.keys().chain(by_vector.keys()).collect::<BTreeSet<_>>() {
+                let score = score::rrf(rrf.constant, by_text.get(id).copied(), by_vector.get(id).copied());
+                self.add_match(RankKey { score, id: id.clone() });
+            }
+        }
+        Expected { hits: self.best.keys.into_iter().collect(), count: self.matches }
+    }
+
+    fn add_match(&mut self, key: RankKey) {
+        self.matches += 1;
+        if self.search.after.as_ref().is_none_or(|after| key > *after) {
+            self.best.extend([key]);
+        }
+    }
+
+    /// `None` if the document does not match.
+    fn score(&self, ranking: &Ranking, document: &Analyzed) -> Option<Score> {
+        match ranking {
+            Ranking::Listing => Some(Score::ZERO),
+            Ranking::Text(text) => self.text_score(text, document),
+            Ranking::Vector(vector) => vector_score(vector, document),
+            Ranking::Sum { text, vector, weights } => {
+                match (self.text_score(text, document), vector_score(vector, document)) {
+                    (None, None) => None,
+                    (text, vector) => {
+                        Some(score::sum(*weights, text.unwrap_or(Score::ZERO), vector.unwrap_or(Score::ZERO)))
+                    }
+                }
+            }
+        }
+    }
+
+    fn text_score(&self, query: &TextQuery, document: &Analyzed) -> Option<Score> {
+        let frequencies = frequencies(query, document);
+        let length = document.tokens.len() as u32;
+        let units = frequencies.iter().map(|(&term, &tf)| self.bm25.units(term, tf, length)).sum();
+        (!frequencies.is_empty()).then(|| score::text(units))
+    }
+}
+
+fn vector_score(query: &[f32], document: &Analyzed) -> Option<Score> {
+    document.document.vector.as_ref().map(|vector| score::vector(query, vector))
+}
+
+/// The first `limit` keys, in rank order, of all that it was given.
+#[derive(Clone, Debug)]
+struct Best {
+    limit: usize,
+    keys: BTreeSet<RankKey>,
+}
+
+impl Best {
+    fn new(limit: u32) -> Self {
+        Self { limit: limit as usize, keys: BTreeSet::new() }
+    }
+
+    fn extend(&mut self, keys: impl IntoIterator<Item = RankKey>) {
+        for key in keys {
+            self.keys.insert(key);
+            if self.keys.len() > self.limit {
+                self.keys.pop_last();
+            }
+        }
+    }
+
+    fn ranks(&self) -> BTreeMap<DocId, u32> {
+        self.keys.iter().map(|key| key.id.clone()).zip(1..).collect()
+    }
+}
