@@ -1,0 +1,329 @@
+//! Small, nasty writes and searches. Few ids, few words and few distinct vectors make rewrites and
+//! ties the rule rather than the exception.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_model::{
+    AttributeKind, Change, DocId, Document, Filter, Include, Match, Metric, Pattern, Query, RankKey, Ranking,
+    Rrf, Schema, Score, Search, TextQuery, Value, Weights, Write, analyzer,
+};
+
+use crate::dice::{Dice, Zipf};
+
+/// Commonest first. Several are prefixes of others, and some differ only before analysis.
+const WORDS: [&str; 28] = [
+    "the",
+    "bid",
+    "rig",
+    "price",
+    "fixing",
+    "rigged",
+    "rigging",
+    "BID",
+    "draft",
+    "a",
+    "42",
+    "pri",
+    "bids",
+    "e-mail",
+    "café",
+    "CAFE\u{301}",
+    "Straße",
+    "STRASSE",
+    "東京",
+    "京都",
+    "Ωμέγα",
+    "ﬁxing",
+    "½",
+    "z",
+    "zz",
+    "0",
+    "trig",
+    "pneumonoultramicroscopicsilicovolcanoconiosis",
+];
+const SEPARATORS: [&str; 8] = [" ", " ", " ", " ", ", ", "\n", "—", "\0"];
+const WILDCARDS: [&str; 12] =
+    ["rig*", "*ing", "b?d", "pri*e", "*i*", "caf?", "?id*", "z?", "r*g*d", "q*", "bid*", "ω*α"];
+const KEYWORDS: [&str; 6] = ["m1", "m2", "m3", "", "m10", "ünï"];
+const INTEGERS: [i64; 9] = [0, 1, 2, 3, 5, 9, -1, i64::MIN, i64::MAX];
+const ATTRIBUTES: [(&str, AttributeKind); 4] = [
+    ("matter", AttributeKind::Keyword),
+    ("custodian", AttributeKind::Keyword),
+    ("date", AttributeKind::Integer),
+    ("privileged", AttributeKind::Boolean),
+];
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// How many different ids there are.
+    pub ids: u64,
+    pub changes_per_write: u64,
+    /// The length of the one text in a hundred that is enormous.
+    pub enormous_words: u64,
+}
+
+impl Limits {
+    /// Cheap enough to simulate many thousands of times.
+    pub const SMALL: Limits = Limits { ids: 40, changes_per_write: 8, enormous_words: 200 };
+    /// Enough documents to fill blocks of postings, and lengths that overflow 16 bits.
+    pub const LARGE: Limits = Limits { ids: 3_000, changes_per_write: 600, enormous_words: 70_000 };
+}
+
+/// Its writes and searches are already admitted by its schema.
+#[derive(Clone, Debug)]
+pub struct Adversary {
+    dice: Dice,
+    schema: Schema,
+    limits: Limits,
+    words: Zipf,
+    /// Seeds the few texts and vectors that keep coming back.
+    favourites: u64,
+}
+
+impl Adversary {
+    /// The seed also picks the schema, which always has vectors.
+    pub fn new(seed: u64) -> Self {
+        Self::with_limits(seed, Limits::SMALL)
+    }
+
+    pub fn with_limits(seed: u64, limits: Limits) -> Self {
+        let mut dice = Dice::new(&[seed]);
+        let schema = Schema {
+            dimensions: Some(*dice.pick(&[1, 2, 3, 8, 16, 17, 33, 64, 70])),
+            metric: *dice.pick(&[Metric::Dot, Metric::Cosine]),
+            attributes: ATTRIBUTES.map(|(name, kind)| (name.to_owned(), kind)).into(),
+            cluster_by: dice
+                .pick(&[None, Some("matter"), Some("matter"), Some("date"), Some("privileged")])
+                .map(str::to_owned),
+        };
+        Self { favourites: dice.roll(), dice, schema, limits, words: Zipf::new(WORDS.len() as u64, 2.0) }
+    }
+
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// For the caller's own choices, such as when to merge.
+    pub fn dice(&mut self) -> &mut Dice {
+        &mut self.dice
+    }
+
+    /// At least one change. A fifth are deletes, of absent ids too.
+    pub fn write(&mut self) -> Write {
+        let size = 1 + self.dice.below(self.limits.changes_per_write);
+        let mut seen = BTreeSet::new();
+        let mut changes = Vec::new();
+        for _ in 0..size {
+            let id = self.id();
+            if seen.insert(id.clone()) {
+                changes.push(if self.dice.percent(20) {
+                    Change::Delete(id)
+                } else {
+                    Change::Upsert(self.document(id))
+                });
+            }
+        }
+        self.schema.admit_write(Write { changes }).expect("the adversary keeps to the limits")
+    }
+
+    /// Any kind of search, with no snapshot.
+    pub fn search(&mut self) -> Search {
+        let mut k = *self.dice.pick(&[1, 1, 2, 3, 3, 5, 10, 10, 30, 200, Search::MAX_K]);
+        let query = self.query();
+        if let Query::Rrf(rrf) = &query {
+            k = k.min(rrf.window);
+        }
+        let mut flag = || self.dice.percent(10);
+        let include = Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag() };
+        let filter = self.dice.percent(50).then(|| self.filter());
+        let after = self.dice.percent(15).then(|| self.key_among(&[]));
+        let search =
+            Search { query, filter, k, snapshot: None, after, count: self.dice.percent(30), include };
+        self.schema.admit_search(search).expect("the adversary keeps to the limits")
+    }
+
+    /// A key for `after` or a cutoff: one of `hits`, one tied with it, or one a bit away from it.
+    pub fn key_among(&mut self, hits: &[RankKey]) -> RankKey {
+        if hits.is_empty() {
+            let score = *self.dice.pick(&[0.0, 0.0, 1.0, 0.5, 0.02, -1.0, 3.0, f32::MAX, f32::MIN]);
+            return RankKey { score: Score::new(score), id: self.id() };
+        }
+        let hit = self.dice.pick(hits).clone();
+        match self.dice.below(6) {
+            0 => RankKey { id: self.id(), ..hit },
+            1 => RankKey { score: Score::new(hit.score.value().next_up()), ..hit },
+            2 => RankKey { score: Score::new(hit.score.value().next_down()), ..hit },
+            _ => hit,
+        }
+    }
+
+    /// Byte order differs from the order of numbers, of letters and of UTF-16 among these.
+    pub fn id(&mut self) -> DocId {
+        let number = self.dice.below(self.limits.ids);
+        let id = match number % 13 {
+            3 => format!("D{number}"),
+            5 => format!("\u{ff5e}{number}"),
+            7 => format!("\u{1f4c4}{number}"),
+            9 => format!("{number:x>width$}", width = DocId::MAX_BYTES),
+            11 => format!("d/{number} ?#%"),
+            _ => format!("d{number}"),
+        };
+        id.into()
+    }
+
+    pub fn text(&mut self) -> String {
+        let (mut dice, length) = match self.dice.below(100) {
+            0..8 => return (*self.dice.pick(&["", " ... "])).to_owned(),
+            8..35 => (self.favourite(), 4),
+            35 => (self.fresh(), self.limits.enormous_words),
+            36..45 => (self.fresh(), self.dice.below(80)),
+            _ => (self.fresh(), 1 + self.dice.below(12)),
+        };
+        // A narrow vocabulary gives high term frequencies.
+        let words = if dice.percent(15) { Zipf::new(3, 1.0) } else { self.words };
+        (0..length).flat_map(|_| [WORDS[words.draw(&mut dice) as usize], *dice.pick(&SEPARATORS)]).collect()
+    }
+
+    /// Not yet scaled. It is the zero vector only under `dot`.
+    pub fn vector(&mut self) -> Vec<f32> {
+        let mut dice = if self.dice.percent(35) { self.favourite() } else { self.fresh() };
+        let size = dice.weighted(&[(1.0, 30), (0.0, 1), (1e-44, 1), (1e-22, 1), (1e-3, 2), (2.8e11, 1)]);
+        let style = dice.below(6);
+        let component = |_| match style {
+            0 => *dice.pick(&[-1.0, -0.0, 0.0, 1.0]),
+            1 => 3.0 + dice.normal() * 1e-6,
+            2 => dice.normal() * dice.pick(&[1.0, 1e-3, 1e-3, 1e-9]),
+            _ => dice.normal(),
+        };
+        let mut vector: Vec<f32> =
+            (0..self.schema.dimensions.unwrap_or(0)).map(component).map(|x| x * size).collect();
+        if self.dice.percent(10) {
+            vector[0] = vector[0].next_up();
+        }
+        if self.schema.metric == Metric::Cosine && vector.iter().all(|&x| x == 0.0) {
+            vector[0] = 1.0;
+        }
+        vector
+    }
+
+    pub fn filter(&mut self) -> Filter {
+        self.filter_within(3)
+    }
+
+    /// Its written form parses back to it.
+    pub fn expression(&mut self) -> Match {
+        self.expression_within(3)
+    }
+
+    fn document(&mut self, id: DocId) -> Document {
+        let mut attributes = BTreeMap::new();
+        for (name, kind) in ATTRIBUTES {
+            if self.dice.percent(80) {
+                attributes.insert(name.to_owned(), self.value(kind));
+            }
+        }
+        Document { id, text: self.text(), vector: self.dice.percent(85).then(|| self.vector()), attributes }
+    }
+
+    fn value(&mut self, kind: AttributeKind) -> Value {
+        match kind {
+            AttributeKind::Keyword => Value::Keyword((*self.dice.pick(&KEYWORDS)).to_owned()),
+            AttributeKind::Integer => Value::Integer(*self.dice.pick(&INTEGERS)),
+            AttributeKind::Boolean => Value::Boolean(self.dice.percent(30)),
+        }
+    }
+
+    fn query(&mut self) -> Query {
+        match self.dice.below(10) {
+            0 => Ranking::Listing.into(),
+            1..4 => Ranking::Text(self.text_query()).into(),
+            4..6 => Ranking::Vector(self.vector()).into(),
+            6..8 => {
+                let mut weight = || *self.dice.pick(&[1.0, 1.0, 0.3, 7.5, 1e-30, Weights::MAX]);
+                let weights = Weights { text: weight(), vector: weight() };
+                Ranking::Sum { text: self.text_query(), vector: self.vector(), weights }.into()
+            }
+            _ => Query::Rrf(Rrf {
+                text: self.text_query(),
+                vector: self.vector(),
+                window: *self.dice.pick(&[1, 2, 5, 10, 50, Rrf::DEFAULT_WINDOW, Rrf::MAX_WINDOW]),
+                constant: *self.dice.pick(&[0, 1, Rrf::DEFAULT_CONSTANT, Rrf::MAX_CONSTANT]),
+            }),
+        }
+    }
+
+    fn text_query(&mut self) -> TextQuery {
+        let length = *self.dice.pick(&[0, 1, 1, 1, 2, 2, 2, 3, 3, 5, 12, 40]);
+        let words: Vec<&str> = (0..length).map(|_| self.query_word()).collect();
+        TextQuery::new(&words.join(" "))
+    }
+
+    fn query_word(&mut self) -> &'static str {
+        if self.dice.percent(5) { "absent" } else { WORDS[self.words.draw(&mut self.dice) as usize] }
+    }
+
+    fn filter_within(&mut self, depth: u32) -> Filter {
+        match self.dice.below(if depth == 0 { 7 } else { 11 }) {
+            0..4 => {
+                let (name, kind) = ATTRIBUTES[self.dice.weighted(&[(0, 3), (1, 1), (2, 1), (3, 1)])];
+                let values =
+                    (0..*self.dice.pick(&[0, 1, 1, 1, 1, 2, 3, 4])).map(|_| self.value(kind)).collect();
+                Filter::In { attribute: name.to_owned(), values }
+            }
+            4 => {
+                let (a, b) = (*self.dice.pick(&INTEGERS), *self.dice.pick(&INTEGERS));
+                let (min, max) = if self.dice.percent(90) { (a.min(b), a.max(b)) } else { (a, b) };
+                Filter::Range { attribute: "date".to_owned(), min, max }
+            }
+            5..7 => Filter::Match(self.expression()),
+            7 => Filter::Not(Box::new(self.filter_within(depth - 1))),
+            choice => {
+                let parts = (0..*self.dice.pick(&[0, 1, 2, 2, 2, 3]))
+                    .map(|_| self.filter_within(depth - 1))
+                    .collect();
+                if choice == 8 { Filter::And(parts) } else { Filter::Or(parts) }
+            }
+        }
+    }
+
+    fn expression_within(&mut self, depth: u32) -> Match {
+        match self.dice.below(if depth == 0 { 1 } else { 7 }) {
+            0..4 => self.located(depth.min(2)),
+            4 => Match::Not(Box::new(self.expression_within(depth - 1))),
+            choice => {
+                let parts = (0..2 + self.dice.below(2)).map(|_| self.expression_within(depth - 1)).collect();
+                if choice == 5 { Match::And(parts) } else { Match::Or(parts) }
+            }
+        }
+    }
+
+    /// An expression that may be a side of W/n.
+    fn located(&mut self, depth: u32) -> Match {
+        match self.dice.below(if depth == 0 { 1 } else { 6 }) {
+            0..3 => Match::Phrase(
+                (0..*self.dice.pick(&[1, 1, 1, 2, 2, 3])).flat_map(|_| self.patterns()).collect(),
+            ),
+            3 => Match::Or(vec![self.located(depth - 1), self.located(depth - 1)]),
+            _ => Match::Near {
+                left: Box::new(self.located(depth - 1)),
+                right: Box::new(self.located(depth - 1)),
+                distance: *self.dice.pick(&[1, 1, 2, 3, 5, 12]),
+            },
+        }
+    }
+
+    fn patterns(&mut self) -> Vec<Pattern> {
+        if self.dice.percent(25) {
+            return vec![Pattern::Wildcard((*self.dice.pick(&WILDCARDS)).to_owned())];
+        }
+        analyzer::tokens(self.query_word()).into_iter().map(Pattern::Term).collect()
+    }
+
+    fn favourite(&mut self) -> Dice {
+        Dice::new(&[self.favourites, self.dice.below(4)])
+    }
+
+    fn fresh(&mut self) -> Dice {
+        Dice::new(&[self.dice.roll()])
+    }
+}

@@ -1,0 +1,16 @@
+//! Seeded documents and searches. The same seed gives the same bits on every machine.
+//!
+//! - [`Corpus`] is large and statistically lifelike, for benchmarks. Any slice of it can be made alone.
+//! - [`Adversary`] is small and nasty, for property tests and the simulation.
+//! - [`litigation`] is readable, for the demo.
+
+mod adversary;
+mod dice;
+pub mod litigation;
+mod mix;
+mod synthetic;
+
+pub use adversary::{Adversary, Limits};
+pub use dice::Dice;
+pub use mix::{Class, Kind, Mix};
+pub use synthetic::{Corpus, Settings, Shape};

@@ -1,0 +1,126 @@
+//! The searches that a day of review sends to a [`Corpus`].
+
+use std::fmt;
+
+use tideline_model::{Filter, Query, Ranking, Rrf, Search, TextQuery, Weights};
+
+use crate::synthetic::{Purpose, STOP_WORDS, WINNING_TOPIC, matter_name, spell};
+use crate::{Corpus, Dice, Shape};
+
+/// How many words a query has, and the weight of that.
+const QUERY_WORDS: [(u32, u32); 5] = [(1, 10), (2, 35), (3, 25), (5, 20), (12, 10)];
+
+/// Shares of the traffic, as (choice, weight).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mix {
+    pub kinds: Vec<(Kind, u32)>,
+    pub depths: Vec<(u32, u32)>,
+    pub in_one_matter_percent: u32,
+}
+
+impl Default for Mix {
+    fn default() -> Self {
+        Self {
+            kinds: vec![(Kind::Text, 50), (Kind::Vector, 30), (Kind::Sum, 10), (Kind::Rrf, 10)],
+            depths: vec![(10, 80), (100, 15), (1_000, 3), (10_000, 2)],
+            in_one_matter_percent: 50,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Text,
+    Vector,
+    Sum,
+    Rrf,
+}
+
+/// Searches of one class cost about the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Class {
+    pub kind: Kind,
+    pub k: u32,
+    pub in_one_matter: bool,
+}
+
+impl Corpus {
+    /// The `number`-th search of a mix. Big matters and common topics are also the most searched.
+    /// A corpus without vectors gets text searches only.
+    pub fn search(&self, mix: &Mix, number: u64) -> (Class, Search) {
+        let mut dice = self.dice(Purpose::Search, number);
+        let kind = if self.settings.dimensions == 0 { Kind::Text } else { dice.weighted(&mix.kinds) };
+        let k = dice.weighted(&mix.depths);
+        let class = Class { kind, k, in_one_matter: dice.percent(mix.in_one_matter_percent.into()) };
+        let mut search = Search::top(k, self.query(class, &mut dice));
+        search.filter = class.in_one_matter.then(|| Filter::In {
+            attribute: "matter".to_owned(),
+            values: vec![matter_name(self.matters.draw(&mut dice))],
+        });
+        (class, search)
+    }
+
+    fn query(&self, class: Class, dice: &mut Dice) -> Query {
+        let topic = match self.settings.shape {
+            Shape::Plain | Shape::Hard => self.topics.draw(dice),
+            Shape::WinnersLast | Shape::WinnersInOneMatter => WINNING_TOPIC,
+        };
+        let text = self.query_text(topic, dice);
+        let mut vector = || self.vector(topic, dice).expect("the corpus has vectors");
+        match class.kind {
+            Kind::Text => Ranking::Text(text).into(),
+            Kind::Vector => Ranking::Vector(vector()).into(),
+            // A good text score is about 10, and a good cosine leads the field by about 0.3.
+            Kind::Sum => {
+                Ranking::Sum { text, vector: vector(), weights: Weights { text: 0.03, vector: 1.0 } }.into()
+            }
+            Kind::Rrf => {
+                let window = class.k.max(Rrf::DEFAULT_WINDOW);
+                Query::Rrf(Rrf { text, vector: vector(), window, constant: Rrf::DEFAULT_CONSTANT })
+            }
+        }
+    }
+
+    /// The first word is of the topic. Of the others half are, and a fifth are stop words.
+    fn query_text(&self, topic: u64, dice: &mut Dice) -> TextQuery {
+        let mut text = String::new();
+        spell(self.topic_word(topic, dice), &mut text);
+        for _ in 1..dice.weighted(&QUERY_WORDS) {
+            let word = match dice.below(10) {
+                0..5 => self.topic_word(topic, dice),
+                5..8 => STOP_WORDS + self.words.draw(dice),
+                _ => self.words.draw(dice) % STOP_WORDS,
+            };
+            spell(word, &mut text);
+        }
+        TextQuery::new(&text)
+    }
+}
+
+impl Kind {
+    pub const ALL: [Kind; 4] = [Kind::Text, Kind::Vector, Kind::Sum, Kind::Rrf];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Kind::Text => "text",
+            Kind::Vector => "vector",
+            Kind::Sum => "sum",
+            Kind::Rrf => "rrf",
+        }
+    }
+}
+
+impl std::str::FromStr for Kind {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::ALL.into_iter().find(|kind| kind.name() == name).ok_or("expected text, vector, sum or rrf")
+    }
+}
+
+impl fmt::Display for Class {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let scope = if self.in_one_matter { "one matter" } else { "everywhere" };
+        f.pad(&format!("{:<6} k={:<6} {scope}", self.kind.name(), self.k))
+    }
+}

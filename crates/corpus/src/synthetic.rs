@@ -1,0 +1,260 @@
+//! A corpus in which each document is a function of the settings and its own number.
+//!
+//! A document has a topic. The topic gives it some of its words and the centre of its embedding,
+//! so text and vector rankings agree in part, as they do in real mail.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tideline_model::{AttributeKind, Change, DocId, Document, Metric, Schema, Value, Write, score};
+
+use crate::dice::{Dice, Zipf};
+
+const VOCABULARY: u64 = 500_000;
+const TOPICS: u64 = 512;
+const WORDS_PER_TOPIC: u64 = 200;
+/// The commonest words belong to no topic.
+pub(crate) const STOP_WORDS: u64 = 100;
+const TOPICAL_WORDS_PERCENT: u64 = 15;
+const MATTERS: u64 = 200;
+const CUSTODIANS: u64 = 1_000;
+/// Days since 1970: ten years from 2010.
+const DATES: Range<u64> = 14_610..18_262;
+/// Only the winners of a lopsided [`Shape`] have this topic.
+pub(crate) const WINNING_TOPIC: u64 = TOPICS;
+/// It holds 2% of the documents.
+const WINNING_MATTER: u64 = 8;
+
+/// What a sequence of dice is for, so that no two uses share one.
+pub(crate) enum Purpose {
+    Centre,
+    Mean,
+    TopicWord,
+    Document,
+    Family,
+    Revision,
+    Search,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settings {
+    pub seed: u64,
+    pub documents: u64,
+    /// 0 for a corpus without vectors.
+    pub dimensions: u32,
+    /// The mean length of a text. Lengths are log-normal.
+    pub words: u32,
+    pub shape: Shape,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { seed: 1, documents: 1_000_000, dimensions: 768, words: 200, shape: Shape::Plain }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    /// Unit vectors under `cosine`; a tenth of the documents are copies.
+    Plain,
+    /// Under `dot`: a large common mean, outsize dimensions and uneven lengths; half are copies.
+    Hard,
+    /// Every search is about a topic that only the last 2% of the documents have.
+    WinnersLast,
+    /// Every search is about a topic that only one matter has.
+    WinnersInOneMatter,
+}
+
+impl std::str::FromStr for Shape {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name {
+            "plain" => Ok(Self::Plain),
+            "hard" => Ok(Self::Hard),
+            "winners-last" => Ok(Self::WinnersLast),
+            "winners-in-one-matter" => Ok(Self::WinnersInOneMatter),
+            _ => Err("expected plain, hard, winners-last or winners-in-one-matter"),
+        }
+    }
+}
+
+/// Its documents and searches are what a client sends: they are not yet admitted.
+#[derive(Clone, Debug)]
+pub struct Corpus {
+    pub(crate) settings: Settings,
+    pub(crate) words: Zipf,
+    pub(crate) topics: Zipf,
+    pub(crate) matters: Zipf,
+    topic_words: Zipf,
+    custodians: Zipf,
+    families: Zipf,
+    /// For each topic, the common mean included.
+    centres: Vec<Vec<f32>>,
+}
+
+impl Corpus {
+    /// The attribute that says which [`Corpus::revision`] a document is. Originals lack it.
+    pub const REVISION: &str = "revision";
+    const MAX_REVISABLE: u64 = 2_048;
+
+    pub fn new(settings: Settings) -> Self {
+        let mut corpus = Self {
+            settings,
+            words: Zipf::new(VOCABULARY, 1.5),
+            topics: Zipf::new(TOPICS, 20.0),
+            matters: Zipf::new(MATTERS, 1.0),
+            topic_words: Zipf::new(WORDS_PER_TOPIC, 3.0),
+            custodians: Zipf::new(CUSTODIANS, 5.0),
+            families: Zipf::new(
+                settings.documents / 50,
+                if settings.shape == Shape::Hard { 1.0 } else { 30.0 },
+            ),
+            centres: Vec::new(),
+        };
+        corpus.centres = (0..=TOPICS).map(|topic| corpus.centre(topic)).collect();
+        corpus
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.settings
+    }
+
+    pub fn schema(&self) -> Schema {
+        use AttributeKind::*;
+        let attributes = [
+            ("matter", Keyword),
+            ("custodian", Keyword),
+            ("date", Integer),
+            ("privileged", Boolean),
+            (Self::REVISION, Integer),
+        ];
+        Schema {
+            dimensions: Some(self.settings.dimensions).filter(|&dimensions| dimensions > 0),
+            metric: if self.settings.shape == Shape::Hard { Metric::Dot } else { Metric::Cosine },
+            attributes: attributes.map(|(name, kind)| (name.to_owned(), kind)).into(),
+            cluster_by: Some("matter".to_owned()),
+        }
+    }
+
+    /// Ids ascend with numbers.
+    pub fn id(number: u64) -> DocId {
+        format!("DOC-{number:010}").into()
+    }
+
+    pub fn document(&self, number: u64) -> Document {
+        self.compose(number, self.dice(Purpose::Document, number))
+    }
+
+    pub fn write(&self, numbers: Range<u64>) -> Write {
+        Write { changes: numbers.map(|number| Change::Upsert(self.document(number))).collect() }
+    }
+
+    /// New content for one of the [revisable](Self::is_revisable) documents. `revision` is below 2^63.
+    pub fn revision(&self, revision: u64) -> Document {
+        let mut dice = self.dice(Purpose::Revision, revision);
+        let stride = self.revisable_stride();
+        let number = dice.below(self.settings.documents.div_ceil(stride)) * stride;
+        let mut document = self.compose(number, dice);
+        document.attributes.insert(Self::REVISION.to_owned(), Value::Integer(revision as i64));
+        document
+    }
+
+    /// Revisions touch a few thousand documents, spread evenly, so that a checker can list them all.
+    pub fn is_revisable(&self, number: u64) -> bool {
+        number.is_multiple_of(self.revisable_stride())
+    }
+
+    fn revisable_stride(&self) -> u64 {
+        self.settings.documents.div_ceil(Self::MAX_REVISABLE).max(1)
+    }
+
+    pub(crate) fn dice(&self, purpose: Purpose, number: u64) -> Dice {
+        Dice::new(&[self.settings.seed, purpose as u64, number])
+    }
+
+    fn compose(&self, number: u64, mut dice: Dice) -> Document {
+        let Settings { shape, documents, .. } = self.settings;
+        let matter = self.matters.draw(&mut dice);
+        let attributes = self.attributes(matter, &mut dice);
+        let is_winner = match shape {
+            Shape::Plain | Shape::Hard => false,
+            Shape::WinnersLast => number >= documents - documents / 50,
+            Shape::WinnersInOneMatter => matter == WINNING_MATTER,
+        };
+        if dice.percent(if shape == Shape::Hard { 50 } else { 10 }) {
+            dice = self.dice(Purpose::Family, self.families.draw(&mut dice));
+        }
+        let topic = if is_winner { WINNING_TOPIC } else { self.topics.draw(&mut dice) };
+        let text = self.text(topic, &mut dice);
+        Document { id: Self::id(number), text, vector: self.vector(topic, &mut dice), attributes }
+    }
+
+    fn attributes(&self, matter: u64, dice: &mut Dice) -> BTreeMap<String, Value> {
+        let attributes = [
+            ("matter", matter_name(matter)),
+            ("custodian", Value::Keyword(format!("c{:03}", self.custodians.draw(dice)))),
+            ("date", Value::Integer((DATES.start + dice.below(DATES.end - DATES.start)) as i64)),
+            ("privileged", Value::Boolean(dice.percent(3))),
+        ];
+        attributes.map(|(name, value)| (name.to_owned(), value)).into()
+    }
+
+    fn text(&self, topic: u64, dice: &mut Dice) -> String {
+        let length = (self.settings.words as f32 * dice.log_normal(1.0)).round() as usize;
+        let mut text = String::with_capacity(length * 6);
+        for _ in 0..length {
+            let is_topical = dice.percent(TOPICAL_WORDS_PERCENT);
+            spell(if is_topical { self.topic_word(topic, dice) } else { self.words.draw(dice) }, &mut text);
+        }
+        text
+    }
+
+    /// Topics take their words from the middle of the vocabulary, and so share some.
+    pub(crate) fn topic_word(&self, topic: u64, dice: &mut Dice) -> u64 {
+        let place = topic * WORDS_PER_TOPIC + self.topic_words.draw(dice);
+        10 * STOP_WORDS + self.dice(Purpose::TopicWord, place).below(VOCABULARY / 10)
+    }
+
+    pub(crate) fn vector(&self, topic: u64, dice: &mut Dice) -> Option<Vec<f32>> {
+        let vector: Vec<f32> =
+            self.centres[topic as usize].iter().map(|centre| centre + dice.normal()).collect();
+        if self.settings.shape == Shape::Hard && !vector.is_empty() {
+            let length = dice.log_normal(0.3);
+            return Some(vector.into_iter().map(|x| x * length).collect());
+        }
+        score::to_unit_length(&vector)
+    }
+
+    /// Beside noise of size 1, plain vectors have a cosine of 0.2 across topics and 0.5 within one.
+    fn centre(&self, topic: u64) -> Vec<f32> {
+        let (mut common, mut own) = (self.dice(Purpose::Mean, 0), self.dice(Purpose::Centre, topic));
+        let component = |dimension| {
+            let (mean, spread) = match self.settings.shape {
+                Shape::Hard if dimension % 128 == 5 => (30.0, 4.0),
+                Shape::Hard => (2.0, 0.77),
+                _ => (0.63, 0.77),
+            };
+            mean * common.normal() + spread * own.normal()
+        };
+        (0..self.settings.dimensions).map(component).collect()
+    }
+}
+
+pub(crate) fn matter_name(matter: u64) -> Value {
+    Value::Keyword(format!("m{matter:03}"))
+}
+
+/// Appends the word of this rank, and a space. Commoner words have fewer syllables.
+pub(crate) fn spell(mut rank: u64, text: &mut String) {
+    const CONSONANTS: &[u8; 16] = b"bcdfghklmnprstvz";
+    const VOWELS: &[u8; 4] = b"aeio";
+    loop {
+        text.push(char::from(CONSONANTS[(rank % 16) as usize]));
+        text.push(char::from(VOWELS[(rank / 16 % 4) as usize]));
+        if rank < 64 {
+            return text.push(' ');
+        }
+        rank = rank / 64 - 1;
+    }
+}

@@ -1,0 +1,85 @@
+use std::collections::BTreeMap;
+
+use tideline_corpus::{Adversary, Corpus, Kind, Mix, Settings, Shape};
+use tideline_model::{Digest, Match, Search, Snapshot, Value};
+use tideline_reference::History;
+
+fn corpus(shape: Shape) -> Corpus {
+    Corpus::new(Settings { documents: 5_000, dimensions: 256, words: 40, shape, ..Settings::default() })
+}
+
+fn loaded(corpus: &Corpus) -> History {
+    let mut history = History::default();
+    let write = corpus.schema().admit_write(corpus.write(0..corpus.settings().documents)).unwrap();
+    history.apply(Snapshot(1), &write);
+    history
+}
+
+/// Machines that share a load must agree on every bit, and figures must stay comparable.
+#[test]
+fn the_corpus_is_frozen() {
+    let digests = [Shape::Plain, Shape::Hard, Shape::WinnersLast, Shape::WinnersInOneMatter]
+        .map(|shape| corpus(shape).write(4_800..5_000).digest());
+    assert_eq!(format!("{:?}", Digest::of_set(digests)), "1469717bb61c");
+}
+
+#[test]
+fn documents_repeat_and_matters_are_uneven() {
+    let history = loaded(&corpus(Shape::Plain));
+    let (mut texts, mut matters) = (BTreeMap::new(), BTreeMap::new());
+    for version in history.live(Snapshot(1)) {
+        *texts.entry(&version.document.text).or_insert(0) += 1;
+        *matters.entry(&version.document.attributes["matter"]).or_insert(0) += 1;
+    }
+    assert!((4_400..4_700).contains(&texts.len()), "{} distinct texts", texts.len());
+    assert!(matters[&Value::Keyword("m000".into())] > 50 * matters.values().min().unwrap());
+}
+
+#[test]
+fn lopsided_corpora_put_their_winners_together() {
+    let mix = Mix { kinds: vec![(Kind::Vector, 1)], depths: vec![(10, 1)], in_one_matter_percent: 0 };
+    let winners = |corpus: Corpus| {
+        let search = corpus.schema().admit_search(corpus.search(&mix, 0).1).unwrap();
+        let history = loaded(&corpus);
+        let hits = history.search(&search, Snapshot(1)).hits;
+        hits.iter().map(|hit| history.document(&hit.id, Snapshot(1)).unwrap().clone()).collect::<Vec<_>>()
+    };
+    assert!(winners(corpus(Shape::WinnersLast)).iter().all(|winner| winner.id >= Corpus::id(4_900)));
+    let winners = winners(corpus(Shape::WinnersInOneMatter));
+    assert!(winners.iter().all(|winner| winner.attributes["matter"] == winners[0].attributes["matter"]));
+}
+
+#[test]
+fn the_default_mix_has_its_stated_shares() {
+    let corpus = corpus(Shape::Plain);
+    let classes: Vec<_> = (0..10_000).map(|number| corpus.search(&Mix::default(), number).0).collect();
+    let near = |count: usize, expected: usize| count.abs_diff(expected) < expected / 5;
+    assert!(near(classes.iter().filter(|class| class.kind == Kind::Vector).count(), 3_000));
+    assert!(near(classes.iter().filter(|class| class.k == 10_000).count(), 200));
+    assert!(near(classes.iter().filter(|class| class.in_one_matter).count(), 5_000));
+}
+
+#[test]
+fn the_adversary_often_ties_across_the_last_place() {
+    let (mut answered, mut tied) = (0, 0);
+    for seed in 0..200 {
+        let (mut adversary, mut history) = (Adversary::new(seed), History::default());
+        (1..=20).for_each(|number| history.apply(Snapshot(number), &adversary.write()));
+        for _ in 0..20 {
+            let search = adversary.search();
+            let k = search.k as usize;
+            let hits = history.search(&Search { k: search.k + 1, ..search }, Snapshot(20)).hits;
+            answered += usize::from(!hits.is_empty());
+            tied += usize::from(hits.len() > k && hits[k].score == hits[k - 1].score);
+        }
+    }
+    assert!(answered > 2_400 && tied > 400, "of 4,000 searches {answered} had hits and {tied} tied");
+}
+
+#[test]
+fn written_expressions_parse_back() {
+    let mut adversary = Adversary::new(1);
+    for expression in (0..5_000).map(|_| adversary.expression()) {
+        assert_eq!(Match::parse(&expression.to_string()), Ok(expression));
+    }
+}
