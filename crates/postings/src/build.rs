@@ -1,0 +1,81 @@
+//! Inverts texts: numbers the terms, then sorts all tokens by term with one counting sort.
+
+use foldhash::HashMap;
+use tideline_model::analyzer;
+
+use crate::list::Draft;
+use crate::postings::Writer;
+
+/// The index of the texts, whose ordinals are their places. A document without text is `""`.
+pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
+    let mut tokens = Tokens::default();
+    texts.into_iter().for_each(|text| tokens.add(text));
+    let (places, starts) = tokens.places_by_term();
+    let mut terms: Vec<(Box<str>, u32)> = tokens.numbers.into_iter().collect();
+    terms.sort_unstable();
+
+    let mut writer = Writer::new(tokens.lengths);
+    let mut draft = Draft::default();
+    for (term, number) in &terms {
+        fill(&mut draft, &places[starts[*number as usize]..starts[*number as usize + 1]]);
+        writer.add(term.as_bytes(), &draft);
+    }
+    writer.finish()
+}
+
+#[derive(Clone, Copy, Default)]
+struct Place {
+    ordinal: u32,
+    position: u32,
+}
+
+#[derive(Default)]
+struct Tokens {
+    numbers: HashMap<Box<str>, u32>,
+    /// The term number of every token of every text.
+    stream: Vec<u32>,
+    lengths: Vec<u32>,
+}
+
+impl Tokens {
+    fn add(&mut self, text: &str) {
+        let start = self.stream.len();
+        analyzer::for_each_token(text, |token, _| {
+            let number = self.numbers.get(token).copied().unwrap_or_else(|| {
+                let number = self.numbers.len() as u32;
+                self.numbers.insert(token.into(), number);
+                number
+            });
+            self.stream.push(number);
+        });
+        self.lengths.push(u32::try_from(self.stream.len() - start).expect("a text is under 4 GiB"));
+    }
+
+    /// Term `n` occurs at `places[starts[n]..starts[n + 1]]`, in ascending order.
+    fn places_by_term(&self) -> (Vec<Place>, Vec<usize>) {
+        let mut starts = vec![0; self.numbers.len() + 1];
+        self.stream.iter().for_each(|&number| starts[number as usize + 1] += 1);
+        (1..starts.len()).for_each(|number| starts[number] += starts[number - 1]);
+
+        let mut free = starts.clone();
+        let mut places = vec![Place::default(); self.stream.len()];
+        let mut stream = self.stream.iter();
+        for (ordinal, &length) in (0..).zip(&self.lengths) {
+            for (position, &number) in (0..length).zip(&mut stream) {
+                places[free[number as usize]] = Place { ordinal, position };
+                free[number as usize] += 1;
+            }
+        }
+        (places, starts)
+    }
+}
+
+fn fill(draft: &mut Draft, places: &[Place]) {
+    draft.clear();
+    for posting in places.chunk_by(|a, b| a.ordinal == b.ordinal) {
+        draft.ordinals.push(posting[0].ordinal);
+        draft.frequencies.push(posting.len() as u32);
+        draft.gaps.push(posting[0].position);
+        draft.gaps.extend(posting.windows(2).map(|pair| pair[1].position - pair[0].position - 1));
+    }
+}

@@ -1,0 +1,168 @@
+//! One query term's walk through its list, a window at a time.
+
+use std::ops::Range;
+
+use tideline_model::score::{Bm25, UNITS_PER_POINT};
+
+use crate::list::{BLOCK, BLOCKS_PER_GROUP, Block, List};
+use crate::postings::Lengths;
+use crate::{DocSet, Scored};
+
+/// A window that spans more blocks than this is bounded by their groups, which is looser but quicker.
+const MOST_BLOCKS_BOUNDED_SINGLY: usize = 8;
+
+pub struct Cursor<'a> {
+    list: List<'a>,
+    block: Block<'a>,
+    formula: Formula<'a>,
+    window: Range<u32>,
+    /// The blocks that may hold an ordinal of the window.
+    blocks: Range<usize>,
+    /// The term adds no more than this to a document of the window.
+    pub bound: u64,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(list: List<'a>, formula: Formula<'a>) -> Self {
+        Self { list, block: Block::new(list), formula, window: 0..0, blocks: 0..0, bound: 0 }
+    }
+
+    pub fn postings(&self) -> usize {
+        self.list.postings()
+    }
+
+    /// Moves to a window that is not empty. False if the term surely does not occur in it.
+    pub fn enter(&mut self, window: Range<u32>) -> bool {
+        let first = self.list.find_block(window.start, self.blocks.end.saturating_sub(1));
+        let blocks = first..self.list.blocks().min(self.list.find_block(window.end - 1, first) + 1);
+        if blocks != self.blocks {
+            self.bound = self.bound_of(blocks.clone());
+        }
+        (self.window, self.blocks) = (window, blocks);
+        if self.blocks.len() != 1 {
+            return !self.blocks.is_empty();
+        }
+        // A rare term's block spans many windows, and most of them hold none of its postings.
+        self.block.load(first);
+        self.block.rank(self.window.start) < self.block.rank(self.window.end)
+    }
+
+    fn bound_of(&self, blocks: Range<usize>) -> u64 {
+        let bound = if blocks.len() <= MOST_BLOCKS_BOUNDED_SINGLY {
+            blocks.map(|block| self.block_bound(block)).max()
+        } else {
+            let groups = blocks.start / BLOCKS_PER_GROUP..blocks.end.div_ceil(BLOCKS_PER_GROUP);
+            groups
+                .map(|group| self.list.group_frontier(group).bound(self.formula.bm25, self.formula.term))
+                .max()
+        };
+        bound.unwrap_or(0)
+    }
+
+    fn block_bound(&self, block: usize) -> u64 {
+        self.list.block_frontier(block).bound(self.formula.bm25, self.formula.term)
+    }
+
+    /// Visits the window's allowed postings with their units, but skips blocks bounded below `least`.
+    #[inline]
+    pub fn score(
+        &mut self,
+        allowed: &DocSet,
+        least: u64,
+        batch: &mut Batch,
+        mut visit: impl FnMut(u32, u64),
+    ) {
+        for index in self.blocks.clone() {
+            if least > 0 && self.blocks.len() > 1 && self.block_bound(index) < least {
+                continue;
+            }
+            self.block.load(index);
+            let part = self.block.rank(self.window.start)..self.block.rank(self.window.end);
+            let (ordinals, frequencies) = self.block.postings();
+            let (mut ordinals, mut frequencies) = (&ordinals[part.clone()], &frequencies[part]);
+            if !allowed.is_range() {
+                let mut kept = 0;
+                for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
+                    (batch.ordinals[kept], batch.frequencies[kept]) = (ordinal, frequency);
+                    kept += usize::from(allowed.contains(ordinal));
+                }
+                (ordinals, frequencies) = (&batch.ordinals[..kept], &batch.frequencies[..kept]);
+            }
+            let units = self.formula.units(ordinals, frequencies, &mut batch.parts);
+            ordinals.iter().zip(units).for_each(|(&ordinal, units)| visit(ordinal, units));
+        }
+    }
+
+    /// Adds the term's units to those of the candidates, which ascend, that hold it.
+    pub fn add_to(&mut self, mut candidates: &mut [Scored], batch: &mut Batch) {
+        let mut index = self.blocks.start;
+        while let Some(first) = candidates.first() {
+            index = self.list.find_block(first.ordinal, index);
+            if index == self.list.blocks() {
+                return;
+            }
+            self.block.load(index);
+            let last = self.list.last_ordinal(index);
+            let (mut passed, mut held) = (0, 0);
+            for candidate in candidates.iter().take_while(|candidate| candidate.ordinal <= last) {
+                let rank = self.block.rank(candidate.ordinal);
+                (batch.ordinals[held], batch.frequencies[held]) = (candidate.ordinal, rank as u32);
+                batch.owners[held] = passed;
+                held += usize::from(self.block.ordinals().get(rank) == Some(&candidate.ordinal));
+                passed += 1;
+            }
+            if held > 0 {
+                let frequencies = self.block.postings().1;
+                batch.frequencies[..held].iter_mut().for_each(|rank| *rank = frequencies[*rank as usize]);
+                let units =
+                    self.formula.units(&batch.ordinals[..held], &batch.frequencies[..held], &mut batch.parts);
+                batch.owners.iter().zip(units).for_each(|(&owner, units)| candidates[owner].units += units);
+            }
+            candidates = &mut candidates[passed..];
+        }
+    }
+}
+
+/// Room for one block's postings, and for the one more that a branchless filter writes and drops.
+pub struct Batch {
+    ordinals: [u32; BLOCK + 1],
+    frequencies: [u32; BLOCK + 1],
+    owners: [usize; BLOCK + 1],
+    parts: [f32; BLOCK],
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        Self { ordinals: [0; _], frequencies: [0; _], owners: [0; _], parts: [0.0; _] }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Formula<'a> {
+    pub bm25: &'a Bm25,
+    pub term: usize,
+    pub lengths: Lengths<'a>,
+}
+
+impl Formula<'_> {
+    /// [`Bm25::units`] of each posting, in passes that the compiler vectorises. Each lane does the
+    /// same IEEE operations in the same order, and scaling by a power of two is exact in f32 too.
+    #[inline]
+    fn units<'p>(
+        &self,
+        ordinals: &[u32],
+        frequencies: &[u32],
+        parts: &'p mut [f32],
+    ) -> impl Iterator<Item = u64> + use<'p> {
+        let (weight, Bm25 { norm_base, norm_per_token, .. }) = (self.bm25.weights[self.term], self.bm25);
+        let parts = &mut parts[..ordinals.len()];
+        for (part, &ordinal) in parts.iter_mut().zip(ordinals) {
+            *part = self.lengths.get(ordinal) as f32;
+        }
+        for (part, &frequency) in parts.iter_mut().zip(frequencies) {
+            let norm = norm_base + norm_per_token * *part;
+            *part = weight / (1.0 + norm / frequency as f32) * UNITS_PER_POINT as f32;
+        }
+        parts.iter().map(|&part| part as u64)
+    }
+}

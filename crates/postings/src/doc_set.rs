@@ -1,0 +1,220 @@
+//! A set of one segment's documents.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+const WORD_BITS: u32 = u64::BITS;
+
+/// A range of ordinals, perhaps with a bitset that picks some of them.
+///
+/// Cloning and narrowing share the bitset, and every operation costs by the range, not by the
+/// segment. So a search inside one matter pays for that matter alone.
+#[derive(Clone, Debug, Default)]
+pub struct DocSet {
+    bounds: Range<u32>,
+    /// `None` if the set is all of `bounds`.
+    bits: Option<Bits>,
+}
+
+/// Covers at least the set's bounds. Bits outside them mean nothing.
+#[derive(Clone, Debug)]
+struct Bits {
+    first_word: u32,
+    words: Arc<Vec<u64>>,
+}
+
+impl DocSet {
+    pub fn range(range: Range<u32>) -> Self {
+        if range.is_empty() { Self::default() } else { Self { bounds: range, bits: None } }
+    }
+
+    pub fn from_fn(range: Range<u32>, mut holds: impl FnMut(u32) -> bool) -> Self {
+        Self::from_words(range.clone(), |index| {
+            let start = index * WORD_BITS;
+            let ordinals = start.max(range.start)..start.saturating_add(WORD_BITS).min(range.end);
+            ordinals.fold(0, |word, ordinal| word | u64::from(holds(ordinal)) << (ordinal % WORD_BITS))
+        })
+    }
+
+    /// The part of `range` that is set in the words, which are numbered as in [`Self::word`].
+    pub fn from_words(range: Range<u32>, word: impl FnMut(u32) -> u64) -> Self {
+        if range.is_empty() {
+            return Self::default();
+        }
+        let indexes = word_indexes(&range);
+        let bits = Bits { first_word: indexes.start, words: Arc::new(indexes.map(word).collect()) };
+        Self { bounds: range, bits: Some(bits) }
+    }
+
+    /// No member lies outside this range.
+    pub fn bounds(&self) -> Range<u32> {
+        self.bounds.clone()
+    }
+
+    /// Whether the set is known to be all of its bounds.
+    pub fn is_range(&self) -> bool {
+        self.bits.is_none()
+    }
+
+    #[inline]
+    pub fn contains(&self, ordinal: u32) -> bool {
+        self.bounds.contains(&ordinal)
+            && self.unmasked_word(ordinal / WORD_BITS) >> (ordinal % WORD_BITS) & 1 == 1
+    }
+
+    /// Bit `i` says whether ordinal `64 * index + i` is a member.
+    #[inline]
+    pub fn word(&self, index: u32) -> u64 {
+        let below = |ordinal: u32| {
+            let count = ordinal.saturating_sub(index.saturating_mul(WORD_BITS));
+            !u64::MAX.unbounded_shl(count)
+        };
+        let mask = below(self.bounds.end) & !below(self.bounds.start);
+        if mask == 0 { 0 } else { mask & self.unmasked_word(index) }
+    }
+
+    #[inline]
+    fn unmasked_word(&self, index: u32) -> u64 {
+        self.bits.as_ref().map_or(u64::MAX, |bits| bits.words[(index - bits.first_word) as usize])
+    }
+
+    pub fn len(&self) -> u32 {
+        if self.is_range() {
+            return self.bounds.end - self.bounds.start;
+        }
+        word_indexes(&self.bounds).map(|index| self.word(index).count_ones()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.next_from(0).is_none()
+    }
+
+    /// The least member that is at least `ordinal`.
+    pub fn next_from(&self, ordinal: u32) -> Option<u32> {
+        let rest = ordinal.max(self.bounds.start)..self.bounds.end;
+        let mut members = word_indexes(&rest).flat_map(|index| {
+            let passed = rest.start.saturating_sub(index * WORD_BITS);
+            ones(self.word(index) & u64::MAX << passed, index * WORD_BITS)
+        });
+        members.next()
+    }
+
+    /// Ascending.
+    pub fn iter(&self) -> impl Iterator<Item = u32> + use<> {
+        let set = self.clone();
+        word_indexes(&self.bounds).flat_map(move |index| ones(set.word(index), index * WORD_BITS))
+    }
+
+    pub fn within(&self, range: Range<u32>) -> Self {
+        let bounds = self.bounds.start.max(range.start)..self.bounds.end.min(range.end);
+        if bounds.is_empty() { Self::default() } else { Self { bounds, bits: self.bits.clone() } }
+    }
+
+    pub fn and(&self, other: &Self) -> Self {
+        let (this, other) = (self.within(other.bounds()), other.within(self.bounds()));
+        match (this.is_range(), other.is_range()) {
+            (_, true) => this,
+            (true, _) => other,
+            _ => Self::from_words(this.bounds(), |index| this.word(index) & other.word(index)),
+        }
+    }
+
+    pub fn or(&self, other: &Self) -> Self {
+        match (self.bounds.is_empty(), other.bounds.is_empty()) {
+            (_, true) => self.clone(),
+            (true, _) => other.clone(),
+            _ => {
+                let both = self.bounds.start.min(other.bounds.start)..self.bounds.end.max(other.bounds.end);
+                Self::from_words(both, |index| self.word(index) | other.word(index))
+            }
+        }
+    }
+
+    pub fn and_not(&self, other: &Self) -> Self {
+        if other.within(self.bounds()).bounds.is_empty() {
+            return self.clone();
+        }
+        Self::from_words(self.bounds(), |index| self.word(index) & !other.word(index))
+    }
+
+    /// Copies the bitset if it is shared, or if `ordinal` is outside the bounds.
+    pub fn insert(&mut self, ordinal: u32) {
+        if !self.bounds.contains(&ordinal) {
+            *self = self.or(&Self::range(ordinal..ordinal + 1));
+        } else if !self.contains(ordinal) {
+            self.flip(ordinal);
+        }
+    }
+
+    /// Copies the bitset if it is shared.
+    pub fn remove(&mut self, ordinal: u32) {
+        if self.contains(ordinal) {
+            self.flip(ordinal);
+        }
+    }
+
+    fn flip(&mut self, ordinal: u32) {
+        let indexes = word_indexes(&self.bounds);
+        let full = || Bits { first_word: indexes.start, words: Arc::new(vec![u64::MAX; indexes.len()]) };
+        let bits = self.bits.get_or_insert_with(full);
+        let word = &mut Arc::make_mut(&mut bits.words)[(ordinal / WORD_BITS - bits.first_word) as usize];
+        *word ^= 1 << (ordinal % WORD_BITS);
+    }
+}
+
+impl PartialEq for DocSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+/// From ordinals in any order. The bounds are tight.
+impl FromIterator<u32> for DocSet {
+    fn from_iter<I: IntoIterator<Item = u32>>(ordinals: I) -> Self {
+        let ordinals: Vec<u32> = ordinals.into_iter().collect();
+        let (Some(&first), Some(&last)) = (ordinals.iter().min(), ordinals.iter().max()) else {
+            return Self::default();
+        };
+        let mut marks = Marks::new(first..last + 1);
+        marks.set_all(&ordinals);
+        marks.into_set()
+    }
+}
+
+/// A set in the making: a bitset over a fixed range that is nobody else's.
+pub(crate) struct Marks {
+    range: Range<u32>,
+    words: Vec<u64>,
+}
+
+impl Marks {
+    pub fn new(range: Range<u32>) -> Self {
+        Self { words: vec![0; word_indexes(&range).len()], range }
+    }
+
+    /// Ordinals outside the range are ignored.
+    pub fn set_all(&mut self, ordinals: &[u32]) {
+        let first_word = self.range.start / WORD_BITS;
+        for ordinal in ordinals.iter().filter(|ordinal| self.range.contains(ordinal)) {
+            self.words[(ordinal / WORD_BITS - first_word) as usize] |= 1 << (ordinal % WORD_BITS);
+        }
+    }
+
+    pub fn into_set(self) -> DocSet {
+        let bits = Bits { first_word: self.range.start / WORD_BITS, words: Arc::new(self.words) };
+        DocSet { bounds: self.range, bits: Some(bits) }
+    }
+}
+
+fn word_indexes(range: &Range<u32>) -> Range<u32> {
+    if range.is_empty() { 0..0 } else { range.start / WORD_BITS..range.end.div_ceil(WORD_BITS) }
+}
+
+/// The places of a word's set bits, counted from `base`.
+pub(crate) fn ones(mut word: u64, base: u32) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let place = (word != 0).then(|| base + word.trailing_zeros());
+        word &= word.wrapping_sub(1);
+        place
+    })
+}

@@ -1,0 +1,67 @@
+//! What bounds the scores of some postings under any corpus statistics.
+//!
+//! A term's part of a score never falls as its frequency rises or the document's length falls,
+//! rounding included. So whatever the statistics, the best posting is one that no other beats on
+//! both counts: it lies on the Pareto frontier. Lucene calls these pairs impacts.
+//!
+//! Stored as a varint count, then for each pair the frequency and the length as little-endian u16.
+//! A larger length is stored as 65,535, and a frequency of 65,535 is read as the largest there is.
+//! Both raise the bound: an overestimate costs time, an underestimate would lose a hit.
+
+use tideline_model::score::Bm25;
+
+use crate::packing::{put_varint, take, take_varint};
+
+/// Pairs of (frequency, length), ascending in both.
+#[derive(Default)]
+pub struct FrontierBuilder(Vec<(u16, u16)>);
+
+impl FrontierBuilder {
+    #[inline]
+    pub fn add(&mut self, frequency: u32, length: u32) {
+        let narrow = |value| u16::try_from(value).unwrap_or(u16::MAX);
+        let (frequency, length) = (narrow(frequency), narrow(length));
+        let pairs = &mut self.0;
+        if pairs.iter().any(|pair| pair.0 >= frequency && pair.1 <= length) {
+            return;
+        }
+        pairs.retain(|pair| pair.0 > frequency || pair.1 < length);
+        pairs.insert(pairs.partition_point(|pair| pair.0 < frequency), (frequency, length));
+    }
+
+    pub fn add_all(&mut self, other: &Self) {
+        other.0.iter().for_each(|&(frequency, length)| self.add(frequency.into(), length.into()));
+    }
+
+    /// Leaves the builder empty.
+    pub fn drain_into(&mut self, out: &mut Vec<u8>) {
+        put_varint(out, self.0.len() as u64);
+        for (frequency, length) in self.0.drain(..) {
+            out.extend(frequency.to_le_bytes());
+            out.extend(length.to_le_bytes());
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Frontier<'a>(&'a [[u8; 4]]);
+
+impl<'a> Frontier<'a> {
+    #[inline]
+    pub fn take(bytes: &mut &'a [u8]) -> Self {
+        let pairs = take_varint(bytes) as usize;
+        Self(take(bytes, pairs * 4).as_chunks().0)
+    }
+
+    /// No posting that the frontier covers adds more units than this.
+    pub fn bound(self, bm25: &Bm25, term: usize) -> u64 {
+        let units = self.0.iter().map(|&[f0, f1, l0, l1]| {
+            let frequency = match u16::from_le_bytes([f0, f1]) {
+                u16::MAX => u32::MAX,
+                exact => exact.into(),
+            };
+            bm25.units(term, frequency, u16::from_le_bytes([l0, l1]).into())
+        });
+        units.max().unwrap_or(0)
+    }
+}

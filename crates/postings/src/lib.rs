@@ -1,0 +1,24 @@
+//! One segment's inverted index, as plain bytes that someone else stores and checksums.
+//!
+//! [`build`] and [`merge`] make the bytes and [`Postings`] reads them in place: statistics for BM25,
+//! and the documents that a `match` expression selects. A [`Scorer`] ranks, skipping what cannot
+//! reach a threshold. A [`DocSet`] says which documents take part.
+
+mod build;
+mod cursor;
+mod dictionary;
+mod doc_set;
+mod frontier;
+mod list;
+mod matching;
+mod max_score;
+mod merge;
+mod packing;
+mod positions;
+mod postings;
+
+pub use build::build;
+pub use doc_set::DocSet;
+pub use max_score::{Scored, Scorer, WINDOW, least_units};
+pub use merge::{DROPPED, merge};
+pub use postings::Postings;

@@ -1,0 +1,188 @@
+//! Block-max MaxScore over windows of ordinals, after Turtle and Flood (1995) and Lucene's
+//! `MaxScoreBulkScorer`.
+//!
+//! In each window, some terms together cannot lift a document to the threshold. They are
+//! *optional*: only a document that holds one of the other, *essential* terms can reach it. So the
+//! essential lists are scored in bulk, and the optional ones are only looked into, for candidates
+//! that are still within reach.
+//!
+//! Scores, bounds and thresholds are all integer units. No sum rounds, so the order in which terms
+//! are visited cannot move a bit, and a bound needs no slack.
+
+use std::ops::Range;
+
+use tideline_model::score::{self, Bm25};
+use tideline_model::{Score, TextQuery};
+
+use crate::cursor::{Batch, Cursor, Formula};
+use crate::doc_set::ones;
+use crate::{DocSet, Postings};
+
+/// The most ordinals in a window. Their sums fill 32 KiB, which is a first-level cache.
+pub const WINDOW: u32 = 4096;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scored {
+    pub ordinal: u32,
+    /// The exact sum that [`score::text`] turns into the score.
+    pub units: u64,
+}
+
+/// The fewest units that give at least this score. Many sums round to one score, and as a threshold
+/// this keeps all that tie with it.
+pub fn least_units(score: Score) -> u64 {
+    // A sum that rounds to `score` or above is more than the f32 before it.
+    let units = |value: f32| (f64::from(value) * score::UNITS_PER_POINT).ceil() as u64;
+    let (mut low, mut high) = (units(score.value().next_down()), units(score.value()));
+    while low < high {
+        let middle = low.midpoint(high);
+        if score::text(middle) >= score { high = middle } else { low = middle + 1 }
+    }
+    low
+}
+
+/// Scores one query on one segment.
+pub struct Scorer<'a> {
+    cursors: Vec<Cursor<'a>>,
+    /// Indexes of the cursors that add to the current window.
+    optional: Vec<usize>,
+    essential: Vec<usize>,
+    sums: Sums,
+    batch: Box<Batch>,
+    /// Only grows, so that filters can write first and decide after. A prefix is in use.
+    candidates: Vec<Scored>,
+}
+
+impl<'a> Scorer<'a> {
+    pub fn new(postings: &'a Postings, query: &TextQuery, bm25: &'a Bm25) -> Self {
+        let cursors = query.terms.iter().enumerate().filter_map(|(term, text)| {
+            Some(Cursor::new(postings.list(&text.term)?, Formula { bm25, term, lengths: postings.lengths() }))
+        });
+        Self {
+            cursors: cursors.collect(),
+            optional: Vec::new(),
+            essential: Vec::new(),
+            sums: Sums::default(),
+            batch: Box::default(),
+            candidates: Vec::new(),
+        }
+    }
+
+    /// Exactly the allowed documents of the window that match with at least `least` units,
+    /// ascending. With 0 that is every match, also one whose units are 0.
+    ///
+    /// A window is at most [`WINDOW`] long. Windows may come in any order, but ascending is quickest.
+    pub fn reaching(&mut self, allowed: &DocSet, window: Range<u32>, least: u64) -> &[Scored] {
+        assert!(window.len() <= WINDOW as usize, "a window fits its sums");
+        let allowed = allowed.within(window);
+        if allowed.is_empty() {
+            return &[];
+        }
+        let mut unscored = self.split_terms(allowed.bounds(), least);
+        let mut count = self.score_essential_terms(&allowed, least - unscored);
+        for &term in &self.optional {
+            let (cursor, candidates) = (&mut self.cursors[term], &mut self.candidates[..count]);
+            cursor.add_to(candidates, &mut self.batch);
+            unscored -= cursor.bound;
+            count = keep_reaching(candidates, least - unscored);
+        }
+        &self.candidates[..count]
+    }
+
+    /// Makes optional the terms that save the most postings for their bounds, and returns the sum of
+    /// those bounds, which is under `least` unless there are none.
+    fn split_terms(&mut self, window: Range<u32>, least: u64) -> u64 {
+        let cursors = &mut self.cursors;
+        self.essential.clear();
+        self.essential.extend((0..cursors.len()).filter(|&term| cursors[term].enter(window.clone())));
+        self.essential.sort_unstable_by(|&a, &b| {
+            let weigh = |a: usize, b: usize| u128::from(cursors[a].bound) * cursors[b].postings() as u128;
+            weigh(a, b).cmp(&weigh(b, a))
+        });
+        let mut sum = 0;
+        self.optional.clear();
+        self.essential.retain(|&term| {
+            let is_optional = sum + cursors[term].bound < least;
+            if is_optional {
+                sum += cursors[term].bound;
+                self.optional.push(term);
+            }
+            !is_optional
+        });
+        // Those that can add the most and cost the least rule candidates out first.
+        self.optional.reverse();
+        sum
+    }
+
+    /// Makes candidates of the documents that get `least` from the essential terms; returns how many.
+    fn score_essential_terms(&mut self, allowed: &DocSet, least: u64) -> usize {
+        if self.essential.is_empty() {
+            return 0;
+        }
+        let window = allowed.bounds();
+        if self.candidates.len() < window.len() {
+            self.candidates.resize(window.len(), Scored::default());
+        }
+        let mut count = 0;
+        let candidates = &mut self.candidates[..];
+        let offer = |ordinal, units| {
+            candidates[count] = Scored { ordinal, units };
+            count += usize::from(units >= least);
+        };
+        if let [only] = self.essential[..] {
+            self.cursors[only].score(allowed, least, &mut self.batch, offer);
+        } else {
+            self.sums.cover(window);
+            for &term in &self.essential {
+                let add = |ordinal, units| self.sums.add(ordinal, units);
+                self.cursors[term].score(allowed, 0, &mut self.batch, add);
+            }
+            self.sums.drain(offer);
+        }
+        count
+    }
+}
+
+/// Moves the candidates with at least `least` units to the front, and returns how many they are.
+fn keep_reaching(candidates: &mut [Scored], least: u64) -> usize {
+    let mut kept = 0;
+    for index in 0..candidates.len() {
+        let candidate = candidates[index];
+        candidates[kept] = candidate;
+        kept += usize::from(candidate.units >= least);
+    }
+    kept
+}
+
+/// Units for each document of a window. All zero between windows.
+#[derive(Default)]
+struct Sums {
+    start: u32,
+    units: Vec<u64>,
+    /// A bit for each document that matches, since a match may be worth 0 units.
+    matched: Vec<u64>,
+}
+
+impl Sums {
+    fn cover(&mut self, window: Range<u32>) {
+        self.start = window.start;
+        self.units.resize(window.len(), 0);
+        self.matched.resize(window.len().div_ceil(64), 0);
+    }
+
+    #[inline]
+    fn add(&mut self, ordinal: u32, units: u64) {
+        let slot = (ordinal - self.start) as usize;
+        self.units[slot] += units;
+        self.matched[slot / 64] |= 1 << (slot % 64);
+    }
+
+    #[inline]
+    fn drain(&mut self, mut visit: impl FnMut(u32, u64)) {
+        for (index, word) in (0..).zip(&mut self.matched) {
+            for slot in ones(std::mem::take(word), index * 64) {
+                visit(self.start + slot, std::mem::take(&mut self.units[slot as usize]));
+            }
+        }
+    }
+}
