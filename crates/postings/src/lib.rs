@@ -16,6 +16,8 @@ mod merge;
 mod packing;
 mod positions;
 mod postings;
+#[cfg(test)]
+mod tests;
 
 pub use build::build;
 pub use doc_set::DocSet;
