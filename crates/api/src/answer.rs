@@ -1,0 +1,135 @@
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::de::{Error, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tideline_model::{Answer, DocId, Document, Hit, Include, Profile, RankKey, Score, Snapshot};
+use utoipa::ToSchema;
+
+use crate::document::converted;
+use crate::{Attribute, Vector};
+
+/// A complete and exact result.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SearchResponse {
+    #[schema(value_type = u64)]
+    pub snapshot: Snapshot,
+    pub hits: Vec<HitBody>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count: Option<u64>,
+    /// What the search cost: `hits_received`, `bytes_received`, `repairs` and more.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub profile: Option<Profile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HitBody {
+    #[schema(value_type = String)]
+    pub id: DocId,
+    /// The exact value of the f32 in `score_bits`.
+    pub score: f64,
+    pub score_bits: ScoreBits,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attributes: Option<BTreeMap<String, Attribute>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector: Option<Vector>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub highlights: Option<Vec<Highlight>>,
+}
+
+/// A stretch of the document's text that matched.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Highlight {
+    /// In bytes of UTF-8.
+    pub start: usize,
+    /// One past the last byte.
+    pub end: usize,
+    pub text: String,
+}
+
+/// The bits of an f32, as 8 hex digits.
+#[derive(Clone, Copy, Debug, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{8}$", example = "3f800000")]
+pub struct ScoreBits(pub Score);
+
+impl SearchResponse {
+    pub fn new(answer: Answer, include: Include, profile: bool) -> Self {
+        Self {
+            snapshot: answer.snapshot,
+            hits: answer.hits.into_iter().map(|hit| HitBody::new(hit, include)).collect(),
+            count: answer.count,
+            profile: profile.then_some(answer.profile),
+        }
+    }
+}
+
+impl From<SearchResponse> for Answer {
+    fn from(SearchResponse { snapshot, hits, count, profile }: SearchResponse) -> Self {
+        let hits = hits.into_iter().map(Hit::from).collect();
+        Self { snapshot, hits, count, statistics: None, profile: profile.unwrap_or_default() }
+    }
+}
+
+impl HitBody {
+    fn new(hit: Hit, include: Include) -> Self {
+        let Document { text, vector, attributes, .. } = hit.document.unwrap_or_default();
+        let highlights = (hit.highlights.into_iter()).map(|span| Highlight {
+            start: span.start,
+            end: span.end,
+            text: text[span].to_owned(),
+        });
+        Self {
+            id: hit.key.id,
+            score: hit.key.score.value().into(),
+            score_bits: ScoreBits(hit.key.score),
+            highlights: include.highlights.then(|| highlights.collect()),
+            text: include.text.then_some(text),
+            attributes: include.attributes.then(|| converted(attributes)),
+            vector: vector.filter(|_| include.vector).map(Vector::Numbers),
+        }
+    }
+}
+
+impl From<HitBody> for Hit {
+    fn from(HitBody { id, score_bits, text, attributes, vector, highlights, .. }: HitBody) -> Self {
+        let document = (text.is_some() || attributes.is_some() || vector.is_some()).then(|| Document {
+            id: id.clone(),
+            text: text.unwrap_or_default(),
+            vector: vector.map(Vec::from),
+            attributes: converted(attributes.unwrap_or_default()),
+        });
+        let highlights = highlights.into_iter().flatten().map(|span| span.start..span.end).collect();
+        Self { key: RankKey { score: score_bits.0, id }, document, highlights }
+    }
+}
+
+impl Serialize for ScoreBits {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        output.collect_str(&format_args!("{:08x}", self.0.bits()))
+    }
+}
+
+impl<'de> Deserialize<'de> for ScoreBits {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_str(HexDigits)
+    }
+}
+
+struct HexDigits;
+
+impl Visitor<'_> for HexDigits {
+    type Value = ScoreBits;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("8 hex digits")
+    }
+
+    fn visit_str<E: Error>(self, hex: &str) -> Result<ScoreBits, E> {
+        let bits = u32::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 8 && !hex.starts_with('+'));
+        let bits = bits.ok_or_else(|| E::invalid_value(Unexpected::Str(hex), &self))?;
+        Score::try_from(bits).map(ScoreBits).map_err(E::custom)
+    }
+}

@@ -1,0 +1,56 @@
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What one node has heard of the cluster. It is given without a quorum too, so it may be behind.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ClusterBody {
+    /// The node that answered.
+    pub node: String,
+    /// Why that node is not ready, if it is not.
+    pub waiting_for: Option<String>,
+    /// How far it has followed the log.
+    pub position: u64,
+    pub leader: Option<String>,
+    pub nodes: Vec<NodeBody>,
+    pub shards: Vec<ShardBody>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeBody {
+    pub name: String,
+    pub url: String,
+    pub machine: String,
+    pub zone: String,
+    pub voter: bool,
+    /// Whether the leader has heard of it lately.
+    pub alive: bool,
+    pub draining: bool,
+    /// How many shards it holds or is being given.
+    pub replicas: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ShardBody {
+    pub collection: String,
+    pub shard: u32,
+    pub last_write: u64,
+    pub replicas: Vec<ReplicaBody>,
+    pub moving: Option<MoveBody>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaBody {
+    pub node: String,
+    /// How far its checkpoint goes. Later writes are on its disk as parts.
+    pub checkpoint: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MoveBody {
+    pub from: String,
+    pub to: String,
+}
+
+/// The answer to a request that has nothing to say but that it succeeded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Done {}

@@ -1,0 +1,61 @@
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{AttributeKind, Metric, Schema, Snapshot};
+use utoipa::ToSchema;
+
+use crate::json::{UniqueMap, object};
+
+/// What a collection is made with. None of it can change later.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
+pub struct CollectionSettings {
+    /// Left out for a collection without vectors.
+    #[schema(minimum = 1, maximum = 8192)]
+    pub dimensions: Option<u32>,
+    #[schema(value_type = String, pattern = "^(dot|cosine)$")]
+    pub metric: Metric,
+    #[schema(minimum = 1)]
+    pub shards: Option<u32>,
+    #[schema(minimum = 1)]
+    pub replicas: Option<u32>,
+    /// Each attribute's kind: `keyword`, `integer` or `boolean`.
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub attributes: UniqueMap<AttributeKind>,
+    /// The attribute that most searches filter on. It changes speed only.
+    pub cluster_by: Option<String>,
+}
+object!(CollectionSettings);
+
+impl CollectionSettings {
+    pub fn new(schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Self {
+        let Schema { dimensions, metric, attributes, cluster_by } = schema;
+        Self { dimensions, metric, shards, replicas, attributes: UniqueMap(attributes), cluster_by }
+    }
+
+    pub fn into_schema(self) -> Schema {
+        let Self { dimensions, metric, attributes, cluster_by, .. } = self;
+        Schema { dimensions, metric, attributes: attributes.0, cluster_by }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CollectionBody {
+    pub name: String,
+    pub dimensions: Option<u32>,
+    #[schema(value_type = String)]
+    pub metric: Metric,
+    pub shards: u32,
+    pub replicas: u32,
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub attributes: BTreeMap<String, AttributeKind>,
+    pub cluster_by: Option<String>,
+    /// The number of its last write, or of its creation.
+    #[schema(value_type = u64)]
+    pub snapshot: Snapshot,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CollectionList {
+    pub collections: Vec<CollectionBody>,
+}

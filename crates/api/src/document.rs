@@ -1,0 +1,144 @@
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::de::{Error, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+use tideline_model::{Change, DocId, Document, Snapshot, Value, Write};
+use utoipa::ToSchema;
+
+use crate::Vector;
+use crate::json::{UniqueMap, object};
+
+/// Changes that take effect together. No id may appear twice.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
+pub struct WriteRequest {
+    /// Each replaces the whole document of its id.
+    pub upsert: Vec<DocumentBody>,
+    #[schema(value_type = Vec<String>)]
+    pub delete: Vec<DocId>,
+    /// A write sent again with its key takes effect once and returns the same number.
+    pub idempotency_key: Option<String>,
+}
+object!(WriteRequest);
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct WriteResponse {
+    #[schema(value_type = u64)]
+    pub snapshot: Snapshot,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct DocumentBody {
+    /// 1 to 256 bytes.
+    #[schema(value_type = String, min_length = 1, max_length = 256)]
+    pub id: DocId,
+    pub text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector: Option<Vector>,
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, Attribute>)]
+    pub attributes: UniqueMap<Attribute>,
+}
+object!(DocumentBody);
+
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum Attribute {
+    Keyword(String),
+    Integer(i64),
+    Boolean(bool),
+}
+
+impl WriteRequest {
+    pub fn new(write: Write, idempotency_key: Option<String>) -> Self {
+        let mut request = Self { idempotency_key, ..Self::default() };
+        for change in write.changes {
+            match change {
+                Change::Upsert(document) => request.upsert.push(DocumentBody::new(document, Vector::Packed)),
+                Change::Delete(id) => request.delete.push(id),
+            }
+        }
+        request
+    }
+
+    /// The write, upserts first, and its key.
+    pub fn into_parts(self) -> (Write, Option<String>) {
+        let upserts = self.upsert.into_iter().map(|document| Change::Upsert(document.into()));
+        let changes = upserts.chain(self.delete.into_iter().map(Change::Delete)).collect();
+        (Write { changes }, self.idempotency_key)
+    }
+}
+
+impl DocumentBody {
+    pub fn new(document: Document, form: fn(Vec<f32>) -> Vector) -> Self {
+        let Document { id, text, vector, attributes } = document;
+        Self { id, text: Some(text), vector: vector.map(form), attributes: UniqueMap(converted(attributes)) }
+    }
+}
+
+impl From<DocumentBody> for Document {
+    fn from(DocumentBody { id, text, vector, attributes }: DocumentBody) -> Self {
+        let attributes = converted(attributes.0);
+        Self { id, text: text.unwrap_or_default(), vector: vector.map(Vec::from), attributes }
+    }
+}
+
+pub(crate) fn converted<A, B: From<A>>(attributes: BTreeMap<String, A>) -> BTreeMap<String, B> {
+    attributes.into_iter().map(|(name, value)| (name, value.into())).collect()
+}
+
+impl From<Value> for Attribute {
+    fn from(value: Value) -> Self {
+        match value {
+            Value::Keyword(word) => Self::Keyword(word),
+            Value::Integer(number) => Self::Integer(number),
+            Value::Boolean(flag) => Self::Boolean(flag),
+        }
+    }
+}
+
+impl From<Attribute> for Value {
+    fn from(attribute: Attribute) -> Self {
+        match attribute {
+            Attribute::Keyword(word) => Self::Keyword(word),
+            Attribute::Integer(number) => Self::Integer(number),
+            Attribute::Boolean(flag) => Self::Boolean(flag),
+        }
+    }
+}
+
+/// By hand, since serde's untagged enums buffer their input and can't say what was wrong with it.
+impl<'de> Deserialize<'de> for Attribute {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_any(AnyKind)
+    }
+}
+
+struct AnyKind;
+
+impl Visitor<'_> for AnyKind {
+    type Value = Attribute;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a string, a signed 64-bit integer or a boolean")
+    }
+
+    fn visit_str<E: Error>(self, word: &str) -> Result<Attribute, E> {
+        Ok(Attribute::Keyword(word.to_owned()))
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<Attribute, E> {
+        Ok(Attribute::Integer(number))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<Attribute, E> {
+        let too_large = |_| E::invalid_value(serde::de::Unexpected::Unsigned(number), &self);
+        number.try_into().map(Attribute::Integer).map_err(too_large)
+    }
+
+    fn visit_bool<E: Error>(self, flag: bool) -> Result<Attribute, E> {
+        Ok(Attribute::Boolean(flag))
+    }
+}

@@ -1,0 +1,34 @@
+use serde::{Deserialize, Serialize};
+use tideline_model::{Error, ErrorCode, ShardId};
+use utoipa::ToSchema;
+
+/// The body of every response whose status is not 200.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    pub error: ErrorDetail,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorDetail {
+    #[schema(value_type = String, example = "shard_unavailable")]
+    pub code: ErrorCode,
+    pub message: String,
+    /// Whether the same request may succeed later.
+    pub retryable: bool,
+    /// The shards at fault, if any are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<u32>)]
+    pub shards: Vec<ShardId>,
+}
+
+impl From<Error> for ErrorBody {
+    fn from(Error { code, message, shards }: Error) -> Self {
+        Self { error: ErrorDetail { code, message, retryable: code.is_retryable(), shards } }
+    }
+}
+
+impl From<ErrorBody> for Error {
+    fn from(ErrorBody { error }: ErrorBody) -> Self {
+        Error::new(error.code, error.message).at(error.shards)
+    }
+}

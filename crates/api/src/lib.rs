@@ -1,0 +1,29 @@
+//! The JSON that clients send and get, as `docs/api.md` describes it.
+//!
+//! Reading a request checks only its shape. Whether it fits a collection is for the model's
+//! admission to say. Requests refuse unknown fields; responses allow them, so that an old client
+//! can talk to a newer node.
+
+mod answer;
+mod cluster;
+mod collection;
+mod document;
+mod error;
+mod filter;
+mod json;
+mod search;
+#[cfg(test)]
+mod tests;
+mod vector;
+
+pub use answer::{Highlight, HitBody, ScoreBits, SearchResponse};
+pub use cluster::{ClusterBody, Done, MoveBody, NodeBody, ReplicaBody, ShardBody};
+pub use collection::{CollectionBody, CollectionList, CollectionSettings};
+pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
+pub use error::{ErrorBody, ErrorDetail};
+pub use filter::{Bounds, FilterBody};
+pub use json::{UniqueMap, nearest, parse};
+pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
+pub use vector::Vector;
+
+pub const MAX_BODY_BYTES: usize = 64 << 20;

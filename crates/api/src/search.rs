@@ -1,0 +1,187 @@
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{
+    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Search, Snapshot, TextQuery, Weights,
+};
+use utoipa::ToSchema;
+
+use crate::json::object;
+use crate::{FilterBody, ScoreBits, Vector};
+
+const DEFAULT_K: u32 = 10;
+
+/// With neither `text` nor `vector`, a listing in id order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
+pub struct SearchRequest {
+    pub text: Option<String>,
+    pub vector: Option<Vector>,
+    /// Only with both `text` and `vector`. Reciprocal rank fusion if left out.
+    pub fusion: Option<Fusion>,
+    pub filter: Option<FilterBody>,
+    #[schema(minimum = 1, maximum = 100_000, default = 10)]
+    pub k: Option<u32>,
+    /// If left out, one that holds every write acknowledged so far.
+    #[schema(value_type = Option<u64>)]
+    pub snapshot: Option<Snapshot>,
+    /// The last hit of the page before.
+    pub after: Option<After>,
+    /// Also count all matches, whatever `k` and `after` are.
+    pub count: bool,
+    pub include: Vec<Included>,
+    #[schema(minimum = 1, default = 30_000)]
+    pub timeout_ms: Option<u32>,
+    pub profile: bool,
+    /// A name to cancel this search by, through any node.
+    pub request_id: Option<String>,
+}
+object!(SearchRequest);
+
+/// The parts of a request that can't change its hits.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SearchOptions {
+    pub timeout: Option<Duration>,
+    pub profile: bool,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", rename_all = "snake_case")]
+pub enum Fusion {
+    Sum(SumBody),
+    Rrf(RrfBody),
+}
+object!(Fusion);
+
+/// The weight of each side, above 0 and at most 1e6.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct SumBody {
+    pub text: f64,
+    pub vector: f64,
+}
+object!(SumBody);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
+pub struct RrfBody {
+    /// How deep each side's ranking goes. At least `k`.
+    #[schema(minimum = 1, maximum = 100_000)]
+    pub window: u32,
+    #[schema(maximum = 10_000)]
+    pub constant: u32,
+}
+object!(RrfBody);
+
+impl Default for RrfBody {
+    fn default() -> Self {
+        Self { window: Rrf::DEFAULT_WINDOW, constant: Rrf::DEFAULT_CONSTANT }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct After {
+    pub score_bits: ScoreBits,
+    #[schema(value_type = String)]
+    pub id: DocId,
+}
+object!(After);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Included {
+    Text,
+    Attributes,
+    Vector,
+    Highlights,
+}
+
+impl SearchRequest {
+    pub fn new(search: &Search, options: &SearchOptions) -> Self {
+        let (vector, fusion) = match &search.query {
+            Query::Ranked(Ranking::Listing | Ranking::Text(_)) => (None, None),
+            Query::Ranked(Ranking::Vector(vector)) => (Some(vector), None),
+            Query::Ranked(Ranking::Sum { vector, weights, .. }) => {
+                let sum = SumBody { text: weights.text.into(), vector: weights.vector.into() };
+                (Some(vector), Some(Fusion::Sum(sum)))
+            }
+            Query::Rrf(rrf) => {
+                (Some(&rrf.vector), Some(Fusion::Rrf(RrfBody { window: rrf.window, constant: rrf.constant })))
+            }
+        };
+        Self {
+            text: search.query.text().map(spelled_out),
+            vector: vector.cloned().map(Vector::Packed),
+            fusion,
+            filter: search.filter.as_ref().map(FilterBody::from),
+            k: Some(search.k),
+            snapshot: search.snapshot,
+            after: search.after.clone().map(|key| After { score_bits: ScoreBits(key.score), id: key.id }),
+            count: search.count,
+            include: listed(search.include),
+            timeout_ms: options.timeout.map(|timeout| timeout.as_millis().try_into().unwrap_or(u32::MAX)),
+            profile: options.profile,
+            request_id: options.request_id.clone(),
+        }
+    }
+
+    /// The search, not yet admitted, and how to run it.
+    pub fn into_parts(self) -> Result<(Search, SearchOptions)> {
+        if self.timeout_ms == Some(0) {
+            return Err(Error::invalid("timeout_ms: must be at least 1"));
+        }
+        let wants = |part| self.include.contains(&part);
+        let include = Include {
+            text: wants(Included::Text),
+            attributes: wants(Included::Attributes),
+            vector: wants(Included::Vector),
+            highlights: wants(Included::Highlights),
+        };
+        let text = self.text.as_deref().map(TextQuery::new);
+        let search = Search {
+            query: query(text, self.vector.map(Vec::from), self.fusion)?,
+            filter: self.filter.map(|filter| filter.into_filter("filter")).transpose()?,
+            k: self.k.unwrap_or(DEFAULT_K),
+            snapshot: self.snapshot,
+            after: self.after.map(|after| RankKey { score: after.score_bits.0, id: after.id }),
+            count: self.count,
+            include,
+        };
+        let timeout = self.timeout_ms.map(|ms| Duration::from_millis(ms.into()));
+        Ok((search, SearchOptions { timeout, profile: self.profile, request_id: self.request_id }))
+    }
+}
+
+fn query(text: Option<TextQuery>, vector: Option<Vec<f32>>, fusion: Option<Fusion>) -> Result<Query> {
+    Ok(match (text, vector, fusion) {
+        (Some(text), Some(vector), fusion) => match fusion.unwrap_or(Fusion::Rrf(RrfBody::default())) {
+            Fusion::Rrf(RrfBody { window, constant }) => Query::Rrf(Rrf { text, vector, window, constant }),
+            Fusion::Sum(sum) => {
+                let weights = Weights { text: sum.text as f32, vector: sum.vector as f32 };
+                Ranking::Sum { text, vector, weights }.into()
+            }
+        },
+        (_, _, Some(_)) => return Err(Error::invalid("fusion: needs both `text` and `vector`")),
+        (Some(text), None, None) => Ranking::Text(text).into(),
+        (None, Some(vector), None) => Ranking::Vector(vector).into(),
+        (None, None, None) => Ranking::Listing.into(),
+    })
+}
+
+/// A text that the analyzer turns back into `query`.
+fn spelled_out(query: &TextQuery) -> String {
+    let words = query.terms.iter().flat_map(|term| std::iter::repeat_n(&*term.term, term.repeats as usize));
+    words.collect::<Vec<_>>().join(" ")
+}
+
+fn listed(include: Include) -> Vec<Included> {
+    let parts = [
+        (include.text, Included::Text),
+        (include.attributes, Included::Attributes),
+        (include.vector, Included::Vector),
+        (include.highlights, Included::Highlights),
+    ];
+    parts.into_iter().filter_map(|(wanted, part)| wanted.then_some(part)).collect()
+}

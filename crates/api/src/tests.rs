@@ -1,0 +1,74 @@
+use serde::de::DeserializeOwned;
+use tideline_model::{Change, Filter, Query, Ranking, Search};
+
+use super::*;
+
+fn refusal<T: DeserializeOwned>(body: &str) -> String {
+    parse::<T>(body.as_bytes()).err().unwrap_or_else(|| panic!("{body} was accepted")).message
+}
+
+fn search(body: &str) -> Search {
+    parse::<SearchRequest>(body.as_bytes()).unwrap().into_parts().unwrap().0
+}
+
+#[test]
+fn an_error_gives_the_path_the_position_and_the_nearest_spelling() {
+    let message = refusal::<WriteRequest>(r#"{"upsert": [{"id": "a"}, {"id": "b", "txet": ""}]}"#);
+    assert!(message.starts_with("upsert[1].txet: unknown field"), "{message}");
+    assert!(message.ends_with("at line 1 column 43; did you mean `text`?"), "{message}");
+}
+
+#[test]
+fn an_error_quotes_only_the_start_of_a_huge_input() {
+    assert!(refusal::<SearchRequest>(&format!(r#"{{"{}": 1}}"#, "é".repeat(1 << 20))).len() < 2000);
+}
+
+#[test]
+fn a_number_is_rounded_to_f64_and_then_to_f32() {
+    // Just above a midpoint between two f32, by less than an f64 can tell. Rounded once it goes up.
+    let Query::Ranked(Ranking::Vector(vector)) = search(r#"{"vector": [1.00000005960464477539063]}"#).query
+    else {
+        panic!("not a vector search")
+    };
+    assert_eq!(vector, [1.0]);
+}
+
+#[test]
+fn both_forms_of_a_vector_keep_every_bit() {
+    let components = vec![7.038531e-26, -0.0, f32::from_bits(1), 1e12, 0.1];
+    for form in [Vector::Numbers, Vector::Packed] {
+        let read: Vector = parse(&serde_json::to_vec(&form(components.clone())).unwrap()).unwrap();
+        assert!(Vec::from(read).iter().map(|x| x.to_bits()).eq(components.iter().map(|x| x.to_bits())));
+    }
+}
+
+#[test]
+fn strict_bounds_at_the_ends_of_the_integers_let_nothing_through() {
+    let range =
+        |bounds: &str| match search(&format!(r#"{{"filter": {{"range": {{"d": {bounds}}}}}}}"#)).filter {
+            Some(Filter::Range { min, max, .. }) => min..=max,
+            other => panic!("{other:?}"),
+        };
+    assert!(range(r#"{"gt": 9223372036854775807}"#).is_empty());
+    assert!(range(r#"{"lt": -9223372036854775808}"#).is_empty());
+    assert_eq!(range(r#"{"gt": 1, "gte": 0, "lt": 9, "lte": 5}"#), 2..=5);
+    assert_eq!(range("{}"), i64::MIN..=i64::MAX);
+}
+
+#[test]
+fn a_search_survives_the_way_to_json_and_back() {
+    let original = search(
+        r#"{"text": "Bid bid rigging", "vector": [0.1, 2], "fusion": {"sum": {"text": 0.1, "vector": 7}},
+            "filter": {"and": [{"not": {"eq": {"a": true}}}, {"match": "bid W/5 rig*"}]}, "k": 3,
+            "after": {"score_bits": "3f800000", "id": "x"}, "snapshot": 4, "include": ["highlights"]}"#,
+    );
+    let sent = serde_json::to_string(&SearchRequest::new(&original, &SearchOptions::default())).unwrap();
+    assert_eq!(search(&sent), original);
+}
+
+#[test]
+fn a_write_needs_only_ids() {
+    let (write, key) =
+        parse::<WriteRequest>(br#"{"delete": ["b"], "upsert": [{"id": "a"}]}"#).unwrap().into_parts();
+    assert!(matches!(write.changes[..], [Change::Upsert(_), Change::Delete(_)]) && key.is_none());
+}
