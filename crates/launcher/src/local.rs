@@ -1,0 +1,260 @@
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
+use serde::{Deserialize, Serialize};
+use tideline_client::Client;
+use tokio::time::{Instant, sleep};
+
+use crate::ClusterFolder;
+use crate::folder::{ANYONE_READS, replace};
+use crate::ports::Reservation;
+
+const READY_WITHIN: Duration = Duration::from_secs(120);
+/// A node that has not drained by then is killed.
+const STOP_WITHIN: Duration = Duration::from_secs(15);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LOG_LINES_IN_ERRORS: usize = 20;
+
+/// `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub nodes: Vec<LocalNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocalNode {
+    pub name: String,
+    pub url: String,
+    /// Of its latest start.
+    pub pid: u32,
+    pub data: PathBuf,
+    /// Starts it again at the same address.
+    pub command: Vec<PathBuf>,
+    pub log: PathBuf,
+}
+
+/// Node processes on this machine, addressed by index from 0. Dropping it kills them.
+pub struct LocalCluster {
+    program: PathBuf,
+    folder: ClusterFolder,
+    nodes: Vec<LocalNode>,
+    processes: Vec<Process>,
+}
+
+struct Process {
+    /// `None` once it is reaped, after which its pid may be another's.
+    child: Option<Child>,
+    client: Client,
+    _ports: Reservation,
+}
+
+impl LocalCluster {
+    /// Starts the cluster in `folder`, founding one if there is none and adding nodes until there
+    /// are `nodes`. Returns once all are ready and `cluster.json` is written. `program` is `tideline`.
+    pub async fn start(program: &Path, folder: &Path, nodes: usize) -> Result<Self> {
+        raise_open_file_limit();
+        let (folder, reservations) =
+            if ClusterFolder::exists(folder) { reopen(folder, nodes)? } else { found(folder, nodes)? };
+        let program = std::path::absolute(program)?;
+        let mut cluster = Self { program, folder, nodes: Vec::new(), processes: Vec::new() };
+        cluster.withdraw_listing();
+        for ports in reservations {
+            cluster.launch(ports)?;
+        }
+        cluster.wait_ready().await?;
+        cluster.publish_listing()?;
+        Ok(cluster)
+    }
+
+    pub fn nodes(&self) -> &[LocalNode] {
+        &self.nodes
+    }
+
+    pub fn client(&self, index: usize) -> Client {
+        self.processes[index].client.clone()
+    }
+
+    pub fn clients(&self) -> Vec<Client> {
+        self.processes.iter().map(|process| process.client.clone()).collect()
+    }
+
+    /// Waits for every node that is running. Fails at once if one exits.
+    pub async fn wait_ready(&mut self) -> Result<()> {
+        let deadline = Instant::now() + READY_WITHIN;
+        for index in 0..self.nodes.len() {
+            let client = self.client(index).with_patience(PROBE_PATIENCE);
+            while self.processes[index].child.is_some() {
+                let Err(failure) = client.ready().await else { break };
+                if let Some((node, status)) = self.reap().pop() {
+                    bail!("{} ended with {status}{}", node.name, node.last_words());
+                }
+                let node = &self.nodes[index];
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} is not ready: {failure}{}",
+                    node.name,
+                    node.last_words()
+                );
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts one more node and waits until all are ready. Returns its index.
+    pub async fn add_node(&mut self) -> Result<usize> {
+        let ports = Reservation::any()?;
+        let index = self.folder.add(&ports.site(self.nodes.len() + 1))?;
+        self.launch(ports)?;
+        self.wait_ready().await?;
+        self.publish_listing()?;
+        Ok(index)
+    }
+
+    /// SIGKILL. Returns once the process is gone.
+    pub fn kill(&mut self, index: usize) {
+        self.signal(index, Signal::KILL);
+        if let Some(mut child) = self.processes[index].child.take() {
+            child.wait().ok();
+        }
+    }
+
+    pub fn pause(&self, index: usize) {
+        self.signal(index, Signal::STOP);
+    }
+
+    pub fn resume(&self, index: usize) {
+        self.signal(index, Signal::CONT);
+    }
+
+    /// Kills the node and empties its data folder, as if its disk were replaced.
+    pub fn wipe(&mut self, index: usize) -> Result<()> {
+        self.kill(index);
+        fs::remove_dir_all(&self.nodes[index].data)?;
+        Ok(fs::create_dir(&self.nodes[index].data)?)
+    }
+
+    /// Kills the node if it runs, and starts it again. It is not ready yet.
+    pub fn restart(&mut self, index: usize) -> Result<()> {
+        self.kill(index);
+        let node = &mut self.nodes[index];
+        let log = fs::File::options().create(true).append(true).open(&node.log)?;
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // It would override every node's own port.
+        command.env_remove("TIDELINE_LISTEN");
+        let child = command.spawn().with_context(|| format!("can't run {}", self.program.display()))?;
+        node.pid = child.id();
+        self.processes[index].child = Some(child);
+        Ok(())
+    }
+
+    /// The nodes that ended by themselves since the last call.
+    pub fn reap(&mut self) -> Vec<(LocalNode, ExitStatus)> {
+        let ended = self.nodes.iter().zip(&mut self.processes).filter_map(|(node, process)| {
+            let status = process.child.as_mut()?.try_wait().ok()??;
+            process.child = None;
+            Some((node.clone(), status))
+        });
+        ended.collect()
+    }
+
+    /// SIGTERM, and SIGKILL for any node that takes too long.
+    pub async fn stop(mut self) {
+        for index in 0..self.nodes.len() {
+            self.signal(index, Signal::TERM);
+            self.resume(index);
+        }
+        let deadline = Instant::now() + STOP_WITHIN;
+        while Instant::now() < deadline && self.processes.iter().any(|process| process.child.is_some()) {
+            sleep(POLL_INTERVAL).await;
+            self.reap();
+        }
+    }
+
+    fn launch(&mut self, ports: Reservation) -> Result<()> {
+        let index = self.nodes.len();
+        let (file, config) = (&self.folder.nodes()[index], self.folder.config_path(index));
+        self.processes.push(Process { child: None, client: Client::new(&file.node.url)?, _ports: ports });
+        self.nodes.push(LocalNode {
+            name: file.node.name.clone(),
+            url: file.node.url.clone(),
+            pid: 0,
+            data: file.data.clone(),
+            log: config.with_extension("log"),
+            command: vec![self.program.clone(), "node".into(), "--config".into(), config],
+        });
+        self.restart(index)
+    }
+
+    fn signal(&self, index: usize, signal: Signal) {
+        if let Some(child) = &self.processes[index].child {
+            // It can only fail if the process has just ended, which is as good.
+            rustix::process::kill_process(Pid::from_child(child), signal).ok();
+        }
+    }
+
+    fn publish_listing(&self) -> Result<()> {
+        let listing = serde_json::to_string_pretty(&Listing { nodes: self.nodes.clone() })?;
+        replace(&self.folder.path().join("cluster.json"), &listing, ANYONE_READS)
+    }
+
+    /// Whoever finds the file takes it that the nodes are ready, and that its pids are theirs.
+    fn withdraw_listing(&self) {
+        fs::remove_file(self.folder.path().join("cluster.json")).ok();
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.withdraw_listing();
+        (0..self.nodes.len()).for_each(|index| self.signal(index, Signal::KILL));
+        (0..self.nodes.len()).for_each(|index| self.kill(index));
+    }
+}
+
+impl LocalNode {
+    /// The end of its log, each line after a line break.
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let skipped = log.lines().count().saturating_sub(LOG_LINES_IN_ERRORS);
+        log.lines().skip(skipped).flat_map(|line| ["\n", line]).collect()
+    }
+}
+
+fn found(path: &Path, nodes: usize) -> Result<(ClusterFolder, Vec<Reservation>)> {
+    let reservations = (0..nodes).map(|_| Reservation::any()).collect::<Result<Vec<_>>>()?;
+    let sites: Vec<_> = reservations.iter().map(|ports| ports.site(nodes)).collect();
+    Ok((ClusterFolder::found(path, &sites)?, reservations))
+}
+
+fn reopen(path: &Path, nodes: usize) -> Result<(ClusterFolder, Vec<Reservation>)> {
+    let mut folder = ClusterFolder::open(path)?;
+    let known = folder.nodes().len();
+    ensure!(known <= nodes, "the cluster in {} has {known} nodes, not {nodes}", path.display());
+    let mut reservations = Vec::new();
+    for file in folder.nodes() {
+        let ports = Reservation::at(file.listen.parse::<SocketAddr>()?.port());
+        let taken =
+            || format!("{}'s port, {}, is taken; is it running already?", file.node.name, file.listen);
+        reservations.push(ports.with_context(taken)?);
+    }
+    for _ in known..nodes {
+        let ports = Reservation::any()?;
+        folder.add(&ports.site(nodes))?;
+        reservations.push(ports);
+    }
+    Ok((folder, reservations))
+}
+
+/// The usual soft limit of 1,024 is too few for a connection to each of many nodes.
+pub fn raise_open_file_limit() {
+    let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+}
