@@ -1,0 +1,52 @@
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+use super::Via;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Drain {
+    /// The node's name
+    node: String,
+    /// Let the node be given replicas again
+    #[arg(long)]
+    cancel: bool,
+    #[command(flatten)]
+    via: Via,
+}
+
+#[derive(clap::Args)]
+pub struct Remove {
+    /// The node's name
+    node: String,
+    #[command(flatten)]
+    via: Via,
+}
+
+pub async fn drain(Drain { node, cancel, via }: Drain) -> Result<()> {
+    let client = via.client()?;
+    client.set_draining(&node, !cancel).await?;
+    if cancel {
+        println!("{node} may be given replicas again");
+        return Ok(());
+    }
+    let mut shown = None;
+    while shown != Some(0) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let status = client.cluster().await?.nodes.into_iter().find(|status| status.name == node);
+        let left = status.filter(|status| status.draining).context("the drain was called off")?.replicas;
+        if shown.replace(left) != Some(left) {
+            println!("{node} holds {left} replicas");
+        }
+    }
+    println!("Next: tideline cluster remove {node} --url {}", via.url);
+    Ok(())
+}
+
+pub async fn remove(Remove { node, via }: Remove) -> Result<()> {
+    via.client()?.remove_node(&node).await?;
+    println!("{node} is removed; stop its process");
+    Ok(())
+}

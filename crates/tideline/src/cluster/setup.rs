@@ -1,0 +1,49 @@
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use tideline_launcher::{ClusterFolder, Site};
+
+const DEFAULT_PORT: u16 = 7700;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster's folder. Keep it safe: its key admits new nodes
+    #[arg(long, default_value = "tideline-cluster")]
+    folder: PathBuf,
+    /// Clients use PORT (7700 if left out) and other nodes the next one
+    #[arg(required = true, value_name = "HOST[:PORT][@ZONE]", value_parser = site)]
+    hosts: Vec<Site>,
+}
+
+pub fn init(Arguments { folder, hosts }: Arguments) -> Result<()> {
+    explain(&ClusterFolder::found(&folder, &hosts)?, 0);
+    Ok(())
+}
+
+pub fn add(Arguments { folder, hosts }: Arguments) -> Result<()> {
+    let mut folder = ClusterFolder::open(&folder)?;
+    let first = folder.nodes().len();
+    for host in &hosts {
+        folder.add(host)?;
+    }
+    explain(&folder, first);
+    Ok(())
+}
+
+fn explain(folder: &ClusterFolder, first: usize) {
+    println!("Copy each folder to its host, and run `tideline node --config FOLDER/node.toml` there:");
+    for file in &folder.nodes()[first..] {
+        println!("  {}  {}", folder.path().join(&file.node.name).display(), file.node.url);
+    }
+}
+
+fn site(text: &str) -> Result<Site> {
+    let (address, zone) = text.split_once('@').unwrap_or((text, ""));
+    let (host, http_port) = match address.split_once(':') {
+        Some((host, port)) => (host, port.parse().context("bad port")?),
+        None => (address, DEFAULT_PORT),
+    };
+    ensure!(!host.is_empty(), "no host");
+    let peer_port = http_port.checked_add(1).context("no port follows this one")?;
+    Ok(Site { host: host.to_owned(), http_port, peer_port, zone: zone.to_owned(), threads: None })
+}

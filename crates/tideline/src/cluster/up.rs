@@ -1,0 +1,49 @@
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::Result;
+use tideline_launcher::LocalCluster;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::process::stop_signal;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// More than the folder has so far adds nodes
+    #[arg(long, default_value = "3")]
+    nodes: NonZeroUsize,
+    /// The folder for every node's configuration, log and data
+    #[arg(long, env = "TIDELINE_DATA", default_value = "tideline-cluster")]
+    data: PathBuf,
+}
+
+pub async fn run(Arguments { nodes, data }: Arguments) -> Result<()> {
+    let (mut stop, program) = (pin!(stop_signal()?), std::env::current_exe()?);
+    let cluster = tokio::select! {
+        cluster = LocalCluster::start(&program, &data, nodes.get()) => cluster?,
+        () = &mut stop => return Ok(()),
+    };
+    println!("Tideline {}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
+    for node in cluster.nodes() {
+        println!("  {}  {}  pid {}", node.name, node.url, node.pid);
+    }
+    println!("Next: tideline cluster status --url {}", cluster.nodes()[0].url);
+    supervise(cluster, stop).await
+}
+
+/// Reports nodes that die, without restarting them, and stops the rest when `stop` ends.
+pub async fn supervise(mut cluster: LocalCluster, stop: impl Future<Output = ()>) -> Result<()> {
+    let (mut stop, mut deaths) = (pin!(stop), signal(SignalKind::child())?);
+    loop {
+        for (node, status) in cluster.reap() {
+            tracing::warn!(node = node.name, log = %node.log.display(), "ended with {status}");
+        }
+        tokio::select! {
+            _ = deaths.recv() => {}
+            () = &mut stop => break,
+        }
+    }
+    cluster.stop().await;
+    Ok(())
+}

@@ -1,0 +1,46 @@
+//! The command line. Each subcommand has a module; `docs/commands.md` describes them.
+
+mod cluster;
+mod process;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::process::{LogFormat, block_on};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded search engine for vectors and keywords whose every answer is exact.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// How to write the log. TIDELINE_LOG sets its level, such as `debug`
+    #[arg(long, global = true, env = "TIDELINE_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start, set up, change or inspect a cluster
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, log_format } = Arguments::parse();
+    process::prepare(log_format);
+    let outcome = match command {
+        Command::Cluster(command) => block_on(None, cluster::run(command)),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

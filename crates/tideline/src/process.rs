@@ -1,0 +1,62 @@
+//! What every subcommand needs of its process: a log, a runtime, and a way to end.
+
+use std::io::IsTerminal;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+const DEFAULT_LOG_LEVELS: &str = "info,openraft=off";
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+pub fn prepare(format: LogFormat) {
+    abort_on_panic();
+    tideline_launcher::raise_open_file_limit();
+    let levels = EnvFilter::try_from_env("TIDELINE_LOG").unwrap_or_else(|_| DEFAULT_LOG_LEVELS.into());
+    // By default a line that can't be written, as on a full disk, is reported with a panicking print.
+    let log = tracing_subscriber::fmt().log_internal_errors(false);
+    let log = log.with_env_filter(levels).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).with_span_list(false).init(),
+    }
+}
+
+/// A panic is a broken invariant. The cluster is built to outlive a dead node, but not one that
+/// goes on answering with one of its tasks gone.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// Runs `task` on `threads` async threads, or on one for each core.
+pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = threads {
+        builder.worker_threads(threads);
+    }
+    let runtime = builder.enable_all().build()?;
+    let outcome = runtime.block_on(task);
+    // A merge or a copy that is under way is as safe to abandon now as in a crash.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Catches SIGINT and SIGTERM from this call on. The future ends at the first of them.
+pub fn stop_signal() -> Result<impl Future<Output = ()> + Send + 'static> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
