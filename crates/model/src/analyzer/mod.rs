@@ -94,4 +94,14 @@ mod tests {
             prop_assert_eq!(tokens(&text.nfd().collect::<String>()), tokens(&text));
         }
     }
+
+    /// A search is sent on as its tokens, in receipts for one, and then analyzed again.
+    #[test]
+    fn a_token_analyzes_to_itself() {
+        for c in char::MIN..=char::MAX {
+            for token in tokens(&format!("{c} a{c}e {c}\u{301} 가{c} 東{c}")) {
+                assert_eq!(tokens(&token), [token.as_str()], "with {c:?}");
+            }
+        }
+    }
 }

@@ -1,1 +1,0 @@
-//! A readable case corpus.

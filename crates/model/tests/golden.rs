@@ -1,0 +1,75 @@
+//! Values that stored data and past answers depend on. If a test here fails, the change is wrong:
+//! don't update the expectation.
+
+use tideline_model::analyzer::{for_each_token, tokens};
+use tideline_model::{Change, Digest, DocId, Document, Snapshot, Value, Write};
+
+#[test]
+fn tokens_of_examples() {
+    let examples = [
+        ("Re: BID-rigging, $4.50/ton (Q3_2019) o'clock", "re bid rigging 4 50 ton q3 2019 o clock"),
+        (" ... ", ""),
+        ("Café CAFE\u{301} cafe", "café café cafe"),
+        ("Straße STRASSE ΟΔΟΣ οδος", "strasse strasse οδοσ οδοσ"),
+        ("ﬁxing ＢＩＤ４２ Ⅳ", "fixing bid42 iv"),
+        ("con\u{ad}tract price\u{200b}list \u{feff}memo", "contract price list memo"),
+        ("Acme™ contract² 1½ “quoted”—dash 📄x", "acme contract 2 1 1 2 quoted dash x"),
+        ("東京タワーabcです", "東 京 タ ワ ー abc で す"),
+        ("ｶﾞｽ ガス", "ガ ス ガ ス"),
+        ("계약을 \u{1100}\u{1168}\u{110b}\u{1163}\u{11a8}", "계 약 을 계 약"),
+        ("สัญญา", "สั ญ ญ า"),
+        ("Договор عقد अनुबंध", "договор عقد अनुबंध"),
+        ("\u{301}a -\u{301}b", "a b"),
+    ];
+    for (text, expected) in examples {
+        assert_eq!(tokens(text).join(" "), expected, "of {text:?}");
+    }
+}
+
+#[test]
+fn tokens_of_every_character() {
+    let mut hasher = blake3::Hasher::new();
+    for c in char::MIN..=char::MAX {
+        for_each_token(&format!("{c} A{c}e {c}\u{301}\u{323} 가{c}"), |token, bytes| {
+            hasher.update(token.as_bytes()).update(&[0xff, bytes.start as u8, bytes.end as u8]);
+        });
+    }
+    assert_eq!(
+        hasher.finalize().to_string(),
+        "cb8d0d961cd3db57fcd69f9a9c9b939cf7a48b5c1dc9450570966978773eb4a5"
+    );
+}
+
+#[test]
+fn a_token_has_no_length_limit() {
+    assert_eq!(tokens(&"Ab".repeat(100_000)), ["ab".repeat(100_000)]);
+}
+
+#[test]
+fn digests() {
+    let attributes = [
+        ("date", Value::Integer(-7)),
+        ("matter", Value::Keyword("m1".into())),
+        ("privileged", Value::Boolean(true)),
+    ];
+    let document = Document {
+        id: "ABC-001".into(),
+        text: "price fixing".into(),
+        vector: Some(vec![1.0, -0.5]),
+        attributes: attributes.map(|(name, value)| (name.to_owned(), value)).into(),
+    };
+    assert_eq!(
+        document.digest().to_string(),
+        "4f72aa7a05cb4af05ce124ae4d7682ff0cb69fee76753c1cca52feaace82a01d"
+    );
+    let write = Write { changes: vec![Change::Upsert(document), Change::Delete("ABC-002".into())] };
+    let chain = Digest::default().then(Snapshot(42), write.digest());
+    assert_eq!(chain.to_string(), "37b8d62098441e0f6e0d600a4e50b42a400164e4a6df5f1051c699bc11b9af01");
+}
+
+#[test]
+fn shards_of_ids() {
+    let shards =
+        ["ABC-001", "ABC-002", "é"].map(|id| [1, 7, 64, 400].map(|shards| DocId::from(id).shard(shards).0));
+    assert_eq!(shards, [[0, 1, 62, 206], [0, 4, 26, 186], [0, 0, 6, 86]]);
+}

@@ -1,0 +1,68 @@
+use proptest::prelude::*;
+use tideline_model::{Filter, Match, Ranking, Search, TextQuery, highlights};
+
+#[test]
+fn operators_bind_from_w_n_down_to_or() {
+    let examples = [
+        ("a OR b AND NOT c W/2 d", r#"("a" OR ("b" AND NOT ("c" W/2 "d")))"#),
+        ("a NOT b", r#"("a" AND NOT "b")"#),
+        ("a w/1 b W/2 (c OR d)", r#"(("a" W/1 "b") W/2 ("c" OR "d"))"#),
+        ("“Price Fix*” AND E-Mail? AND \"AND\"", r#"("price fix*" AND "e mail?" AND "and")"#),
+        ("(((東京)))", r#""東 京""#),
+    ];
+    for (source, tree) in examples {
+        assert_eq!(Match::parse(source).unwrap().to_string(), tree);
+    }
+}
+
+#[test]
+fn errors_give_the_position() {
+    let examples = [
+        ("", 1),
+        ("é AND", 6),
+        ("price fixing", 7),
+        ("a and b", 3),
+        ("a AND (b OR c", 14),
+        ("a)", 2),
+        ("a OR \"b", 6),
+        ("a W/0 b", 3),
+        ("a W/5 (b AND c)", 3),
+        ("a OR *", 6),
+        ("a OR --", 6),
+    ];
+    for (source, position) in examples {
+        let message = Match::parse(source).unwrap_err().message;
+        assert!(message.starts_with(&format!("at position {position}: ")), "{source}: {message}");
+    }
+}
+
+#[test]
+fn no_input_nests_without_bound() {
+    for opening in ["(", "NOT ", "a W/1 ", "a AND (b OR ", "a W/1 a W/1 ("] {
+        let source = opening.repeat(10_000) + "a";
+        assert!(Match::parse(&source).unwrap_err().message.contains("deep"));
+    }
+    assert!(Match::parse(&("a OR ".repeat(10_000) + "a")).is_ok());
+    assert!(Match::parse(&("a OR ".repeat(20_000) + "a")).is_err());
+}
+
+#[test]
+fn highlights_mark_terms_and_wanted_phrases() {
+    let text = "Draft: the CAFÉ bid was rigged; price  fixing, price list";
+    let expression = Match::parse("\"price fixing\" AND rig* AND NOT (draft AND NOT list)").unwrap();
+    let search = Search {
+        filter: Some(Filter::Match(expression)),
+        ..Search::top(1, Ranking::Text(TextQuery::new("café fixing")))
+    };
+    let marked: Vec<&str> = highlights(text, &search).into_iter().map(|bytes| &text[bytes]).collect();
+    assert_eq!(marked, ["CAFÉ", "rigged", "price  fixing", "list"]);
+}
+
+proptest! {
+    #[test]
+    fn whatever_parses_is_written_back(source in r#"(a|É\*|東|\PC| |"|\(|\)| AND | OR | NOT | W/2 ){0,9}"#) {
+        if let Ok(expression) = Match::parse(&source) {
+            prop_assert_eq!(Match::parse(&expression.to_string()), Ok(expression));
+        }
+    }
+}
