@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
-use tideline_corpus::{Adversary, Corpus, Kind, Mix, Settings, Shape};
-use tideline_model::{Digest, Match, Search, Snapshot, Value};
+use tideline_corpus::{Adversary, Corpus, Kind, Mix, Settings, Shape, litigation};
+use tideline_model::{Change, Digest, Match, Ranking, Search, Snapshot, Value, Write};
 use tideline_reference::History;
 
 fn corpus(shape: Shape) -> Corpus {
@@ -81,5 +81,18 @@ fn written_expressions_parse_back() {
     let mut adversary = Adversary::new(1);
     for expression in (0..5_000).map(|_| adversary.expression()) {
         assert_eq!(Match::parse(&expression.to_string()), Ok(expression));
+    }
+}
+
+#[test]
+fn the_sample_case_is_searchable_by_meaning() {
+    let (schema, mut history) = (litigation::schema(), History::default());
+    let changes = (0..3_000).map(|number| Change::Upsert(litigation::document(number))).collect();
+    history.apply(Snapshot(1), &schema.admit_write(Write { changes }).unwrap());
+    let search = Search::top(5, Ranking::Vector(litigation::embed("dumping toxic waste")));
+    for hit in history.search(&schema.admit_search(search).unwrap(), Snapshot(1)).hits {
+        let document = history.document(&hit.id, Snapshot(1)).unwrap();
+        assert_eq!(document.attributes["matter"], Value::Keyword("river-pollution".into()));
+        assert!(!document.text.contains("toxic") && !document.text.contains('{'));
     }
 }
