@@ -12,23 +12,24 @@
 //! since `α` is `q·u`, the rest is at most `|p||e| + |f||sc| + |q||u·r|` in size: the radius.
 //!
 //! **Rounding.** `α`, the lengths, the estimate, the radius and the score's own lanes are all
-//! computed in `f64`, each by at most 8,192 additions, so each is off by less than `2^-39` of a
-//! product of lengths. No such product exceeds `4|q||x|`, since rounding to the nearest `β` or code
-//! never lengthens a vector. `f64` neither overflows nor loses anything of that size to underflow,
-//! as a non-zero `|q||x|` lies between `2^-298` and `2^93`. The few such errors, and `|u|` being 1
-//! only to `2^-23`, which scales a term that is itself under `2^-21|q||x|` unless `β` is subnormal,
-//! are covered by [`ROUNDING`] `·|q||x|` and by doubling `|u·r|`. Stored lengths are rounded up: too much costs time,
-//! too little loses a hit.
+//! computed in `f64` by at most 8,192 additions, so each is off by less than `2^-39` of a product of
+//! lengths. No such product exceeds `4|q||x|`, since taking the nearest `β` or code never lengthens
+//! what is left. A non-zero `|q||x|` lies between `2^-298` and `2^93`, so `f64` neither overflows nor
+//! loses anything of that order to underflow. There are fewer than 16 such errors, under
+//! `2^-33·|q||x|` together, and the radius gains `2^-28·|q||x|`. The axis has length 1 only to within
+//! `2^-23`, so `|α|` can pass `|q|` by as much: `|u·r|` is doubled. Stored lengths are rounded up,
+//! as too much costs time and too little loses a hit.
 //!
 //! So estimate ± radius encloses the `f64` that the score is rounded from. Rounding to `f32` is
 //! monotone, so the rounded ends enclose the score, subnormal or not.
 
-use tideline_kernels::Isa;
+use bytemuck::{Pod, Zeroable};
+use tideline_kernels::{Isa, LINE_BYTES};
 
-use crate::layout::{self, CODE_BIAS, Measures};
-use crate::split::split;
+use crate::layout::{CODE_BIAS, Measures};
+use crate::split::{Split, split};
 
-/// Over a hundred times the sum of all `f64` errors, and far too small to let a row survive.
+/// Covers all `f64` errors 32 times over, and is a thirtieth of an `f32`'s precision.
 const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +40,7 @@ pub enum Bound {
 
 /// A query, coded for one block.
 pub struct Probe {
-    pub(crate) codes: Vec<i8>,
+    lines: Vec<Line>,
     /// What the rows' bias adds to every product.
     bias: i32,
     along: f64,
@@ -48,6 +49,11 @@ pub struct Probe {
     lost: f64,
     whole: f64,
 }
+
+/// Aligned, since the kernel loads a query again for every four rows.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Line([i8; LINE_BYTES]);
 
 /// The [`Measures`] of some rows, by field, so that all queries can sweep them with SIMD.
 pub struct Columns<const N: usize>([[f64; N]; 5]);
@@ -72,11 +78,15 @@ fn round_up(value: f64) -> f32 {
 
 impl Probe {
     pub(crate) fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
-        let mut codes = vec![0; layout::width(query.len())];
-        let split = split(isa, query, axis, |value| value, &mut codes);
+        let mut lines = vec![Line::zeroed(); query.len().div_ceil(LINE_BYTES)];
+        let codes = bytemuck::cast_slice_mut(&mut lines);
+        let Split { along, step, rest, lost, whole, .. } = split(isa, query, axis, |value| value, codes);
         let bias = i32::from(CODE_BIAS) * codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(code.into()));
-        let crate::split::Split { along, step, rest, lost, whole, .. } = split;
-        Self { codes, bias, along, step, rest, lost, whole }
+        Self { lines, bias, along, step, rest, lost, whole }
+    }
+
+    pub(crate) fn codes(&self) -> &[i8] {
+        bytemuck::cast_slice(&self.lines)
     }
 
     /// `sums` are this probe's products with the codes of the rows in `columns`.

@@ -81,7 +81,7 @@ impl<'a> Block<'a> {
     /// Both bounds are 0 for a row without a vector.
     pub fn bounds(&self, isa: Isa, bound: Bound, rows: &[u32], probes: &[&Probe], out: &mut [f32]) {
         assert_eq!(out.len(), rows.len() * probes.len(), "one bound for each row and probe");
-        let queries: Vec<&[i8]> = probes.iter().map(|probe| &probe.codes[..]).collect();
+        let queries: Vec<&[i8]> = probes.iter().map(|probe| probe.codes()).collect();
         let mut sums = vec![0; rows.len().min(BATCH_ROWS) * probes.len()];
         for (number, batch) in rows.chunks(BATCH_ROWS).enumerate() {
             let sums = &mut sums[..batch.len() * probes.len()];

@@ -1,0 +1,71 @@
+//! Every instruction set of this processor against the obvious loop.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tideline_kernels::{Isa, LINE_BYTES, MAX_CODE_BYTES};
+use tideline_model::{Score, score};
+
+const ROWS: usize = 9;
+
+fn check_code_dots(codes: &[u8], rows: &[u32], queries: &[&[i8]]) {
+    let dot = |query: &[i8], row: u32| -> i64 {
+        let row = &codes[row as usize * query.len()..];
+        query.iter().zip(row).map(|(&q, &x)| i64::from(q) * i64::from(x)).sum()
+    };
+    let expected: Vec<i64> =
+        queries.iter().flat_map(|query| rows.iter().map(|&row| dot(query, row))).collect();
+    for isa in Isa::available() {
+        let mut sums = vec![7; expected.len()];
+        isa.code_dots(codes, rows, queries, &mut sums);
+        assert_eq!(sums.into_iter().map(i64::from).collect::<Vec<_>>(), expected, "{isa:?}");
+    }
+}
+
+/// Sizes far apart, so that any other order of additions rounds differently.
+fn component() -> impl Strategy<Value = f32> {
+    prop_oneof![
+        4 => (-1.0f32..1.0, -20..20).prop_map(|(x, exponent)| x * 2f32.powi(exponent)),
+        1 => prop::sample::select(vec![0.0, -0.0, 1e12, -1e12, 1e-45, f32::MIN_POSITIVE]),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn code_dots_are_exact_for_any_rows_and_alignment(
+        bytes in vec(any::<u8>(), (ROWS * 3 + 1) * LINE_BYTES),
+        queries in vec(vec(any::<i8>(), 3 * LINE_BYTES), 0..15),
+        rows in vec(0..ROWS as u32, 0..20),
+        lines in 1..=3usize,
+        offset in 0..LINE_BYTES,
+    ) {
+        let queries: Vec<&[i8]> = queries.iter().map(|query| &query[..lines * LINE_BYTES]).collect();
+        check_code_dots(&bytes[offset..][..ROWS * lines * LINE_BYTES], &rows, &queries);
+    }
+
+    #[test]
+    fn the_exact_dot_has_the_score_s_bits(pairs in vec((component(), component()), 0..100)) {
+        let (mut a, mut b): (Vec<f32>, Vec<f32>) = pairs.into_iter().unzip();
+        // With the sum's own `f32` taken off, the score shows the low bits of the `f64`.
+        for _ in 0..2 {
+            let expected = score::vector(&a, &b);
+            for isa in Isa::available() {
+                prop_assert_eq!(Score::new(isa.exact_dot(&a, &b) as f32), expected, "{:?}", isa);
+            }
+            a.push(expected.value());
+            b.push(-1.0);
+        }
+    }
+}
+
+#[test]
+fn the_largest_products_neither_saturate_nor_overflow() {
+    let queries = [i8::MIN, i8::MAX].map(|code| vec![code; MAX_CODE_BYTES]);
+    let codes = [u8::MAX, 0].map(|code| vec![code; MAX_CODE_BYTES]).concat();
+    check_code_dots(&codes, &[0, 1], &[&queries[0], &queries[1]]);
+}
+
+#[test]
+#[should_panic = "out of range"]
+fn a_row_outside_the_codes_is_never_read() {
+    Isa::best().code_dots(&[0; LINE_BYTES], &[1], &[&[0; LINE_BYTES]], &mut [0]);
+}

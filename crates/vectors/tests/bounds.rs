@@ -1,0 +1,149 @@
+//! Each bound against the score that it covers.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng as Chance;
+use tideline_kernels::Isa;
+use tideline_model::{Digest, ErrorCode, score};
+use tideline_vectors::{BLOCK_ROWS, Block, Bound, Builder, Codes};
+
+type Row = Option<Vec<f32>>;
+
+fn build(dimensions: usize, rows: &[Row]) -> Vec<u8> {
+    let (mut builder, mut bytes) = (Builder::new(dimensions as u32), Vec::new());
+    rows.iter().for_each(|row| builder.push(row.as_deref(), &mut bytes));
+    builder.finish(&mut bytes);
+    bytes
+}
+
+/// Lower and upper, for each query and then each row.
+fn bounds(isa: Isa, block: Block, rows: usize, queries: &[Vec<f32>]) -> [Vec<f32>; 2] {
+    let probes: Vec<_> = queries.iter().map(|query| block.probe(isa, query)).collect();
+    let rows: Vec<u32> = (0..rows as u32).collect();
+    [Bound::Lower, Bound::Upper].map(|bound| {
+        let mut out = vec![f32::NAN; rows.len() * probes.len()];
+        block.bounds(isa, bound, &rows, &probes.iter().collect::<Vec<_>>(), &mut out);
+        out
+    })
+}
+
+/// Returns the mean distance between the bounds.
+fn check(rows: &[Row], queries: &[Vec<f32>], case: &str) -> f64 {
+    let dimensions = queries[0].len();
+    let bytes = build(dimensions, rows);
+    let codes = Codes::new(&bytes, dimensions as u32, rows.len() as u32).unwrap();
+    assert!((0..).zip(rows).all(|(number, row)| codes.has_vector(number) == row.is_some()), "{case}");
+    let mut gaps = 0.0;
+    for (number, rows) in (0..).zip(rows.chunks(BLOCK_ROWS as usize)) {
+        let mut all = Isa::available().map(|isa| bounds(isa, codes.block(number), rows.len(), queries));
+        let first = all.next().unwrap();
+        assert!(all.all(|other| other == first), "{case}: instruction sets differ");
+        let pairs = queries.iter().flat_map(|query| rows.iter().map(move |row| (query, row)));
+        for ((query, row), (&lower, &upper)) in pairs.zip(first[0].iter().zip(&first[1])) {
+            let score = row.as_ref().map_or(0.0, |row| score::vector(query, row).value());
+            assert!(lower <= score && score <= upper, "{case}: {score:e} is outside {lower:e}..{upper:e}");
+            gaps += f64::from(upper - lower);
+        }
+    }
+    gaps / (rows.len() * queries.len()) as f64
+}
+
+fn uniform(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
+    (0..dimensions).map(|_| chance.random_range(-1.0..1.0)).collect()
+}
+
+/// Many of these are coded with no loss at all, which leaves only rounding between bound and score.
+fn awkward(chance: &mut Chance, common: &[f32]) -> Vec<f32> {
+    const SIZES: [f32; 9] = [0.0, 1e-45, 3e-43, 1e-38, 1e-22, 1.0, 1.0, 3e5, 1e12];
+    let (size, kind) = (*SIZES.choose(chance).unwrap(), chance.random_range(0..8));
+    let component = |&common: &f32| match kind {
+        0 => size * common,
+        1 => size * (common + 1e-6 * chance.random_range(-1.0..1.0)),
+        2 => size * chance.random_range(-1..=1) as f32,
+        3 => size / 128.0 * chance.random_range(-127..=127) as f32,
+        4 => SIZES.choose(chance).unwrap() * chance.random_range(-1..=1) as f32,
+        5 => size * f32::from(chance.random_ratio(1, 20)),
+        6 => -size,
+        _ => size * chance.random_range(-1.0..1.0),
+    };
+    common.iter().map(component).map(|x| x.clamp(-1e12, 1e12)).collect()
+}
+
+#[test]
+fn bounds_hold_for_zero_subnormal_huge_and_cancelling_vectors() {
+    for seed in 0..3000 {
+        let chance = &mut Chance::seed_from_u64(seed);
+        let dimensions = match seed % 100 {
+            0 => 8192,
+            1..10 => chance.random_range(1..2000),
+            10..50 => chance.random_range(1..5),
+            _ => chance.random_range(1..140),
+        };
+        let common = uniform(chance, dimensions);
+        let count = *[1, 2, 5, 70].choose(chance).unwrap();
+        let rows: Vec<Row> =
+            (0..count).map(|_| chance.random_ratio(9, 10).then(|| awkward(chance, &common))).collect();
+        let mut queries: Vec<_> = (0..8).map(|_| awkward(chance, &common)).collect();
+        queries.extend(rows.iter().flatten().take(3).cloned());
+        check(&rows, &queries, &format!("seed {seed}"));
+    }
+}
+
+/// Cauchy-Schwarz is an equality for a query that points along what a code lost.
+#[test]
+fn bounds_hold_for_a_query_along_the_loss() {
+    for seed in 0..300 {
+        let chance = &mut Chance::seed_from_u64(seed);
+        let signs: Vec<f32> =
+            (0..64).map(|i| if i == 0 { 0.0 } else { *[-1.0, 1.0].choose(chance).unwrap() }).collect();
+        let loss = chance.random_range(0.01..0.49);
+        let mut lossy: Vec<f32> = signs.iter().map(|sign| sign * loss).collect();
+        lossy[0] = 127.0;
+        // With its opposite beside it, a vector leaves the block without an axis.
+        let both_ways = |x: &[f32]| [Some(x.to_vec()), Some(x.iter().map(|x| -x).collect())];
+        check(&both_ways(&lossy), std::slice::from_ref(&signs), &format!("seed {seed}, the row's loss"));
+        check(&both_ways(&signs), &[lossy], &format!("seed {seed}, the query's loss"));
+    }
+}
+
+#[test]
+fn blocks_of_every_length_are_read_back() {
+    let chance = &mut Chance::seed_from_u64(1);
+    for count in [0, 1, 63, 64, 255, 256, 257, BLOCK_ROWS - 1, BLOCK_ROWS, 2 * BLOCK_ROWS + 3] {
+        let rows: Vec<Row> = (0..count).map(|row| (row % 7 > 0).then(|| uniform(chance, 5))).collect();
+        check(&rows, &[uniform(chance, 5), uniform(chance, 5)], &format!("{count} rows"));
+    }
+}
+
+#[test]
+fn a_common_direction_does_not_loosen_the_bounds() {
+    let gap = |lean: f32| {
+        let chance = &mut Chance::seed_from_u64(2);
+        let common = uniform(chance, 256);
+        let mut vector = || -> Vec<f32> {
+            let length = chance.random_range(0.5..2.0);
+            uniform(chance, 256).iter().zip(&common).map(|(x, common)| length * (x + lean * common)).collect()
+        };
+        let rows: Vec<Row> = (0..500).map(|_| Some(vector())).collect();
+        check(&rows, &[vector(), vector()], "leaning")
+    };
+    let (upright, leaning) = (gap(0.0), gap(20.0));
+    assert!(upright < 3.0 && leaning < 1.5 * upright, "{upright} and {leaning}");
+}
+
+#[test]
+fn codes_of_the_wrong_length_are_corrupt() {
+    let bytes = build(3, &[Some(vec![1.0, 2.0, 3.0])]);
+    for (bytes, rows) in [(&bytes[..bytes.len() - 1], 1), (&bytes[..], 2), (&bytes[..], 0)] {
+        assert_eq!(Codes::new(bytes, 3, rows).err().map(|error| error.code), Some(ErrorCode::CorruptData));
+    }
+}
+
+/// Files hold these bytes, so a change here needs a new version of the segment format.
+#[test]
+fn the_format_is_frozen() {
+    let row =
+        |n: usize| (n % 5 > 0).then(|| (0..70).map(|i| ((n * 31 + i * i) % 97) as f32 - 30.5).collect());
+    let bytes = build(70, &(0..300).map(row).collect::<Vec<Row>>());
+    assert_eq!(format!("{:?}", Digest::of(&bytes)), "e8722e5b845f");
+}
