@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -42,6 +43,8 @@ type Inode = Arc<Mutex<Content>>;
 struct Content {
     bytes: Vec<u8>,
     synced: usize,
+    /// What failed syncs dropped. As on Linux, it is still readable and no later sync saves it.
+    dropped: Vec<Range<usize>>,
 }
 
 impl MemoryDisk {
@@ -62,15 +65,18 @@ impl MemoryDisk {
                 apply(&mut files, change);
             }
         }
-        Self::holding(&files, |content| match chance.random_bool(0.5) {
-            true => content.synced,
-            false => chance.random_range(content.synced..=content.bytes.len()),
+        Self::holding(&files, |content| {
+            let mut bytes = content.bytes.clone();
+            content.dropped.iter().for_each(|dropped| bytes[dropped.clone()].fill(0));
+            let longest = if chance.random_bool(0.5) { content.synced } else { bytes.len() };
+            bytes.truncate(chance.random_range(content.synced..=longest));
+            bytes
         })
     }
 
     /// A separate disk with all that this one holds, synced or not.
     pub fn copy(&self) -> MemoryDisk {
-        Self::holding(&self.0.lock().files, |content| content.bytes.len())
+        Self::holding(&self.0.lock().files, |content| content.bytes.clone())
     }
 
     /// Every file's path and length.
@@ -88,11 +94,10 @@ impl MemoryDisk {
         self.0.lock().files[path].lock().bytes[(bit / 8) as usize] ^= 1 << (bit % 8);
     }
 
-    fn holding(files: &BTreeMap<String, Inode>, mut kept: impl FnMut(&Content) -> usize) -> Self {
+    fn holding(files: &BTreeMap<String, Inode>, mut kept: impl FnMut(&Content) -> Vec<u8>) -> Self {
         let copies = files.iter().map(|(path, inode)| {
-            let content = inode.lock();
-            let bytes = content.bytes[..kept(&content)].to_vec();
-            (path.clone(), Arc::new(Mutex::new(Content { synced: bytes.len(), bytes })))
+            let bytes = kept(&inode.lock());
+            (path.clone(), Arc::new(Mutex::new(Content { synced: bytes.len(), bytes, dropped: Vec::new() })))
         });
         let files: BTreeMap<_, _> = copies.collect();
         Self(Arc::new(Mutex::new(State { synced_files: files.clone(), files, ..State::default() })))
@@ -108,7 +113,9 @@ impl MemoryDisk {
             Fault::StopAfter(0) => return Err(io::Error::other("the machine has stopped")),
             Fault::StopAfter(left) => *left -= 1,
             Fault::Full if stopped_by == Some(Fault::Full) => return Err(ErrorKind::StorageFull.into()),
-            fault if stopped_by == Some(*fault) => return Err(io::Error::other("sync failed")),
+            fault if stopped_by == Some(*fault) => {
+                return Err(io::Error::new(ErrorKind::InvalidData, "sync failed"));
+            }
             _ => {}
         }
         Ok(())
@@ -147,8 +154,13 @@ impl Disk for MemoryDisk {
         let inode = self.inode(path)?;
         {
             let mut content = inode.lock();
-            content.bytes.resize(length as usize, 0);
-            content.synced = content.synced.min(length as usize);
+            let length = length as usize;
+            content.bytes.resize(length, 0);
+            content.synced = content.synced.min(length);
+            content
+                .dropped
+                .iter_mut()
+                .for_each(|range| *range = range.start.min(length)..range.end.min(length));
         }
         Ok(Box::new(MemoryFile { disk: self.clone(), inode }))
     }
@@ -231,9 +243,14 @@ impl File for MemoryFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.disk.step(Some(Fault::FailingSync))?;
+        let step = self.disk.step(Some(Fault::FailingSync));
         let mut content = self.inode.lock();
-        content.synced = content.bytes.len();
-        Ok(())
+        let unsynced = content.synced..content.bytes.len();
+        match &step {
+            Ok(()) => content.synced = unsynced.end,
+            Err(error) if error.kind() == ErrorKind::InvalidData => content.dropped.push(unsynced),
+            Err(_) => {}
+        }
+        step
     }
 }
