@@ -18,6 +18,11 @@ pub trait Disk: Send + Sync {
     /// removal. Only for files that are never cut by `reopen` while mapped.
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
+    /// Like `map`, for small reads in no order: touching a page does not read its neighbours.
+    fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
+        self.map(path)
+    }
+
     /// A copy of `length` bytes from `offset`, or fewer if the file ends first.
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes>;
 

@@ -44,6 +44,13 @@ fn sync_tree(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
+#[allow(unsafe_code)]
+fn map_file(path: &Path) -> io::Result<memmap2::Mmap> {
+    // SAFETY: the folder is locked against other nodes, and this one never rewrites or cuts a file
+    // that it maps.
+    unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }
+}
+
 impl Disk for RealDisk {
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
         {
@@ -61,12 +68,14 @@ impl Disk for RealDisk {
         Ok(Box::new(file))
     }
 
-    #[allow(unsafe_code)]
     fn map(&self, path: &str) -> io::Result<Bytes> {
-        let file = fs::File::open(self.root.join(path))?;
-        // SAFETY: the folder is locked against other nodes, and this one never rewrites or cuts a
-        // file that it maps.
-        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file)? }))
+        map_file(&self.root.join(path)).map(Bytes::from_owner)
+    }
+
+    fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
+        let map = map_file(&self.root.join(path))?;
+        map.advise(memmap2::Advice::Random)?;
+        Ok(Bytes::from_owner(map))
     }
 
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {

@@ -1,0 +1,103 @@
+//! Copying a checkpoint, file by file, from one replica to another.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tideline_host::{Disk, File};
+use tideline_model::{Digest, Error, ErrorCode, Result};
+
+use crate::folder::{Folder, Listing, PART, SEGMENT, SegmentFile, unwritable};
+use crate::scrub::FileCheck;
+
+/// A shard's last checkpoint. Its files stay readable, and take room, whatever merges do meanwhile.
+pub struct Export {
+    pub(crate) listing: Listing,
+    /// In the listing's order.
+    pub(crate) contents: Vec<Bytes>,
+}
+
+impl Export {
+    pub fn listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    /// Up to `length` bytes of a file, unchecked: the importer verifies them.
+    pub fn read(&self, file: Digest, offset: u64, length: usize) -> Result<Bytes> {
+        let place = self.listing.files.iter().position(|listed| listed.digest == file);
+        let rest = place.and_then(|place| self.contents[place].get(usize::try_from(offset).ok()?..));
+        let missing =
+            || Error::new(ErrorCode::NotFound, format!("no byte {offset} of {file} in this export"));
+        let rest = rest.ok_or_else(missing)?;
+        // Copied, so that it is this call that waits for the disk.
+        Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
+    }
+}
+
+/// Replaces a folder's shard with a peer's checkpoint. Until `install` succeeds the folder opens as
+/// it did before. A [`Shard`](crate::Shard) that uses the folder must be closed first.
+pub struct Import {
+    folder: Folder,
+    listing: Listing,
+    /// The files that are not yet verified, with how many bytes of each are here. The last is next.
+    missing: Vec<(SegmentFile, u64)>,
+    appending: Option<Box<dyn File>>,
+    arrivals: Vec<(String, SegmentFile)>,
+}
+
+impl Import {
+    /// Keeps the listed files that the folder has intact, and what an interrupted import fetched.
+    pub fn begin(disk: Arc<dyn Disk>, folder: &str, listing: Listing) -> Result<Self> {
+        let folder = Folder::new(disk, folder);
+        folder.sweep(|name| name.ends_with(PART) && !listing.names(name, PART));
+        let mut missing = Vec::new();
+        for &file in listing.files.iter().rev() {
+            if FileCheck::new(file).finish(&*folder.disk, &folder.path_of(&file.name(SEGMENT))).is_ok() {
+                continue;
+            }
+            // A part that is all here still wants its last byte, so that it too is synced and checked.
+            let present = folder.disk.length(&folder.path_of(&file.name(PART))).unwrap_or(0);
+            let last_byte = file.length.checked_sub(1).ok_or_else(|| Error::corrupt("an empty segment"))?;
+            missing.push((file, present.min(last_byte)));
+        }
+        Ok(Self { folder, listing, missing, appending: None, arrivals: Vec::new() })
+    }
+
+    /// The file and offset to fetch next, or `None` when it is time to install.
+    pub fn wanted(&self) -> Option<(Digest, u64)> {
+        self.missing.last().map(|(file, present)| (file.digest, *present))
+    }
+
+    /// Stores the bytes that were `wanted`. After an error, ask again what is wanted: `corrupt_data`
+    /// means that the whole file failed its check and was thrown away.
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        let wanted = self.missing.last_mut().filter(|(file, at)| bytes.len() as u64 <= file.length - at);
+        let (file, present) = wanted.ok_or_else(|| Error::corrupt("more bytes than the listing has"))?;
+        let (disk, path) = (&*self.folder.disk, self.folder.path_of(&file.name(PART)));
+        let mut part = match self.appending.take() {
+            Some(part) => part,
+            None if *present == 0 => disk.create(&path).map_err(unwritable(&path))?,
+            None => disk.reopen(&path, *present).map_err(unwritable(&path))?,
+        };
+        part.append(bytes).map_err(unwritable(&path))?;
+        *present += bytes.len() as u64;
+        if *present < file.length {
+            self.appending = Some(part);
+            return Ok(());
+        }
+        let synced = part.sync().map_err(unwritable(&path));
+        if let Err(error) = synced.and_then(|()| FileCheck::new(*file).finish(disk, &path)) {
+            *present = 0;
+            self.folder.discard(&path);
+            return Err(error);
+        }
+        self.arrivals.push((path, *file));
+        self.missing.pop();
+        Ok(())
+    }
+
+    /// Switches the folder to the copy, atomically. Panics if anything is still wanted.
+    pub fn install(self) -> Result<()> {
+        assert!(self.missing.is_empty(), "only a complete copy is installed");
+        self.folder.commit(&self.listing, &self.arrivals)
+    }
+}

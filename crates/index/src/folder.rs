@@ -1,0 +1,159 @@
+//! A shard's folder, and the one step that changes what it durably holds.
+//!
+//! ```text
+//! manifest           "TLMF", version (u32), a `Listing` in postcard, CRC-32 of all that; little-endian
+//! <digest>.segment   named by the BLAKE3 hash of its bytes
+//! <count>.draft      a segment that is being written
+//! <digest>.part      a segment that is being copied from a peer
+//! ```
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_host::Disk;
+use tideline_model::{Digest, Error, Result, Snapshot};
+
+const MAGIC: &[u8] = b"TLMF";
+const VERSION: u32 = 1;
+const MANIFEST: &str = "manifest";
+const NEXT_MANIFEST: &str = "manifest.draft";
+pub(crate) const SEGMENT: &str = ".segment";
+pub(crate) const DRAFT: &str = ".draft";
+pub(crate) const PART: &str = ".part";
+
+/// The files that together hold exactly the changes numbered up to `durable`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub durable: Snapshot,
+    pub files: Vec<SegmentFile>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentFile {
+    pub digest: Digest,
+    pub length: u64,
+}
+
+impl SegmentFile {
+    pub(crate) fn name(&self, suffix: &str) -> String {
+        format!("{}{suffix}", self.digest)
+    }
+}
+
+impl Listing {
+    fn encode(&self) -> Vec<u8> {
+        let head = [MAGIC, &VERSION.to_le_bytes()].concat();
+        let mut bytes = postcard::to_extend(self, head).expect("a listing can be encoded");
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let (content, sum) = bytes.split_last_chunk().ok_or_else(|| Error::corrupt("cut short"))?;
+        verify(content, u32::from_le_bytes(*sum))?;
+        let body = content.strip_prefix(MAGIC).and_then(|rest| rest.strip_prefix(&VERSION.to_le_bytes()));
+        decode(body.ok_or_else(|| Error::corrupt("not a manifest of a known version"))?)
+    }
+
+    pub(crate) fn names(&self, name: &str, suffix: &str) -> bool {
+        self.files.iter().any(|file| file.name(suffix) == name)
+    }
+}
+
+pub(crate) struct Folder {
+    pub disk: Arc<dyn Disk>,
+    path: String,
+}
+
+impl Folder {
+    pub fn new(disk: Arc<dyn Disk>, path: &str) -> Self {
+        Self { disk, path: path.to_owned() }
+    }
+
+    pub fn path_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.path)
+    }
+
+    /// What the folder durably holds. Without a manifest that is nothing, unless segments show
+    /// that there once was one.
+    pub fn listing(&self) -> Result<Listing> {
+        let path = self.path_of(MANIFEST);
+        if let Some(bytes) = self.disk.read(&path).map_err(unreadable(&path))? {
+            return Listing::decode(&bytes).map_err(|error| error.within(path));
+        }
+        let names = self.disk.list(&self.path).map_err(unreadable(&self.path))?;
+        match names.iter().any(|name| name.ends_with(SEGMENT)) {
+            true => Err(Error::corrupt("missing").within(path)),
+            false => Ok(Listing::default()),
+        }
+    }
+
+    /// Gives each synced file in `arrivals` its name as a segment, makes `listing` the manifest, and
+    /// removes the segments that it omits. One call at a time.
+    ///
+    /// After a failure or a crash the manifest is the old one or the new, and both are whole.
+    pub fn commit(&self, listing: &Listing, arrivals: &[(String, SegmentFile)]) -> Result<()> {
+        self.replace_manifest(listing, arrivals).map_err(unwritable(&self.path))?;
+        self.sweep(|name| name.ends_with(SEGMENT) && !listing.names(name, SEGMENT));
+        Ok(())
+    }
+
+    fn replace_manifest(&self, listing: &Listing, arrivals: &[(String, SegmentFile)]) -> io::Result<()> {
+        let (manifest, next) = (self.path_of(MANIFEST), self.path_of(NEXT_MANIFEST));
+        if self.disk.length(&manifest).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            // Otherwise a crash below would leave segments that look as if they had lost theirs.
+            self.disk.replace(&manifest, &Listing::default().encode())?;
+        }
+        // First the step that needs room: if the disk is full, the arrivals are still only drafts.
+        let mut file = self.disk.create(&next)?;
+        file.append(&listing.encode())?;
+        file.sync()?;
+        for (path, arrival) in arrivals {
+            self.disk.rename(path, &self.path_of(&arrival.name(SEGMENT)))?;
+        }
+        self.disk.sync_folder(&self.path)?;
+        self.disk.rename(&next, &manifest)?;
+        self.disk.sync_folder(&self.path)
+    }
+
+    /// Removes what a crash left behind. A copy in progress stays, so that it can be resumed.
+    pub fn tidy(&self, listing: &Listing) {
+        let is_leftover =
+            |name: &str| name.ends_with(DRAFT) || name.ends_with(SEGMENT) && !listing.names(name, SEGMENT);
+        let any = self.disk.list(&self.path).is_ok_and(|names| names.iter().any(|name| is_leftover(name)));
+        // After a failed commit, the manifest that we read may not yet be the one on the disk.
+        if any && self.disk.sync_folder(&self.path).is_ok() {
+            self.sweep(is_leftover);
+        }
+    }
+
+    /// A file that cannot be removed only wastes room until the next sweep.
+    pub fn sweep(&self, is_waste: impl Fn(&str) -> bool) {
+        for name in self.disk.list(&self.path).unwrap_or_default().iter().filter(|name| is_waste(name)) {
+            self.discard(&self.path_of(name));
+        }
+    }
+
+    pub fn discard(&self, path: &str) {
+        if let Err(error) = self.disk.remove(path) {
+            tracing::warn!(path, %error, "cannot remove a file that is no longer needed");
+        }
+    }
+}
+
+pub(crate) fn verify(bytes: &[u8], checksum: u32) -> Result<()> {
+    if crc32fast::hash(bytes) == checksum { Ok(()) } else { Err(Error::corrupt("checksum mismatch")) }
+}
+
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| Error::corrupt(error.to_string()))
+}
+
+pub(crate) fn unreadable(path: &str) -> impl Fn(io::Error) -> Error {
+    move |error| Error::corrupt(format!("reading {path}: {error}"))
+}
+
+pub(crate) fn unwritable(path: &str) -> impl Fn(io::Error) -> Error {
+    move |error| Error::disk(format_args!("writing {path}"), &error)
+}

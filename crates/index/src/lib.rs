@@ -1,0 +1,43 @@
+//! One shard's storage: every change ever made to it, searchable at every snapshot.
+//!
+//! A write is [`prepare`]d into a small segment in memory and made visible by [`Shard::apply`].
+//! [`Shard::checkpoint`] moves what is in memory to one file, and [`Shard::merge_once`] joins files.
+//! There is no write-ahead log: after a restart the caller applies again whatever came after
+//! [`Shard::durable`]. Everything is synchronous, and nothing here starts a thread.
+//!
+//! Segments hold only changes and their numbers. That a version was removed follows from the next
+//! change to its id, so it is worked out when the shard opens and no file is ever amended.
+//!
+//! # What a checksum covers, and when
+//!
+//! | data | held | checked |
+//! |---|---|---|
+//! | manifest, ids, numbers, attribute columns | on the heap | as it is read, at open |
+//! | postings and codes of a segment with live documents | on the heap | as it is read, at open |
+//! | postings and codes of a segment with none | mapped | whenever a view needs them and no other holds them |
+//! | f32 vectors, stored text, positions | mapped | each row or block, on each read |
+//! | every byte of every file | | by [`Shard::scrub`], and by [`Import`] |
+//!
+//! So damage to a file cannot change an answer about the present, whenever it happens. For an old
+//! snapshot it can only by striking a mapped page between the check and the last view's end. A file
+//! that is cut short or unreadable while it is mapped kills the process, and is reported at the next
+//! open or read. Faults of the memory itself are left to the hardware.
+
+mod copy;
+mod filter;
+mod folder;
+mod history;
+mod policy;
+mod rewrite;
+mod scrub;
+mod segment;
+mod settings;
+mod shard;
+mod view;
+
+pub use copy::{Export, Import};
+pub use folder::{Listing, SegmentFile};
+pub use segment::{Prepared, prepare};
+pub use settings::Settings;
+pub use shard::Shard;
+pub use view::{SegmentView, View};

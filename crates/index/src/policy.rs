@@ -1,0 +1,124 @@
+//! Which segments to merge next. Pure arithmetic on their sizes.
+
+use std::collections::BTreeMap;
+
+use crate::Settings;
+
+/// A segment is rewritten once more than one in this many of its documents is dead, which keeps a
+/// scan of the present under 8/7 of the cost of a fresh one.
+const DOCUMENTS_PER_DEAD: u64 = 8;
+/// Merges in memory cost no IO, so they may be more eager than those on disk.
+const MAX_MEMORY_FAN_IN: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Size {
+    pub bytes: u64,
+    pub documents: u32,
+    pub dead: u32,
+}
+
+impl Size {
+    fn is_history(self) -> bool {
+        self.dead == self.documents
+    }
+}
+
+/// The places in `segments` of the files to merge next; none if all is well.
+pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
+    let tier = |is_history: bool| {
+        let alike = segments.iter().enumerate().filter(|(_, size)| size.is_history() == is_history);
+        crowded_tier(alike, settings.fan_in, settings.smallest_tier_bytes, settings.max_segment_bytes)
+    };
+    let stale = || segments.iter().position(|&size| is_stale(size, settings)).map(|place| vec![place]);
+    tier(false).or_else(stale).or_else(|| tier(true)).unwrap_or_default()
+}
+
+/// The same for segments that are only in memory.
+pub(crate) fn recent_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
+    let (fan_in, max_bytes) = (settings.fan_in.min(MAX_MEMORY_FAN_IN), settings.max_memory_merge_bytes);
+    crowded_tier(segments.iter().enumerate(), fan_in, settings.smallest_tier_bytes, max_bytes)
+        .unwrap_or_default()
+}
+
+/// Cuts what a checkpoint saves into runs that each fit one segment, or are one write.
+pub(crate) fn batches<T>(mut rest: &[T], bytes: impl Fn(&T) -> u64, max_bytes: u64) -> Vec<&[T]> {
+    let mut batches = Vec::new();
+    while !rest.is_empty() {
+        let batch;
+        (batch, rest) = rest.split_at(fitting(rest.iter().map(&bytes), max_bytes).max(1));
+        batches.push(batch);
+    }
+    batches
+}
+
+/// How many of the first sizes fit together.
+fn fitting(sizes: impl Iterator<Item = u64>, max_bytes: u64) -> usize {
+    sizes.scan(max_bytes, |room, bytes| room.checked_sub(bytes).map(|left| *room = left)).count()
+}
+
+fn is_stale(size: Size, settings: &Settings) -> bool {
+    let is_much = u64::from(size.dead) * DOCUMENTS_PER_DEAD > u64::from(size.documents);
+    is_much && size.dead >= settings.min_dead_versions && !size.is_history()
+}
+
+/// Each tier's segments are `fan_in` times as large as the last one's. The lowest tier that has
+/// `fan_in` of them, or more than fit in one segment, is merged. Two of any tier always fit.
+fn crowded_tier<'a>(
+    segments: impl Iterator<Item = (usize, &'a Size)>,
+    fan_in: usize,
+    smallest_bytes: u64,
+    max_bytes: u64,
+) -> Option<Vec<usize>> {
+    let mut tiers = BTreeMap::<Option<u32>, Vec<(u64, usize)>>::new();
+    for (place, size) in segments.filter(|(_, size)| size.bytes <= max_bytes / 2) {
+        let tier = (size.bytes / smallest_bytes).checked_ilog(fan_in as u64);
+        tiers.entry(tier).or_default().push((size.bytes, place));
+    }
+    tiers.into_values().find_map(|mut tier| {
+        tier.sort_unstable();
+        let count = fitting(tier.iter().map(|&(bytes, _)| bytes), max_bytes);
+        (count >= fan_in || count < tier.len())
+            .then(|| tier[..count].iter().map(|&(_, place)| place).collect())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn live(bytes: u64) -> Size {
+        Size { bytes, documents: 10_000, dead: 0 }
+    }
+
+    #[test]
+    fn a_full_shard_ends_in_few_segments_and_is_written_few_times() {
+        let (settings, checkpoint_bytes, checkpoints) = (Settings::default(), 5 << 20, 5_000);
+        let (mut segments, mut written, mut most) = (Vec::new(), 0, 0);
+        for _ in 0..checkpoints {
+            segments.push(live(checkpoint_bytes));
+            while let places @ [_, ..] = &mut files_to_merge(&segments, &settings)[..] {
+                places.sort_unstable();
+                let bytes = places.iter().rev().map(|&place| segments.remove(place).bytes).sum();
+                assert!(bytes <= settings.max_segment_bytes);
+                segments.push(live(bytes));
+                written += bytes;
+            }
+            most = most.max(segments.len());
+        }
+        assert!(most <= 36, "{most} segments");
+        assert!(written <= 3 * checkpoints * checkpoint_bytes);
+    }
+
+    #[test]
+    fn history_is_merged_only_with_history() {
+        let history = Size { dead: 10_000, ..live(100) };
+        let segments = [live(100), history, live(100), history];
+        assert!(files_to_merge(&segments, &Settings::small()).is_empty());
+    }
+
+    #[test]
+    fn a_segment_is_rewritten_when_an_eighth_is_dead() {
+        let with_dead = |dead| files_to_merge(&[Size { dead, ..live(1 << 31) }], &Settings::default());
+        assert_eq!([with_dead(1_250), with_dead(1_251), with_dead(10_000)], [vec![], vec![0], vec![]]);
+    }
+}

@@ -1,0 +1,182 @@
+//! Replacing some segments with others that hold the same changes: checkpoints and merges.
+//!
+//! The inputs go on taking removals while the outputs are written. Those are carried over in two
+//! steps: most before any lock is taken, and the last few under the lock that swaps the segments.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tideline_model::{Result, Snapshot};
+use tideline_postings::{DROPPED, DocSet};
+
+use crate::Shard;
+use crate::folder::{DRAFT, PART};
+use crate::policy::{self, Size};
+use crate::segment::{Draft, Memory, Merge, Segment, Source, check_open};
+use crate::shard::State;
+
+/// A new segment and where its documents came from.
+struct Output {
+    segment: Arc<Segment>,
+    inputs: Vec<Arc<Segment>>,
+    new_ordinals: Vec<Vec<u32>>,
+    carried_through: Snapshot,
+}
+
+/// Keeps other rewrites off its segments, and removes its drafts if it ends before they are committed.
+struct Claim<'a> {
+    shard: &'a Shard,
+    segments: Vec<Arc<Segment>>,
+    drafts: Vec<String>,
+}
+
+impl Shard {
+    /// Saves all that is applied and returns the new [`Self::durable`]. After `disk_full` nothing is
+    /// lost, and it may be called again.
+    pub fn checkpoint(&self) -> Result<Snapshot> {
+        let (_writing, _checkpointing) = (self.writing.read(), self.checkpointing.lock());
+        check_open(&self.closed)?;
+        let (state, mut claim) = {
+            let _changing = self.changing.lock();
+            (self.state(), self.claim(false, |sizes| (0..sizes.len()).collect()))
+        };
+        if state.applied == state.durable {
+            return Ok(state.durable);
+        }
+        let mut outputs = Vec::new();
+        for inputs in policy::batches(&claim.segments.clone(), |it| it.bytes, self.settings.max_segment_bytes)
+        {
+            outputs.push(claim.write(inputs, sources(inputs).collect())?);
+        }
+        claim.commit(outputs, state.applied)?;
+        self.folder.sweep(|name| name.ends_with(PART));
+        Ok(state.applied)
+    }
+
+    /// Does one merge of files, if any is due, and says whether it did. Versions that are dead by now
+    /// go to a segment of their own. Several calls may run at once.
+    pub fn merge_once(&self) -> Result<bool> {
+        let _writing = self.writing.read();
+        check_open(&self.closed)?;
+        let mut claim = self.claim(true, |sizes| policy::files_to_merge(sizes, &self.settings));
+        if claim.segments.is_empty() {
+            return Ok(false);
+        }
+        let inputs = claim.segments.clone();
+        let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
+        let (present, past) =
+            sources(&inputs).partition(|source| live[source.input].contains(source.ordinal));
+        let mut outputs = Vec::new();
+        for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
+            outputs.push(claim.write(&inputs, part)?);
+        }
+        claim.commit(outputs, Snapshot::default()).map(|()| true)
+    }
+
+    /// The caller holds `changing`.
+    pub(crate) fn merge_recent(&self) -> Result<()> {
+        while !self.closed.load(Ordering::Relaxed) {
+            let claim = self.claim(false, |sizes| policy::recent_to_merge(sizes, &self.settings));
+            let inputs = &claim.segments;
+            if inputs.is_empty() {
+                break;
+            }
+            let merge = Merge::new(&self.schema, inputs, sources(inputs).collect(), &self.closed);
+            let output = Output::new(merge.write(Memory::default())?, inputs, &merge);
+            self.swap(inputs, vec![output], Snapshot::default());
+        }
+        Ok(())
+    }
+
+    /// Offers `choose` the unclaimed segments that are on disk, or those that are not.
+    fn claim(&self, on_disk: bool, choose: impl FnOnce(&[Size]) -> Vec<usize>) -> Claim<'_> {
+        let mut claimed = self.claimed.lock();
+        let all = self.state().segments;
+        let free = all.iter().filter(|it| it.file.is_some() == on_disk && !is_among(it, &claimed));
+        let (free, sizes): (Vec<_>, Vec<_>) = free.map(|segment| (segment, size(segment))).unzip();
+        let segments: Vec<_> = choose(&sizes).into_iter().map(|place| free[place].clone()).collect();
+        claimed.extend_from_slice(&segments);
+        Claim { shard: self, segments, drafts: Vec::new() }
+    }
+
+    /// The caller holds `changing`.
+    fn swap(&self, inputs: &[Arc<Segment>], mut outputs: Vec<Output>, durable: Snapshot) {
+        let state = self.state();
+        outputs.iter_mut().for_each(|output| output.carry_removals(state.applied));
+        *self.state.lock() = state.rewritten(inputs, &outputs, durable);
+    }
+}
+
+impl State {
+    /// `durable` never falls, so a merge, which saves nothing new, passes 0.
+    fn rewritten(&self, inputs: &[Arc<Segment>], outputs: &[Output], durable: Snapshot) -> Self {
+        let kept = self.segments.iter().filter(|segment| !is_among(segment, inputs));
+        let segments = kept.chain(outputs.iter().map(|output| &output.segment)).cloned().collect();
+        Self { applied: self.applied, durable: self.durable.max(durable), segments }
+    }
+}
+
+impl Claim<'_> {
+    fn write(&mut self, inputs: &[Arc<Segment>], sources: Vec<Source>) -> Result<Output> {
+        let shard = self.shard;
+        let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));
+        self.drafts.push(path.clone());
+        let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed);
+        let mut output = Output::new(merge.write(Draft::create(&shard.folder, &path)?)?, inputs, &merge);
+        output.carry_removals(shard.applied());
+        output.segment.make_resident(&*shard.folder.disk, &path)?;
+        Ok(output)
+    }
+
+    fn commit(mut self, outputs: Vec<Output>, durable: Snapshot) -> Result<()> {
+        let shard = self.shard;
+        let _committing = shard.committing.lock();
+        let listing = shard.state().rewritten(&self.segments, &outputs, durable).listing();
+        let files = outputs.iter().filter_map(|output| Some(output.segment.file.as_ref()?.listed));
+        shard.folder.commit(&listing, &self.drafts.iter().cloned().zip(files).collect::<Vec<_>>())?;
+        self.drafts.clear();
+        let _changing = shard.changing.lock();
+        shard.swap(&self.segments, outputs, durable);
+        Ok(())
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.drafts.iter().for_each(|draft| self.shard.folder.discard(draft));
+        self.shard.claimed.lock().retain(|segment| !is_among(segment, &self.segments));
+    }
+}
+
+impl Output {
+    fn new(segment: Segment, inputs: &[Arc<Segment>], merge: &Merge) -> Self {
+        let (new_ordinals, carried_through) = (merge.new_ordinals(), Snapshot::default());
+        Self { segment: Arc::new(segment), inputs: inputs.to_vec(), new_ordinals, carried_through }
+    }
+
+    /// `through` is a write that is wholly applied.
+    fn carry_removals(&mut self, through: Snapshot) {
+        let mut carried = Vec::new();
+        for (input, new_ordinals) in self.inputs.iter().zip(&self.new_ordinals) {
+            let removals = input.removals.between(self.carried_through, through).into_iter();
+            let moved = removals.map(|(number, ordinal)| (number, new_ordinals[ordinal as usize]));
+            carried.extend(moved.filter(|removal| removal.1 != DROPPED));
+        }
+        self.segment.removals.extend(&self.segment.rows, carried);
+        self.segment.release_if_history();
+        self.carried_through = through;
+    }
+}
+
+fn sources(inputs: &[Arc<Segment>]) -> impl Iterator<Item = Source> {
+    let all = inputs.iter().enumerate();
+    all.flat_map(|(input, segment)| (0..segment.rows.changes()).map(move |ordinal| Source { input, ordinal }))
+}
+
+fn size(segment: &Segment) -> Size {
+    Size { bytes: segment.bytes, documents: segment.rows.documents(), dead: segment.removals.dead() }
+}
+
+fn is_among(segment: &Arc<Segment>, segments: &[Arc<Segment>]) -> bool {
+    segments.iter().any(|other| Arc::ptr_eq(segment, other))
+}

@@ -1,0 +1,79 @@
+//! Indexes one write's changes.
+
+use std::borrow::Cow;
+
+use tideline_model::{Change, Document, Schema, Snapshot};
+use tideline_postings::Postings;
+use tideline_vectors::Builder;
+
+use super::column::{Column, key_of};
+use super::content::RecordEncoder;
+use super::file::aligned_copy;
+use super::{Body, Rows, Segment};
+
+/// A write that is indexed and lacks only its number.
+pub struct Prepared(Option<Segment>);
+
+/// Does all the heavy work of a write. The changes were admitted under `schema`, so no id is there
+/// twice and every vector has its dimensions.
+pub fn prepare(schema: &Schema, changes: &[Change]) -> Prepared {
+    if changes.is_empty() {
+        return Prepared(None);
+    }
+    let mut changes: Vec<&Change> = changes.iter().collect();
+    changes.sort_by_cached_key(|&change| {
+        let cluster = upserted(change).map(|document| key(document, schema.cluster_by.as_ref()?));
+        (cluster.is_none(), cluster, change.id())
+    });
+    let mut rows = Rows::new(schema.dimensions);
+    for change in &changes {
+        rows.push(change.id().as_str(), Snapshot::default(), change.digest());
+    }
+    rows.finish();
+    let documents: Vec<&Document> = changes.into_iter().filter_map(upserted).collect();
+    for name in schema.attributes.keys() {
+        rows.columns.insert(name.clone(), Column::new(documents.iter().map(|document| key(document, name))));
+    }
+    let body = body(&documents, &mut rows);
+    Prepared(Some(Segment::in_memory(rows, body)))
+}
+
+impl Prepared {
+    pub(crate) fn numbered(self, number: Snapshot) -> Option<Segment> {
+        let mut segment = self.0?;
+        segment.rows.number_all(number);
+        Some(segment)
+    }
+}
+
+fn upserted(change: &Change) -> Option<&Document> {
+    match change {
+        Change::Upsert(document) => Some(document),
+        Change::Delete(_) => None,
+    }
+}
+
+fn key(document: &Document, attribute: &str) -> Option<Cow<'static, [u8]>> {
+    document.attributes.get(attribute).map(|value| key_of(value).into())
+}
+
+fn body(documents: &[&Document], rows: &mut Rows) -> Body {
+    let (mut vectors, mut records, mut encoder) = (Vec::new(), Vec::new(), RecordEncoder::new());
+    for document in documents {
+        let vector = bytemuck::cast_slice(document.vector.as_deref().unwrap_or_default());
+        rows.vectors.push(vector);
+        vectors.extend_from_slice(vector);
+        let record = encoder.encode(document);
+        rows.records.push(&record);
+        records.extend(record);
+    }
+    let postings = bytes::Bytes::from(tideline_postings::build(documents.iter().map(|it| it.text.as_str())));
+    let reader = Postings::open(postings.clone()).expect("just built");
+    rows.lengths = (0..reader.documents()).map(|ordinal| reader.length(ordinal)).collect();
+    let mut codes = Vec::new();
+    if let Some(mut builder) = rows.dimensions.map(Builder::new) {
+        documents.iter().for_each(|document| builder.push(document.vector.as_deref(), &mut codes));
+        builder.finish(&mut codes);
+    }
+    Body { vectors: vectors.into(), records: records.into(), postings, codes: aligned_copy(&codes) }
+}

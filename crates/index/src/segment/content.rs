@@ -1,0 +1,81 @@
+//! What is read for one document at a time: its f32 vector, and its record.
+//!
+//! A vector is little-endian f32, or no bytes at all. A record is the attributes and the text's
+//! length in postcard, then the text as one zstd frame. Documents are compressed singly so that a
+//! merge copies them as they are, and a fetch inflates nothing that was not asked for.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Document, Error, Result, Value};
+use zstd::bulk::{Compressor, Decompressor};
+
+use super::rows::span;
+use crate::folder::verify;
+
+const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    /// Making one costs more than inflating a document. It keeps nothing between uses.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Where each document's bytes lie in a section, and their CRC-32. These stay on the heap, apart
+/// from the bytes, so a sector that was written to the wrong place fails the check too.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Blobs {
+    ends: Vec<usize>,
+    checksums: Vec<u32>,
+}
+
+impl Blobs {
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.ends.push(self.ends.last().unwrap_or(&0) + bytes.len());
+        self.checksums.push(crc32fast::hash(bytes));
+    }
+
+    /// The copy is what gets checked, since a mapped page can change under its reader.
+    pub fn read(&self, section: &[u8], ordinal: u32) -> Result<Vec<u8>> {
+        let copy = self.unchecked(section, ordinal)?.to_vec();
+        verify(&copy, self.checksums[ordinal as usize]).map(|()| copy)
+    }
+
+    pub fn read_floats(&self, section: &[u8], ordinal: u32, out: &mut Vec<f32>) -> Result<()> {
+        out.clear();
+        out.extend(self.unchecked(section, ordinal)?.as_chunks().0.iter().copied().map(f32::from_ne_bytes));
+        verify(bytemuck::cast_slice(out), self.checksums[ordinal as usize])
+    }
+
+    fn unchecked<'a>(&self, section: &'a [u8], ordinal: u32) -> Result<&'a [u8]> {
+        section
+            .get(span(&self.ends, ordinal as usize))
+            .ok_or_else(|| Error::corrupt("a row is out of bounds"))
+    }
+}
+
+pub(crate) struct RecordEncoder(Compressor<'static>);
+
+impl RecordEncoder {
+    pub fn new() -> Self {
+        Self(Compressor::new(ZSTD_LEVEL).expect("zstd has this level"))
+    }
+
+    pub fn encode(&mut self, document: &Document) -> Vec<u8> {
+        let mut record =
+            postcard::to_stdvec(&(&document.attributes, document.text.len())).expect("plain data");
+        if !document.text.is_empty() {
+            record.extend(self.0.compress(document.text.as_bytes()).expect("zstd compresses any bytes"));
+        }
+        record
+    }
+}
+
+pub(crate) fn decode_record(record: &[u8]) -> Result<(BTreeMap<String, Value>, String)> {
+    let decode = || {
+        let ((attributes, length), frame) = postcard::take_from_bytes(record).ok()?;
+        let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, length)).ok()?;
+        Some((attributes, String::from_utf8(text).ok()?))
+    };
+    decode().ok_or_else(|| Error::corrupt("a record cannot be decoded"))
+}

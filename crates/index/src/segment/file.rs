@@ -1,0 +1,220 @@
+//! A segment's file. Integers are little-endian.
+//!
+//! ```text
+//! vectors    see `content`
+//! records    see `content`
+//! postings   see `tideline-postings`
+//! codes      see `tideline-vectors`
+//! rows       see `rows`
+//! footer     for each section its length (u64) and CRC-32; "TLSG"; the version (u32); CRC-32 of the footer
+//! ```
+//!
+//! Zeros pad each section to a multiple of 64 bytes.
+
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
+use tideline_host::{Disk, File};
+use tideline_model::{Digest, Error, Result};
+
+use super::{Body, Rows, Segment};
+use crate::folder::{Folder, SegmentFile, unreadable, unwritable, verify};
+use crate::scrub::READ_BYTES;
+
+const MAGIC: &[u8] = b"TLSG";
+const VERSION: u32 = 1;
+const SECTIONS: usize = 5;
+const FOOTER_BYTES: usize = SECTIONS * 12 + MAGIC.len() + 8;
+const ALIGNMENT: usize = 64;
+const WRITE_BYTES: usize = 1 << 20;
+/// A large merge syncs as it goes, or its dirty pages would delay the syncs that clients wait for.
+const SYNC_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Section {
+    Vectors,
+    Records,
+    Postings,
+    Codes,
+    Rows,
+}
+
+/// Takes a segment's sections in the order of the file.
+pub(crate) trait Sink {
+    fn write(&mut self, bytes: &[u8]) -> Result<()>;
+
+    fn end_section(&mut self) -> Result<()>;
+
+    fn finish(self, rows: Rows) -> Result<Segment>;
+}
+
+#[derive(Default)]
+pub(crate) struct Memory {
+    sections: Vec<Bytes>,
+    current: Vec<u8>,
+}
+
+impl Sink for Memory {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.current.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn end_section(&mut self) -> Result<()> {
+        self.sections.push(aligned_copy(&self.current));
+        self.current.clear();
+        Ok(())
+    }
+
+    fn finish(self, rows: Rows) -> Result<Segment> {
+        let [vectors, records, postings, codes] =
+            self.sections.try_into().expect("four sections precede rows");
+        Ok(Segment::in_memory(rows, Body { vectors, records, postings, codes }))
+    }
+}
+
+/// A file that is being written.
+pub(crate) struct Draft<'a> {
+    disk: &'a dyn Disk,
+    path: &'a str,
+    file: Box<dyn File>,
+    buffer: Vec<u8>,
+    whole: blake3::Hasher,
+    synced: u64,
+    section: (usize, crc32fast::Hasher),
+    footer: Vec<u8>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn create(folder: &'a Folder, path: &'a str) -> Result<Self> {
+        let file = folder.disk.create(path).map_err(unwritable(path))?;
+        let (buffer, whole, synced, section, footer) = Default::default();
+        Ok(Self { disk: &*folder.disk, path, file, buffer, whole, synced, section, footer })
+    }
+
+    fn flush(&mut self, is_last: bool) -> Result<()> {
+        self.file.append(&self.buffer).map_err(unwritable(self.path))?;
+        self.whole.update(&self.buffer);
+        self.buffer.clear();
+        if is_last || self.whole.count() - self.synced >= SYNC_BYTES {
+            self.file.sync().map_err(unwritable(self.path))?;
+            self.synced = self.whole.count();
+        }
+        Ok(())
+    }
+}
+
+impl Sink for Draft<'_> {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        for piece in bytes.chunks(WRITE_BYTES) {
+            self.section.0 += piece.len();
+            self.section.1.update(piece);
+            self.buffer.extend_from_slice(piece);
+            if self.buffer.len() >= WRITE_BYTES {
+                self.flush(false)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_section(&mut self) -> Result<()> {
+        let (length, checksum) = std::mem::take(&mut self.section);
+        self.footer.extend((length as u64).to_le_bytes());
+        self.footer.extend(checksum.finalize().to_le_bytes());
+        self.buffer.extend(std::iter::repeat_n(0, length.next_multiple_of(ALIGNMENT) - length));
+        Ok(())
+    }
+
+    /// Opens the synced file as a restart would, so what is served is known to be what is stored.
+    fn finish(mut self, rows: Rows) -> Result<Segment> {
+        self.write(&postcard::to_stdvec(&rows).expect("plain data"))?;
+        self.end_section()?;
+        self.footer.extend([MAGIC, &VERSION.to_le_bytes()].concat());
+        self.footer.extend(crc32fast::hash(&self.footer).to_le_bytes());
+        self.buffer.append(&mut self.footer);
+        self.flush(true)?;
+        let listed = SegmentFile { digest: Digest(self.whole.finalize().into()), length: self.whole.count() };
+        Segment::open(self.disk, self.path, listed)
+    }
+}
+
+/// An open file. It stays readable after it is removed.
+pub(crate) struct Mapped {
+    pub listed: SegmentFile,
+    /// For reading long runs.
+    pub whole: Bytes,
+    /// The same bytes, for reading one row without pulling its neighbours into the page cache.
+    scattered: Bytes,
+    sections: [(Range<usize>, u32); SECTIONS],
+}
+
+impl Mapped {
+    pub(super) fn open(disk: &dyn Disk, path: &str, listed: SegmentFile) -> Result<Self> {
+        let whole = disk.map(path).map_err(unreadable(path))?;
+        if whole.len() as u64 != listed.length {
+            return Err(Error::corrupt(format!("{} bytes, expected {}", whole.len(), listed.length)));
+        }
+        let body_bytes = whole.len().saturating_sub(FOOTER_BYTES);
+        let footer = disk.read_at(path, body_bytes as u64, FOOTER_BYTES).map_err(unreadable(path))?;
+        let sections = read_footer(&footer, body_bytes).map_err(|error| error.within("footer"))?;
+        Ok(Self { listed, whole, scattered: disk.map_scattered(path).map_err(unreadable(path))?, sections })
+    }
+
+    pub(super) fn scattered(&self, section: Section) -> Bytes {
+        self.scattered.slice(self.sections[section as usize].0.clone())
+    }
+
+    pub(super) fn unchecked(&self, section: Section) -> Bytes {
+        self.whole.slice(self.sections[section as usize].0.clone())
+    }
+
+    pub(super) fn checked(&self, section: Section) -> Result<Bytes> {
+        self.check(section, self.unchecked(section))
+    }
+
+    /// A checked copy on the heap. It is read, not mapped, so that a bad sector is just an error.
+    pub(super) fn copy(&self, disk: &dyn Disk, path: &str, section: Section) -> Result<Bytes> {
+        let range = self.sections[section as usize].0.clone();
+        let (mut copy, start) = aligned_buffer(range.len());
+        for offset in range.clone().step_by(READ_BYTES as usize) {
+            let length = (range.end - offset).min(READ_BYTES as usize);
+            copy.extend_from_slice(&disk.read_at(path, offset as u64, length).map_err(unreadable(path))?);
+        }
+        self.check(section, Bytes::from_owner(copy).slice(start..))
+    }
+
+    fn check(&self, section: Section, bytes: Bytes) -> Result<Bytes> {
+        let checked = verify(&bytes, self.sections[section as usize].1);
+        checked.map(|()| bytes).map_err(|error| error.within(format_args!("section {section:?}")))
+    }
+}
+
+fn read_footer(footer: &[u8], body_bytes: usize) -> Result<[(Range<usize>, u32); SECTIONS]> {
+    let whole = footer.split_last_chunk().filter(|_| footer.len() == FOOTER_BYTES);
+    let (mut content, checksum) = whole.ok_or_else(|| Error::corrupt("cut short"))?;
+    verify(content, u32::from_le_bytes(*checksum))?;
+    let mut end = 0;
+    let sections = std::array::from_fn(|_| {
+        let (start, length) = (end, content.get_u64_le().min(body_bytes as u64 + 1) as usize);
+        end += length.next_multiple_of(ALIGNMENT);
+        (start..start + length, content.get_u32_le())
+    });
+    if content.strip_prefix(MAGIC) != Some(&VERSION.to_le_bytes()) {
+        return Err(Error::corrupt("not a segment of a known version"));
+    }
+    if end == body_bytes { Ok(sections) } else { Err(Error::corrupt("the sections do not fill the file")) }
+}
+
+pub(super) fn aligned_copy(bytes: &[u8]) -> Bytes {
+    let (mut copy, start) = aligned_buffer(bytes.len());
+    copy.extend_from_slice(bytes);
+    Bytes::from_owner(copy).slice(start..)
+}
+
+/// A buffer that takes `length` more bytes without moving, and the aligned place where they start.
+fn aligned_buffer(length: usize) -> (Vec<u8>, usize) {
+    let mut buffer = Vec::<u8>::with_capacity(length + ALIGNMENT);
+    let start = buffer.as_ptr().align_offset(ALIGNMENT);
+    buffer.resize(start, 0);
+    (buffer, start)
+}

@@ -1,0 +1,162 @@
+//! Writes chosen changes of several segments as one.
+//!
+//! Vectors, records and codes stream through. Only the rows and the postings are built in memory.
+//! All that is read is checked first, so damage cannot pass into a file with a fresh checksum.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use tideline_model::{Error, ErrorCode, Result, Schema};
+use tideline_postings::DROPPED;
+use tideline_vectors::Builder;
+
+use super::column::Column;
+use super::content::Blobs;
+use super::file::{Section, Sink};
+use super::{Rows, Segment};
+
+/// A change's place among the inputs.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    pub input: usize,
+    pub ordinal: u32,
+}
+
+pub(crate) struct Merge<'a> {
+    schema: &'a Schema,
+    inputs: &'a [Arc<Segment>],
+    /// By new ordinal.
+    sources: Vec<Source>,
+    documents: usize,
+    closed: &'a AtomicBool,
+}
+
+impl<'a> Merge<'a> {
+    /// The merge stops soon after `closed` is set.
+    pub fn new(
+        schema: &'a Schema,
+        inputs: &'a [Arc<Segment>],
+        mut sources: Vec<Source>,
+        closed: &'a AtomicBool,
+    ) -> Self {
+        let clusters = schema.cluster_by.as_ref().map(|name| keys_by_input(inputs, name));
+        sources.sort_by_key(|&Source { input, ordinal }| {
+            let rows = &inputs[input].rows;
+            let cluster = clusters.as_ref().and_then(|keys| *keys[input].get(ordinal as usize)?);
+            (!rows.is_upsert(ordinal), cluster, rows.id(ordinal), rows.number(ordinal))
+        });
+        let documents = sources.partition_point(|source| inputs[source.input].rows.is_upsert(source.ordinal));
+        Self { schema, inputs, sources, documents, closed }
+    }
+
+    /// For each input, the new ordinal of each of its documents, or [`DROPPED`].
+    pub fn new_ordinals(&self) -> Vec<Vec<u32>> {
+        let none = |input: &Arc<Segment>| vec![DROPPED; input.rows.documents() as usize];
+        let mut new_ordinals: Vec<Vec<u32>> = self.inputs.iter().map(none).collect();
+        for (new, source) in (0..).zip(self.upserts()) {
+            new_ordinals[source.input][source.ordinal as usize] = new;
+        }
+        new_ordinals
+    }
+
+    pub fn write(&self, mut sink: impl Sink) -> Result<Segment> {
+        let mut rows = self.rows();
+        rows.vectors = self.copy_blobs(Section::Vectors, |rows| &rows.vectors, &mut sink)?;
+        rows.records = self.copy_blobs(Section::Records, |rows| &rows.records, &mut sink)?;
+        sink.write(&self.postings()?)?;
+        sink.end_section()?;
+        if let Some(dimensions) = self.schema.dimensions {
+            self.write_codes(dimensions, &mut sink)?;
+        }
+        sink.end_section()?;
+        sink.finish(rows)
+    }
+
+    fn upserts(&self) -> &[Source] {
+        &self.sources[..self.documents]
+    }
+
+    fn rows(&self) -> Rows {
+        let mut rows = Rows::new(self.schema.dimensions);
+        for &Source { input, ordinal } in &self.sources {
+            let old = &self.inputs[input].rows;
+            rows.push(old.id(ordinal), old.number(ordinal), old.digests[ordinal as usize]);
+            rows.lengths.extend(old.lengths.get(ordinal as usize));
+        }
+        rows.finish();
+        for name in self.schema.attributes.keys() {
+            let keys = keys_by_input(self.inputs, name);
+            let key = |source: &Source| keys[source.input][source.ordinal as usize].map(Cow::Borrowed);
+            rows.columns.insert(name.clone(), Column::new(self.upserts().iter().map(key)));
+        }
+        rows
+    }
+
+    fn copy_blobs(&self, section: Section, of: fn(&Rows) -> &Blobs, sink: &mut impl Sink) -> Result<Blobs> {
+        let (sections, mut blobs) = (self.sections(section), Blobs::default());
+        for &Source { input, ordinal } in self.upserts() {
+            check_open(self.closed)?;
+            let segment = &self.inputs[input];
+            let bytes = of(&segment.rows).read(&sections[input], ordinal).map_err(|it| segment.blame(it))?;
+            blobs.push(&bytes);
+            sink.write(&bytes)?;
+        }
+        sink.end_section().map(|()| blobs)
+    }
+
+    fn postings(&self) -> Result<Vec<u8>> {
+        let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
+        let new_ordinals = self.new_ordinals();
+        let inputs = readers.iter().zip(&new_ordinals).map(|(readers, new)| (&readers.postings, &new[..]));
+        let merged = tideline_postings::merge(&inputs.collect::<Vec<_>>());
+        // Those that were read in place might have changed since their check.
+        for input in self.inputs.iter().filter(|input| input.resident.lock().is_none()) {
+            input.check_mapped_readers()?;
+        }
+        merged
+    }
+
+    /// Codes depend on their neighbours, so they are made again from the f32 vectors.
+    fn write_codes(&self, dimensions: u32, sink: &mut impl Sink) -> Result<()> {
+        let (sections, mut builder) = (self.sections(Section::Vectors), Builder::new(dimensions));
+        let (mut vector, mut codes) = (Vec::new(), Vec::new());
+        for &Source { input, ordinal } in self.upserts() {
+            check_open(self.closed)?;
+            let segment = &self.inputs[input];
+            let read = segment.rows.vectors.read_floats(&sections[input], ordinal, &mut vector);
+            read.map_err(|error| segment.blame(error))?;
+            builder.push((!vector.is_empty()).then_some(&vector), &mut codes);
+            sink.write(&codes)?;
+            codes.clear();
+        }
+        builder.finish(&mut codes);
+        sink.write(&codes)
+    }
+
+    /// Each input's vectors or records, through the map that reads ahead.
+    fn sections(&self, section: Section) -> Vec<Bytes> {
+        let of = |input: &Arc<Segment>| match (&input.file, section) {
+            (Some(file), _) => file.unchecked(section),
+            (None, Section::Vectors) => input.vectors.clone(),
+            (None, _) => input.records.clone(),
+        };
+        self.inputs.iter().map(of).collect()
+    }
+}
+
+pub(crate) fn check_open(closed: &AtomicBool) -> Result<()> {
+    match closed.load(Ordering::Relaxed) {
+        true => Err(Error::new(ErrorCode::ShardUnavailable, "the replica is closed")),
+        false => Ok(()),
+    }
+}
+
+fn keys_by_input<'a>(inputs: &'a [Arc<Segment>], attribute: &str) -> Vec<Vec<Option<&'a [u8]>>> {
+    let keys = |input: &'a Arc<Segment>| match input.rows.columns.get(attribute) {
+        Some(column) => column.keys_by_ordinal(input.rows.documents()),
+        None => vec![None; input.rows.documents() as usize],
+    };
+    inputs.iter().map(keys).collect()
+}

@@ -1,0 +1,176 @@
+//! A segment: an immutable batch of changes, in memory or in one file.
+//!
+//! Each change has an ordinal. Upserts come first, ordered by `cluster_by`, id and number, and only
+//! they have postings, codes and content. Deletes follow.
+
+mod build;
+mod column;
+mod content;
+mod file;
+mod merge;
+mod rows;
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tideline_host::Disk;
+use tideline_model::{Change, Document, Error, Result};
+use tideline_postings::Postings;
+use tideline_vectors::Codes;
+
+pub use build::{Prepared, prepare};
+pub(crate) use file::{Draft, Mapped, Memory};
+pub(crate) use merge::{Merge, Source, check_open};
+pub(crate) use rows::Rows;
+
+use crate::folder::{SegmentFile, decode};
+use crate::history::Removals;
+use file::Section;
+use rows::IdTable;
+
+pub(crate) struct Segment {
+    pub rows: Rows,
+    pub removals: Removals,
+    /// `None` until a checkpoint.
+    pub file: Option<Mapped>,
+    /// What it takes on disk, or about what it will.
+    pub bytes: u64,
+    ids: IdTable,
+    vectors: Bytes,
+    records: Bytes,
+    /// Held for as long as the present may need them.
+    resident: Mutex<Option<Arc<Readers>>>,
+    borrowed: Mutex<Weak<Readers>>,
+}
+
+/// What a scan reads, already checked.
+pub(crate) struct Readers {
+    pub postings: Postings,
+    codes: Bytes,
+}
+
+/// All of a segment that is only in memory, but for its rows.
+struct Body {
+    vectors: Bytes,
+    records: Bytes,
+    postings: Bytes,
+    codes: Bytes,
+}
+
+impl Readers {
+    fn new(rows: &Rows, postings: Postings, codes: Bytes) -> Result<Arc<Self>> {
+        if postings.documents() != rows.documents() {
+            return Err(Error::corrupt("the postings are of other documents"));
+        }
+        rows.dimensions.map(|dimensions| Codes::new(&codes, dimensions, rows.documents())).transpose()?;
+        Ok(Arc::new(Self { postings, codes }))
+    }
+
+    pub fn codes(&self, rows: &Rows) -> Option<Codes<'_>> {
+        Some(Codes::new(&self.codes, rows.dimensions?, rows.documents()).expect("checked when loaded"))
+    }
+}
+
+impl Segment {
+    fn new(rows: Rows, vectors: Bytes, records: Bytes, bytes: u64, file: Option<Mapped>) -> Self {
+        let (ids, removals) = (IdTable::new(&rows), Removals::new(&rows));
+        let (resident, borrowed) = Default::default();
+        Self { rows, removals, file, bytes, ids, vectors, records, resident, borrowed }
+    }
+
+    fn in_memory(rows: Rows, body: Body) -> Self {
+        let parts = [&body.vectors, &body.records, &body.postings, &body.codes];
+        let bytes = parts.map(Bytes::len).iter().sum::<usize>() + rows.rough_bytes();
+        let readers = Postings::open(body.postings)
+            .and_then(|it| Readers::new(&rows, it, body.codes))
+            .expect("just built");
+        let segment = Self::new(rows, body.vectors, body.records, bytes as u64, None);
+        *segment.resident.lock() = Some(readers);
+        segment
+    }
+
+    /// Leaves the postings and codes on disk, until [`Self::make_resident`].
+    pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile) -> Result<Self> {
+        let open = || {
+            let file = Mapped::open(disk, path, listed)?;
+            let rows = decode(&file.copy(disk, path, Section::Rows)?)?;
+            let [vectors, records] = [Section::Vectors, Section::Records].map(|part| file.scattered(part));
+            Ok(Self::new(rows, vectors, records, listed.length, Some(file)))
+        };
+        open().map_err(|error: Error| error.within(path))
+    }
+
+    /// Copies what scans read to the heap, where later damage to the file cannot reach it.
+    pub fn make_resident(&self, disk: &dyn Disk, path: &str) -> Result<()> {
+        let Some(file) = self.file.as_ref().filter(|_| !self.removals.is_history()) else { return Ok(()) };
+        let copy = || {
+            let postings = Postings::open_copying(file.checked(Section::Postings)?)?;
+            // Sound before the copy and after it, so the copy is sound.
+            file.checked(Section::Postings)?;
+            Readers::new(&self.rows, postings, file.copy(disk, path, Section::Codes)?)
+        };
+        *self.resident.lock() = Some(copy().map_err(|error| error.within(path))?);
+        Ok(())
+    }
+
+    /// Gives the heap copy up if only old snapshots can need it.
+    pub fn release_if_history(&self) {
+        if self.file.is_some() && self.removals.is_history() {
+            *self.resident.lock() = None;
+        }
+    }
+
+    pub fn readers(&self) -> Result<Arc<Readers>> {
+        if let Some(readers) = self.resident.lock().clone() {
+            return Ok(readers);
+        }
+        let mut borrowed = self.borrowed.lock();
+        let readers = borrowed.upgrade().map_or_else(|| self.check_mapped_readers(), Ok)?;
+        *borrowed = Arc::downgrade(&readers);
+        Ok(readers)
+    }
+
+    fn check_mapped_readers(&self) -> Result<Arc<Readers>> {
+        let file = self.file.as_ref().expect("a segment without a file stays resident");
+        let checked = |section| file.checked(section).map_err(|error| self.blame(error));
+        Readers::new(&self.rows, Postings::open(checked(Section::Postings)?)?, checked(Section::Codes)?)
+    }
+
+    /// Every change to `id` here, oldest first.
+    pub fn versions_of(&self, id: &str) -> impl Iterator<Item = u32> {
+        self.ids.versions_of(&self.rows, id)
+    }
+
+    /// False, and `out` empty, if the document has no vector.
+    pub fn vector(&self, ordinal: u32, out: &mut Vec<f32>) -> Result<bool> {
+        self.rows.vectors.read_floats(&self.vectors, ordinal, out).map_err(|error| self.blame(error))?;
+        Ok(!out.is_empty())
+    }
+
+    pub fn document(&self, ordinal: u32) -> Result<Document> {
+        let mut vector = Vec::new();
+        let vector = self.vector(ordinal, &mut vector)?.then_some(vector);
+        let record = self.rows.records.read(&self.records, ordinal);
+        let stored = record.and_then(|record| content::decode_record(&record));
+        let (attributes, text) = stored.map_err(|error| self.blame(error))?;
+        Ok(Document { id: self.rows.id(ordinal).into(), text, vector, attributes })
+    }
+
+    /// The change as it was written, proven by its digest.
+    pub fn change(&self, ordinal: u32) -> Result<Change> {
+        let change = match self.rows.is_upsert(ordinal) {
+            true => Change::Upsert(self.document(ordinal)?),
+            false => Change::Delete(self.rows.id(ordinal).into()),
+        };
+        let is_intact = change.digest() == self.rows.digests[ordinal as usize];
+        is_intact.then_some(change).ok_or_else(|| self.blame(Error::corrupt("digest mismatch")))
+    }
+
+    fn blame(&self, error: Error) -> Error {
+        match &self.file {
+            Some(file) => error.within(format_args!("segment {:?}", file.listed.digest)),
+            None => error.within("segment in memory"),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What a segment knows of each change without reading its content.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use hashbrown::{DefaultHashBuilder, HashTable};
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Snapshot};
+
+use super::column::Column;
+use super::content::Blobs;
+
+/// Stored as it is declared, in postcard. A change here is a new version of the file.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Rows {
+    pub dimensions: Option<u32>,
+    /// End to end.
+    ids: String,
+    id_ends: Vec<usize>,
+    pub numbers: Vec<Snapshot>,
+    /// Apart from the content, so that hash chains need none of it.
+    pub digests: Vec<Digest>,
+    /// The ordinals by id, then number.
+    pub by_id: Vec<u32>,
+    pub first_number: Snapshot,
+    pub last_number: Snapshot,
+    /// Each upsert's tokens.
+    pub lengths: Vec<u32>,
+    pub columns: BTreeMap<String, Column>,
+    pub vectors: Blobs,
+    pub records: Blobs,
+}
+
+/// A row's share of the fields above, beside its id.
+const BYTES_PER_ROW: usize = 64;
+
+/// The place of an item among items that lie end to end.
+pub(crate) fn span(ends: &[usize], place: usize) -> Range<usize> {
+    place.checked_sub(1).map_or(0, |before| ends[before])..ends[place]
+}
+
+impl Rows {
+    pub fn new(dimensions: Option<u32>) -> Self {
+        Self { dimensions, ..Self::default() }
+    }
+
+    pub fn push(&mut self, id: &str, number: Snapshot, digest: Digest) {
+        self.ids.push_str(id);
+        self.id_ends.push(self.ids.len());
+        self.numbers.push(number);
+        self.digests.push(digest);
+    }
+
+    /// Follows the last `push`.
+    pub fn finish(&mut self) {
+        let mut by_id: Vec<u32> = (0..self.changes()).collect();
+        // The stable sort finds the runs, one for each value of `cluster_by`, that are already there.
+        by_id.sort_by_key(|&ordinal| (self.id(ordinal), self.number(ordinal)));
+        self.by_id = by_id;
+        self.first_number = self.numbers.iter().copied().min().unwrap_or_default();
+        self.last_number = self.numbers.iter().copied().max().unwrap_or_default();
+    }
+
+    pub fn number_all(&mut self, number: Snapshot) {
+        self.numbers.fill(number);
+        (self.first_number, self.last_number) = (number, number);
+    }
+
+    pub fn changes(&self) -> u32 {
+        self.numbers.len() as u32
+    }
+
+    pub fn documents(&self) -> u32 {
+        self.lengths.len() as u32
+    }
+
+    pub fn is_upsert(&self, ordinal: u32) -> bool {
+        ordinal < self.documents()
+    }
+
+    #[inline]
+    pub fn id(&self, ordinal: u32) -> &str {
+        &self.ids[span(&self.id_ends, ordinal as usize)]
+    }
+
+    pub fn number(&self, ordinal: u32) -> Snapshot {
+        self.numbers[ordinal as usize]
+    }
+
+    pub fn rough_bytes(&self) -> usize {
+        self.ids.len() + self.numbers.len() * BYTES_PER_ROW
+    }
+}
+
+/// Finds an id's first place in `by_id`. Every write and every fetch asks every segment, and most
+/// say no; this takes one cache miss to say it, where a binary search takes dozens.
+pub(crate) struct IdTable {
+    places: HashTable<u32>,
+    hasher: DefaultHashBuilder,
+}
+
+impl IdTable {
+    pub fn new(rows: &Rows) -> Self {
+        let (mut places, hasher) =
+            (HashTable::with_capacity(rows.by_id.len()), DefaultHashBuilder::default());
+        let id_at = |place: u32| rows.id(rows.by_id[place as usize]);
+        let hash_at = |&place: &u32| hasher.hash_one(id_at(place));
+        for place in (0..rows.changes()).filter(|&place| place == 0 || id_at(place - 1) != id_at(place)) {
+            places.insert_unique(hash_at(&place), place, hash_at);
+        }
+        Self { places, hasher }
+    }
+
+    pub fn versions_of(&self, rows: &Rows, id: &str) -> impl Iterator<Item = u32> {
+        let is_first = |&place: &u32| rows.id(rows.by_id[place as usize]) == id;
+        let first = self.places.find(self.hasher.hash_one(id), is_first);
+        let rest = first.map_or(&[][..], |&place| &rows.by_id[place as usize..]);
+        rest.iter().copied().take_while(move |&ordinal| rows.id(ordinal) == id)
+    }
+}

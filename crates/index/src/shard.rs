@@ -1,0 +1,144 @@
+//! One replica of one shard, and the locks that let its writes, merges and searches run at once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use tideline_host::Disk;
+use tideline_model::{Result, Schema, Snapshot};
+
+use crate::folder::{Folder, Listing, SEGMENT};
+use crate::scrub::Pass;
+use crate::segment::Segment;
+use crate::{Export, Prepared, Settings, View, history};
+
+/// Locks are taken in the order of the fields.
+pub struct Shard {
+    pub(crate) folder: Folder,
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) settings: Settings,
+    pub(crate) closed: AtomicBool,
+    pub(crate) drafts: AtomicU64,
+    pub(crate) scrubbing: Mutex<Pass>,
+    /// Shared by all that writes to the folder, so that `close` can wait for it.
+    pub(crate) writing: RwLock<()>,
+    pub(crate) checkpointing: Mutex<()>,
+    /// Held from reading the list of files until the next one is both on disk and in `state`.
+    pub(crate) committing: Mutex<()>,
+    /// Held to log removals or to change the list of segments. Searches never wait for it.
+    pub(crate) changing: Mutex<()>,
+    /// The segments that a running merge or checkpoint will replace.
+    pub(crate) claimed: Mutex<Vec<Arc<Segment>>>,
+    /// Held only to copy or replace it.
+    pub(crate) state: Mutex<State>,
+}
+
+/// The files hold exactly the changes up to `durable`, and the other segments the rest.
+#[derive(Clone)]
+pub(crate) struct State {
+    pub applied: Snapshot,
+    pub durable: Snapshot,
+    pub segments: Arc<[Arc<Segment>]>,
+}
+
+impl State {
+    pub fn listing(&self) -> Listing {
+        let files = self.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.listed));
+        Listing { durable: self.durable, files: files.collect() }
+    }
+}
+
+impl Shard {
+    /// Opens the last checkpoint in `folder`, or an empty shard if there is none. Damage and missing
+    /// files are `corrupt_data`.
+    pub fn open(disk: Arc<dyn Disk>, folder: &str, schema: Schema, settings: Settings) -> Result<Self> {
+        let folder = Folder::new(disk, folder);
+        let listing = folder.listing()?;
+        let segments = load(&folder, &listing)?;
+        folder.tidy(&listing);
+        Ok(Self {
+            folder,
+            schema: Arc::new(schema),
+            settings,
+            closed: AtomicBool::new(false),
+            drafts: AtomicU64::new(0),
+            scrubbing: Mutex::default(),
+            writing: RwLock::default(),
+            checkpointing: Mutex::default(),
+            committing: Mutex::default(),
+            changing: Mutex::default(),
+            claimed: Mutex::default(),
+            state: Mutex::new(State { applied: listing.durable, durable: listing.durable, segments }),
+        })
+    }
+
+    /// Makes a write visible, all at once. A number that is not above [`Self::applied`] is ignored.
+    ///
+    /// It touches no file. Now and then it goes on to merge small recent segments, which takes
+    /// milliseconds; left to the background, they would pile up behind a long merge.
+    pub fn apply(&self, number: Snapshot, prepared: Prepared) -> Result<()> {
+        let _changing = self.changing.lock();
+        let State { applied, mut segments, .. } = self.state();
+        if number <= applied {
+            return Ok(());
+        }
+        if let Some(new) = prepared.numbered(number) {
+            history::supersede(&segments, &new.rows);
+            segments = segments.iter().cloned().chain([Arc::new(new)]).collect();
+        }
+        {
+            let mut state = self.state.lock();
+            (state.applied, state.segments) = (number, segments);
+        }
+        self.merge_recent()
+    }
+
+    /// The last write that views can see.
+    pub fn applied(&self) -> Snapshot {
+        self.state.lock().applied
+    }
+
+    /// The last write that would survive a power loss.
+    pub fn durable(&self) -> Snapshot {
+        self.state.lock().durable
+    }
+
+    /// About how much memory the next checkpoint would move to disk.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.state().segments.iter().filter(|segment| segment.file.is_none()).map(|it| it.bytes).sum()
+    }
+
+    /// Every write to this shard that is numbered up to `snapshot` must have been applied.
+    pub fn view(&self, snapshot: Snapshot) -> View {
+        View::new(self.schema.clone(), &self.settings, snapshot, self.state().segments)
+    }
+
+    /// Pins the last checkpoint, for an [`Import`](crate::Import) elsewhere.
+    pub fn export(&self) -> Export {
+        let state = self.state();
+        let contents = state.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.whole.clone()));
+        Export { listing: state.listing(), contents: contents.collect() }
+    }
+
+    /// Stops any merge or checkpoint and waits for it. From then on the folder is not written to, so
+    /// it may be removed or imported into. Views and exports go on working.
+    pub fn close(&self) {
+        self.closed.store(true, Ordering::Relaxed);
+        drop(self.writing.write());
+    }
+
+    pub(crate) fn state(&self) -> State {
+        self.state.lock().clone()
+    }
+}
+
+fn load(folder: &Folder, listing: &Listing) -> Result<Arc<[Arc<Segment>]>> {
+    let paths: Vec<String> = listing.files.iter().map(|file| folder.path_of(&file.name(SEGMENT))).collect();
+    let open = |(path, &file): (&String, _)| Segment::open(&*folder.disk, path, file).map(Arc::new);
+    let segments: Arc<[_]> = paths.iter().zip(&listing.files).map(open).collect::<Result<_>>()?;
+    history::link(&segments);
+    for (segment, path) in segments.iter().zip(&paths) {
+        segment.make_resident(&*folder.disk, path)?;
+    }
+    Ok(segments)
+}
