@@ -1,0 +1,7 @@
+//! A shard against a list of its writes, through merges, crashes, damage and copies.
+
+mod copies;
+mod crashes;
+mod damage;
+mod snapshots;
+mod world;
