@@ -1,0 +1,221 @@
+//! Takes writes to the replicas of their shards, and keeps each replica equal to what the ledger says.
+//!
+//! A write goes around the log. Its coordinator splits it into one *part* for each shard and stores
+//! each on a majority of that shard's replicas (`write`, `parts`); the log then orders one small
+//! record. Replicas watch the ledger, find the parts that it names and apply them in order
+//! (`replica`). Every start is a rejoin: no replica serves before it has checked its files, replayed
+//! the log and found its content equal to the ledger's chain.
+//!
+//! ```text
+//! parts/0000000000000007   the node's log of parts, which is also its write-ahead log
+//! shards/12-3/             the index of shard 3 of collection 12
+//! ```
+
+mod budget;
+mod exports;
+mod messages;
+mod parts;
+mod peers;
+mod replica;
+mod serve;
+mod settings;
+mod supervisor;
+mod tally;
+mod write;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tideline_consensus::Log;
+use tideline_host::Host;
+use tideline_index::View;
+use tideline_ledger::{Incarnation, ShardKey};
+use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_wire::Network;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::timeout;
+
+use budget::Budget;
+use exports::Exports;
+pub use parts::Lease;
+use parts::{PartStore, PreparedCache};
+use replica::Replica;
+pub use replica::{Phase, ReplicaStatus};
+pub use settings::Settings;
+
+/// One node's share of replication.
+pub struct Replication {
+    host: Host,
+    network: Arc<dyn Network>,
+    log: Arc<Log>,
+    settings: Settings,
+    /// Set once the parts on disk have been found.
+    parts: OnceLock<PartStore>,
+    prepared: PreparedCache,
+    exports: Exports,
+    roster: watch::Sender<Roster>,
+    /// Rung when a replica has left the roster.
+    retired: Notify,
+    /// Rung when a replica has progress to report.
+    progressed: Notify,
+    /// The bytes of the writes that this node coordinates, and of the parts that it is storing.
+    coordinating: Budget,
+    storing: Budget,
+    /// The bytes on their way to each peer, so that a paused one can't fill this node's memory.
+    sending: Mutex<BTreeMap<NodeId, Budget>>,
+    turns: Turns,
+}
+
+/// The replicas on this node.
+#[derive(Default)]
+struct Roster {
+    /// `None` until this start is registered. There are no replicas before.
+    incarnation: Option<Incarnation>,
+    /// The ledger's `placed_at` when it was last searched for this node's shards.
+    placed_at: Option<Snapshot>,
+    replicas: BTreeMap<ShardKey, Arc<Replica>>,
+}
+
+/// Bounds each kind of heavy work, however many replicas want it.
+struct Turns {
+    indexing: Semaphore,
+    checking: Semaphore,
+    checkpoints: Semaphore,
+    merges: Semaphore,
+    copies: Semaphore,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// `None` until this start is registered.
+    pub incarnation: Option<Incarnation>,
+    pub replicas: Vec<ReplicaStatus>,
+    /// The size of the log of parts.
+    pub part_bytes: u64,
+}
+
+impl Replication {
+    /// Returns at once; the node registers and its replicas rejoin in the background.
+    pub fn start(host: Host, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Arc<Self> {
+        let node = Arc::new(Self {
+            host,
+            network,
+            log,
+            parts: OnceLock::new(),
+            prepared: PreparedCache::new(settings.memory_bytes),
+            exports: Exports::new(settings.copy_bytes_per_second),
+            roster: watch::Sender::default(),
+            retired: Notify::new(),
+            progressed: Notify::new(),
+            coordinating: Budget::new(settings.memory_bytes),
+            storing: Budget::new(settings.memory_bytes),
+            sending: Mutex::default(),
+            turns: Turns {
+                indexing: Semaphore::new(settings.cores),
+                checking: Semaphore::new(settings.cores),
+                checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
+                merges: Semaphore::new(settings.cores.div_ceil(4)),
+                copies: Semaphore::new(settings::COPIES_AT_ONCE),
+            },
+            settings,
+        });
+        tokio::spawn(node.clone().supervise());
+        node
+    }
+
+    /// This node's replica at snapshot `at`. `needs` is the shard's last write in the coordinator's
+    /// ledger, or `at` if that is less. Waits briefly for a replica that is merely behind.
+    pub async fn view(&self, key: ShardKey, needs: Snapshot, at: Snapshot) -> Result<View> {
+        let view = async {
+            self.hurry_ledger_to(needs.max(Snapshot(key.collection.0))).await;
+            self.await_replica(key).await?.view(needs, at).await
+        };
+        let behind = || Error::new(ErrorCode::ShardUnavailable, format!("has yet to apply write {needs}"));
+        let view = timeout(self.settings.patience, view).await.unwrap_or_else(|_| Err(behind()));
+        view.map_err(|error| error.within(format_args!("{key} on node {}", self.me())).at([key.shard]))
+    }
+
+    /// A read found the replica damaged. It stops serving until it has rejoined.
+    pub fn report_damage(&self, key: ShardKey) {
+        if let Some(replica) = self.replica(key) {
+            replica.suspect();
+        }
+    }
+
+    /// Whether this start is registered and every replica on the node serves.
+    pub fn is_ready(&self) -> bool {
+        let (ledger, roster) = (self.log.ledger(), self.roster.borrow());
+        // Neither a move's newcomer nor a new collection's first moments take a node out of service.
+        let is_owed = |key| {
+            ledger.shard(key).is_some_and(|shard| shard.replicas.iter().any(|each| each.node == self.me()))
+        };
+        let is_fine = |replica: &Arc<Replica>| replica.phase().takes_searches() || !is_owed(replica.key);
+        roster.placed_at.is_some() && roster.replicas.values().all(is_fine)
+    }
+
+    pub fn status(&self) -> Status {
+        let incarnation = self.roster.borrow().incarnation;
+        Status {
+            incarnation,
+            replicas: self.replicas().iter().map(|replica| replica.status()).collect(),
+            part_bytes: self.parts.get().map_or(0, PartStore::bytes),
+        }
+    }
+
+    /// The log's usual feed may be a moment away, or may come through a node that is paused.
+    async fn hurry_ledger_to(&self, position: Snapshot) {
+        if self.log.ledger().position() >= position || self.roster.borrow().incarnation.is_none() {
+            return;
+        }
+        let mut changes = self.log.changes();
+        let pull = async {
+            tokio::time::sleep(settings::LEDGER_GRACE).await;
+            self.log.fresh().await
+        };
+        tokio::select! {
+            biased;
+            _ = changes.wait_for(|ledger| ledger.position() >= position) => {}
+            _ = pull => {}
+        }
+    }
+
+    /// Waits if the collection is too new for the roster.
+    async fn await_replica(&self, key: ShardKey) -> Result<Arc<Replica>> {
+        let mut roster = self.roster.subscribe();
+        let knows = |roster: &Roster| roster.placed_at >= Some(Snapshot(key.collection.0));
+        let roster = roster.wait_for(|roster| roster.incarnation.is_none() || knows(roster)).await;
+        let roster = roster.expect("the node holds the sender");
+        match (roster.incarnation, roster.replicas.get(&key)) {
+            (None, _) => Err(Error::new(ErrorCode::ShardRejoining, "the node is starting")),
+            (_, None) => Err(Error::new(ErrorCode::ShardUnavailable, "the node has no such replica")),
+            (_, Some(replica)) => Ok(replica.clone()),
+        }
+    }
+
+    fn me(&self) -> NodeId {
+        self.network.me()
+    }
+
+    fn replica(&self, key: ShardKey) -> Option<Arc<Replica>> {
+        self.roster.borrow().replicas.get(&key).cloned()
+    }
+
+    fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.roster.borrow().replicas.values().cloned().collect()
+    }
+
+    fn parts(&self) -> &PartStore {
+        self.parts.get().expect("parts are opened before the node registers")
+    }
+
+    /// Runs blocking `work` once there is a free turn.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        turns: &Semaphore,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _turn = turns.acquire().await.expect("turns are never closed");
+        self.host.blocking(work).await
+    }
+}

@@ -1,0 +1,40 @@
+//! What nodes ask of each other. Any request may be handled twice.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_ledger::ShardKey;
+use tideline_model::{Digest, Schema, Snapshot};
+use tideline_wire::Service;
+
+use crate::parts::Part;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// All of one write's parts that belong on the node. Replies `Result<Incarnation>`: that start
+    /// of the node has them synced, and keeps them until the ledger's position is `expires`.
+    Store { schema: Arc<Schema>, expires: Snapshot, parts: Vec<Part> },
+    /// Replies `Supply<Bytes>`.
+    Part(Digest),
+    /// Asks for a checkpoint that goes at least `through` a write. Replies `Supply<Listing>`.
+    Export { shard: ShardKey, through: Snapshot },
+    /// A piece of a file that was listed for the caller. Replies `Result<Bytes>`.
+    Chunk { shard: ShardKey, file: Digest, offset: u64 },
+}
+
+impl Request {
+    pub fn service(&self) -> Service {
+        match self {
+            Request::Store { .. } | Request::Part(_) => Service::Replication,
+            Request::Export { .. } | Request::Chunk { .. } => Service::Copy,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Supply<T> {
+    Here(T),
+    /// The node can't tell yet, or can't be reached.
+    Unknown,
+    Absent,
+}

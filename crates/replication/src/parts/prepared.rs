@@ -1,0 +1,80 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tideline_index::Prepared;
+use tideline_model::{Digest, Result};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
+
+/// By then the write was abandoned, or the replica came by the part in another way.
+const MAX_AGE: Duration = Duration::from_secs(30);
+
+/// Parts that were indexed ahead of their commits, so that applying one takes no time. One that is
+/// missing here is simply indexed again.
+pub(crate) struct PreparedCache {
+    limit_bytes: u64,
+    content: Mutex<Content>,
+}
+
+#[derive(Default)]
+struct Content {
+    slots: BTreeMap<Digest, Slot>,
+    bytes: u64,
+}
+
+struct Slot {
+    /// Locked while the part is being indexed.
+    prepared: Arc<tokio::sync::Mutex<Option<Prepared>>>,
+    bytes: u64,
+    made: Instant,
+}
+
+impl PreparedCache {
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes, content: Mutex::default() }
+    }
+
+    /// Keeps what `work` makes of the part, unless the cache has it already or is full.
+    pub async fn fill(
+        &self,
+        name: Digest,
+        bytes: u64,
+        work: impl Future<Output = Result<Prepared>>,
+    ) -> Result<()> {
+        if let Some(mut slot) = self.reserve(name, bytes) {
+            *slot = Some(work.await?);
+        }
+        Ok(())
+    }
+
+    /// Waits if the part is being indexed right now.
+    pub async fn take(&self, name: Digest) -> Option<Prepared> {
+        let slot = {
+            let mut content = self.content.lock();
+            let slot = content.slots.remove(&name)?;
+            content.bytes -= slot.bytes;
+            slot
+        };
+        slot.prepared.lock().await.take()
+    }
+
+    pub fn drop_stale(&self) {
+        let mut content = self.content.lock();
+        content.slots.retain(|_, slot| slot.made.elapsed() < MAX_AGE);
+        content.bytes = content.slots.values().map(|slot| slot.bytes).sum();
+    }
+
+    fn reserve(&self, name: Digest, bytes: u64) -> Option<OwnedMutexGuard<Option<Prepared>>> {
+        let mut content = self.content.lock();
+        if content.slots.contains_key(&name) || content.bytes + bytes > self.limit_bytes {
+            return None;
+        }
+        let slot = Slot { prepared: Arc::default(), bytes, made: Instant::now() };
+        let guard = slot.prepared.clone().try_lock_owned().ok();
+        content.slots.insert(name, slot);
+        content.bytes += bytes;
+        guard
+    }
+}

@@ -1,0 +1,89 @@
+use std::io;
+use std::sync::Arc;
+
+use tideline_host::Host;
+use tideline_ledger::Ledger;
+use tideline_model::{Digest, Error, Result, Snapshot};
+use tokio::sync::{mpsc, oneshot};
+
+use super::files::PartFiles;
+use super::{Lease, Part};
+use crate::settings::{Settings, require_room};
+
+/// Requests that wait for the disk, and so the most that share one sync.
+const QUEUE_LENGTH: usize = 1024;
+
+/// A node's parts. Whatever arrives during one sync shares the next.
+pub(crate) struct PartStore {
+    host: Host,
+    files: Arc<PartFiles>,
+    queue: mpsc::Sender<Append>,
+}
+
+struct Append {
+    parts: Vec<Part>,
+    lease: Lease,
+    synced: oneshot::Sender<Result<()>>,
+}
+
+impl PartStore {
+    pub async fn open(host: Host, settings: &Settings) -> io::Result<Self> {
+        let (disk, file_bytes) = (host.disk.clone(), settings.part_file_bytes);
+        let files = Arc::new(host.blocking(move || PartFiles::open(disk, file_bytes)).await?);
+        let (queue, appends) = mpsc::channel(QUEUE_LENGTH);
+        tokio::spawn(append_in_groups(host.clone(), files.clone(), appends, settings.reserve_bytes));
+        Ok(Self { host, files, queue })
+    }
+
+    /// Returns once the parts are synced. Fails with `disk_full`.
+    pub async fn put(&self, parts: Vec<Part>, lease: Lease) -> Result<()> {
+        let (synced, outcome) = oneshot::channel();
+        let _ = self.queue.send(Append { parts, lease, synced }).await;
+        outcome
+            .await
+            .unwrap_or_else(|_| Err(Error::disk("storing parts", &io::ErrorKind::Interrupted.into())))
+    }
+
+    /// `None` if the part is absent or damaged.
+    pub async fn get(&self, name: Digest) -> Option<Part> {
+        let files = self.files.clone();
+        self.host.blocking(move || files.read(name)).await
+    }
+
+    /// Lets the part go as soon as its write is trimmed, which may be long before it would expire.
+    pub fn note_commit(&self, name: Digest, number: Snapshot) {
+        self.files.extend(name, Lease::Committed(number));
+    }
+
+    /// See [`PartFiles::collect`].
+    pub async fn collect(&self, ledger: Arc<Ledger>) -> io::Result<()> {
+        let files = self.files.clone();
+        self.host.blocking(move || files.collect(&ledger)).await
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.bytes()
+    }
+}
+
+async fn append_in_groups(
+    host: Host,
+    files: Arc<PartFiles>,
+    mut appends: mpsc::Receiver<Append>,
+    reserve: u64,
+) {
+    let mut group = Vec::new();
+    while appends.recv_many(&mut group, QUEUE_LENGTH).await > 0 {
+        let leased =
+            group.iter().flat_map(|append| append.parts.iter().map(|part| (part.clone(), append.lease)));
+        let (disk, files, parts): (_, _, Vec<_>) = (host.disk.clone(), files.clone(), leased.collect());
+        let outcome = host.blocking(move || {
+            require_room(&*disk, reserve + parts.iter().map(|(part, _)| part.size()).sum::<u64>())?;
+            files.append(&parts).map_err(|error| Error::disk("storing parts", &error))
+        });
+        let outcome = outcome.await;
+        for append in group.drain(..) {
+            let _ = append.synced.send(outcome.clone());
+        }
+    }
+}

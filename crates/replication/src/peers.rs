@@ -1,0 +1,68 @@
+//! Asking other nodes.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::de::DeserializeOwned;
+use tideline_model::NodeId;
+use tideline_wire::{decode, encode};
+use tokio::time::timeout;
+
+use crate::Replication;
+use crate::messages::{Request, Supply};
+
+/// How long a peer has to itself before the next is asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// Messages beyond this size are encoded and decoded off the async threads.
+const LARGE_BYTES: u64 = 1 << 20;
+
+impl Replication {
+    /// A call that moves about `bytes`, one way or the other. `None` if there is no reply.
+    pub(crate) async fn ask<Reply>(&self, to: NodeId, request: Request, bytes: u64) -> Option<Reply>
+    where
+        Reply: DeserializeOwned + Send + 'static,
+    {
+        let service = request.service();
+        let request = self.transcode(bytes, move || encode(&request)).await;
+        let reply = self.network.call(to, service, request, self.settings.timeout_for(bytes)).await.ok()?;
+        self.transcode(reply.len() as u64, move || decode(&reply)).await
+    }
+
+    pub(crate) async fn transcode<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes < LARGE_BYTES { work() } else { self.host.blocking(work).await }
+    }
+}
+
+/// Asks one peer after another, without waiting long for any, until one supplies. It is `Absent`
+/// only if all say so.
+pub(crate) async fn first_to_supply<T, Asking>(
+    peers: &[NodeId],
+    ask: impl Fn(NodeId) -> Asking,
+) -> Supply<(NodeId, T)>
+where
+    Asking: Future<Output = Supply<T>>,
+{
+    let (mut unasked, mut asking) = (peers.iter(), FuturesUnordered::new());
+    let mut verdict = Supply::Absent;
+    loop {
+        if let Some(&peer) = unasked.next() {
+            let reply = ask(peer);
+            asking.push(async move { (peer, reply.await) });
+        }
+        let reply = match unasked.len() {
+            0 => Ok(asking.next().await),
+            _ => timeout(HEDGE_AFTER, asking.next()).await,
+        };
+        match reply {
+            Ok(Some((peer, Supply::Here(supplied)))) => return Supply::Here((peer, supplied)),
+            Ok(Some((_, Supply::Unknown))) => verdict = Supply::Unknown,
+            Ok(Some((_, Supply::Absent))) | Err(_) => {}
+            Ok(None) => return verdict,
+        }
+    }
+}

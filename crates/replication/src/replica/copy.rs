@@ -1,0 +1,82 @@
+//! Replacing a replica's files with a peer's checkpoint.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tideline_index::{Import, Listing, Shard as Index};
+use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
+
+use super::follow::Follower;
+use super::{Goal, Phase};
+use crate::messages::{Request, Supply};
+use crate::peers::first_to_supply;
+use crate::settings::require_room;
+
+/// How often one chunk is asked for before the copy starts over, keeping what it has.
+const CHUNK_ATTEMPTS: usize = 3;
+
+impl Follower {
+    /// Installs a peer's checkpoint that goes at least `through` a write. The old files stay until
+    /// the new are all here and checked. Fails with `corrupt_data` only if no peer has one.
+    pub(super) async fn copy(&mut self, goal: &Goal, through: Snapshot) -> Result<Arc<Index>> {
+        let node = self.node.clone();
+        // Any peer will do, and the last one may be the one with the bad file.
+        self.supplier = None;
+        let _turn = node.turns.copies.acquire().await.expect("turns are never closed");
+        let (peer, listing) = self.find_checkpoint(goal, through).await?;
+        tracing::info!(shard = %self.replica.key, %peer, write = %listing.durable, "copying");
+        self.close().await;
+        let held_up =
+            |error: Error| Error::new(ErrorCode::ShardRejoining, format!("copying node {peer}: {error}"));
+        self.import(peer, listing).await.map_err(held_up)?;
+        self.replica.state.send_modify(|state| (state.phase, state.is_damaged) = (Phase::Rejoining, false));
+        self.open(goal).await?.ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))
+    }
+
+    async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, Listing)> {
+        // The peer may have to write a checkpoint first.
+        let (shard, bytes) = (self.replica.key, self.node.settings.checkpoint_after.bytes / 8);
+        let ask = |peer| async move {
+            self.node.ask(peer, Request::Export { shard, through }, bytes).await.unwrap_or(Supply::Unknown)
+        };
+        match first_to_supply(&self.peers(goal), ask).await {
+            Supply::Here(found) => Ok(found),
+            Supply::Unknown => Err(Error::new(ErrorCode::ShardRejoining, "no peer in reach has a copy")),
+            Supply::Absent => {
+                Err(Error::corrupt(format!("no replica has an intact copy of its writes up to {through}")))
+            }
+        }
+    }
+
+    async fn import(&self, from: NodeId, listing: Listing) -> Result<()> {
+        let (host, folder) = (&self.node.host, self.replica.folder());
+        let (disk, total_bytes) = (host.disk.clone(), listing.files.iter().map(|file| file.length).sum());
+        let mut import = host.blocking(move || Import::begin(disk, &folder, listing)).await?;
+        let mut copied_bytes = 0;
+        while let Some((file, offset)) = import.wanted() {
+            if self.replica.goal().is_none() {
+                return Err(Error::new(ErrorCode::NotFound, "the replica is no longer wanted"));
+            }
+            self.replica.set_phase(Phase::Copying { from, copied_bytes, total_bytes });
+            let chunk = self.chunk(from, file, offset).await?;
+            copied_bytes += chunk.len() as u64;
+            let (disk, room) = (host.disk.clone(), self.node.settings.reserve_bytes + chunk.len() as u64);
+            let append =
+                move || require_room(&*disk, room).and_then(|()| import.append(&chunk)).map(|()| import);
+            import = host.blocking(append).await?;
+        }
+        host.blocking(move || import.install()).await
+    }
+
+    async fn chunk(&self, from: NodeId, file: Digest, offset: u64) -> Result<Bytes> {
+        for _ in 0..CHUNK_ATTEMPTS {
+            let request = Request::Chunk { shard: self.replica.key, file, offset };
+            match self.node.ask::<Result<Bytes>>(from, request, self.node.settings.chunk_bytes).await {
+                Some(Ok(chunk)) if chunk.is_empty() => return Err(Error::corrupt("its file is cut short")),
+                Some(reply) => return reply,
+                None => {}
+            }
+        }
+        Err(Error::new(ErrorCode::ShardUnavailable, "no reply"))
+    }
+}

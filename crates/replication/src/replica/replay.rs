@@ -1,0 +1,105 @@
+//! Applying the writes that the ledger names, in order.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tideline_index::{Prepared, Shard as Index};
+use tideline_ledger::Pending;
+use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
+
+use super::Goal;
+use super::follow::Follower;
+use crate::messages::{Request, Supply};
+use crate::parts::{Lease, Part};
+use crate::peers::first_to_supply;
+
+/// Parts that are fetched and indexed at once.
+const READ_AHEAD: usize = 8;
+/// A replica stops applying when it holds this many checkpoints' worth of unsaved writes.
+const MAX_UNSAVED_CHECKPOINTS: u64 = 8;
+
+/// A write whose part could not be found.
+pub(super) struct Missing {
+    pub number: Snapshot,
+    /// Every holder has said that it doesn't have it.
+    pub everywhere: bool,
+}
+
+impl Missing {
+    /// A write is lost only if no peer has its part either.
+    pub fn qualify(&self, error: Error) -> Error {
+        match error.code {
+            ErrorCode::CorruptData if !self.everywhere => {
+                Error { code: ErrorCode::ShardUnavailable, ..error }
+            }
+            _ => error,
+        }
+    }
+}
+
+impl Follower {
+    /// Applies the goal's writes as far as their parts can be found.
+    pub(super) async fn replay(&mut self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
+        let writes: Vec<Pending> = goal.shard.pending_after(index.applied()).copied().collect();
+        let (this, mut supplier) = (&*self, None);
+        let find = |write| async move { (write, this.find(goal, write).await) };
+        let mut found = stream::iter(writes).map(find).buffered(READ_AHEAD);
+        let missing = loop {
+            let Some((write, supply)) = found.next().await else { break None };
+            let number = write.link.number;
+            let (from, prepared) = match supply? {
+                Supply::Here(found) => found,
+                Supply::Unknown => break Some(Missing { number, everywhere: false }),
+                Supply::Absent => break Some(Missing { number, everywhere: true }),
+            };
+            supplier = from.or(supplier);
+            this.apply(index, write, prepared).await?;
+        };
+        drop(found);
+        self.supplier = supplier.or(self.supplier);
+        Ok(missing)
+    }
+
+    async fn apply(&self, index: &Arc<Index>, write: Pending, prepared: Prepared) -> Result<()> {
+        let (node, number) = (&self.node, write.link.number);
+        if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * MAX_UNSAVED_CHECKPOINTS {
+            node.checkpoint(index).await?;
+        }
+        let index = index.clone();
+        node.host.blocking(move || index.apply(number, prepared)).await?;
+        node.parts().note_commit(write.part, number);
+        self.replica.state.send_modify(|_| {});
+        Ok(())
+    }
+
+    /// The write's part, indexed, and the peer that it came from if it wasn't here.
+    async fn find(&self, goal: &Goal, write: Pending) -> Result<Supply<(Option<NodeId>, Prepared)>> {
+        if let Some(prepared) = self.node.prepared.take(write.part).await {
+            return Ok(Supply::Here((None, prepared)));
+        }
+        let (from, part) = match self.node.parts().get(write.part).await {
+            Some(part) => (None, part),
+            None => match first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await {
+                Supply::Here((peer, part)) => (Some(peer), part),
+                Supply::Unknown => return Ok(Supply::Unknown),
+                Supply::Absent => return Ok(Supply::Absent),
+            },
+        };
+        if from.is_some() {
+            // It restores this node's share of the write's copies. A full disk is no reason not to serve.
+            let _ = self.node.parts().put(vec![part.clone()], Lease::Committed(write.link.number)).await;
+        }
+        Ok(Supply::Here((from, self.node.index_part(goal.schema.clone(), part).await?)))
+    }
+
+    async fn fetch(&self, peer: NodeId, write: Pending) -> Supply<Part> {
+        let part = match self.node.ask(peer, Request::Part(write.part), write.bytes).await {
+            Some(Supply::Here(bytes)) => Part { shard: self.replica.key, name: write.part, bytes },
+            Some(Supply::Absent) => return Supply::Absent,
+            Some(Supply::Unknown) | None => return Supply::Unknown,
+        };
+        self.node
+            .transcode(write.bytes, || if part.is_intact() { Supply::Here(part) } else { Supply::Unknown })
+            .await
+    }
+}

@@ -1,0 +1,123 @@
+//! Checkpoints, merges and the scrub. An idle replica has no timer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_index::Shard as Index;
+use tideline_ledger::{Backlog, Shard};
+use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Replica;
+use crate::Replication;
+use crate::settings::require_room;
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+impl Replication {
+    pub(super) async fn keep_checkpointing(self: Arc<Self>, replica: Arc<Replica>) {
+        let mut states = replica.state.subscribe();
+        let unsaved = || replica.index().filter(|index| index.applied() > index.durable());
+        loop {
+            while unsaved().is_none() {
+                let _ = states.changed().await;
+            }
+            let deadline = Instant::now() + self.settings.checkpoint_age;
+            let is_due = || replica.is_checkpoint_due(self.settings.checkpoint_after);
+            while !is_due() && timeout_at(deadline, states.changed()).await.is_ok() {}
+            let Some(index) = unsaved() else { continue };
+            let error = self.checkpoint(&index).await.err();
+            replica.state.send_modify(|state| state.disk_error = error.clone());
+            match error {
+                Some(error) => replica.recover_from(error, "checkpoint").await,
+                None => replica.grown.notify_one(),
+            }
+        }
+    }
+
+    /// It may use half of the reserve, because it lets parts be collected.
+    pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
+        let (disk, index, reserve) = (self.host.disk.clone(), index.clone(), self.settings.reserve_bytes / 2);
+        let save =
+            move || require_room(&*disk, reserve + index.unsaved_bytes()).and_then(|()| index.checkpoint());
+        self.in_turn(&self.turns.checkpoints, save).await?;
+        self.progressed.notify_one();
+        Ok(())
+    }
+
+    pub(super) async fn keep_merging(self: Arc<Self>, replica: Arc<Replica>) {
+        loop {
+            replica.grown.notified().await;
+            if let Err(error) = self.merge(&replica).await {
+                replica.recover_from(error, "merge").await;
+            }
+        }
+    }
+
+    /// Merges for as long as that is worthwhile, and surely leaves the reserve alone.
+    async fn merge(&self, replica: &Replica) -> Result<()> {
+        let (reserve, largest) = (self.settings.reserve_bytes, self.settings.index.max_segment_bytes);
+        while let Some(index) = replica.serving_index() {
+            let disk = self.host.disk.clone();
+            let merge = move || -> Result<bool> {
+                let bytes: u64 = index.export().listing().files.iter().map(|file| file.length).sum();
+                Ok(require_room(&*disk, reserve + bytes.min(largest)).is_ok() && index.merge_once()?)
+            };
+            if !self.in_turn(&self.turns.merges, merge).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads every replica's files against their checksums, slowly, again and again.
+    pub(crate) async fn keep_scrubbing(self: Arc<Self>) {
+        loop {
+            sleep(self.settings.scrub_interval).await;
+            for replica in self.replicas() {
+                if let Err(error) = self.scrub(&replica).await {
+                    replica.recover_from(error, "scrub").await;
+                }
+            }
+        }
+    }
+
+    async fn scrub(&self, replica: &Replica) -> Result<()> {
+        let step_bytes = self.settings.chunk_bytes;
+        let pause = Duration::from_secs_f64(step_bytes as f64 / self.settings.scrub_bytes_per_second as f64);
+        while let Some(index) = replica.serving_index() {
+            if self.host.blocking(move || index.scrub(step_bytes)).await? {
+                break;
+            }
+            sleep(pause).await;
+        }
+        Ok(())
+    }
+}
+
+impl Replica {
+    fn is_checkpoint_due(&self, limit: Backlog) -> bool {
+        let (Some(index), Some(goal)) = (self.index(), self.goal()) else { return false };
+        is_checkpoint_due(&goal.shard, index.durable(), index.applied(), limit)
+    }
+
+    async fn recover_from(&self, error: Error, doing: &str) {
+        tracing::warn!(shard = %self.key, %error, "a {doing} failed");
+        if error.code == ErrorCode::CorruptData {
+            self.suspect();
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Whether much is unsaved, or a move waits for it, or the ledger no longer names it for a replay.
+fn is_checkpoint_due(shard: &Shard, durable: Snapshot, applied: Snapshot, limit: Backlog) -> bool {
+    let (since_checkpoint, ahead) = (shard.backlog_after(durable), shard.backlog_after(applied));
+    let unsaved = Backlog {
+        writes: since_checkpoint.writes.saturating_sub(ahead.writes),
+        bytes: since_checkpoint.bytes.saturating_sub(ahead.bytes),
+    };
+    let holds_up_move =
+        shard.moving.is_some_and(|moving| durable < moving.through && moving.through <= applied);
+    unsaved.exceeds(limit) || holds_up_move || durable < shard.trimmed.number
+}

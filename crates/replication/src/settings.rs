@@ -1,0 +1,107 @@
+use std::io;
+use std::num::NonZero;
+use std::time::Duration;
+
+use tideline_host::Disk;
+use tideline_ledger::Backlog;
+use tideline_model::{Error, Result};
+
+const MIB: u64 = 1 << 20;
+
+pub(crate) const COPIES_AT_ONCE: usize = 4;
+/// How long a search waits for the log's feed before it asks the leader.
+pub(crate) const LEDGER_GRACE: Duration = Duration::from_millis(20);
+/// A call may take this much longer for each byte: that is 1 MB a second.
+const TIME_PER_BYTE: Duration = Duration::from_micros(1);
+
+/// None of these bears on safety, and nodes need not agree on them.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub index: tideline_index::Settings,
+    /// Bounds indexing, checking and merging.
+    pub cores: usize,
+    /// Bounds each of: writes being coordinated, parts being stored, and parts indexed but not applied.
+    pub memory_bytes: u64,
+    /// Free space that is left to the log.
+    pub reserve_bytes: u64,
+    /// How long a small call to a peer may take.
+    pub call_timeout: Duration,
+    /// How long a request waits for a node or a replica that is nearly there.
+    pub patience: Duration,
+    /// How many log positions a stored part waits for its commit.
+    pub part_lifetime: u64,
+    pub part_file_bytes: u64,
+    /// A replica that has more than this to apply refuses new parts.
+    pub max_lag: Backlog,
+    /// A replica that falls further behind its peers' checkpoints has to copy one.
+    pub keep_for_stragglers: Backlog,
+    /// A replica checkpoints once it has applied more than this, or after `checkpoint_age`.
+    pub checkpoint_after: Backlog,
+    pub checkpoint_age: Duration,
+    /// The least time between two reports of progress, and between two collections of parts.
+    pub chore_interval: Duration,
+    /// The size of one step of a copy or a scrub.
+    pub chunk_bytes: u64,
+    /// What a node sends to all that copy from it.
+    pub copy_bytes_per_second: u64,
+    pub scrub_bytes_per_second: u64,
+    /// The pause before each pass of the scrub.
+    pub scrub_interval: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            index: tideline_index::Settings::default(),
+            cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+            memory_bytes: 512 * MIB,
+            reserve_bytes: 128 * MIB,
+            call_timeout: Duration::from_secs(5),
+            patience: Duration::from_secs(1),
+            part_lifetime: 50_000,
+            part_file_bytes: 64 * MIB,
+            max_lag: Backlog { writes: 1024, bytes: 256 * MIB },
+            keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
+            checkpoint_after: Backlog { writes: 512, bytes: 64 * MIB },
+            checkpoint_age: Duration::from_secs(20),
+            chore_interval: Duration::from_millis(500),
+            chunk_bytes: 4 * MIB,
+            copy_bytes_per_second: 400 * MIB,
+            scrub_bytes_per_second: 16 * MIB,
+            scrub_interval: Duration::from_secs(3600),
+        }
+    }
+}
+
+impl Settings {
+    /// A few dozen small writes reach every threshold.
+    pub fn small() -> Self {
+        Self {
+            index: tideline_index::Settings::small(),
+            cores: 2,
+            call_timeout: Duration::from_secs(1),
+            part_lifetime: 24,
+            part_file_bytes: 2048,
+            max_lag: Backlog { writes: 16, bytes: 16 * MIB },
+            keep_for_stragglers: Backlog { writes: 6, bytes: MIB },
+            checkpoint_after: Backlog { writes: 3, bytes: MIB },
+            checkpoint_age: Duration::from_secs(2),
+            chore_interval: Duration::from_millis(200),
+            chunk_bytes: 4096,
+            scrub_interval: Duration::from_secs(5),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn timeout_for(&self, bytes: u64) -> Duration {
+        self.call_timeout + TIME_PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX)
+    }
+}
+
+/// Fails with `disk_full` unless `bytes` are free.
+pub(crate) fn require_room(disk: &dyn Disk, bytes: u64) -> Result<()> {
+    match disk.free_bytes().map_err(|error| Error::disk("measuring free space", &error))? {
+        free if free >= bytes => Ok(()),
+        free => Err(Error::disk(format_args!("{free} bytes are free"), &io::ErrorKind::StorageFull.into())),
+    }
+}

@@ -1,0 +1,134 @@
+//! The tasks that a node has one of: they register it, keep its roster, report and collect.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_ledger::{Command, Incarnation, Ledger, Progress, ShardKey};
+use tideline_model::{Result, Snapshot};
+use tokio::time::sleep;
+
+use crate::Replication;
+use crate::parts::PartStore;
+use crate::replica::{self, Replica};
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Chores are done this often even if the ledger stands still.
+const IDLE_CHORE_INTERVAL: Duration = Duration::from_secs(10);
+
+impl Replication {
+    pub(crate) async fn supervise(self: Arc<Self>) {
+        let on_disk = loop {
+            match self.survey_disk().await {
+                Ok(on_disk) => break on_disk,
+                Err(error) => tracing::error!(%error, "can't read the data folder"),
+            }
+            sleep(DISK_RETRY_AFTER).await;
+        };
+        let nonce = self.host.random();
+        let incarnation = loop {
+            match self.register(nonce).await {
+                Ok(incarnation) => break incarnation,
+                Err(error) => tracing::debug!(%error, "not registered yet"),
+            }
+            sleep(RETRY_AFTER).await;
+        };
+        tracing::info!(position = %incarnation.0, "registered");
+        // From here on the ledger holds the registration, and so every commit that counted on an earlier start.
+        tokio::spawn(self.clone().report_progress(incarnation));
+        tokio::spawn(self.clone().do_chores());
+        tokio::spawn(self.clone().keep_scrubbing());
+        self.keep_roster(incarnation, on_disk).await;
+    }
+
+    async fn survey_disk(&self) -> io::Result<Vec<ShardKey>> {
+        let disk = self.host.disk.clone();
+        let on_disk = self.host.blocking(move || replica::on_disk(&*disk)).await?;
+        let _ = self.parts.set(PartStore::open(self.host.clone(), &self.settings).await?);
+        Ok(on_disk)
+    }
+
+    async fn register(&self, nonce: u64) -> Result<Incarnation> {
+        let node = self.me();
+        let replaces = self.log.fresh().await?.incarnation(node);
+        Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce }).await??))
+    }
+
+    /// Starts a replica for each shard that is placed here or was left on the disk, and shows each
+    /// its shard whenever that changes.
+    async fn keep_roster(self: &Arc<Self>, incarnation: Incarnation, mut on_disk: Vec<ShardKey>) {
+        let (mut changes, mut search) = (self.log.changes(), true);
+        loop {
+            let ledger = changes.borrow_and_update().clone();
+            if search || self.roster.borrow().placed_at != Some(ledger.placed_at()) {
+                let placed = ledger.shards_on(self.me()).map(|(key, _)| key);
+                self.enlist(&ledger, incarnation, placed.chain(on_disk.drain(..)));
+            }
+            for replica in self.roster.borrow().replicas.values() {
+                replica.aim(&ledger);
+            }
+            search = tokio::select! {
+                biased;
+                () = self.retired.notified() => true,
+                changed = changes.changed() => if changed.is_ok() { false } else { return },
+            };
+        }
+    }
+
+    fn enlist(
+        self: &Arc<Self>,
+        ledger: &Ledger,
+        incarnation: Incarnation,
+        keys: impl Iterator<Item = ShardKey>,
+    ) {
+        self.roster.send_modify(|roster| {
+            (roster.incarnation, roster.placed_at) = (Some(incarnation), Some(ledger.placed_at()));
+            for key in keys {
+                let is_new = Snapshot(key.collection.0) > incarnation.0;
+                roster
+                    .replicas
+                    .entry(key)
+                    .or_insert_with(|| Replica::start(self.clone(), key, ledger, is_new));
+            }
+        });
+    }
+
+    /// Tells the log, in one command, of every checkpoint that it doesn't know.
+    async fn report_progress(self: Arc<Self>, incarnation: Incarnation) {
+        loop {
+            self.progressed.notified().await;
+            sleep(self.settings.chore_interval).await;
+            let (ledger, node) = (self.log.ledger(), self.me());
+            let is_news = |progress: &Progress| {
+                let known = ledger.shard(progress.shard).and_then(|shard| shard.holder(node));
+                known.is_some_and(|known| {
+                    known.since == progress.since && known.durable < Some(progress.durable)
+                })
+            };
+            let progress: Vec<_> =
+                self.replicas().iter().filter_map(|each| each.progress()).filter(is_news).collect();
+            if progress.is_empty() {
+                continue;
+            }
+            let keep = self.settings.keep_for_stragglers;
+            if self.log.commit(Command::Report { node, incarnation, progress, keep }).await.is_err() {
+                self.progressed.notify_one();
+            }
+        }
+    }
+
+    async fn do_chores(self: Arc<Self>) {
+        let mut changes = self.log.changes();
+        loop {
+            let ledger = changes.borrow_and_update().clone();
+            if let Err(error) = self.parts().collect(ledger).await {
+                tracing::warn!(%error, "can't collect parts");
+            }
+            self.prepared.drop_stale();
+            self.exports.drop_stale();
+            sleep(self.settings.chore_interval).await;
+            let _ = tokio::time::timeout(IDLE_CHORE_INTERVAL, changes.changed()).await;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The coordinator's side of a write: split, store, commit.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tideline_ledger::{Collection, Command, Commit, Incarnation, Key, Ledger, PartCopies, Refusal};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Write};
+use tokio::sync::oneshot;
+
+use crate::Replication;
+use crate::budget::Budget;
+use crate::messages::Request;
+use crate::parts::{Part, Split};
+use crate::tally::Tally;
+
+/// How often a write is stored afresh because a node restarted, a replica moved or its parts expired.
+const MAX_ROUNDS: usize = 4;
+
+impl Replication {
+    /// Admits a client's write against the collection's schema, commits it and returns its number.
+    pub async fn write(
+        self: &Arc<Self>,
+        collection: &str,
+        write: Write,
+        key: Option<&str>,
+    ) -> Result<Snapshot> {
+        // Fresh, or the write could be judged by the schema of a collection that has been replaced.
+        let collection = self.log.fresh().await?.collection(collection)?.clone();
+        let (id, salt) =
+            (collection.id, u128::from(self.host.random()) << 64 | u128::from(self.host.random()));
+        let split =
+            move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
+        let split = self.host.blocking(split).await?;
+        let _loan = self.coordinating.lend(split.parts.iter().map(|(part, _)| part.size()).sum())?;
+        let Some(key) = key.map(|key| Key::chosen(id, key)) else {
+            return self.store_and_commit(id, &split, Key::drawn(salt)).await;
+        };
+        match self.store_and_commit(id, &split, key).await {
+            Err(error) if matches!(error.code, ErrorCode::ShardUnavailable | ErrorCode::DiskFull) => {
+                self.recall(id, &split, key).await.unwrap_or(Err(error))
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn store_and_commit(
+        self: &Arc<Self>,
+        id: CollectionId,
+        split: &Split,
+        key: Key,
+    ) -> Result<Snapshot> {
+        let mut round = 1;
+        loop {
+            let commit = self.store(&self.log.ledger(), id, split, key).await?;
+            match self.log.commit(Command::Commit(commit)).await? {
+                Err(Refusal::TooFewCopies(_) | Refusal::Expired) if round < MAX_ROUNDS => round += 1,
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    /// What the log says of a key that it knows. The commit that asks has expired, so it can't take effect.
+    async fn recall(&self, collection: CollectionId, split: &Split, key: Key) -> Option<Result<Snapshot>> {
+        let commit =
+            Commit { collection, key, digest: split.digest, expires: Snapshot(0), parts: Vec::new() };
+        match self.log.commit(Command::Commit(commit)).await {
+            Ok(Err(Refusal::Expired)) => None,
+            Ok(outcome) => Some(outcome.map_err(Error::from)),
+            // This request's commit is harmless whatever became of it, but the key's fate is unknown.
+            Err(error) => Some(Err(error)),
+        }
+    }
+
+    /// Sends the parts to all their holders, and returns as soon as each is on a majority.
+    async fn store(
+        self: &Arc<Self>,
+        ledger: &Ledger,
+        id: CollectionId,
+        split: &Split,
+        key: Key,
+    ) -> Result<Commit> {
+        let collection = ledger.collection_by_id(id)?;
+        let expires = Snapshot(ledger.position().0 + self.settings.part_lifetime);
+        let mut tally = Tally::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
+        let mut replies = FuturesUnordered::new();
+        for (&node, shards) in tally.shares() {
+            let parts = split.parts.iter().map(|(part, _)| part);
+            let share = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
+            let (sender, reply) = oneshot::channel();
+            let (this, collection) = (self.clone(), collection.clone());
+            // A task of its own, so that slower replicas still get their parts after the commit.
+            tokio::spawn(async move {
+                sender.send((node, this.store_on(node, &collection, expires, share).await))
+            });
+            replies.push(reply);
+        }
+        while !tally.is_complete() {
+            let stopping = || Error::new(ErrorCode::ShardUnavailable, "the node is stopping");
+            let (node, reply) = replies.next().await.and_then(|reply| reply.ok()).ok_or_else(stopping)?;
+            tally.record(node, reply)?;
+        }
+        let parts = split.parts.iter().map(|(part, changes)| {
+            let (shard, name, bytes) = (part.shard.shard, part.name, part.size());
+            PartCopies { shard, name, bytes, changes: *changes, holders: tally.holders(shard) }
+        });
+        Ok(Commit { collection: id, key, digest: split.digest, expires, parts: parts.collect() })
+    }
+
+    async fn store_on(
+        &self,
+        node: NodeId,
+        collection: &Collection,
+        expires: Snapshot,
+        parts: Vec<Part>,
+    ) -> Result<Incarnation> {
+        let schema = collection.schema.clone();
+        if node == self.me() {
+            return self.keep(schema, expires, parts).await;
+        }
+        let bytes = parts.iter().map(Part::size).sum();
+        let budget = || Budget::new(self.settings.memory_bytes / 2);
+        let _loan = self.sending.lock().entry(node).or_insert_with(budget).lend(bytes)?;
+        let reply = self.ask(node, Request::Store { schema, expires, parts }, bytes).await;
+        reply.unwrap_or_else(|| Err(Error::new(ErrorCode::ShardUnavailable, "no reply")))
+    }
+}
