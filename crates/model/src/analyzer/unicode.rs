@@ -9,10 +9,10 @@
 //!    word. So is a number that is no digit, such as a footnote's `²`. Other clusters join up.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use caseless::Caseless;
 use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::decompose_compatible;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
 
@@ -25,6 +25,42 @@ enum Class {
     Mark,
     Invisible,
     Separator,
+}
+
+/// What the rule needs to know of one character.
+#[derive(Clone, Copy)]
+struct Facts {
+    class: Class,
+    /// It is a mark, or NFKC makes it one.
+    is_attached: bool,
+    /// It is the vowel or the last consonant of a Hangul syllable.
+    ends_syllable: bool,
+    /// What it folds to as a cluster by itself, if that is one character.
+    folded: Option<char>,
+}
+
+impl Facts {
+    /// The Unicode tables take binary searches, so each page of characters is worked out once.
+    fn of(c: char) -> Self {
+        const PAGE: u32 = 128;
+        static PAGES: [OnceLock<Box<[Facts]>>; 0x11_0000 / PAGE as usize] = [const { OnceLock::new() }; _];
+        let (page, place) = (u32::from(c) / PAGE, u32::from(c) % PAGE);
+        // A page holds either no surrogates or nothing else, so no place shifts.
+        let characters = (page * PAGE..(page + 1) * PAGE).filter_map(char::from_u32);
+        PAGES[page as usize].get_or_init(|| characters.map(Self::work_out).collect())[place as usize]
+    }
+
+    fn work_out(c: char) -> Self {
+        let first = c.nfkd().next().unwrap_or(c);
+        let alone = c.to_string();
+        let mut folded = fold(&alone);
+        Self {
+            class: classify(c),
+            is_attached: classify(first) == Class::Mark,
+            ends_syllable: matches!(first, '\u{1161}'..='\u{11ff}'),
+            folded: folded.next().filter(|_| folded.next().is_none()),
+        }
+    }
 }
 
 /// Visits the tokens in `text[bytes]`. The characters in `kept` count as letters.
@@ -62,15 +98,17 @@ impl Token<'_, '_> {
     fn add_cluster(&mut self, cluster: &str, bytes: Range<usize>) {
         let Some(first) = cluster.chars().next() else { return };
         // Judged before NFKC, or `Acme™` would become `acmetm`.
-        match class(first, self.kept) {
-            Class::Joining if cluster.len() == 1 => self.add(first.to_ascii_lowercase(), &bytes),
-            Class::Joining => fold(cluster).for_each(|c| self.add(c, &bytes)),
-            Class::Alone => {
-                self.finish();
-                fold(cluster).for_each(|c| self.add(c, &bytes));
-                self.finish();
-            }
-            Class::Mark | Class::Invisible | Class::Separator => self.finish(),
+        let class = class(first, self.kept);
+        if class != Class::Joining {
+            self.finish();
+        }
+        match (class, Facts::of(first).folded) {
+            (Class::Mark | Class::Invisible | Class::Separator, _) => {}
+            (_, Some(folded)) if cluster.len() == first.len_utf8() => self.add(folded, &bytes),
+            _ => fold(cluster).for_each(|c| self.add(c, &bytes)),
+        }
+        if class == Class::Alone {
+            self.finish();
         }
     }
 
@@ -107,28 +145,17 @@ fn fold(cluster: &str) -> impl Iterator<Item = char> {
     cluster.nfd().default_case_fold().nfkd().default_case_fold().nfkc()
 }
 
-/// Marks, characters that NFKC turns into marks, and the later parts of a Hangul syllable.
 fn continues_cluster(cluster: &str, c: char) -> bool {
-    if c.is_ascii() {
-        return false;
-    }
-    let mut first = None;
-    decompose_compatible(c, |part| _ = first.get_or_insert(part));
-    match first.unwrap_or(c) {
-        '\u{1161}'..='\u{11ff}' => cluster.starts_with(|base: char| base.script() == Script::Hangul),
-        first => class(first, &[]) == Class::Mark,
-    }
+    let Facts { is_attached, ends_syllable, .. } = Facts::of(c);
+    is_attached || ends_syllable && cluster.starts_with(|base: char| base.script() == Script::Hangul)
 }
 
 fn class(c: char, kept: &[char]) -> Class {
+    if kept.contains(&c) { Class::Joining } else { Facts::of(c).class }
+}
+
+fn classify(c: char) -> Class {
     use GeneralCategory::*;
-    if c.is_ascii() {
-        return if c.is_ascii_alphanumeric() || kept.contains(&c) {
-            Class::Joining
-        } else {
-            Class::Separator
-        };
-    }
     match c.general_category() {
         Format if c == '\u{200b}' => Class::Separator,
         Format => Class::Invisible,
