@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, RankKey, Result, ShardId, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Profile, RankKey, Result, ShardId, Snapshot};
 
 use crate::replicas::{Replicas, exhausted};
 use crate::{Ask, AttemptId, Fault, Order, Part, Pruning, Reply, RoundId};
@@ -34,6 +34,8 @@ pub trait Round {
 
     /// Acts on all that came in since the last call. `Some` ends the round.
     fn advance(&mut self) -> Option<Result<Self::Output>>;
+
+    fn add_costs_to(&self, profile: &mut Profile);
 }
 
 #[derive(Clone, Debug)]
@@ -85,7 +87,7 @@ pub struct Dispatch {
     orders: Vec<(NodeId, AttemptId, Order)>,
     faults: Vec<(NodeId, Fault)>,
     /// Shards asked again because an attempt brought no answer.
-    pub failovers: u32,
+    pub(crate) failovers: u32,
 }
 
 impl Dispatch {
@@ -107,6 +109,10 @@ impl Dispatch {
             faults: Vec::new(),
             failovers: 0,
         }
+    }
+
+    pub fn round(&self) -> RoundId {
+        self.round
     }
 
     /// The frames to send.

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tideline_model::{NodeId, Result, ShardId};
+use tideline_model::{NodeId, Profile, Result, ShardId};
 
 use crate::{AttemptId, Dispatch, Plan, Pruning, Reply, Round};
 
@@ -37,5 +37,9 @@ impl Round for Gather {
             return Some(Err(error));
         }
         self.dispatch.is_answered().then(|| Ok(std::mem::take(&mut self.answers)))
+    }
+
+    fn add_costs_to(&self, profile: &mut Profile) {
+        profile.failovers += self.dispatch.failovers;
     }
 }

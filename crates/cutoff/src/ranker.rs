@@ -64,13 +64,6 @@ impl Ranker {
         }
     }
 
-    pub fn add_costs_to(&self, profile: &mut Profile) {
-        let endings = self.testimonies.values().filter_map(|testimony| testimony.ending.as_ref());
-        profile.hits_without_cutoff += endings.map(|it| u64::from(it.hits_without_cutoff)).sum::<u64>();
-        profile.hits_received += self.hits_received;
-        profile.repairs += self.repairs;
-    }
-
     fn record(&mut self, shard: ShardId, attempt: AttemptId, hits: Vec<RankKey>) -> &mut Testimony {
         let testimony = self.testimonies.get_mut(&shard).expect("only targets are listened to");
         if testimony.attempt != attempt {
@@ -153,5 +146,13 @@ impl Round for Ranker {
             return Some(Ok(ranked));
         }
         self.dispatch.ask().err().map(Err)
+    }
+
+    fn add_costs_to(&self, profile: &mut Profile) {
+        let endings = self.testimonies.values().filter_map(|testimony| testimony.ending.as_ref());
+        profile.hits_without_cutoff += endings.map(|it| u64::from(it.hits_without_cutoff)).sum::<u64>();
+        profile.hits_received += self.hits_received;
+        profile.repairs += self.repairs;
+        profile.failovers += self.dispatch.failovers;
     }
 }

@@ -1,0 +1,242 @@
+//! Every order of events in a search of two shards, with every choice of up to two faults.
+//!
+//! The proof has no switches. A rule is taken out by blinding it: each ending is rewritten, as it
+//! reaches the coordinator, to say whatever that one rule wants to hear.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use tideline_cutoff::{AttemptId, Basis, Ending, Frame, Order, Ranked, Reply, RoundId};
+use tideline_model::{NodeId, ShardId, Snapshot, Statistics};
+
+use crate::world::{Corpus, Packet, ROUND, SNAPSHOT, World, key};
+
+const EXACT: &str = "what is served is exact";
+const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    Attempt,
+    Snapshot,
+    Digest,
+    AllHits,
+    Shares,
+    Floor,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Deliver(usize),
+    Scan(NodeId, usize),
+    /// Time passes because nothing else can happen.
+    Wait,
+    Fault(Fault),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Fault {
+    Lose(usize),
+    Repeat(usize),
+    Forge(NodeId, f32),
+    /// An ending from the coordinator's earlier life, with the same attempt number.
+    Stranger,
+    Restart(NodeId),
+    /// Time passes while frames are in flight.
+    Stall,
+    /// A replica scans an older snapshot, in which its first document was another.
+    OldSnapshot(NodeId),
+    /// A replica scores with statistics other than those it was sent.
+    OtherSums(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    world: World,
+    faults_left: u32,
+}
+
+struct Protocol {
+    corpus: Arc<Corpus>,
+    faults: u32,
+    without: Option<Rule>,
+}
+
+impl Protocol {
+    /// The two best tie on their score, and the second of them comes last in its scan.
+    fn new(k: u32, faults: u32, without: Option<Rule>) -> Self {
+        let shards = vec![vec![key(3.0, "a"), key(1.0, "d")], vec![key(2.0, "c"), key(3.0, "b")]];
+        Self { corpus: Arc::new(Corpus { shards, nodes: 2, replicas: 2, k }), faults, without }
+    }
+
+    fn deliver(&self, world: &mut World, (node, mut frame): Packet) {
+        if let (Some(rule), Frame::Reply(attempt, Reply::Ended(shard, _, ending))) =
+            (self.without, &mut frame)
+        {
+            match rule {
+                Rule::Attempt => (attempt.round, ending.attempt.round) = (ROUND, ROUND),
+                Rule::Snapshot => ending.basis.snapshot = SNAPSHOT,
+                Rule::Digest => ending.basis.digest = Basis::new(SNAPSHOT, &world.sums).digest,
+                Rule::AllHits => ending.hits = 0,
+                Rule::Shares if shard.0 == 0 => ending.share = world.sums.clone(),
+                Rule::Shares => ending.share = Statistics::default(),
+                Rule::Floor => ending.floor = None,
+            }
+        }
+        world.deliver((node, frame));
+    }
+
+    fn strike(&self, world: &mut World, fault: Fault) -> Option<()> {
+        match fault {
+            Fault::Lose(nth) => drop(world.in_flight.remove(nth)),
+            Fault::Repeat(nth) => self.deliver(world, world.in_flight[nth].clone()),
+            Fault::Forge(node, score) => {
+                let attempt = world.scans(node).first()?.name.0;
+                world.deliver((node, Frame::Order(attempt, Order::Cutoff(key(score, "a")))));
+            }
+            Fault::Stranger => {
+                let attempt = AttemptId { round: RoundId { life: 6, ..ROUND }, number: 0 };
+                let (basis, count) = (Basis::new(SNAPSHOT, &world.sums), Some(2));
+                let share = Statistics { documents: 2, ..Statistics::default() };
+                let ending = Ending { attempt, basis, share, hits: 1, count, ..Ending::default() };
+                let reply = Reply::Ended(ShardId(0), vec![key(9.0, "z")], ending);
+                self.deliver(world, (NodeId(0), Frame::Reply(attempt, reply)));
+            }
+            Fault::Restart(node) => world.restart(node, true),
+            Fault::Stall => (0..2).for_each(|_| world.tick()),
+            Fault::OldSnapshot(node) | Fault::OtherSums(node) => {
+                let scan = world.scans(node).into_iter().find(|scan| scan.position == 0)?;
+                scan.candidates[0].score = key(0.5, "").score;
+                match fault {
+                    Fault::OldSnapshot(_) => scan.basis.snapshot = Snapshot(4),
+                    _ => scan.basis.digest = Default::default(),
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let start =
+            |sums, faults_left| State { world: World::new(self.corpus.clone(), ROUND, sums), faults_left };
+        let one_share_twice = Statistics { documents: 6, ..Statistics::default() };
+        vec![start(self.corpus.sums(), self.faults), start(one_share_twice, self.faults - 1)]
+    }
+
+    fn actions(&self, State { world, faults_left }: &State, actions: &mut Vec<Action>) {
+        if world.outcome.is_some() {
+            return;
+        }
+        let frames = 0..world.in_flight.len();
+        actions.extend(frames.clone().map(Action::Deliver));
+        for (&node, desk) in &world.desks {
+            actions.extend((0..desk.clone().jobs().count()).map(|nth| Action::Scan(node, nth)));
+        }
+        if actions.is_empty() {
+            actions.push(Action::Wait);
+        }
+        if *faults_left > 0 {
+            use Fault::*;
+            let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth)]);
+            let of_node =
+                |it| [Forge(it, 3.0), Forge(it, f32::INFINITY), Restart(it), OldSnapshot(it), OtherSums(it)];
+            let faults = of_frames.chain(NODES.into_iter().flat_map(of_node)).chain([Stranger, Stall]);
+            actions.extend(faults.map(Action::Fault));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let State { mut world, mut faults_left } = state.clone();
+        match action {
+            Action::Deliver(nth) => {
+                let packet = world.in_flight.remove(nth);
+                self.deliver(&mut world, packet);
+            }
+            Action::Scan(node, nth) => world.scan(node, nth, 1),
+            Action::Wait => world.tick(),
+            Action::Fault(fault) => {
+                self.strike(&mut world, fault)?;
+                faults_left -= 1;
+            }
+        }
+        // The channel has no order, so states that differ only in it are one.
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        world.in_flight.sort_by_cached_key(|packet| hasher.hash_one(packet));
+        Some(State { world, faults_left })
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(EXACT, |model, state| match &state.world.outcome {
+                Some(Ok(ranked @ Ranked::Proven { .. })) => *ranked == model.corpus.truth(),
+                _ => true,
+            }),
+            Property::<Self>::eventually("the search ends", |_, state| state.world.outcome.is_some()),
+            Property::<Self>::sometimes("a repaired search is served", |model, State { world, .. }| {
+                world.profile().repairs > 0 && world.outcome == Some(Ok(model.corpus.truth()))
+            }),
+        ]
+    }
+}
+
+fn check(k: u32, faults: u32) {
+    let checker = Protocol::new(k, faults, None).checker().threads(4).spawn_dfs().join();
+    println!("k = {k}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn assert_needed(rule: Rule, k: u32) {
+    let checker = Protocol::new(k, 1, Some(rule)).checker();
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    println!("{:?}", checker.discovery(EXACT).expect("a wrong answer is served").into_actions());
+}
+
+#[test]
+fn no_fault_changes_an_answer() {
+    check(2, 1);
+}
+
+#[test]
+fn no_fault_shortens_an_answer_of_fewer_than_k_hits() {
+    check(5, 1);
+}
+
+#[test]
+fn the_attempt_must_be_checked() {
+    assert_needed(Rule::Attempt, 2);
+}
+
+#[test]
+fn the_snapshot_must_be_checked() {
+    assert_needed(Rule::Snapshot, 2);
+}
+
+#[test]
+fn the_digest_must_be_checked() {
+    assert_needed(Rule::Digest, 2);
+}
+
+#[test]
+fn the_hits_must_be_counted() {
+    assert_needed(Rule::AllHits, 2);
+}
+
+#[test]
+fn the_shares_must_add_up() {
+    assert_needed(Rule::Shares, 2);
+}
+
+#[test]
+fn the_kth_hit_must_clear_every_floor() {
+    assert_needed(Rule::Floor, 2);
+}
+
+#[test]
+fn with_fewer_than_k_hits_there_must_be_no_floor() {
+    assert_needed(Rule::Floor, 5);
+}
