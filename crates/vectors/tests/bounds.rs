@@ -142,8 +142,9 @@ fn codes_of_the_wrong_length_are_corrupt() {
 /// Files hold these bytes, so a change here needs a new version of the segment format.
 #[test]
 fn the_format_is_frozen() {
-    let row =
-        |n: usize| (n % 5 > 0).then(|| (0..70).map(|i| ((n * 31 + i * i) % 97) as f32 - 30.5).collect());
+    let row = |n: usize| {
+        (!n.is_multiple_of(5)).then(|| (0..70).map(|i| ((n * 31 + i * i) % 97) as f32 - 30.5).collect())
+    };
     let bytes = build(70, &(0..300).map(row).collect::<Vec<Row>>());
     assert_eq!(format!("{:?}", Digest::of(&bytes)), "e8722e5b845f");
 }

@@ -1,0 +1,77 @@
+//! What the code that scores one slice hands its documents to.
+
+use tideline_index::SegmentView;
+use tideline_model::{RankKey, Result, Score};
+
+use crate::job::Job;
+use crate::top::{Found, reaches};
+
+/// Documents are passed on in batches, so that threads seldom meet at the job's lock.
+const MAX_BATCH: u32 = 256;
+
+/// Scoring code may leave a matching document out only if [`Self::admits`] refuses an upper bound
+/// on its score, or [`Self::is_paged_past`] accepts a lower bound. Then the floor is true.
+pub struct Collector<'a> {
+    job: &'a Job,
+    segments: &'a [SegmentView],
+    segment: u32,
+    cutoff: Option<RankKey>,
+    batch: Vec<Found>,
+    batch_size: usize,
+}
+
+impl<'a> Collector<'a> {
+    pub fn new(job: &'a Job, segments: &'a [SegmentView], segment: u32) -> Self {
+        let batch_size = (job.query.limit / 2 + 1).min(MAX_BATCH) as usize;
+        Self { job, segments, segment, cutoff: job.exchange(&[], segments), batch: Vec::new(), batch_size }
+    }
+
+    /// No score below this is admitted. One equal to it may be, by its id. It can fall again, but
+    /// the floor covers every value that it ever had.
+    #[inline]
+    pub fn least_score(&self) -> Score {
+        self.cutoff.as_ref().map_or(Score::new(f32::NEG_INFINITY), |cutoff| cutoff.score)
+    }
+
+    /// Whether the document would pass the cutoff with this score.
+    #[inline]
+    pub fn admits(&self, ordinal: u32, score: Score) -> bool {
+        self.cutoff.as_ref().is_none_or(|cutoff| reaches(cutoff, score, || self.id(ordinal)))
+    }
+
+    pub fn after(&self) -> Option<&'a RankKey> {
+        self.job.query.after.as_ref()
+    }
+
+    /// Whether the document would rank at or before the query's `after` with this score.
+    #[inline]
+    pub fn is_paged_past(&self, ordinal: u32, score: Score) -> bool {
+        self.after().is_some_and(|after| reaches(after, score, || self.id(ordinal)))
+    }
+
+    /// Takes a matching document, once, with its exact score.
+    #[inline]
+    pub fn offer(&mut self, ordinal: u32, score: Score) {
+        if self.admits(ordinal, score) && !self.is_paged_past(ordinal, score) {
+            self.batch.push(Found { score, segment: self.segment, ordinal });
+            if self.batch.len() >= self.batch_size {
+                self.flush();
+            }
+        }
+    }
+
+    /// Fetches the newest cutoff, or fails if the search is over. For long loops to call.
+    pub fn refresh(&mut self) -> Result<()> {
+        self.flush();
+        self.job.check_wanted()
+    }
+
+    fn flush(&mut self) {
+        self.cutoff = self.job.exchange(&self.batch, self.segments);
+        self.batch.clear();
+    }
+
+    fn id(&self, ordinal: u32) -> &'a str {
+        self.segments[self.segment as usize].id(ordinal)
+    }
+}

@@ -1,0 +1,102 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_index::View;
+use tideline_kernels::Isa;
+use tideline_model::{Advisor, Error, ErrorCode, Result, ShardHits, ShardQuery};
+use tideline_vectors::BLOCK_ROWS;
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::job::Job;
+use crate::pool::Pool;
+
+/// Without threads, a search lets time pass before this many of its turns, so that simulated
+/// messages can reach it while it scans.
+const PAUSED_TURNS: u32 = 3;
+
+/// None of these changes an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// With none, a search runs in its caller's task.
+    pub threads: usize,
+    pub isa: Isa,
+    /// The rows whose vectors a thread scans before the next search has its turn. A power of two.
+    pub slice_rows: u32,
+    /// Searches running or waiting. One more is refused as `overloaded`.
+    pub max_searches: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { threads, slice_rows: BLOCK_ROWS, ..Self::small() }
+    }
+}
+
+impl Settings {
+    /// No threads, and several slices in a few dozen documents.
+    pub fn small() -> Self {
+        Self { threads: 0, isa: Isa::best(), slice_rows: 16, max_searches: 16_384 }
+    }
+}
+
+/// Runs the searches of all of a node's shards. Clones share the threads, which end with the last.
+#[derive(Clone)]
+pub struct Engine {
+    settings: Settings,
+    pool: Option<Arc<Pool>>,
+    places: Arc<Semaphore>,
+}
+
+impl Engine {
+    pub fn new(threads: usize) -> Self {
+        Self::with_settings(Settings { threads, ..Settings::default() })
+    }
+
+    /// For the simulation: starts no thread, and does the same on every run.
+    pub fn inline() -> Self {
+        Self::with_settings(Settings::small())
+    }
+
+    pub fn with_settings(settings: Settings) -> Self {
+        assert!(BLOCK_ROWS.is_multiple_of(settings.slice_rows), "a slice lies within one block of codes");
+        let pool = (settings.threads > 0).then(|| Arc::new(Pool::start(settings.threads)));
+        Self { settings, pool, places: Arc::new(Semaphore::new(settings.max_searches)) }
+    }
+
+    /// The best `query.limit` documents of `view` that `advisor` did not rule out.
+    ///
+    /// Dropping the future stops the scan. A search that `advisor` cancels fails as `incomplete`.
+    pub async fn search(
+        &self,
+        view: View,
+        query: ShardQuery,
+        advisor: Arc<dyn Advisor>,
+    ) -> Result<ShardHits> {
+        let Ok(_place) = self.places.try_acquire() else {
+            let message = format!("{} searches are scanning on this node", self.settings.max_searches);
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        };
+        let (reply, answer) = oneshot::channel();
+        let job = Job::new(view, query, advisor, self.settings, reply);
+        match &self.pool {
+            Some(pool) => pool.submit(job),
+            None => run_inline(job).await,
+        }
+        answer.await.unwrap_or_else(|_| Err(Error::new(ErrorCode::Incomplete, "the scan was abandoned")))
+    }
+}
+
+async fn run_inline(job: Job) {
+    for turn in 0.. {
+        if job.take_turn() == 0 {
+            break;
+        }
+        if turn < PAUSED_TURNS {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        } else {
+            tokio::task::yield_now().await;
+        }
+    }
+    job.finish();
+}

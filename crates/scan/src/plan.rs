@@ -1,0 +1,69 @@
+//! Cuts a search into slices that can be scanned in any order, on any thread.
+
+use tideline_index::View;
+use tideline_model::score::Bm25;
+use tideline_model::{Error, Ranking, Result, ShardQuery, TextQuery};
+use tideline_postings::DocSet;
+
+/// Text is mostly skipped, so a slice of it can be longer for the same time.
+const TEXT_SLICE_FACTOR: u32 = 8;
+
+pub struct Plan {
+    pub slices: Vec<Slice>,
+    /// In all slices.
+    pub documents: u64,
+    pub bm25: Bm25,
+}
+
+/// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
+pub struct Slice {
+    pub segment: u32,
+    /// Those that the snapshot holds and the filter passes. Never empty.
+    pub passing: DocSet,
+    pub documents: u32,
+}
+
+impl Plan {
+    pub fn new(
+        view: &View,
+        query: &ShardQuery,
+        slice_rows: u32,
+        check_wanted: impl Fn() -> Result<()>,
+    ) -> Result<Self> {
+        check_shape(view, query)?;
+        let span = match query.ranking {
+            Ranking::Listing => u32::MAX,
+            Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
+            Ranking::Vector(_) | Ranking::Sum { .. } => slice_rows,
+        };
+        let mut slices = Vec::new();
+        for (segment, reader) in (0..).zip(view.segments()?) {
+            check_wanted()?;
+            let passing = reader.passing(query.filter.as_ref(), &|| check_wanted().is_err())?;
+            let mut next = 0;
+            while let Some(first) = passing.next_from(next) {
+                next = (first - first % span).saturating_add(span);
+                let passing = passing.within(first..next);
+                slices.push(Slice { segment, documents: passing.len(), passing });
+            }
+        }
+        let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
+        let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
+        Ok(Self { slices, documents, bm25 })
+    }
+}
+
+/// The query came over the network, so a mismatch is an error and not a panic.
+fn check_shape(view: &View, query: &ShardQuery) -> Result<()> {
+    if query.ranking.text().is_some_and(|text| text.terms.len() != query.statistics.holding.len()) {
+        return Err(Error::invalid("the statistics are not of this query's terms"));
+    }
+    match &query.ranking {
+        Ranking::Vector(vector) | Ranking::Sum { vector, .. }
+            if view.schema().dimensions != Some(vector.len() as u32) =>
+        {
+            Err(Error::invalid("the vector does not have the collection's dimensions"))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,168 @@
+//! The engine against the reference: ids, order, score bits, count and floor.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tideline_corpus::{Adversary, Corpus, Dice, Limits, Mix, Shape};
+use tideline_model::{
+    Advisor, Change, Document, Metric, NoAdvice, RankKey, Ranking, Schema, Score, Search, Snapshot,
+    TextQuery, Weights, Write,
+};
+use tideline_scan::Engine;
+use tideline_vectors::BLOCK_ROWS;
+
+use crate::twin::{Case, Twin, engines};
+
+/// Answers each question with any of its cutoffs, and notes what it is told.
+struct Fickle {
+    cutoffs: Vec<Option<RankKey>>,
+    dice: Mutex<Dice>,
+    reported: Mutex<Vec<RankKey>>,
+}
+
+impl Advisor for Fickle {
+    fn cutoff(&self) -> Option<RankKey> {
+        self.dice.lock().pick(&self.cutoffs).clone()
+    }
+
+    fn report(&self, found: &mut dyn Iterator<Item = (Score, &str)>, done: f32) {
+        assert!((0.0..=1.0).contains(&done));
+        self.reported.lock().extend(found.map(|(score, id)| RankKey { score, id: id.into() }));
+    }
+
+    fn is_cancelled(&self) -> bool {
+        false
+    }
+}
+
+async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, label: &str) {
+    let search = |advisor| engine.search(case.view.clone(), case.query.clone(), advisor);
+    let expected = case.unadvised();
+    assert_eq!(search(Arc::new(NoAdvice)).await.unwrap(), expected, "{label}: {:?}", case.query);
+
+    let mut cutoffs = vec![None; *adversary.dice().pick(&[0, 0, 1, 8])];
+    for _ in 0..=adversary.dice().below(3) {
+        let among = *adversary.dice().pick(&[&case.all.hits[..], &expected.hits, &expected.hits, &[]]);
+        cutoffs.push(Some(adversary.key_among(among)));
+    }
+    let dice = Mutex::new(Dice::new(&[adversary.dice().roll()]));
+    let advisor = Arc::new(Fickle { cutoffs, dice, reported: Mutex::default() });
+    let answer = search(advisor.clone()).await.unwrap();
+    case.check_advised(&answer, label);
+
+    // A needlessly high floor would be true, but would make the coordinator ask again for ever.
+    let is_advice = advisor.cutoffs.contains(&answer.floor);
+    assert!(
+        is_advice || answer.floor.is_none() || answer.floor >= expected.floor,
+        "{label}: a floor too high"
+    );
+    let mut reported = std::mem::take(&mut *advisor.reported.lock());
+    reported.sort();
+    assert!(reported.is_sorted_by(|a, b| a < b), "{label}: reported twice");
+    assert!(reported.iter().all(|key| case.all.hits.binary_search(key).is_ok()), "{label}: a false report");
+    assert!(
+        answer.hits.iter().all(|hit| reported.binary_search(hit).is_ok()),
+        "{label}: a hit went unreported"
+    );
+}
+
+/// Checks the search, and the page after one of its own hits.
+async fn check_search(
+    engines: &[Engine],
+    twin: &Twin,
+    search: Search,
+    at: Snapshot,
+    adversary: &mut Adversary,
+    label: &str,
+) {
+    let Some(case) = twin.case(&search, at) else { return };
+    check(adversary.dice().pick(engines), &case, adversary, label).await;
+    let search = Search { after: Some(adversary.key_among(&case.all.hits)), ..search };
+    check(adversary.dice().pick(engines), &twin.case(&search, at).unwrap(), adversary, label).await;
+}
+
+async fn live_through(seeds: Range<u64>, limits: Limits, writes: u64, searches_per_write: u32) {
+    let engines = engines();
+    for seed in seeds {
+        let adversary = &mut Adversary::with_limits(seed, limits);
+        let mut twin = Twin::new(adversary.schema());
+        for written in 1..=writes {
+            twin.write(&adversary.write());
+            match adversary.dice().below(10) {
+                0 => twin.reopen(),
+                1..4 => _ = twin.shard.checkpoint().unwrap(),
+                4..8 => _ = twin.shard.merge_once().unwrap(),
+                _ => {}
+            }
+            for _ in 0..searches_per_write {
+                let old = adversary.dice().below(written + 1);
+                let at = Snapshot(*adversary.dice().pick(&[written, old]));
+                let label = format!("seed {seed}, snapshot {at} of {written}");
+                check_search(&engines, &twin, adversary.search(), at, adversary, &label).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_small_histories() {
+    live_through(0..300, Limits::SMALL, 30, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_histories_with_enormous_documents() {
+    live_through(1000..1004, Limits::LARGE, 10, 8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lifelike_corpora_in_several_blocks() {
+    let (engines, adversary) = (engines(), &mut Adversary::new(0));
+    let documents = u64::from(BLOCK_ROWS) + 3000;
+    for shape in [Shape::Plain, Shape::Hard] {
+        let corpus =
+            Corpus::new(tideline_corpus::Settings { seed: 1, documents, dimensions: 48, words: 12, shape });
+        let (schema, mut twin) = (corpus.schema(), Twin::new(&corpus.schema()));
+        for numbers in [0..documents - 500, documents - 1000..documents] {
+            twin.write(&schema.admit_write(corpus.write(numbers)).unwrap());
+        }
+        for number in 0..40 {
+            let search = schema.admit_search(corpus.search(&Mix::default(), number).1).unwrap();
+            check_search(&engines, &twin, search, Snapshot(2), adversary, &format!("{shape:?} {number}"))
+                .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn among_exact_duplicates_ids_decide() {
+    let schema = Schema { dimensions: Some(3), metric: Metric::Dot, ..Schema::default() };
+    let (mut twin, vector, text) = (Twin::new(&schema), vec![0.3, -0.7, 0.1], TextQuery::new("same"));
+    for segment in 0..3 {
+        let copy = |number: u32| {
+            let id = format!("{}", number * 3 + segment).into();
+            Change::Upsert(Document {
+                id,
+                text: "same".into(),
+                vector: Some(vector.clone()),
+                ..Document::default()
+            })
+        };
+        twin.write(&Write { changes: (0..2000).map(copy).collect() });
+        twin.shard.checkpoint().unwrap();
+    }
+    let sum = Ranking::Sum {
+        text: text.clone(),
+        vector: vector.clone(),
+        weights: Weights { text: 1.0, vector: 2.0 },
+    };
+    let (engines, adversary) = (engines(), &mut Adversary::new(0));
+    for ranking in
+        [Ranking::Listing, Ranking::Text(text), Ranking::Vector(vector), Ranking::Vector(vec![0.0; 3]), sum]
+    {
+        for k in [1, 10, 5999, 6000, 6001] {
+            let search = Search { count: true, ..Search::top(k, ranking.clone()) };
+            check_search(&engines, &twin, search, Snapshot(3), adversary, &format!("k = {k}")).await;
+        }
+    }
+}

@@ -1,0 +1,3 @@
+mod against_reference;
+mod running;
+mod twin;

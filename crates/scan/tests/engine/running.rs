@@ -1,0 +1,155 @@
+//! How searches share the engine, and how they fail.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use tideline_corpus::{Corpus, Shape};
+use tideline_model::{Advisor, ErrorCode, NoAdvice, RankKey, Ranking, Score, Search, Snapshot};
+use tideline_scan::{Engine, Settings};
+use tokio::sync::Notify;
+
+use crate::twin::{Case, Twin, engines};
+
+const DOCUMENTS: u32 = 1600;
+
+/// Calls its function at each report, with the report's number. It returns whether to cancel.
+struct Watcher<F> {
+    on_report: F,
+    reports: AtomicU32,
+    cancelled: AtomicBool,
+}
+
+impl<F: Fn(u32) -> bool + Send + Sync> Advisor for Watcher<F> {
+    fn cutoff(&self) -> Option<RankKey> {
+        None
+    }
+
+    fn report(&self, _: &mut dyn Iterator<Item = (Score, &str)>, _: f32) {
+        self.cancelled.fetch_or((self.on_report)(self.reports.fetch_add(1, SeqCst)), SeqCst);
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.cancelled.load(SeqCst)
+    }
+}
+
+fn watcher<F: Fn(u32) -> bool>(on_report: F) -> Arc<Watcher<F>> {
+    Arc::new(Watcher { on_report, reports: AtomicU32::new(0), cancelled: AtomicBool::new(false) })
+}
+
+/// At snapshot 1 the shard has four documents, and at snapshot 2 all.
+fn twin() -> Twin {
+    let documents = DOCUMENTS.into();
+    let corpus = Corpus::new(tideline_corpus::Settings {
+        seed: 1,
+        documents,
+        dimensions: 64,
+        words: 1,
+        shape: Shape::Plain,
+    });
+    let mut twin = Twin::new(&corpus.schema());
+    for numbers in [0..4, 4..documents] {
+        twin.write(&corpus.schema().admit_write(corpus.write(numbers)).unwrap());
+    }
+    twin
+}
+
+fn case(twin: &Twin, k: u32, snapshot: u64) -> Case {
+    let search = Search { count: true, ..Search::top(k, Ranking::Vector(vec![0.125; 64])) };
+    twin.case(&search, Snapshot(snapshot)).unwrap()
+}
+
+fn one_thread() -> Engine {
+    Engine::with_settings(Settings { threads: 1, ..Settings::small() })
+}
+
+/// Starts a long search and returns once its first report has blocked the engine's only thread.
+/// Dropping the sender lets it go on.
+async fn start_blocked(
+    engine: &Engine,
+    case: Case,
+) -> (tokio::task::JoinHandle<bool>, std::sync::mpsc::Sender<()>, Arc<AtomicU32>) {
+    let (started, reports) = (Arc::new(Notify::new()), Arc::new(AtomicU32::new(0)));
+    let (gate, opened) = std::sync::mpsc::channel();
+    let (opened, notify, counter) = (parking_lot::Mutex::new(opened), started.clone(), reports.clone());
+    let advisor = watcher(move |_| {
+        counter.fetch_add(1, SeqCst);
+        notify.notify_one();
+        opened.lock().recv().is_ok()
+    });
+    let engine = engine.clone();
+    let task = tokio::spawn(async move { engine.search(case.view, case.query, advisor).await.is_ok() });
+    started.notified().await;
+    (task, gate, reports)
+}
+
+#[tokio::test]
+async fn a_cancelled_search_is_incomplete_however_late() {
+    let case = case(&twin(), 5, 2);
+    for engine in engines() {
+        for at in [0, 1, 3, 50] {
+            let advisor = watcher(move |report| report == at);
+            match engine.search(case.view.clone(), case.query.clone(), advisor.clone()).await {
+                Ok(answer) => assert!(!advisor.is_cancelled() && answer == case.unadvised()),
+                Err(error) => assert!(advisor.is_cancelled() && error.code == ErrorCode::Incomplete),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_short_search_does_not_wait_for_a_long_one() {
+    let (twin, engine) = (twin(), one_thread());
+    let (long, gate, long_reports) = start_blocked(&engine, case(&twin, 5, 2)).await;
+    let (short, seen) = (case(&twin, 5, 1), Arc::new(AtomicU32::new(0)));
+    let (reports, noted) = (long_reports.clone(), seen.clone());
+    let advisor = watcher(move |_| noted.swap(reports.load(SeqCst), SeqCst) == u32::MAX);
+    let (answer, ()) =
+        tokio::join!(biased; engine.search(short.view, short.query, advisor), async { drop(gate) });
+    assert!(answer.is_ok() && long.await.unwrap());
+    assert!(seen.load(SeqCst) < long_reports.load(SeqCst) / 4);
+}
+
+#[tokio::test]
+async fn dropping_a_search_stops_it() {
+    let (twin, engine) = (twin(), one_thread());
+    let (long, gate, reports) = start_blocked(&engine, case(&twin, 5, 2)).await;
+    long.abort();
+    assert!(long.await.unwrap_err().is_cancelled());
+    drop(gate);
+    let next = case(&twin, 5, 2);
+    engine.search(next.view, next.query, Arc::new(NoAdvice)).await.unwrap();
+    assert!(reports.load(SeqCst) < 20, "it had 100 slices");
+}
+
+#[tokio::test]
+async fn a_full_engine_refuses_until_a_search_ends() {
+    let (twin, engine) =
+        (twin(), Engine::with_settings(Settings { threads: 1, max_searches: 1, ..Settings::small() }));
+    let (long, gate, _) = start_blocked(&engine, case(&twin, 5, 2)).await;
+    let short = case(&twin, 5, 1);
+    let search = || engine.search(short.view.clone(), short.query.clone(), Arc::new(NoAdvice));
+    assert_eq!(search().await.unwrap_err().code, ErrorCode::Overloaded);
+    drop(gate);
+    assert!(long.await.unwrap());
+    assert_eq!(search().await.unwrap(), short.unadvised());
+}
+
+#[tokio::test]
+async fn a_limit_of_none_still_counts_and_has_a_true_floor() {
+    let twin = twin();
+    let mut case = case(&twin, 1, 2);
+    case.query.limit = 0;
+    let answer =
+        one_thread().search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await.unwrap();
+    case.check_advised(&answer, "limit 0");
+}
+
+#[tokio::test]
+async fn a_vector_of_another_length_is_refused() {
+    let mut case = case(&twin(), 1, 2);
+    case.query.ranking = Ranking::Vector(vec![1.0]);
+    let error = one_thread().search(case.view, case.query, Arc::new(NoAdvice)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidRequest);
+}
