@@ -1,20 +1,52 @@
 //! The one log that orders a cluster's changes, and the ledger that every node derives from it.
+//!
+//! One, three or five *voters* run Raft (`voter`, `store`, `machine`), each after a [`recovery`]
+//! that makes up for an old or empty disk. Every node follows the committed commands through a tree
+//! (`follow`, `feed`), which also carries who leads and who is alive (`advice`). Any node takes
+//! commits and reads to the leader (`errands`), and the leader repairs the cluster (`repair`).
 
+mod advice;
 mod config;
+mod context;
+mod errands;
+mod feed;
+mod follow;
+mod machine;
+mod message;
+pub mod recovery;
+mod repair;
+mod store;
+mod types;
+mod voter;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_host::Host;
-use tideline_ledger::{Command, Ledger, Outcome};
-use tideline_model::{NodeId, Result};
-use tideline_wire::Network;
-use tokio::sync::watch;
+use tideline_ledger::{Command, Ledger};
+use tideline_model::{NodeId, Snapshot};
+use tideline_wire::{Network, decode, encode};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
 
-pub struct Log {}
+use advice::{BEAT, CUT_OFF_AFTER};
+use context::Context;
+use message::{Errand, Request, Served, Unserved};
+use voter::Voter;
+
+/// No request is worked on for longer, so those whose senders gave up can't pile up.
+const HANDLING_LIMIT: Duration = Duration::from_secs(120);
+
+pub struct Log {
+    context: Arc<Context>,
+    /// Set once the store has been read, on every node: any may be given a vote.
+    voter: OnceLock<Arc<Voter>>,
+    readers: mpsc::Sender<errands::Reader>,
+}
 
 /// What a node has heard of the cluster. Advice only.
 #[derive(Clone, Debug, Default)]
@@ -29,47 +61,105 @@ pub struct Status {
 
 impl Log {
     /// Returns at once; the node catches up in the background.
-    pub fn start(_host: Host, _network: Arc<dyn Network>, _config: Config) -> Arc<Log> {
-        todo!()
+    pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Log> {
+        let context = Arc::new(Context::new(host, network, config));
+        let (readers, waiting) = mpsc::channel(errands::MAX_WAITING_READS);
+        let log = Arc::new(Log { context: context.clone(), voter: OnceLock::new(), readers });
+        tokio::spawn(log.clone().vote_when_needed());
+        tokio::spawn(log.clone().keep_reading(waiting));
+        tokio::spawn(log.clone().join());
+        tokio::spawn(follow::keep_following(context));
+        log
     }
 
     /// Never goes back, but starts out empty and may be behind.
     pub fn ledger(&self) -> Arc<Ledger> {
-        todo!()
+        self.context.feed.ledger()
     }
 
     pub fn changes(&self) -> watch::Receiver<Arc<Ledger>> {
-        todo!()
+        self.context.feed.changes()
     }
 
-    /// On `Ok`, this node's ledger is at least as new as the one that gave the outcome.
-    pub async fn commit(&self, _command: Command) -> Result<Outcome> {
-        todo!()
-    }
-
-    /// A ledger with every command that was committed before this call.
-    pub async fn fresh(&self) -> Result<Arc<Ledger>> {
-        todo!()
-    }
-
+    /// Whether this node is in the ledger, is keeping up with a leader, and votes if it should.
     pub fn is_ready(&self) -> bool {
-        todo!()
+        self.waiting_for().is_none()
     }
 
-    pub fn seems_alive(&self, _node: NodeId) -> bool {
-        todo!()
+    pub fn seems_alive(&self, node: NodeId) -> bool {
+        self.context.hearsay.advice.borrow().as_ref().is_none_or(|advice| !advice.silent.contains(&node))
     }
 
     pub fn status(&self) -> Status {
-        todo!()
+        let hearsay = &self.context.hearsay;
+        let advice = hearsay.advice();
+        Status {
+            leader: hearsay.recent_advice(CUT_OFF_AFTER).map(|advice| advice.edition.0.node),
+            voters: advice.iter().flat_map(|advice| advice.membership.voter_ids()).collect(),
+            silent: advice.map(|advice| advice.silent.clone()).unwrap_or_default(),
+            waiting_for: self.waiting_for(),
+        }
     }
 
-    /// The operator's word that this voter may go on from the best log of a bare majority.
+    /// The operator's word that this voter's recovery may go on from the best log of a bare
+    /// majority. Acknowledged writes may be lost, so restart the nodes that ran through the outage.
     pub fn force_recovery(&self) {
-        todo!()
+        if let Some(voter) = self.voter.get() {
+            voter.force();
+        }
     }
 
-    pub async fn handle(&self, _from: NodeId, _request: Bytes) -> Option<Bytes> {
-        todo!()
+    pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
+        let request = decode(&request)?;
+        let reply = async {
+            match request {
+                Request::Follow(follow) => Some(encode(&follow::answer(&self.context, from, follow).await)),
+                Request::Lead { errand, position } => Some(encode(&self.serve(errand, position).await)),
+                Request::Recover(ask) => Some(encode(&self.voter.get()?.answer(ask).await?)),
+                Request::Raft(request) => self.voter.get()?.handle(request).await,
+            }
+        };
+        timeout(HANDLING_LIMIT, reply).await.ok()?
+    }
+
+    async fn serve(&self, errand: Errand, position: Snapshot) -> Served {
+        let outcome = self.voter.get().ok_or(Unserved::NotLeading)?.serve(errand).await?;
+        Ok((outcome, self.context.feed.update_from(position)))
+    }
+
+    fn waiting_for(&self) -> Option<String> {
+        let Some(voter) = self.voter.get() else { return Some("its log to be read from disk".into()) };
+        let Some(advice) = self.context.hearsay.recent_advice(CUT_OFF_AFTER) else {
+            return Some(voter.recovering().unwrap_or_else(|| "a leader of the log".into()));
+        };
+        if advice.membership.voter_ids().any(|id| id == self.context.me)
+            && let Some(obstacle) = voter.obstacle()
+        {
+            return Some(obstacle);
+        }
+        (!self.has_joined()).then(|| "its place in the cluster, which a removed node never regains".into())
+    }
+
+    fn has_joined(&self) -> bool {
+        self.ledger().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
+    }
+
+    async fn join(self: Arc<Self>) {
+        _ = self.context.hearsay.advice.subscribe().wait_for(Option::is_some).await;
+        let command = Command::AddNodes(vec![self.context.config.me.clone()]);
+        while !self.has_joined() && self.commit(command.clone()).await.is_err() {
+            sleep(BEAT).await;
+        }
+    }
+
+    async fn vote_when_needed(self: Arc<Self>) {
+        let voter = loop {
+            match Voter::open(self.context.clone()).await {
+                Ok(voter) => break voter,
+                Err(error) => tracing::error!(%error, "can't read the log"),
+            }
+            sleep(store::DISK_RETRY).await;
+        };
+        self.voter.get_or_init(|| voter).clone().run().await
     }
 }

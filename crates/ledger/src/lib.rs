@@ -13,6 +13,7 @@ mod keys;
 mod ledger;
 mod node;
 mod placement;
+mod repair;
 mod rules;
 mod shard;
 
@@ -22,4 +23,5 @@ pub use keys::{Keys, TICK_INTERVAL};
 pub use ledger::Ledger;
 pub use node::{Incarnation, Node, NodeSpec};
 pub use placement::Placer;
+pub use repair::{Health, plan_moves, plan_voters};
 pub use shard::{Backlog, Link, Move, Pending, Replica, Shard, ShardKey};

@@ -33,14 +33,11 @@ impl<'a> Placer<'a> {
 
     /// The best `usable` node, not draining, for one more replica of a shard that is on `beside`.
     pub fn place(&mut self, beside: &[NodeId], usable: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let others: Vec<&Node> = beside.iter().filter_map(|&id| self.ledger.node(id)).collect();
         let is_free = |id| !beside.contains(&id) && usable(id);
         let free = self.candidates.iter_mut().filter(|candidate| is_free(candidate.node.spec.id));
-        let best = free.min_by_key(|Candidate { node, given, held }| {
-            let machine_mates = others.iter().filter(|other| other.spec.machine == node.spec.machine);
-            let zone_mates = others.iter().filter(|other| other.spec.zone == node.spec.zone);
-            (machine_mates.count(), zone_mates.count(), *given, *held)
-        })?;
+        let rank =
+            |each: &&mut Candidate| (crowding(self.ledger, each.node.spec.id, beside), each.given, each.held);
+        let best = free.min_by_key(rank)?;
         best.given += 1;
         Some(best.node.spec.id)
     }
@@ -52,4 +49,15 @@ impl<'a> Placer<'a> {
         }
         chosen
     }
+}
+
+/// How many of `others` share a machine with `node`, and how many a zone.
+pub(crate) fn crowding(ledger: &Ledger, node: NodeId, others: &[NodeId]) -> (usize, usize) {
+    let Some(Node { spec, .. }) = ledger.node(node) else { return (0, 0) };
+    others.iter().filter_map(|&id| ledger.node(id)).fold((0, 0), |(machine, zone), other| {
+        (
+            machine + usize::from(other.spec.machine == spec.machine),
+            zone + usize::from(other.spec.zone == spec.zone),
+        )
+    })
 }

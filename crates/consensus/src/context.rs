@@ -1,0 +1,60 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tideline_host::Host;
+use tideline_model::NodeId;
+use tideline_wire::{Network, NoReply, Service};
+
+use crate::Config;
+use crate::advice::Hearsay;
+use crate::feed::Feed;
+use crate::message::Request;
+use crate::types::Membership;
+
+/// What the parts of one node's log share, whether or not it votes.
+pub struct Context {
+    pub me: NodeId,
+    pub host: Host,
+    pub config: Config,
+    pub feed: Arc<Feed>,
+    pub hearsay: Hearsay,
+    network: Arc<dyn Network>,
+    /// The seeds, and every node that this one has heard of as a voter.
+    contacts: Mutex<BTreeSet<NodeId>>,
+}
+
+impl Context {
+    pub fn new(host: Host, network: Arc<dyn Network>, config: Config) -> Self {
+        for (&seed, address) in &config.seeds {
+            network.introduce(seed, address);
+        }
+        let feed = Arc::new(Feed::new(network.clone(), config.settings.feed_commands));
+        let contacts = Mutex::new(config.seeds.keys().copied().collect());
+        Self { me: config.me.id, host, config, feed, hearsay: Hearsay::default(), network, contacts }
+    }
+
+    pub fn contacts(&self) -> BTreeSet<NodeId> {
+        self.contacts.lock().clone()
+    }
+
+    pub fn meet(&self, membership: &Membership) {
+        for (&id, node) in membership.nodes() {
+            // The ledger's address is the newer one.
+            if self.contacts.lock().insert(id) && self.feed.ledger().node(id).is_none() {
+                self.network.introduce(id, &node.addr);
+            }
+        }
+    }
+
+    pub async fn ask<Reply: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Reply, NoReply> {
+        self.network.ask(to, Service::Log, &request, timeout).await
+    }
+}

@@ -1,0 +1,168 @@
+//! Every node long-polls one other for commands and advice. The polls form a tree: voters follow
+//! the leader, and the other nodes hang below the voters, `fan_out` to a parent.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_model::NodeId;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::advice::{Advice, BEAT, CUT_OFF_AFTER};
+use crate::context::Context;
+use crate::message::{Follow, Followed, Request};
+
+/// A poll with no news is answered after this long.
+const HOLD: Duration = Duration::from_millis(750);
+const POLL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A source that brings no new advice for this long is cut off, or there is no leader.
+const SOURCE_PATIENCE: Duration = Duration::from_millis(1250);
+/// How long a node stays with another source before it tries its own parent again.
+const DETOUR: Duration = Duration::from_secs(10);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
+    context.hearsay.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
+    let (mut ledgers, mut advices) = (context.feed.changes(), context.hearsay.advice.subscribe());
+    // Stale advice is not passed on, so it must not end the wait either.
+    let is_cut_off = context.hearsay.recent_advice(CUT_OFF_AFTER).is_none();
+    let stale = context.hearsay.advice().filter(|_| is_cut_off).map(|advice| advice.edition);
+    let is_news = |advice: &Arc<Advice>| Some(advice.edition) > follow.edition.max(stale);
+    let news = async {
+        tokio::select! {
+            biased;
+            _ = ledgers.wait_for(|ledger| ledger.position() > follow.position) => {}
+            _ = advices.wait_for(|advice| advice.as_ref().is_some_and(is_news)) => {}
+        }
+    };
+    _ = timeout(HOLD, news).await;
+    // Advice first: whoever takes it must have the ledger that it was issued with.
+    let advice = context.hearsay.advice().filter(is_news);
+    Followed { update: context.feed.update_from(follow.position), advice }
+}
+
+pub async fn keep_following(context: Arc<Context>) {
+    let mut leaders = context.hearsay.leader.subscribe();
+    let mut follower = Follower { context, failures: 0, reported_at: Instant::now() };
+    loop {
+        leaders.mark_unchanged();
+        tokio::select! {
+            biased;
+            _ = leaders.changed() => follower.failures = 0,
+            _ = follower.follow_one_source() => {}
+        }
+    }
+}
+
+struct Follower {
+    context: Arc<Context>,
+    /// How many sources in a row have failed.
+    failures: usize,
+    reported_at: Instant,
+}
+
+impl Follower {
+    async fn follow_one_source(&mut self) {
+        let Some(source) = self.choose_source() else { return sleep(BEAT).await };
+        let began = Instant::now();
+        while began.elapsed() < DETOUR {
+            let answered = self.poll(source).await;
+            let is_advised = self.context.hearsay.recent_advice(SOURCE_PATIENCE).is_some();
+            if !answered || !is_advised && began.elapsed() > SOURCE_PATIENCE {
+                self.failures += 1;
+                return sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+        self.failures = 0;
+    }
+
+    fn choose_source(&self) -> Option<NodeId> {
+        let Context { me, hearsay, feed, config, .. } = &*self.context;
+        let leader = hearsay.leader().map(|leader| leader.node);
+        if leader == Some(*me) && hearsay.recent_advice(SOURCE_PATIENCE).is_some() {
+            return None;
+        }
+        let mut sources = match (leader, hearsay.advice()) {
+            (Some(leader), Some(advice)) => {
+                let voters = advice.membership.voter_ids().collect();
+                let nodes: Vec<_> = feed.ledger().nodes().map(|node| node.spec.id).collect();
+                let mut path = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
+                path.retain(|node| !advice.silent.contains(node));
+                path
+            }
+            _ => Vec::from_iter(leader),
+        };
+        let mut others =
+            Vec::from_iter(self.context.contacts().into_iter().filter(|id| !sources.contains(id)));
+        // Nodes that know nothing yet spread over the seeds.
+        let turn = me.0 as usize % others.len().max(1);
+        others.rotate_left(turn);
+        sources.extend(others);
+        sources.retain(|source| source != me);
+        sources.get(self.failures % sources.len().max(1)).copied()
+    }
+
+    async fn poll(&mut self, source: NodeId) -> bool {
+        let Context { hearsay, feed, .. } = &*self.context;
+        let mut heard = Vec::new();
+        if self.reported_at.elapsed() >= BEAT / 2 {
+            (heard, self.reported_at) = (hearsay.recently_heard(), Instant::now());
+        }
+        let edition = hearsay.advice().map(|advice| advice.edition);
+        let request = Request::Follow(Follow { position: feed.position(), edition, heard });
+        let Ok(Followed { update, advice }) = self.context.ask(source, request, POLL_TIMEOUT).await else {
+            return false;
+        };
+        feed.accept(update);
+        if let Some(advice) = advice {
+            self.context.meet(&advice.membership);
+            hearsay.take_advice(advice);
+        }
+        true
+    }
+}
+
+/// A node's parent, its parent's parent and so on. `nodes` are sorted. The tree ignores who is
+/// alive, so that one failure doesn't give everyone a new parent.
+fn path_to_leader(
+    me: NodeId,
+    leader: NodeId,
+    voters: &BTreeSet<NodeId>,
+    nodes: &[NodeId],
+    fan_out: usize,
+) -> Vec<NodeId> {
+    let mut tree: Vec<NodeId> = voters.iter().copied().filter(|&voter| voter != leader).collect();
+    let roots = tree.len().max(1);
+    tree.extend(nodes.iter().filter(|node| !voters.contains(node)));
+    let mut place = tree.iter().position(|&node| node == me).unwrap_or(tree.len());
+    let mut path = Vec::new();
+    while place >= roots {
+        // The first level is dealt out in turn, so that a small cluster uses every voter.
+        let rank = place - roots;
+        place = if rank < roots * fan_out { rank % roots } else { rank / fan_out };
+        path.push(tree[place]);
+    }
+    path.push(leader);
+    path
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn a_thousand_nodes_form_a_shallow_tree_that_spares_the_leader() {
+        let nodes: Vec<_> = (1..=1000).map(NodeId).collect();
+        let (leader, voters) = (NodeId(2), nodes[..5].iter().copied().collect());
+        let mut children = BTreeMap::<NodeId, usize>::new();
+        for &node in nodes.iter().filter(|&&node| node != leader) {
+            let path = path_to_leader(node, leader, &voters, &nodes, 16);
+            assert!(path.len() <= 3 && !path.contains(&node), "{node}: {path:?}");
+            *children.entry(path[0]).or_default() += 1;
+        }
+        assert_eq!(children[&leader], 4);
+        assert_eq!(children.values().max(), Some(&16));
+    }
+}

@@ -1,0 +1,122 @@
+//! Raft's state machine: the ledger and the idempotency keys. Only its snapshots are durable.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use serde::{Deserialize, Serialize};
+use tideline_host::Host;
+use tideline_ledger::{Keys, Ledger};
+use tideline_model::Snapshot;
+use tideline_wire::{decode, encode};
+
+use crate::feed::Feed;
+use crate::store::{Store, frame};
+use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Types};
+
+/// A day's keys make a snapshot large, so the next is put off until it costs no more than this
+/// for each entry that it replaces.
+const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
+
+#[derive(Clone)]
+pub struct Machine {
+    host: Host,
+    store: Store,
+    feed: Arc<Feed>,
+    state: State,
+}
+
+/// In postcard, this is a snapshot's payload.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct State {
+    meta: SnapshotMeta,
+    ledger: Ledger,
+    keys: Keys,
+}
+
+impl Machine {
+    /// Empty, until Raft installs the store's snapshot.
+    pub fn new(host: Host, store: Store, feed: Arc<Feed>) -> Self {
+        Self { host, store, feed, state: State::default() }
+    }
+
+    fn is_snapshot_due(&self) -> bool {
+        self.store.read(|image| {
+            let Some(last) = &image.snapshot else { return true };
+            let entries =
+                self.state.meta.last_log_id.next_index().saturating_sub(last.meta.last_log_id.next_index());
+            entries * SNAPSHOT_BYTES_PER_ENTRY >= last.snapshot.len() as u64
+        })
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Machine;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        Ok((self.state.meta.last_log_id, self.state.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let State { meta, ledger, keys } = &mut self.state;
+        let (after, mut effective, mut replies) = (ledger.position(), Vec::new(), Vec::new());
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let (at, mut outcome) = (Snapshot(entry.log_id.index), None);
+            meta.last_log_id = Some(entry.log_id);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Membership(nodes) => {
+                    meta.last_membership = Membership::new(meta.last_log_id, nodes)
+                }
+                EntryPayload::Normal(Proposal(command)) => {
+                    outcome = Some(keys.apply(ledger, at, &command));
+                    effective.extend((ledger.position() == at).then_some((at, command)));
+                }
+            }
+            replies.extend(responder.map(|responder| (responder, outcome)));
+        }
+        self.feed.publish(ledger, after, effective);
+        replies.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
+        Ok(())
+    }
+
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Machine> {
+        (force || self.is_snapshot_due()).then(|| self.clone())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Machine {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
+        let snapshot = RaftSnapshot { meta: meta.clone(), snapshot: file.clone() };
+        let state = self.host.blocking(move || decode(frame::open(0, &file)?.0)).await;
+        self.state = state.ok_or_else(|| io::Error::other("the log's snapshot can't be decoded"))?;
+        self.store.save_snapshot(&snapshot).await;
+        self.feed.publish(&self.state.ledger, self.state.ledger.position(), Vec::new());
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
+        Ok(self.store.read(|image| image.snapshot.clone()))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
+        let state = self.state.clone();
+        let file = self.host.blocking(move || frame::seal(0, &encode(&state))).await;
+        let snapshot = RaftSnapshot { meta: self.state.meta.clone(), snapshot: file.into() };
+        self.store.save_snapshot(&snapshot).await;
+        Ok(snapshot)
+    }
+}

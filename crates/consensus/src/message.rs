@@ -1,0 +1,127 @@
+//! What nodes send to each other's log service, in postcard. Each request names its reply's type.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
+};
+use serde::{Deserialize, Serialize};
+use tideline_ledger::{Command, Outcome};
+use tideline_model::{Error, NodeId, Snapshot};
+
+use crate::advice::{Advice, Edition};
+use crate::feed::Update;
+use crate::recovery::{Ask, Report};
+use crate::types::{LogId, Membership, Types, Vote};
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// [`Followed`], once there is news or a while has passed.
+    Follow(Follow),
+    /// [`Served`].
+    Lead { errand: Errand, position: Snapshot },
+    /// [`Surveyed`].
+    Recover(Ask),
+    /// No reply from a node that is not running Raft, or is unable to take part.
+    Raft(RaftRequest),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Follow {
+    pub position: Snapshot,
+    pub edition: Option<Edition>,
+    /// How long ago each node that follows through the sender was last heard.
+    pub heard: Vec<(NodeId, Duration)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Followed {
+    pub update: Update,
+    pub advice: Option<Arc<Advice>>,
+}
+
+/// What only the leader can do.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Errand {
+    Commit(Arc<Command>),
+    /// Confirms with a majority that it still leads.
+    Read,
+}
+
+/// A commit's outcome, and what brings the asker's ledger up to the leader's.
+pub type Served = Result<(Option<Outcome>, Update), Unserved>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Unserved {
+    /// Nothing was put in the log.
+    NotLeading,
+    /// Nothing was put in the log, and asking again at once would not help.
+    Refused(Error),
+    /// The command is in a log, but may never be committed.
+    Unsure,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Surveyed {
+    pub report: Report,
+    /// For the voters' addresses.
+    pub membership: Membership,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RaftRequest {
+    /// [`Appended`].
+    Append(AppendEntriesRequest<Types>),
+    /// openraft's `VoteResponse`.
+    PreVote(VoteRequest<Types>),
+    /// openraft's `VoteResponse`.
+    Vote(VoteRequest<Types>),
+    /// The receiver's vote.
+    Snapshot(Chunk),
+    /// openraft's `TransferLeaderResponse`.
+    Transfer(TransferLeaderRequest<Types>),
+    /// `()`. A fence has deposed the leader, so don't wait for the election timer.
+    Campaign,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Chunk {
+    pub vote: Vote,
+    pub offset: usize,
+    pub bytes: Bytes,
+    pub is_last: bool,
+}
+
+/// openraft's `AppendResult`, which has no serde form.
+#[derive(Serialize, Deserialize)]
+pub enum Appended {
+    UpTo(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::UpTo(last),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::UpTo(last) => Ok(last),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! What a voter does before it starts Raft, because it can't tell whether its disk is old. No IO.
+//!
+//! 1. **Survey** the voters for the highest era. An era is a block of 2^32 terms.
+//! 2. **Reserve** the next era, so that every later survey sees it.
+//! 3. **Fence**: each voter raises its vote to that era, and only then reports its log. This voids
+//!    the votes and acknowledgements that this node may have given and forgotten.
+//! 4. The best of those logs is the **floor**. Until its own log reaches it, the node helps no
+//!    candidate below it, itself included.
+//!
+//! `docs/safety/voters.md` has the argument, and `tests/model` checks it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tideline_model::NodeId;
+
+/// How many voters may be on an old disk at once.
+const OLD_DISKS: usize = 1;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Era(pub u32);
+
+impl Era {
+    pub fn of(term: u64) -> Self {
+        Era((term >> 32) as u32)
+    }
+
+    pub fn first_term(self) -> u64 {
+        u64::from(self.0) << 32
+    }
+}
+
+/// A log's last entry, ordered as Raft orders logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tip {
+    pub term: u64,
+    pub leader: NodeId,
+    pub index: u64,
+}
+
+/// A log that reaches the floor holds every entry committed before the fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Floor(Option<Tip>);
+
+impl Floor {
+    pub fn admits(self, log: Option<Tip>) -> bool {
+        log >= self.0
+    }
+}
+
+/// A node makes what is asked durable before it reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ask {
+    Survey,
+    Reserve(Era),
+    Fence(Era),
+}
+
+/// How far a node's store can be trusted to hold all that the node ever promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Memory {
+    /// It was found empty or damaged, and has reached no floor since.
+    Lost,
+    /// It looks whole, but so would an old copy.
+    Doubtful,
+    /// It has reached a floor since this process started.
+    Sound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// Whether the node has the mark that it writes, outside its store, before it first runs Raft.
+    pub marked: bool,
+    pub memory: Memory,
+    pub reserved: Era,
+    /// The era of its vote.
+    pub fenced: Era,
+    pub tip: Option<Tip>,
+    /// The voters by its log: one set, or two while they change.
+    pub configs: Vec<BTreeSet<NodeId>>,
+    pub learners: BTreeSet<NodeId>,
+}
+
+pub type Reports = BTreeMap<NodeId, Report>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Step {
+    /// Write the log's first entry, which is the same on every seed, and survey again.
+    Found,
+    Ask(Ask),
+    /// The best log gives this node no part in Raft.
+    Outside,
+    Start(Floor),
+}
+
+#[derive(Clone, Debug)]
+pub struct Recovery {
+    pub me: NodeId,
+    pub seeds: BTreeSet<NodeId>,
+    /// An operator has accepted that the best log of a bare majority may lack committed entries.
+    pub forced: bool,
+}
+
+impl Recovery {
+    /// What follows from the answers to one round of `ask`; `None` while they are too few.
+    pub fn next(&self, ask: Ask, reports: &Reports) -> Option<Step> {
+        let mine = reports.get(&self.me).filter(|report| report.obeys(ask))?;
+        if ask == Ask::Survey && self.is_founding(reports) {
+            let all_answered = self.seeds.iter().all(|seed| reports.contains_key(seed));
+            let is_seed = self.seeds.contains(&self.me);
+            return (all_answered && is_seed && mine.memory == Memory::Lost).then_some(Step::Found);
+        }
+        let best = reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())?;
+        if !best.configs.iter().chain([&best.learners]).any(|nodes| nodes.contains(&self.me)) {
+            return Some(Step::Outside);
+        }
+        if !best.configs.iter().all(|voters| self.is_quorum(voters, ask, reports)) {
+            return None;
+        }
+        Some(match ask {
+            Ask::Survey => {
+                let Era(highest) = reports.values().map(|report| report.reserved.max(report.fenced)).max()?;
+                Step::Ask(Ask::Reserve(Era(highest + 1)))
+            }
+            Ask::Reserve(era) => Step::Ask(Ask::Fence(era)),
+            Ask::Fence(_) => Step::Start(Floor(best.tip)),
+        })
+    }
+
+    /// Whether nobody who answered has ever run Raft, and some seed still lacks the first entry.
+    fn is_founding(&self, reports: &Reports) -> bool {
+        let is_new = |report: &Report| !report.marked && report.tip.is_none_or(|tip| tip.index == 0);
+        let is_empty = |seed| reports.get(seed).is_some_and(|report| report.memory == Memory::Lost);
+        reports.values().all(is_new) && self.seeds.iter().any(is_empty)
+    }
+
+    /// Whether those who answered meet every majority of `voters` in a node that forgot nothing.
+    fn is_quorum(&self, voters: &BTreeSet<NodeId>, ask: Ask, reports: &Reports) -> bool {
+        let answers = voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.obeys(ask));
+        let with = |memory| answers.clone().filter(|report| report.memory == memory).count();
+        let majority = voters.len() / 2 + 1;
+        let old = with(Memory::Doubtful).min(OLD_DISKS).min(voters.len() - majority);
+        let forgetful = if self.forced { 0 } else { old.max(with(Memory::Lost)) };
+        answers.count() >= majority + forgetful
+    }
+}
+
+impl Report {
+    fn obeys(&self, ask: Ask) -> bool {
+        match ask {
+            Ask::Survey => true,
+            Ask::Reserve(era) => self.reserved >= era,
+            Ask::Fence(era) => self.fenced >= era,
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! What the store holds, and the records that change it. No IO.
+
+use std::collections::VecDeque;
+use std::ops::RangeBounds;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+use tideline_wire::decode;
+
+use super::frame;
+use crate::recovery::Era;
+use crate::types::{Entry, LogId, Membership, RaftSnapshot, Vote};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    Vote(Vote),
+    Reserve(Era),
+    /// The log has reached a floor, so the store no longer counts as empty.
+    Whole,
+    /// In place of any entries from its index on.
+    Entry(Entry),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    /// Drops the entries up to this one, which the snapshot holds.
+    Purge(LogId),
+}
+
+#[derive(Default)]
+pub struct Image {
+    pub vote: Option<Vote>,
+    pub reserved: Era,
+    pub whole: bool,
+    pub purged: Option<LogId>,
+    entries: VecDeque<Entry>,
+    pub snapshot: Option<RaftSnapshot>,
+}
+
+impl Image {
+    /// Reads the two files, and says whether they are intact. If they aren't, the image is what
+    /// came before the damage, and is not `whole`.
+    pub fn load(journal: &[u8], snapshot: Option<Bytes>) -> (Self, bool) {
+        let mut image = Image::default();
+        let mut is_intact = image.replay(journal);
+        if let Some(file) = snapshot {
+            image.snapshot = open_snapshot(file);
+            is_intact &= image.snapshot.is_some();
+        }
+        let covered = image.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id);
+        is_intact &= covered >= image.purged;
+        // The snapshot is written first, so a crash may leave a log that doesn't lead up to it.
+        if covered != image.purged && !image.entries.iter().any(|entry| Some(entry.log_id) == covered) {
+            (image.entries, image.purged) = (VecDeque::new(), covered);
+        }
+        image.whole &= is_intact;
+        (image, is_intact)
+    }
+
+    fn replay(&mut self, mut journal: &[u8]) -> bool {
+        let mut place = 0;
+        while let Some((payload, rest)) = frame::open(place, journal) {
+            let Some(records) = decode::<Vec<Record>>(payload) else { return false };
+            records.into_iter().for_each(|record| self.apply(record));
+            (place, journal) = (place + 1, rest);
+        }
+        frame::is_torn(place, journal)
+    }
+
+    pub fn apply(&mut self, record: Record) {
+        match record {
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Reserve(era) => self.reserved = self.reserved.max(era),
+            Record::Whole => self.whole = true,
+            Record::Entry(entry) => {
+                self.entries.truncate(self.before(entry.log_id.index));
+                self.entries.push_back(entry);
+            }
+            Record::Truncate(index) => self.entries.truncate(self.before(index)),
+            Record::Purge(last) => {
+                self.entries.drain(..self.before(last.index + 1));
+                self.purged = self.purged.max(Some(last));
+            }
+        }
+    }
+
+    /// The shortest journal that loads as this image.
+    pub fn records(&self) -> Vec<Record> {
+        let head = [
+            self.vote.map(Record::Vote),
+            Some(Record::Reserve(self.reserved)),
+            self.purged.map(Record::Purge),
+            self.whole.then_some(Record::Whole),
+        ];
+        head.into_iter().flatten().chain(self.entries.iter().cloned().map(Record::Entry)).collect()
+    }
+
+    /// How many entries come before `index`.
+    fn before(&self, index: u64) -> usize {
+        self.entries.partition_point(|entry| entry.log_id.index < index)
+    }
+
+    pub fn entries(&self, range: impl RangeBounds<u64>) -> Vec<Entry> {
+        let skipped = self.entries.partition_point(|entry| {
+            !(range.start_bound().cloned(), std::ops::Bound::Unbounded).contains(&entry.log_id.index)
+        });
+        self.entries
+            .range(skipped..)
+            .take_while(|entry| range.contains(&entry.log_id.index))
+            .cloned()
+            .collect()
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// The newest in the log, committed or not.
+    pub fn membership(&self) -> Membership {
+        let logged = self.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(nodes) => Some(Membership::new(Some(entry.log_id), nodes.clone())),
+            _ => None,
+        });
+        logged.or_else(|| Some(self.snapshot.as_ref()?.meta.last_membership.clone())).unwrap_or_default()
+    }
+}
+
+/// `None` if the file is damaged.
+pub fn open_snapshot(file: Bytes) -> Option<RaftSnapshot> {
+    let meta = decode(frame::open(0, &file)?.0)?;
+    Some(RaftSnapshot { meta, snapshot: file })
+}

@@ -1,0 +1,74 @@
+//! The store as openraft sees it. It never reports an error, which would stop Raft for good.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::time::Duration;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use tokio::time::Instant;
+
+use super::{Record, Store};
+use crate::types::{Entry, LogId, NOBODY, Types, Vote};
+
+/// After its own vote, a winning election still waits for the other voters' and the leader's syncs.
+const SYNCS_IN_ELECTION: u32 = 4;
+/// A disk that took longer was failing rather than slow.
+const SLOWEST_SYNC: Duration = Duration::from_secs(1);
+
+impl RaftLogReader<Types> for Store {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        Ok(self.read(|image| image.entries(range)))
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.read(|image| image.vote))
+    }
+}
+
+impl RaftLogStorage<Types> for Store {
+    type LogReader = Store;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(self.read(|image| LogState { last_purged_log_id: image.purged, last_log_id: image.last() }))
+    }
+
+    async fn get_log_reader(&mut self) -> Store {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let began = Instant::now();
+        self.write([Record::Vote(*vote)]);
+        self.flush().await;
+        if vote.leader_id.node_id != NOBODY {
+            let sync = began.elapsed().min(SLOWEST_SYNC);
+            self.0.state.lock().voting_until = Some(Instant::now() + sync * SYNCS_IN_ELECTION);
+        }
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry, IntoIter: Send> + Send,
+    {
+        self.write(entries.into_iter().map(Record::Entry));
+        self.when_durable(move || callback.io_completed(Ok(())));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write([Record::Truncate(last.next_index())]);
+        Ok(())
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.write([Record::Purge(last)]);
+        self.when_durable(|| ());
+        Ok(())
+    }
+}

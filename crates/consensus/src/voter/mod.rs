@@ -1,0 +1,204 @@
+//! A node's part in Raft: none, until its log or another voter says that it has one.
+
+mod inbound;
+mod lead;
+mod outbound;
+mod recover;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{RaftMetrics, SnapshotPolicy};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::advice::{BEAT, CUT_OFF_AFTER, Leader};
+use crate::context::Context;
+use crate::machine::Machine;
+use crate::recovery::{Floor, Tip};
+use crate::store::{Record, Store};
+use crate::types::{LogId, Raft, Runtime, Types, members};
+
+const HEARTBEAT_MS: u64 = 100;
+/// openraft waits for the longest of these and then a random one, so 1.0 to 1.3 s in all.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 350..650;
+/// With no leader for this long, the log that set the floor may be gone. It doubles each time.
+const STALL: Duration = Duration::from_secs(4);
+const LONGEST_STALL: Duration = Duration::from_secs(60);
+
+pub struct Voter {
+    context: Arc<Context>,
+    store: Store,
+    state: Mutex<State>,
+    /// Held to start or stop Raft, and to change the vote, which is Raft's own while it runs.
+    changing: tokio::sync::Mutex<()>,
+    /// Another node has treated this one as a member.
+    summons: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    raft: Option<Raft>,
+    /// Set by a recovery, and dropped when the log reaches it.
+    floor: Option<Floor>,
+    is_sound: bool,
+    is_marked: bool,
+    is_forced: bool,
+    /// What the recovery under way is waiting for.
+    recovering: Option<String>,
+    incoming_snapshot: Vec<u8>,
+}
+
+impl Voter {
+    pub async fn open(context: Arc<Context>) -> io::Result<Arc<Self>> {
+        let is_marked = recover::is_marked(&context).await?;
+        let store = Store::open(&context.host).await?;
+        context.meet(&store.read(|image| image.membership()));
+        let state = Mutex::new(State { is_marked, ..State::default() });
+        Ok(Arc::new(Self { context, store, state, changing: Default::default(), summons: Notify::new() }))
+    }
+
+    pub fn force(&self) {
+        let mut state = self.state.lock();
+        state.is_forced = state.recovering.is_some();
+    }
+
+    pub fn recovering(&self) -> Option<String> {
+        self.state.lock().recovering.clone()
+    }
+
+    /// What keeps this node from voting.
+    pub fn obstacle(&self) -> Option<String> {
+        if let Some(failure) = self.store.failure() {
+            return Some(format!("its disk: {failure}"));
+        }
+        let is_voting = self.raft().is_some() && self.state.lock().is_sound;
+        (!is_voting).then(|| self.recovering().unwrap_or_else(|| "its log to catch up".into()))
+    }
+
+    fn raft(&self) -> Option<Raft> {
+        self.state.lock().raft.clone()
+    }
+
+    /// Whether this node may help a candidate with that log, be it another or itself.
+    fn may_support(&self, log: Option<LogId>) -> bool {
+        self.state.lock().floor.is_none_or(|floor| floor.admits(log.map(Tip::from)))
+            && self.store.failure().is_none()
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let me = self.context.me;
+        let is_member = self.store.read(|image| members(&image.membership()).contains(&me));
+        if is_member || self.context.config.seeds.contains_key(&me) {
+            self.summons.notify_one();
+        }
+        loop {
+            self.summons.notified().await;
+            let Some(best) = self.recover().await else { continue };
+            if let Some(raft) = self.start_raft().await {
+                self.prompt_election(best);
+                tokio::select! {
+                    biased;
+                    _ = self.watch(&raft) => {}
+                    _ = async { tokio::join!(self.reach_floor(&raft), self.lead_when_elected(&raft)) } => {}
+                }
+                self.stop_raft(raft).await;
+            }
+            sleep(BEAT).await;
+        }
+    }
+
+    async fn start_raft(self: &Arc<Self>) -> Option<Raft> {
+        let _changing = self.changing.lock().await;
+        let Context { me, host, config, feed, .. } = &*self.context;
+        let machine = Machine::new(host.clone(), self.store.clone(), feed.clone());
+        let (config, peers) = (raft_config(config.settings.snapshot_entries), outbound::Peers(self.clone()));
+        // Raft takes all that it reads from the store to be durable.
+        self.store.flush().await;
+        let start = Raft::new(*me, config, peers, self.store.clone(), machine);
+        let raft = Runtime::scope(host.random(), start).await;
+        let raft = raft.inspect_err(|error| tracing::error!(%error, "can't start Raft")).ok();
+        self.state.lock().raft.clone_from(&raft);
+        raft
+    }
+
+    async fn stop_raft(&self, raft: Raft) {
+        let _changing = self.changing.lock().await;
+        {
+            let mut state = self.state.lock();
+            (state.raft, state.recovering) = (None, None);
+        }
+        _ = raft.shutdown().await;
+    }
+
+    /// Passes on who leads, until Raft fails or this node is no longer a member.
+    async fn watch(&self, raft: &Raft) {
+        let (hearsay, mut changes, mut member_at) =
+            (&self.context.hearsay, raft.server_metrics(), Instant::now());
+        // Advice lags, and may be from just before this node was added.
+        while member_at.elapsed() < CUT_OFF_AFTER {
+            let RaftMetrics { vote, membership_config, .. } = metrics(raft);
+            self.context.meet(&membership_config);
+            if vote.committed {
+                hearsay.hear_of_leader(Leader { term: vote.leader_id.term, node: vote.leader_id.node_id });
+            }
+            let advice = hearsay.recent_advice(CUT_OFF_AFTER);
+            if advice.is_none_or(|advice| members(&advice.membership).contains(&self.context.me)) {
+                member_at = Instant::now();
+            }
+            if let Ok(Err(_)) = timeout(BEAT, changes.changed()).await {
+                tracing::error!(state = ?metrics(raft).running_state, "Raft has stopped, and will start again");
+                return self.summons.notify_one();
+            }
+        }
+        tracing::info!("no longer a voter");
+    }
+
+    async fn reach_floor(self: &Arc<Self>, raft: &Raft) {
+        let (mut changes, mut patience, mut led_at) = (raft.data_metrics(), STALL, Instant::now());
+        while !self.may_support(self.store.read(|image| image.last())) {
+            // A recovery deposes the leader, so it is done again only when there is none.
+            if self.context.hearsay.recent_advice(CUT_OFF_AFTER).is_some() || self.store.failure().is_some() {
+                led_at = Instant::now();
+            } else if led_at.elapsed() > patience {
+                if let Some(best) = self.recover().await {
+                    self.prompt_election(best);
+                }
+                (patience, led_at) = (LONGEST_STALL.min(patience * 2), Instant::now());
+            }
+            _ = timeout(BEAT, changes.changed()).await;
+        }
+        self.store.write([Record::Whole]);
+        self.store.flush().await;
+        let mut state = self.state.lock();
+        (state.floor, state.is_sound) = (None, true);
+    }
+}
+
+fn metrics(raft: &Raft) -> RaftMetrics<Types> {
+    raft.metrics().borrow_watched().clone()
+}
+
+fn raft_config(snapshot_entries: u64) -> Arc<openraft::Config> {
+    let config = openraft::Config {
+        cluster_name: "tideline".into(),
+        heartbeat_interval: HEARTBEAT_MS,
+        election_timeout_min: ELECTION_TIMEOUT_MS.start,
+        election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        enable_pre_vote: Some(true),
+        // A leader that can send but not hear must fall silent, or nobody could replace it.
+        quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
+        // A restarted leader has to pass its floor like any other candidate.
+        enable_leader_restore: Some(false),
+        // The fence makes it safe. Without it, a late reply from a shorter log is a panic.
+        allow_log_reversion: Some(true),
+        backoff: Some("50ms 100ms ...250ms".into()),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_entries),
+        max_in_snapshot_log_to_keep: snapshot_entries,
+        ..Default::default()
+    };
+    Arc::new(config.validate().expect("the timeouts are consistent"))
+}

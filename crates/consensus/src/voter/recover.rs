@@ -1,0 +1,202 @@
+//! Both ends of [`crate::recovery`], with a network and a disk.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::raft::VoteRequest;
+use openraft::{BasicNode, EntryPayload};
+use tideline_model::NodeId;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Voter;
+use crate::context::Context;
+use crate::message::{RaftRequest, Request, Surveyed};
+use crate::recovery::{Ask, Era, Memory, Recovery, Report, Reports, Step, Tip};
+use crate::store::{DISK_RETRY, Record};
+use crate::types::{Entry, LogId, NOBODY, Vote};
+
+const MARK: &str = "founded";
+const MARK_TEXT: &[u8] =
+    b"This node's cluster has been founded. While this file is here, it founds no other.\n";
+/// A survey writes nothing; the other rounds wait for a few syncs of a slow disk.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
+/// Answers beyond a quorum make up for more old disks than are promised, so they get a moment.
+const GRACE: Duration = Duration::from_millis(50);
+const ROUND_PAUSE: Duration = Duration::from_millis(100);
+
+pub async fn is_marked(context: &Context) -> io::Result<bool> {
+    let marks = context.config.marks.clone();
+    Ok(context.host.blocking(move || marks.read(MARK)).await?.is_some())
+}
+
+impl Voter {
+    /// Sets the floor, and returns the best placed candidate; `None` if this node is no member.
+    pub(super) async fn recover(&self) -> Option<NodeId> {
+        self.state.lock().recovering = Some("the other voters".into());
+        let mut ask = Ask::Survey;
+        let best = loop {
+            let (step, reports) = self.round(ask).await;
+            match step {
+                None => self.wait_for_more(&reports).await,
+                Some(Step::Found) => self.found().await,
+                Some(Step::Ask(next)) => ask = next,
+                Some(Step::Outside) => break None,
+                Some(Step::Start(floor)) => {
+                    self.mark().await;
+                    self.state.lock().floor = Some(floor);
+                    break self.best_candidate(&reports);
+                }
+            }
+        };
+        let mut state = self.state.lock();
+        (state.recovering, state.is_forced) = (None, false);
+        best
+    }
+
+    async fn round(&self, ask: Ask) -> (Option<Step>, Reports) {
+        let Context { me, config, .. } = &*self.context;
+        let (seeds, forced) = (config.seeds.keys().copied().collect(), self.state.lock().is_forced);
+        let recovery = Recovery { me: *me, seeds, forced };
+        let limit = if ask == Ask::Survey { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
+        let mut asked = self.context.contacts();
+        asked.insert(*me);
+        let mut answers: FuturesUnordered<_> =
+            asked.into_iter().map(|node| self.ask(node, ask, limit)).collect();
+        let (mut reports, mut deadline) = (Reports::new(), Instant::now() + limit);
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+            let Some((node, Surveyed { report, membership })) = answer else { continue };
+            self.context.meet(&membership);
+            reports.insert(node, report);
+            if recovery.next(ask, &reports).is_some() {
+                deadline = deadline.min(Instant::now() + GRACE);
+            }
+        }
+        (recovery.next(ask, &reports), reports)
+    }
+
+    async fn ask(&self, node: NodeId, ask: Ask, limit: Duration) -> Option<(NodeId, Surveyed)> {
+        let surveyed = match node == self.context.me {
+            true => self.answer(ask).await?,
+            false => self.context.ask(node, Request::Recover(ask), limit).await.ok()?,
+        };
+        Some((node, surveyed))
+    }
+
+    async fn wait_for_more(&self, reports: &Reports) {
+        let empty = reports.values().filter(|report| report.memory == Memory::Lost).count();
+        let answered: Vec<u32> = reports.keys().map(|node| node.0).collect();
+        let reason =
+            format!("more voters: nodes {answered:?} answer, {empty} of them with an empty or damaged log");
+        if self.state.lock().recovering.replace(reason.clone()).as_ref() != Some(&reason) {
+            tracing::info!("waiting for {reason}");
+        }
+        sleep(ROUND_PAUSE).await;
+    }
+
+    async fn found(&self) {
+        let seeds = &self.context.config.seeds;
+        let nodes = seeds.iter().map(|(&id, address)| (id, BasicNode::new(address)));
+        let membership = nodes.collect::<std::collections::BTreeMap<_, _>>().into();
+        let log_id = LogId::new(Vote::new(0, NOBODY).leader_id, 0);
+        self.store.write([
+            Record::Entry(Entry { log_id, payload: EntryPayload::Membership(membership) }),
+            Record::Whole,
+        ]);
+        self.store.flush().await;
+    }
+
+    async fn mark(&self) {
+        while !self.state.lock().is_marked {
+            let marks = self.context.config.marks.clone();
+            match self.context.host.blocking(move || marks.replace(MARK, MARK_TEXT)).await {
+                Ok(()) => self.state.lock().is_marked = true,
+                Err(error) => {
+                    self.state.lock().recovering =
+                        Some(format!("its disk: writing the founding mark: {error}"));
+                    sleep(DISK_RETRY).await;
+                }
+            }
+        }
+    }
+
+    /// The voter with the best log: one that is surely running Raft, or else this one, if possible.
+    fn best_candidate(&self, reports: &Reports) -> Option<NodeId> {
+        let rank = |&(&node, report): &(&NodeId, &Report)| {
+            let is_voter = report.configs.iter().any(|voters| voters.contains(&node));
+            (is_voter, report.tip, report.memory == Memory::Sound, node == self.context.me)
+        };
+        reports.iter().max_by_key(rank).map(|(&node, _)| node)
+    }
+
+    pub(super) fn prompt_election(self: &Arc<Self>, candidate: NodeId) {
+        let voter = self.clone();
+        tokio::spawn(async move {
+            if candidate == voter.context.me {
+                voter.handle(RaftRequest::Campaign).await;
+            } else {
+                _ = voter
+                    .context
+                    .ask::<()>(candidate, Request::Raft(RaftRequest::Campaign), SURVEY_TIMEOUT)
+                    .await;
+            }
+        });
+    }
+
+    pub async fn answer(&self, ask: Ask) -> Option<Surveyed> {
+        match ask {
+            Ask::Survey => return Some(self.report()),
+            _ if self.store.failure().is_some() => return None,
+            Ask::Reserve(era) if self.store.read(|image| image.reserved < era) => {
+                self.store.write([Record::Reserve(era)])
+            }
+            Ask::Reserve(_) => {}
+            Ask::Fence(era) => timeout(ROUND_TIMEOUT, self.fence(era)).await.ok()??,
+        }
+        let surveyed = self.report();
+        self.store.flush().await;
+        Some(surveyed)
+    }
+
+    /// Raises the vote to the era's first term. The report shows whether that worked.
+    async fn fence(&self, era: Era) -> Option<()> {
+        let _changing = self.changing.lock().await;
+        let vote = Vote::new(era.first_term(), NOBODY);
+        if self.store.read(|image| image.vote >= Some(vote)) {
+            return Some(());
+        }
+        let Some(raft) = self.raft() else {
+            self.store.write([Record::Vote(vote)]);
+            return Some(());
+        };
+        // openraft has no call for this. But it grants its vote, even under a leader's lease, to a
+        // candidate with an unbeatable log whom that leader has chosen as its successor.
+        let leadership_transfer_from = Some(raft.with_raft_state(|state| *state.vote_ref()).await.ok()?);
+        let last_log_id = Some(LogId::new(vote.leader_id, 0));
+        raft.vote(VoteRequest { vote, last_log_id, leadership_transfer_from }).await.ok().map(drop)
+    }
+
+    fn report(&self) -> Surveyed {
+        let state = self.state.lock();
+        self.store.read(|image| {
+            let membership = image.membership();
+            let report = Report {
+                marked: state.is_marked,
+                memory: match (state.is_sound, image.whole) {
+                    (true, _) => Memory::Sound,
+                    (false, true) => Memory::Doubtful,
+                    (false, false) => Memory::Lost,
+                },
+                reserved: image.reserved,
+                fenced: Era::of(image.vote.map_or(0, |vote| vote.leader_id.term)),
+                tip: image.last().map(Tip::from),
+                configs: membership.get_joint_config().clone(),
+                learners: membership.membership().non_write_voter_ids().collect(),
+            };
+            Surveyed { report, membership }
+        })
+    }
+}
