@@ -1,0 +1,144 @@
+//! One search, step by step: a snapshot, statistics, a proven ranking, then the winners' documents.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use tideline_cutoff::{Gather, Goal, Part, Plan, Ranked, Ranker, Target, Task, fuse};
+use tideline_ledger::Collection;
+use tideline_model::{
+    Answer, DocId, Error, ErrorCode, Query, RankKey, Ranking, Result, Rrf, Search, ShardId, ShardQuery,
+    Snapshot, Statistics, TextQuery,
+};
+use tideline_wire::{decode, encode};
+
+use crate::Searcher;
+use crate::rounds::Trace;
+
+/// Statistics are a function of the snapshot, so only a bug or damage makes them fail twice.
+const STATISTICS_TRIES: u32 = 3;
+
+pub(crate) struct Coordinator<'a> {
+    pub searcher: &'a Searcher,
+    trace: &'a Trace,
+    pub collection: Arc<Collection>,
+    pub snapshot: Snapshot,
+    /// Breaks ties between replicas, the same way in each round.
+    rotation: usize,
+}
+
+struct Winners {
+    keys: Vec<RankKey>,
+    count: Option<u64>,
+    statistics: Option<Statistics>,
+}
+
+impl<'a> Coordinator<'a> {
+    pub async fn begin(
+        searcher: &'a Searcher,
+        trace: &'a Trace,
+        name: &str,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Self> {
+        let ledger = searcher.log.fresh().await?;
+        let collection = ledger.collection(name)?.clone();
+        let snapshot = ledger.snapshot_for(&collection, snapshot)?;
+        trace.profile().shards = collection.shard_count();
+        Ok(Self { searcher, trace, collection, snapshot, rotation: searcher.host.random() as usize })
+    }
+
+    pub async fn answer(&self, search: Search) -> Result<Answer> {
+        let search = self.collection.schema.admit_search(search)?;
+        let Winners { keys, count, statistics } = match &search.query {
+            Query::Rrf(rrf) => self.fused(rrf, &search).await?,
+            Query::Ranked(ranking) => {
+                let query = shard_query(ranking.clone(), search.k, &search);
+                self.ranked(ShardQuery { after: search.after.clone(), count: search.count, ..query }).await?
+            }
+        };
+        let hits = self.hits(keys, search).await?;
+        Ok(Answer { snapshot: self.snapshot, hits, count, statistics, ..Answer::default() })
+    }
+
+    /// Two proofs at the window's depth. `after` and the count concern the fused list.
+    async fn fused(&self, rrf: &Rrf, search: &Search) -> Result<Winners> {
+        let side = |ranking| self.ranked(shard_query(ranking, rrf.window, search));
+        let text = side(Ranking::Text(rrf.text.clone()));
+        let (text, vector) = futures::try_join!(text, side(Ranking::Vector(rrf.vector.clone())))?;
+        let constant = rrf.constant;
+        let mut keys = self.searcher.host.blocking(move || fuse(constant, text.keys, vector.keys)).await;
+        let count = search.count.then_some(keys.len() as u64);
+        keys.retain(|key| search.after.as_ref().is_none_or(|after| key > after));
+        keys.truncate(search.k as usize);
+        Ok(Winners { keys, count, statistics: text.statistics })
+    }
+
+    async fn ranked(&self, query: ShardQuery) -> Result<Winners> {
+        for _ in 0..STATISTICS_TRIES {
+            let statistics = match query.ranking.text() {
+                Some(text) => Some(self.statistics(text).await?),
+                None => None,
+            };
+            let goal = Goal { k: query.limit, sums: statistics.clone().unwrap_or_default() };
+            let task = Task::Scan(ShardQuery { statistics: goal.sums.clone(), ..query.clone() });
+            let ranker = Ranker::new(self.plan(&task, self.every_shard()), goal);
+            match self.searcher.rounds.run(self.trace, ranker).await? {
+                Ranked::Proven { hits, count } => return Ok(Winners { keys: hits, count, statistics }),
+                Ranked::WrongStatistics => self.trace.profile().repairs += self.collection.shard_count(),
+            }
+        }
+        tracing::error!(collection = %self.collection.name, "replicas disagree on their statistics");
+        Err(Error::new(
+            ErrorCode::Incomplete,
+            "the shards' statistics did not add up, so the search was cut off",
+        ))
+    }
+
+    async fn statistics(&self, text: &TextQuery) -> Result<Statistics> {
+        let shares = self.gather(&Task::Statistics(text.clone()), self.every_shard()).await?;
+        let mut sums = Statistics::default();
+        shares.values().for_each(|share| sums.add(share));
+        Ok(sums)
+    }
+
+    /// One answer from each of `shards`, which come with the ids to fetch from them.
+    pub async fn gather<T: DeserializeOwned>(
+        &self,
+        task: &Task,
+        shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
+    ) -> Result<BTreeMap<ShardId, T>> {
+        let answers = self.searcher.rounds.run(self.trace, Gather::new(self.plan(task, shards))).await?;
+        let garbled = |shard| {
+            Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
+                .at([shard])
+        };
+        answers
+            .into_iter()
+            .map(|(shard, bytes)| Ok((shard, decode(&bytes).ok_or_else(|| garbled(shard))?)))
+            .collect()
+    }
+
+    fn every_shard(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {
+        (0..self.collection.shard_count()).map(|shard| (ShardId(shard), Vec::new()))
+    }
+
+    fn plan(&self, task: &Task, shards: impl Iterator<Item = (ShardId, Vec<DocId>)>) -> Plan {
+        let target = |(shard, ids)| {
+            let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
+            let mut replicas: Vec<_> = placed.replicas.iter().map(|replica| replica.node).collect();
+            let turn = self.rotation % replicas.len().max(1);
+            replicas.rotate_left(turn);
+            Target { part: Part { shard, needs: placed.last_write().min(self.snapshot), ids }, replicas }
+        };
+        let mut targets: Vec<Target> = shards.map(target).collect();
+        let rounds = &self.searcher.rounds;
+        rounds.prefer_replicas(&mut targets);
+        let (collection, snapshot) = (self.collection.id, self.snapshot);
+        Plan { round: rounds.new_id(), collection, snapshot, task: encode(task), targets }
+    }
+}
+
+fn shard_query(ranking: Ranking, limit: u32, search: &Search) -> ShardQuery {
+    let (statistics, filter) = (Statistics::default(), search.filter.clone());
+    ShardQuery { ranking, statistics, filter, after: None, limit, count: false }
+}

@@ -1,0 +1,102 @@
+//! Documents by id, at both ends. Only a search's winners are ever fetched.
+
+use std::collections::BTreeMap;
+
+use tideline_cutoff::Task;
+use tideline_index::View;
+use tideline_model::{
+    DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
+};
+use tideline_wire::encode;
+
+use crate::coordinator::Coordinator;
+
+/// With `Settings::fetch_bytes`, this keeps a large export from filling the streams that other
+/// searches share.
+const IDS_A_SHARD_AND_ROUND: usize = 512;
+
+impl Coordinator<'_> {
+    pub async fn document(&self, id: DocId) -> Result<(Snapshot, Option<Document>)> {
+        let whole = Include { text: true, attributes: true, vector: true, highlights: false };
+        let mut documents = self.fetch([&id].into_iter(), whole).await?;
+        Ok((self.snapshot, documents.remove(&id)))
+    }
+
+    /// The winners, with what the search includes.
+    pub async fn hits(&self, keys: Vec<RankKey>, search: Search) -> Result<Vec<Hit>> {
+        let hit = |key, document| Hit { key, document, highlights: Vec::new() };
+        if search.include == Include::default() {
+            return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
+        }
+        let mut documents = self.fetch(keys.iter().map(|key| &key.id), search.include).await?;
+        let mut hits = Vec::with_capacity(keys.len());
+        for key in keys {
+            let document = documents.remove(&key.id).ok_or_else(|| self.vanished(&key.id))?;
+            hits.push(hit(key, Some(document)));
+        }
+        if !search.include.highlights {
+            return Ok(hits);
+        }
+        let highlight = move |mut hit: Hit| {
+            hit.highlights = hit.document.iter().flat_map(|it| highlights(&it.text, &search)).collect();
+            hit
+        };
+        Ok(self.searcher.host.blocking(move || hits.into_iter().map(highlight).collect()).await)
+    }
+
+    /// Those of the documents that exist at the snapshot.
+    async fn fetch(
+        &self,
+        ids: impl Iterator<Item = &DocId>,
+        include: Include,
+    ) -> Result<BTreeMap<DocId, Document>> {
+        let mut wanted = BTreeMap::<ShardId, Vec<DocId>>::new();
+        for id in ids {
+            wanted.entry(id.shard(self.collection.shard_count())).or_default().push(id.clone());
+        }
+        let mut documents = BTreeMap::new();
+        while !wanted.is_empty() {
+            let next = |ids: &Vec<DocId>| ids.iter().rev().take(IDS_A_SHARD_AND_ROUND).cloned().collect();
+            let parts: Vec<_> = wanted.iter().map(|(&shard, ids)| (shard, next(ids))).collect();
+            let pages =
+                self.gather::<Vec<Option<Document>>>(&Task::Fetch(include), parts.into_iter()).await?;
+            for (shard, page) in pages {
+                let ids = wanted.entry(shard).or_default();
+                ids.truncate(ids.len().saturating_sub(page.len()));
+                documents.extend(page.into_iter().flatten().map(|document| (document.id.clone(), document)));
+            }
+            wanted.retain(|_, ids| !ids.is_empty());
+        }
+        Ok(documents)
+    }
+
+    /// Replicas at one snapshot hold the same documents, so this takes a bug or damage.
+    fn vanished(&self, id: &DocId) -> Error {
+        let shard = id.shard(self.collection.shard_count());
+        Error::new(ErrorCode::ShardUnavailable, format!("a replica of shard {shard} lacks {id}")).at([shard])
+    }
+}
+
+/// The included fields of the first of `ids`: at least one document, and about `bytes` at most.
+pub(crate) fn page(
+    view: &View,
+    ids: &[DocId],
+    include: Include,
+    bytes: usize,
+) -> Result<Vec<Option<Document>>> {
+    let (mut page, mut size) = (Vec::new(), 0);
+    for id in ids {
+        let document = view.document(id)?.map(|document| Document {
+            id: document.id,
+            text: if include.text || include.highlights { document.text } else { String::new() },
+            vector: document.vector.filter(|_| include.vector),
+            attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
+        });
+        size += encode(&document).len();
+        page.push(document);
+        if size >= bytes {
+            break;
+        }
+    }
+    Ok(page)
+}

@@ -1,0 +1,179 @@
+//! Runs searches across the cluster. The protocol is in `tideline-cutoff`; this crate gives it a
+//! network, a clock, replicas and a scan engine.
+//!
+//! Every node has one [`Searcher`], which both coordinates the searches sent to the node
+//! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`).
+
+mod coordinator;
+mod counters;
+mod fetch;
+mod peers;
+mod requests;
+mod rounds;
+mod worker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tideline_consensus::Log;
+use tideline_cutoff::{Frame, name_shards};
+use tideline_host::Host;
+use tideline_model::{Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot};
+use tideline_replication::Replication;
+use tideline_scan::Engine;
+use tideline_wire::{Network, decode};
+
+use coordinator::Coordinator;
+pub use counters::Counters;
+use counters::Tally;
+use requests::Requests;
+use rounds::{Rounds, Trace};
+use worker::Worker;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Searches that one node coordinates at once. More are `overloaded`.
+    pub max_searches: usize,
+    /// Requests of any coordinators that one node works on at once.
+    pub max_attempts: usize,
+    /// A shard's answer to a fetch ends with the document that takes it past this size.
+    pub fetch_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { max_searches: 1024, max_attempts: 8192, fetch_bytes: 256 << 10 }
+    }
+}
+
+impl Settings {
+    /// Limits that a few small searches reach.
+    pub fn small() -> Self {
+        Self { max_searches: 16, max_attempts: 32, fetch_bytes: 256 }
+    }
+}
+
+/// What shapes a request's handling but not its answer.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub timeout: Duration,
+    /// The name to cancel it by.
+    pub request_id: Option<String>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(30), request_id: None }
+    }
+}
+
+pub struct Searcher {
+    host: Host,
+    network: Arc<dyn Network>,
+    log: Arc<Log>,
+    requests: Requests,
+    rounds: Rounds,
+    worker: Arc<Worker>,
+    tally: Tally,
+}
+
+impl Searcher {
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        log: Arc<Log>,
+        replication: Arc<Replication>,
+        engine: Engine,
+        settings: Settings,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            requests: Requests::new(settings.max_searches),
+            rounds: Rounds::new(host.random(), network.clone(), log.clone()),
+            worker: Worker::start(host.clone(), network.clone(), replication, engine, &settings),
+            host,
+            network,
+            log,
+            tally: Tally::default(),
+        })
+    }
+
+    /// The exact answer, or an error and no hits. Dropping the future stops the work on every shard.
+    ///
+    /// `search` is as the client sent it. It is admitted here, under the schema of the collection
+    /// that is really searched, since a name can be dropped and used again at any time.
+    pub async fn search(&self, collection: &str, search: Search, options: Options) -> Result<Answer> {
+        let trace = Trace::default();
+        let work = async {
+            let coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
+            coordinator.answer(search).await
+        };
+        let answer = self.supervise(&trace, options, work).await;
+        let profile = trace.into_profile();
+        self.tally.add(&profile);
+        answer.map(|answer| Answer { profile, ..answer })
+    }
+
+    /// The document as it was at `snapshot` or is now, and the snapshot that was read.
+    pub async fn document(
+        &self,
+        collection: &str,
+        id: DocId,
+        snapshot: Option<Snapshot>,
+    ) -> Result<(Snapshot, Option<Document>)> {
+        let trace = Trace::default();
+        let work = async { Coordinator::begin(self, &trace, collection, snapshot).await?.document(id).await };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// Cancels the searches sent to any node under `request_id`. Returns whether one was found.
+    pub async fn cancel(&self, request_id: &str) -> bool {
+        requests::cancel_everywhere(&self.network, &self.log.ledger(), request_id).await
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.tally.read(self.requests.running(), self.worker.running())
+    }
+
+    /// Answers a call to `Service::Search`.
+    pub fn handle(&self, request: &[u8]) -> Option<Bytes> {
+        self.requests.handle(request)
+    }
+
+    pub fn frame(&self, from: NodeId, frame: &[u8]) {
+        match decode(frame) {
+            Some(Frame::Order(attempt, order)) => self.worker.obey(from, attempt, order),
+            Some(Frame::Reply(attempt, reply)) => self.rounds.deliver(from, attempt, reply, frame.len()),
+            None => tracing::debug!(%from, "dropped a search frame that does not decode"),
+        }
+    }
+
+    pub fn link_lost(&self, peer: NodeId) {
+        self.rounds.link_lost(peer);
+    }
+
+    /// Runs `work` if there is room for it, until it ends, is cancelled or runs out of time.
+    async fn supervise<T>(
+        &self,
+        trace: &Trace,
+        options: Options,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let ticket = self.requests.admit(options.request_id)?;
+        let cause = tokio::select! {
+            biased;
+            () = ticket.cancelled() => "was cancelled",
+            result = work => return result,
+            () = tokio::time::sleep(options.timeout) => "ran past its deadline",
+        };
+        Err(incomplete(cause, trace.abandoned()))
+    }
+}
+
+fn incomplete(cause: &str, shards: Vec<ShardId>) -> Error {
+    let message = match shards.is_empty() {
+        true => format!("the search {cause} while no shard was at work"),
+        false => format!("the search {cause} while waiting for {}", name_shards(&shards)),
+    };
+    Error::new(ErrorCode::Incomplete, message).at(shards)
+}

@@ -1,0 +1,98 @@
+//! The requests that a node coordinates: a bound on their number, and cancelling them by name.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tideline_ledger::Ledger;
+use tideline_model::{Error, ErrorCode, Result};
+use tideline_wire::{Network, Service, decode, encode};
+use tokio_util::sync::CancellationToken;
+
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The one call of `Service::Search`. The reply is whether such a search was running.
+#[derive(Serialize, Deserialize)]
+struct Cancel {
+    request_id: String,
+}
+
+pub(crate) struct Requests {
+    max: usize,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    running: BTreeMap<u64, (Option<String>, CancellationToken)>,
+    admitted: u64,
+}
+
+/// A place among the running requests.
+pub(crate) struct Ticket<'a> {
+    requests: &'a Requests,
+    number: u64,
+    token: CancellationToken,
+}
+
+impl Requests {
+    pub fn new(max: usize) -> Self {
+        Self { max, table: Mutex::default() }
+    }
+
+    pub fn admit(&self, request_id: Option<String>) -> Result<Ticket<'_>> {
+        let mut table = self.table.lock();
+        if table.running.len() >= self.max {
+            let message = format!("this node is already coordinating {} searches", self.max);
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
+        table.admitted += 1;
+        let (number, token) = (table.admitted, CancellationToken::new());
+        table.running.insert(number, (request_id, token.clone()));
+        Ok(Ticket { requests: self, number, token })
+    }
+
+    pub fn running(&self) -> usize {
+        self.table.lock().running.len()
+    }
+
+    pub fn handle(&self, request: &[u8]) -> Option<Bytes> {
+        let Cancel { request_id } = decode(request)?;
+        let mut found = false;
+        for (name, token) in self.table.lock().running.values() {
+            if name.as_ref() == Some(&request_id) {
+                token.cancel();
+                found = true;
+            }
+        }
+        Some(encode(&found))
+    }
+}
+
+impl Ticket<'_> {
+    pub async fn cancelled(&self) {
+        self.token.cancelled().await;
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        self.requests.table.lock().running.remove(&self.number);
+    }
+}
+
+/// Asks every node. That is dear for the rare cancellation, and free for every other search.
+pub(crate) async fn cancel_everywhere(network: &Arc<dyn Network>, ledger: &Ledger, request_id: &str) -> bool {
+    let call = |node| {
+        let (network, cancel) = (network.clone(), Cancel { request_id: request_id.to_owned() });
+        // On its own task, so that the first node to find a search doesn't cut the others short.
+        tokio::spawn(async move { network.ask(node, Service::Search, &cancel, CANCEL_TIMEOUT).await })
+    };
+    let others = ledger.nodes().map(|node| node.spec.id).filter(|&node| node != network.me());
+    let calls: FuturesUnordered<_> = others.chain([network.me()]).map(call).collect();
+    calls.any(|reply| async move { matches!(reply, Ok(Ok(true))) }).await
+}
