@@ -1,0 +1,129 @@
+//! One node, assembled. The program, the tests and the simulation all start nodes this way, and
+//! differ only in the [`Host`] and the [`Network`] that they pass.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tideline_consensus::Log;
+use tideline_host::{Disk, Host};
+use tideline_ledger::{Collection, CollectionSpec, Command, NodeSpec};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_replication::Replication;
+use tideline_scan::Engine;
+use tideline_search::Searcher;
+use tideline_wire::{Handler, Network, Service};
+
+/// The first four fields are those of [`tideline_consensus::Config`].
+pub struct Config {
+    pub me: NodeSpec,
+    pub seeds: BTreeMap<NodeId, String>,
+    pub voters: usize,
+    pub marks: Arc<dyn Disk>,
+    pub engine: Engine,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Default)]
+pub struct Settings {
+    pub log: tideline_consensus::Settings,
+    pub replication: tideline_replication::Settings,
+    pub search: tideline_search::Settings,
+}
+
+impl Settings {
+    /// Reaches compaction, merging, copying and repair with a few dozen small writes.
+    pub fn small() -> Self {
+        Self {
+            log: tideline_consensus::Settings::small(),
+            replication: tideline_replication::Settings::small(),
+            search: tideline_search::Settings::small(),
+        }
+    }
+}
+
+pub struct Node {
+    pub log: Arc<Log>,
+    pub replication: Arc<Replication>,
+    pub searcher: Arc<Searcher>,
+    pub engine: Engine,
+}
+
+impl Node {
+    /// Returns at once. The caller hands the node to its network, and it catches up from there.
+    pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Node> {
+        let Config { me, seeds, voters, marks, engine, settings } = config;
+        let log_config = tideline_consensus::Config { me, seeds, voters, marks, settings: settings.log };
+        let log = Log::start(host.clone(), network.clone(), log_config);
+        let replication =
+            Replication::start(host.clone(), network.clone(), log.clone(), settings.replication);
+        let searcher =
+            Searcher::start(host, network, log.clone(), replication.clone(), engine.clone(), settings.search);
+        Arc::new(Node { log, replication, searcher, engine })
+    }
+
+    /// Whether every replica here serves, and the node votes if it is a voter.
+    pub fn is_ready(&self) -> bool {
+        self.log.is_ready() && self.replication.is_ready()
+    }
+
+    /// Fine if the collection exists already with these settings.
+    pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Arc<Collection>> {
+        spec.schema.check()?;
+        let seen = self.log.fresh().await?.position();
+        let id = self.commit(Command::CreateCollection { spec, seen }).await?;
+        self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
+    }
+
+    pub async fn collection(&self, name: &str) -> Result<Arc<Collection>> {
+        self.log.fresh().await?.collection(name).cloned()
+    }
+
+    pub async fn collections(&self) -> Result<Vec<Arc<Collection>>> {
+        Ok(self.log.fresh().await?.collections().cloned().collect())
+    }
+
+    pub async fn drop_collection(&self, name: &str) -> Result<()> {
+        self.commit(Command::DropCollection(self.collection(name).await?.id)).await.map(drop)
+    }
+
+    /// A draining node's replicas and vote move to others in the background.
+    pub async fn drain_node(&self, name: &str, draining: bool) -> Result<()> {
+        self.commit(Command::DrainNode { node: self.node_named(name).await?, draining }).await.map(drop)
+    }
+
+    /// Refused until the node holds no replica.
+    pub async fn remove_node(&self, name: &str) -> Result<()> {
+        self.commit(Command::RemoveNode(self.node_named(name).await?)).await.map(drop)
+    }
+
+    async fn node_named(&self, name: &str) -> Result<NodeId> {
+        let ledger = self.log.fresh().await?;
+        let id = ledger.nodes().find(|node| node.spec.name == name).map(|node| node.spec.id);
+        id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no node named {name}")))
+    }
+
+    async fn commit(&self, command: Command) -> Result<Snapshot> {
+        Ok(self.log.commit(command).await??)
+    }
+}
+
+#[async_trait]
+impl Handler for Node {
+    async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
+        match service {
+            Service::Log => self.log.handle(from, request).await,
+            Service::Replication | Service::Copy => self.replication.handle(from, request).await,
+            Service::Search => self.searcher.handle(&request),
+        }
+    }
+
+    fn frame(&self, from: NodeId, frame: Bytes) {
+        self.searcher.frame(from, &frame);
+    }
+
+    fn link_lost(&self, peer: NodeId) {
+        self.searcher.link_lost(peer);
+    }
+}
