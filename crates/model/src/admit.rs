@@ -52,6 +52,13 @@ impl Schema {
         Ok(write)
     }
 
+    /// Admits a document as a write of it alone would.
+    pub fn admit_document(&self, mut document: Document) -> Result<Document> {
+        self.admit_content(&mut document)?;
+        check_id(&document.id, &mut BTreeSet::new()).map_err(|error| error.within("id"))?;
+        Ok(document)
+    }
+
     pub fn admit_search(&self, mut search: Search) -> Result<Search> {
         within_limits("k", search.k, 1, Search::MAX_K)?;
         if let Some(text) = search.query.text() {

@@ -1,6 +1,8 @@
 //! The command line. Each subcommand has a module; `docs/commands.md` describes them.
 
+mod bench;
 mod cluster;
+mod demo;
 mod process;
 
 use std::process::ExitCode;
@@ -25,16 +27,22 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a local cluster with a sample case, and show that its answers are exact
+    Demo(demo::Arguments),
     /// Start, set up, change or inspect a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Measure searches a second per core, and check the answers
+    Bench(Box<bench::Arguments>),
 }
 
 fn main() -> ExitCode {
     let Arguments { command, log_format } = Arguments::parse();
     process::prepare(log_format);
     let outcome = match command {
+        Command::Demo(arguments) => block_on(None, demo::run(arguments)),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
+        Command::Bench(arguments) => block_on(None, bench::run(*arguments)),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

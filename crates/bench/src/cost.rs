@@ -1,0 +1,63 @@
+//! Closed loops. They say nothing true about latency, so they only guess a rate and measure CPU.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tideline_corpus::{Class, Mix};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::traffic::{Step, Traffic};
+
+const WARM_UP: Duration = Duration::from_secs(3);
+const WARM_UP_SEARCHES_PER_CORE: f64 = 4.0;
+const MAX_WARM_UP_SEARCHES_AT_ONCE: usize = 512;
+/// Searches share scans, so their CPU depends on how many run at once.
+pub const CLASS_SEARCHES_AT_ONCE: usize = 16;
+
+/// Searches a second when the cluster is kept busy. It also warms the cluster up.
+pub async fn saturated_rate(traffic: &Arc<Traffic>, cores: f64) -> Result<f64> {
+    let at_once = ((cores * WARM_UP_SEARCHES_PER_CORE).ceil() as usize).min(MAX_WARM_UP_SEARCHES_AT_ONCE);
+    let start = Instant::now();
+    let answered = keep_busy(traffic, &traffic.bench.mix, at_once, WARM_UP).await?;
+    ensure!(answered > 0, "the cluster answered no search in time while warming up");
+    Ok(answered as f64 / start.elapsed().as_secs_f64())
+}
+
+/// CPU seconds over all nodes for one search of each class in `step`. A process's CPU can't be
+/// split among the searches of a mix, so each class runs alone for a moment.
+pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &Step) -> Result<BTreeMap<Class, f64>> {
+    let (target, time) = (&traffic.bench.target, traffic.bench.class_time);
+    let mut costs = BTreeMap::new();
+    if time.is_zero() {
+        return Ok(costs);
+    }
+    for class in step.searches.iter().map(|search| search.class).collect::<BTreeSet<_>>() {
+        let in_one_matter_percent = if class.in_one_matter { 100 } else { 0 };
+        let mix = Mix { kinds: vec![(class.kind, 1)], depths: vec![(class.k, 1)], in_one_matter_percent };
+        let before = target.cpu().await;
+        let answered = keep_busy(traffic, &mix, CLASS_SEARCHES_AT_ONCE, time).await?;
+        if let Some(seconds) = target.cpu().await.seconds_since(&before).filter(|_| answered > 0) {
+            costs.insert(class, seconds / answered as f64);
+        }
+    }
+    Ok(costs)
+}
+
+/// Returns how many searches were answered.
+async fn keep_busy(traffic: &Arc<Traffic>, mix: &Mix, at_once: usize, time: Duration) -> Result<usize> {
+    let (deadline, mut users) = (Instant::now() + time, JoinSet::new());
+    for _ in 0..at_once {
+        let (traffic, mix) = (traffic.clone(), mix.clone());
+        users.spawn(async move {
+            let mut answered = 0;
+            while Instant::now() < deadline {
+                answered += usize::from(traffic.search_now(&mix).await?.outcome.is_ok());
+            }
+            anyhow::Ok(answered)
+        });
+    }
+    users.join_all().await.into_iter().sum()
+}

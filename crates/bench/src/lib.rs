@@ -1,0 +1,86 @@
+//! Measures searches a second per core, with p99 under a second and the answers right.
+//!
+//! [`load`] fills a collection, [`Bench::run`] offers it traffic and prints a report, and
+//! `docs/bench.md` says how to read one.
+
+mod check;
+mod cost;
+mod load;
+mod rate;
+mod report;
+mod schedule;
+mod target;
+mod traffic;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+pub use load::load;
+pub use target::Target;
+use tideline_corpus::{Corpus, Mix};
+
+use crate::rate::RateSearch;
+use crate::traffic::{Step, Traffic};
+
+/// An answer that takes this long from its scheduled time is a miss, as a refusal is.
+const LATENCY_LIMIT: Duration = Duration::from_secs(1);
+const MISSES_ALLOWED_PERCENT: usize = 1;
+
+pub struct Bench {
+    pub target: Target,
+    /// What the collection was loaded with.
+    pub corpus: Arc<Corpus>,
+    pub mix: Mix,
+    /// Searches a second to hold. `None` finds the highest rate that passes.
+    pub rate: Option<f64>,
+    /// How long each rate is held.
+    pub step: Duration,
+    pub writes_per_second: f64,
+    /// Machines that share the work take different streams, so that their requests differ.
+    pub stream: u16,
+    /// Answers to check, beside the first of each class. With 0, none is checked.
+    pub checks: usize,
+    /// How long each class runs alone to find its CPU. Zero skips that.
+    pub class_time: Duration,
+    /// What the headline is divided by. `None` asks the nodes.
+    pub cores: Option<f64>,
+}
+
+impl Bench {
+    /// Prints the report, headline last. Fails if an answer is wrong or if no rate passes.
+    pub async fn run(self) -> Result<()> {
+        let cores = match self.cores {
+            Some(cores) => cores,
+            None => self.target.cores().await?,
+        };
+        report::print_setup(&self, cores).await?;
+        let traffic = Traffic::new(self);
+        let bench = &traffic.bench;
+        let step = match bench.rate {
+            Some(rate) => traffic.hold(rate).await.inspect(report::print_step)?,
+            None => highest_passing_step(&traffic, cores).await?,
+        };
+        let cpu_by_class = cost::cpu_by_class(&traffic, &step).await?;
+        report::print_classes(&step, &cpu_by_class);
+        let checked = check::check(bench, &step).await?;
+        report::print_summary(&step, checked);
+        ensure!(step.passed(), "{:.0} searches a second could not be held", step.rate);
+        report::print_headline(&step, cores);
+        Ok(())
+    }
+}
+
+async fn highest_passing_step(traffic: &Arc<Traffic>, cores: f64) -> Result<Step> {
+    let mut search = RateSearch::around(cost::saturated_rate(traffic, cores).await?);
+    let mut best = None;
+    while let Some(rate) = search.next_rate() {
+        let step = traffic.hold(rate).await?;
+        report::print_step(&step);
+        search.record(rate, step.passed());
+        if step.passed() {
+            best = Some(step);
+        }
+    }
+    best.context("no rate that was tried had a p99 under 1 s")
+}

@@ -1,0 +1,58 @@
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use tideline_model::{Change, Document, Write};
+use tokio::time::Instant;
+
+use crate::Target;
+
+const MAX_BATCH_DOCUMENTS: u64 = 2_000;
+/// Well under the limit on a request's body, also in base64.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+const SIZE_SAMPLES: u64 = 64;
+const BATCHES_AT_ONCE: usize = 8;
+
+/// Writes the documents with these numbers, showing its progress, and says how long it took.
+/// Batches carry idempotency keys, so a load that was interrupted may be run again.
+pub async fn load(
+    target: &Target,
+    numbers: Range<u64>,
+    document: impl Fn(u64) -> Document + Send + Sync + 'static,
+) -> Result<Duration> {
+    let started = Instant::now();
+    let style =
+        ProgressStyle::with_template("loading {bar:40} {human_pos}/{human_len} documents, {eta} left")?;
+    let progress = ProgressBar::new(numbers.end - numbers.start).with_style(style);
+    let size = batch_size(&document);
+    let batches = numbers.clone().step_by(size as usize).map(|first| first..numbers.end.min(first + size));
+    let document = Arc::new(document);
+    let tasks = batches.map(|batch| {
+        let (target, document) = (target.clone(), document.clone());
+        tokio::spawn(async move {
+            let changes = batch.clone().map(move |number| Change::Upsert(document(number)));
+            let write = tokio::task::spawn_blocking(|| Write { changes: changes.collect() }).await?;
+            let key = format!("load-{}", write.digest());
+            let sent =
+                target.insist(batch.start / size, |door| door.write(&target.collection, &write, Some(&key)));
+            sent.await.with_context(|| format!("can't load documents {batch:?}"))?;
+            anyhow::Ok(batch.end - batch.start)
+        })
+    });
+    let mut loaded = stream::iter(tasks).buffer_unordered(BATCHES_AT_ONCE);
+    while let Some(documents) = loaded.try_next().await? {
+        progress.inc(documents?);
+    }
+    progress.finish_and_clear();
+    Ok(started.elapsed())
+}
+
+fn batch_size(document: impl Fn(u64) -> Document) -> u64 {
+    let bytes =
+        |document: Document| document.text.len() + 4 * document.vector.map_or(0, |vector| vector.len());
+    let mean_bytes = (0..SIZE_SAMPLES).map(document).map(bytes).sum::<usize>() / SIZE_SAMPLES as usize;
+    ((MAX_BATCH_BYTES / mean_bytes.max(1)) as u64).clamp(1, MAX_BATCH_DOCUMENTS)
+}

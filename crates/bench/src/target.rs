@@ -1,0 +1,131 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use tideline_client::{Client, CollectionSettings, Failure};
+use tideline_model::{ErrorCode, Schema};
+use tokio::time::{Instant, sleep};
+
+const RETRY_FOR: Duration = Duration::from_secs(300);
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const SCRAPE_PATIENCE: Duration = Duration::from_secs(2);
+const SCRAPES_AT_ONCE: usize = 128;
+
+/// One collection, and the nodes that requests for it are spread over.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub collection: String,
+    doors: Vec<Client>,
+    /// Every node of the cluster and its machine, for metrics.
+    nodes: Vec<(Client, String)>,
+}
+
+/// CPU seconds so far of each node that answered.
+pub(crate) struct CpuReading(Vec<Option<f64>>);
+
+impl Target {
+    pub async fn new(doors: Vec<Client>, collection: &str) -> Result<Self> {
+        ensure!(!doors.is_empty(), "there is no node to send requests to");
+        let mut target = Self { collection: collection.to_owned(), doors, nodes: Vec::new() };
+        let cluster = target.fail_over(0, |door| door.cluster()).await.context("can't reach the cluster")?;
+        for node in cluster.nodes {
+            target.nodes.push((Client::new(&node.url)?.with_patience(SCRAPE_PATIENCE), node.machine));
+        }
+        Ok(target)
+    }
+
+    /// It is fine if another machine has made it already.
+    pub async fn create(&self, schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Result<()> {
+        let settings = CollectionSettings::new(schema.clone(), shards, replicas);
+        match self.insist(0, |door| door.create_collection(&self.collection, &settings)).await {
+            Err(failure) if failure.code() == Some(ErrorCode::Conflict) => {
+                let found = self.insist(0, |door| door.collection(&self.collection)).await?;
+                let is_same = (found.dimensions, found.metric, found.attributes)
+                    == (schema.dimensions, schema.metric, schema.attributes);
+                ensure!(is_same, "{} exists already, with another schema", self.collection);
+                Ok(())
+            }
+            outcome => Ok(outcome.map(drop)?),
+        }
+    }
+
+    pub(crate) fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Asks the node whose `turn` it is. As a load balancer would, it goes on to the next when a
+    /// connection fails. A refusal is final.
+    pub(crate) async fn fail_over<'a, T, F>(
+        &'a self,
+        turn: u64,
+        request: impl Fn(&'a Client) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let mut doors =
+            self.doors.iter().cycle().skip(turn as usize % self.doors.len()).take(self.doors.len());
+        let mut outcome = request(doors.next().expect("there is a node")).await;
+        while let (Err(Failure::NotSent(_) | Failure::NoAnswer(_)), Some(door)) = (&outcome, doors.next()) {
+            outcome = request(door).await;
+        }
+        outcome
+    }
+
+    /// For requests that are not measured: tries each node in turn until the failure is final.
+    pub(crate) async fn insist<'a, T, F>(
+        &'a self,
+        mut turn: u64,
+        request: impl Fn(&'a Client) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let (deadline, mut backoff) = (Instant::now() + RETRY_FOR, FIRST_BACKOFF);
+        loop {
+            match self.fail_over(turn, &request).await {
+                Err(failure) if failure.is_retryable() && Instant::now() < deadline => sleep(backoff).await,
+                outcome => return outcome,
+            }
+            (turn, backoff) = (turn + 1, MAX_BACKOFF.min(backoff * 2));
+        }
+    }
+
+    /// Nodes on one machine share its cores.
+    pub(crate) async fn cores(&self) -> Result<f64> {
+        let mut by_machine = BTreeMap::new();
+        for ((_, machine), cores) in self.nodes.iter().zip(self.scrape("tideline_cores").await) {
+            let most = by_machine.entry(machine).or_insert(0.0f64);
+            *most = most.max(cores.unwrap_or(0.0));
+        }
+        ensure!(
+            by_machine.values().all(|&cores| cores > 0.0),
+            "not every machine told its cores: give --cores"
+        );
+        Ok(by_machine.values().sum())
+    }
+
+    pub(crate) async fn cpu(&self) -> CpuReading {
+        CpuReading(self.scrape("process_cpu_seconds_total").await)
+    }
+
+    async fn scrape(&self, name: &str) -> Vec<Option<f64>> {
+        let read = async |(node, _): &(Client, String)| {
+            let metrics = node.metrics().await.ok()?;
+            metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+        };
+        stream::iter(&self.nodes).map(read).buffered(SCRAPES_AT_ONCE).collect().await
+    }
+}
+
+impl CpuReading {
+    /// `None` unless every node was read both times and did not restart, since a part would flatter.
+    pub fn seconds_since(&self, earlier: &CpuReading) -> Option<f64> {
+        let spent = |(now, then): (&Option<f64>, &Option<f64>)| {
+            Some((*now)? - (*then)?).filter(|&spent| spent >= 0.0)
+        };
+        self.0.iter().zip(&earlier.0).map(spent).sum()
+    }
+}

@@ -1,0 +1,214 @@
+//! One open-loop step: searches and small writes, each sent when it is due whatever became of the
+//! earlier ones, and timed from then.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tideline_client::{Failure, SearchOptions};
+use tideline_corpus::{Class, Dice, Mix};
+use tideline_model::{Answer, Change, Search, Snapshot, Write};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::schedule::arrivals;
+use crate::{Bench, LATENCY_LIMIT, MISSES_ALLOWED_PERCENT};
+
+/// Long enough to show how late a miss was, and short enough for an overload to drain.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
+const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+/// Each takes a connection. A search that is due beyond this many waits, on its own clock.
+const MAX_SEARCHES_IN_FLIGHT: usize = 8_192;
+const MAX_DOCUMENTS_PER_WRITE: u64 = 4;
+
+pub struct Traffic {
+    pub bench: Bench,
+    /// Numbers requests, so that none is sent twice and no cache can help.
+    next_number: AtomicU64,
+    /// The newest write acknowledged here. Every later search must see it.
+    acknowledged: AtomicU64,
+    in_flight: Semaphore,
+}
+
+pub struct Step {
+    /// As offered.
+    pub rate: f64,
+    pub searches: Vec<Searched>,
+    pub writes: Vec<Outcome>,
+    /// Until the last search ended, so that a backlog lowers the rate achieved.
+    pub elapsed: Duration,
+    pub cpu_seconds: Option<f64>,
+}
+
+/// The time from when a request was due until its answer, or why there was none.
+pub type Outcome = Result<Duration, String>;
+
+pub struct Searched {
+    pub class: Class,
+    pub outcome: Outcome,
+    /// What the coordinator received from shards.
+    pub bytes: u64,
+    pub hits: u64,
+    pub repairs: u32,
+    /// Kept to be checked.
+    pub sample: Option<Box<(Search, Answer)>>,
+}
+
+impl Traffic {
+    pub fn new(bench: Bench) -> Arc<Self> {
+        let next_number = AtomicU64::new(u64::from(bench.stream) << 40);
+        let in_flight = Semaphore::new(MAX_SEARCHES_IN_FLIGHT);
+        Arc::new(Self { bench, next_number, acknowledged: AtomicU64::new(0), in_flight })
+    }
+
+    /// Fails if a search misses an acknowledged write, which no rate excuses.
+    pub async fn hold(self: &Arc<Self>, rate: f64) -> Result<Step> {
+        let cpu_before = self.bench.target.cpu().await;
+        let start = Instant::now();
+        let writes = tokio::spawn(self.clone().offer_writes(start));
+        let searches = self.offer_searches(rate, start).await?;
+        let elapsed = start.elapsed().max(self.bench.step);
+        let writes = writes.await?;
+        let cpu_seconds = self.bench.target.cpu().await.seconds_since(&cpu_before);
+        Ok(Step { rate, searches, writes, elapsed, cpu_seconds })
+    }
+
+    /// Draws a search and sends it at once, unchecked.
+    pub async fn search_now(&self, mix: &Mix) -> Result<Searched> {
+        let number = self.take_number();
+        let (class, search) = self.bench.corpus.search(mix, number);
+        self.search(number, class, search, Instant::now(), false).await
+    }
+
+    async fn offer_searches(self: &Arc<Self>, rate: f64, start: Instant) -> Result<Vec<Searched>> {
+        let Bench { corpus, mix, checks, step, .. } = &self.bench;
+        let schedule = arrivals(rate, *step, Dice::new(&[self.take_number()]));
+        let stride = schedule.len().div_ceil((*checks).max(1));
+        let (mut classes_seen, mut tasks) = (BTreeSet::new(), JoinSet::new());
+        for (index, due) in schedule.into_iter().map(|offset| start + offset).enumerate() {
+            let number = self.take_number();
+            let (class, search) = corpus.search(mix, number);
+            let is_sample = *checks > 0 && (classes_seen.insert(class) || index % stride == stride - 1);
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            let this = self.clone();
+            tasks.spawn(async move { this.search(number, class, search, due, is_sample).await });
+        }
+        tasks.join_all().await.into_iter().collect()
+    }
+
+    async fn search(
+        &self,
+        turn: u64,
+        class: Class,
+        search: Search,
+        due: Instant,
+        is_sample: bool,
+    ) -> Result<Searched> {
+        let target = &self.bench.target;
+        let options = SearchOptions { timeout: Some(SEARCH_PATIENCE), profile: true, request_id: None };
+        let must_see = Snapshot(self.acknowledged.load(SeqCst));
+        let sent = async {
+            let _slot = self.in_flight.acquire().await;
+            target.fail_over(turn, |door| door.search(&target.collection, &search, &options)).await
+        };
+        let answer = match within(SEARCH_PATIENCE, due, sent).await {
+            Ok(answer) => answer,
+            Err(why) => {
+                return Ok(Searched {
+                    class,
+                    outcome: Err(why),
+                    bytes: 0,
+                    hits: 0,
+                    repairs: 0,
+                    sample: None,
+                });
+            }
+        };
+        ensure!(
+            answer.snapshot >= must_see,
+            "WRONG ANSWER: snapshot {} after write {must_see}",
+            answer.snapshot
+        );
+        Ok(Searched {
+            class,
+            outcome: Ok(due.elapsed()),
+            bytes: answer.profile.bytes_received,
+            hits: answer.profile.hits_received,
+            repairs: answer.profile.repairs,
+            sample: is_sample.then(|| Box::new((search, answer))),
+        })
+    }
+
+    async fn offer_writes(self: Arc<Self>, start: Instant) -> Vec<Outcome> {
+        let mut tasks = JoinSet::new();
+        for offset in
+            arrivals(self.bench.writes_per_second, self.bench.step, Dice::new(&[self.take_number()]))
+        {
+            sleep_until(start + offset).await;
+            tasks.spawn(self.clone().write(start + offset));
+        }
+        tasks.join_all().await
+    }
+
+    async fn write(self: Arc<Self>, due: Instant) -> Outcome {
+        let Bench { target, corpus, .. } = &self.bench;
+        let turn = self.take_number();
+        let revisions = (0..=turn % MAX_DOCUMENTS_PER_WRITE).map(|_| corpus.revision(self.take_number()));
+        let distinct: BTreeMap<_, _> = revisions.map(|document| (document.id.clone(), document)).collect();
+        let write = Write { changes: distinct.into_values().map(Change::Upsert).collect() };
+        // It needs no key: if it takes effect twice, checks still find what each snapshot holds.
+        let sent = target.fail_over(turn, |door| door.write(&target.collection, &write, None));
+        self.acknowledged.fetch_max(within(WRITE_PATIENCE, due, sent).await?.0, SeqCst);
+        Ok(due.elapsed())
+    }
+
+    fn take_number(&self) -> u64 {
+        self.next_number.fetch_add(1, SeqCst)
+    }
+}
+
+/// Names a failure by its kind alone, so that a report can count them.
+async fn within<T>(
+    patience: Duration,
+    due: Instant,
+    request: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, String> {
+    match timeout_at(due + patience, request).await {
+        Ok(Ok(answer)) => Ok(answer),
+        Ok(Err(Failure::Refused(error))) => Err(format!("{:?}", error.code)),
+        Ok(Err(Failure::NotSent(_) | Failure::NoAnswer(_))) => Err("no connection".to_owned()),
+        Err(_) => Err(format!("no answer in {patience:?}")),
+    }
+}
+
+impl Searched {
+    pub fn is_miss(&self) -> bool {
+        !self.outcome.as_ref().is_ok_and(|latency| *latency < LATENCY_LIMIT)
+    }
+}
+
+impl Step {
+    pub fn misses(&self) -> usize {
+        self.searches.iter().filter(|search| search.is_miss()).count()
+    }
+
+    /// Writes must get through too, or starving them would raise the score.
+    pub fn passed(&self) -> bool {
+        let is_few = |bad: usize, all: usize| bad * 100 <= all * MISSES_ALLOWED_PERCENT;
+        let failed_writes = self.writes.iter().filter(|write| write.is_err()).count();
+        !self.searches.is_empty()
+            && is_few(self.misses(), self.searches.len())
+            && is_few(failed_writes, self.writes.len())
+    }
+
+    /// Searches answered in time, a second.
+    pub fn achieved(&self) -> f64 {
+        (self.searches.len() - self.misses()) as f64 / self.elapsed.as_secs_f64()
+    }
+}

@@ -1,0 +1,193 @@
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tideline_bench::{Bench, Target};
+use tideline_client::Client;
+use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
+use tideline_launcher::LocalCluster;
+
+use crate::process::stop_signal;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    corpus: CorpusArguments,
+    #[command(flatten)]
+    traffic: TrafficArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+struct ClusterArguments {
+    /// Nodes to send requests to, with commas between. Without it, a local cluster is started
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["nodes", "data"])]
+    url: Vec<String>,
+    /// The size of the local cluster
+    #[arg(long, default_value = "3")]
+    nodes: NonZeroUsize,
+    /// Where the local cluster keeps its data, for use again [default: a temporary folder]
+    #[arg(long)]
+    data: Option<PathBuf>,
+    #[arg(long, default_value = "bench")]
+    collection: String,
+    /// [default: the cluster's choice]
+    #[arg(long)]
+    shards: Option<u32>,
+    /// [default: the cluster's choice]
+    #[arg(long)]
+    replicas: Option<u32>,
+    /// What to divide the headline by [default: the cores of the nodes' machines]
+    #[arg(long, value_parser = positive)]
+    cores: Option<f64>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Corpus")]
+struct CorpusArguments {
+    #[arg(long, default_value = "200000")]
+    documents: NonZeroU64,
+    /// 0 for text alone
+    #[arg(long, default_value_t = Settings::default().dimensions)]
+    dimensions: u32,
+    /// The mean length of a text
+    #[arg(long, default_value_t = Settings::default().words)]
+    words: u32,
+    /// plain, hard, winners-last or winners-in-one-matter
+    #[arg(long, default_value = "plain")]
+    shape: Shape,
+    #[arg(long, default_value_t = Settings::default().seed)]
+    seed: u64,
+    /// Load the I-th of N equal slices, from 0, and stop. 0/1 is all
+    #[arg(long, value_name = "I/N", value_parser = slice, conflicts_with = "skip_load")]
+    load_only: Option<(u64, u64)>,
+    /// The corpus is loaded already
+    #[arg(long)]
+    skip_load: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Traffic")]
+struct TrafficArguments {
+    /// Searches a second to hold [default: find the highest that passes]
+    #[arg(long, value_parser = positive)]
+    rate: Option<f64>,
+    /// How long each rate is held
+    #[arg(long, default_value = "10", value_parser = positive)]
+    seconds: f64,
+    /// Shares of each ranking [default: text=50,vector=30,sum=10,rrf=10]
+    #[arg(long, value_delimiter = ',', value_parser = share::<Kind>)]
+    kinds: Vec<(Kind, u32)>,
+    /// Shares of each k [default: 10=80,100=15,1000=3,10000=2]
+    #[arg(long, value_delimiter = ',', value_parser = share::<u32>)]
+    k: Vec<(u32, u32)>,
+    /// The percentage of searches that are inside one matter
+    #[arg(long, default_value_t = Mix::default().in_one_matter_percent)]
+    in_one_matter: u32,
+    /// Small writes a second
+    #[arg(long, default_value_t = 20)]
+    writes: u32,
+    /// Give each machine that shares the work its own, so that their requests differ
+    #[arg(long, default_value_t = 0)]
+    stream: u16,
+    /// Answers to check against the reference, beside the first of each class; 0 checks none
+    #[arg(long, default_value_t = 32)]
+    checks: usize,
+    /// Milliseconds for which each class then runs alone, to find its CPU; 0 skips that
+    #[arg(long, default_value_t = 400)]
+    class_ms: u64,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let stop = stop_signal()?;
+    tokio::select! {
+        outcome = connect_and_measure(arguments) => outcome,
+        () = stop => bail!("interrupted"),
+    }
+}
+
+async fn connect_and_measure(arguments: Arguments) -> Result<()> {
+    let ClusterArguments { url, nodes, data, .. } = &arguments.cluster;
+    if !url.is_empty() {
+        let doors = url.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
+        return measure(doors, arguments).await;
+    }
+    let scratch = tempfile::tempdir()?;
+    let folder = data.as_deref().unwrap_or(scratch.path());
+    let mut cluster = LocalCluster::start(&std::env::current_exe()?, folder, nodes.get()).await?;
+    let outcome = measure(cluster.clients(), arguments).await;
+    for (node, status) in cluster.reap() {
+        eprintln!("{} ended with {status}{}", node.name, node.last_words());
+    }
+    cluster.stop().await;
+    outcome
+}
+
+async fn measure(
+    doors: Vec<Client>,
+    Arguments { cluster, corpus: wanted, traffic }: Arguments,
+) -> Result<()> {
+    let CorpusArguments { documents, dimensions, words, shape, seed, load_only, skip_load } = wanted;
+    let documents = documents.get();
+    let corpus = Arc::new(Corpus::new(Settings { seed, documents, dimensions, words, shape }));
+    let target = Target::new(doors, &cluster.collection).await?;
+    if !skip_load {
+        target.create(corpus.schema(), cluster.shards, cluster.replicas).await?;
+        let (index, slices) = load_only.unwrap_or((0, 1));
+        let (first, end) = (documents * index / slices, documents * (index + 1) / slices);
+        let source = corpus.clone();
+        let seconds =
+            tideline_bench::load(&target, first..end, move |n| source.document(n)).await?.as_secs_f64();
+        println!(
+            "loaded   documents {first} to {end} in {seconds:.1} s: {:.0} a second",
+            (end - first) as f64 / seconds
+        );
+    }
+    if load_only.is_some() {
+        return Ok(());
+    }
+    let Mix { kinds, depths, .. } = Mix::default();
+    let mix = Mix {
+        kinds: if traffic.kinds.is_empty() { kinds } else { traffic.kinds },
+        depths: if traffic.k.is_empty() { depths } else { traffic.k },
+        in_one_matter_percent: traffic.in_one_matter,
+    };
+    let bench = Bench {
+        target,
+        corpus,
+        mix,
+        rate: traffic.rate,
+        step: Duration::try_from_secs_f64(traffic.seconds)?,
+        writes_per_second: traffic.writes.into(),
+        stream: traffic.stream,
+        checks: traffic.checks,
+        class_time: Duration::from_millis(traffic.class_ms),
+        cores: cluster.cores,
+    };
+    bench.run().await
+}
+
+fn positive(text: &str) -> Result<f64> {
+    text.parse()
+        .ok()
+        .filter(|number: &f64| number.is_finite() && *number > 0.0)
+        .context("expected a number above 0")
+}
+
+fn slice(text: &str) -> Result<(u64, u64)> {
+    let (index, slices) = text.split_once('/').context("expected I/N, such as 0/4")?;
+    let (index, slices) = (index.parse()?, slices.parse()?);
+    ensure!(index < slices, "slices are numbered from 0 to N - 1");
+    Ok((index, slices))
+}
+
+fn share<T: FromStr<Err: std::fmt::Display>>(text: &str) -> Result<(T, u32)> {
+    let (choice, share) = text.split_once('=').unwrap_or((text, "1"));
+    let share = share.parse::<std::num::NonZeroU32>()?.get();
+    Ok((choice.parse().map_err(|error| anyhow::anyhow!("{error}"))?, share))
+}

@@ -1,0 +1,129 @@
+//! The first thing that a newcomer runs: a cluster, a sample case, and answers shown to be exact.
+
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::{Result, ensure};
+use tideline_bench::Target;
+use tideline_client::{Client, SearchOptions};
+use tideline_corpus::litigation;
+use tideline_launcher::LocalCluster;
+use tideline_model::{
+    Answer, Change, Document, Filter, Match, Query, Ranking, Rrf, Search, Snapshot, TextQuery, Value, Write,
+};
+use tideline_reference::History;
+
+use crate::cluster::up::supervise;
+use crate::process::stop_signal;
+
+const NODES: usize = 3;
+const SHARDS: u32 = 12;
+const COLLECTION: &str = "cases";
+const K: u32 = 200;
+const HITS_SHOWN: usize = 3;
+const EXCERPT_CHARACTERS: usize = 100;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many emails and memos to load
+    #[arg(long, default_value_t = 50_000)]
+    documents: u64,
+    /// Stop after the searches, instead of staying up
+    #[arg(long)]
+    exit: bool,
+}
+
+pub async fn run(Arguments { documents, exit }: Arguments) -> Result<()> {
+    let (mut stop, folder) = (pin!(stop_signal()?), tempfile::tempdir()?);
+    let cluster = tokio::select! {
+        cluster = show(folder.path().to_owned(), documents) => cluster?,
+        () = &mut stop => return Ok(()),
+    };
+    if exit {
+        cluster.stop().await;
+        return Ok(());
+    }
+    let url = &cluster.nodes()[0].url;
+    println!("\nThe cluster stays up until Ctrl-C, and its data is then deleted. Open {url} or try:\n");
+    println!("  curl {url}/v1/collections/{COLLECTION}/search -H 'content-type: application/json' \\");
+    println!(r#"    -d '{{"text": "dead fish", "k": 3, "include": ["text"]}}'"#);
+    let last = &cluster.nodes()[NODES - 1];
+    println!("\nThen `kill -9 {}` (node {}) and ask again: the answer is the same.", last.pid, last.name);
+    supervise(cluster, stop).await
+}
+
+async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
+    println!("Starting {NODES} nodes in {}", folder.display());
+    let cluster = LocalCluster::start(&std::env::current_exe()?, &folder, NODES).await?;
+    for node in cluster.nodes() {
+        println!("  {}  {}  pid {}", node.name, node.url, node.pid);
+    }
+    let reference = tokio::task::spawn_blocking(move || reference(documents));
+    let target = Target::new(cluster.clients(), COLLECTION).await?;
+    target.create(litigation::schema(), Some(SHARDS), Some(NODES as u32)).await?;
+    let took = tideline_bench::load(&target, 0..documents, litigation::document).await?;
+    println!("Loaded {documents} emails and memos of an invented company into {SHARDS} shards in {took:.1?}");
+    let reference = reference.await??;
+    for ((title, search), client) in searches()?.into_iter().zip(cluster.clients()) {
+        println!("\n{title}");
+        show_search(&client, search, &reference).await?;
+    }
+    Ok(cluster)
+}
+
+/// The whole corpus as one write. Nothing is written after the load, so this is every snapshot served.
+fn reference(documents: u64) -> Result<History> {
+    let changes = (0..documents).map(|number| Change::Upsert(litigation::document(number))).collect();
+    let mut history = History::default();
+    history.apply(Snapshot(0), &litigation::schema().admit_write(Write { changes })?);
+    Ok(history)
+}
+
+fn searches() -> Result<[(String, Search); 3]> {
+    let (words, meaning) = ("price fixing", "dumping toxic waste");
+    let (both, expression) = ("secret deal with a competitor on a bid", "(bid W/5 rig*) OR \"shook hands\"");
+    let hybrid = Query::Rrf(Rrf {
+        text: TextQuery::new(both),
+        vector: litigation::embed(both),
+        window: K,
+        constant: Rrf::DEFAULT_CONSTANT,
+    });
+    let matter = Filter::In { attribute: "matter".into(), values: vec![Value::Keyword("antitrust".into())] };
+    let filter = Some(Filter::And(vec![matter, Filter::Match(Match::parse(expression)?)]));
+    Ok([
+        (format!("By keywords: {words}"), Search::top(K, Ranking::Text(TextQuery::new(words)))),
+        (format!("By meaning: {meaning}"), Search::top(K, Ranking::Vector(litigation::embed(meaning)))),
+        (
+            format!("By both: {both}; in one matter, matching {expression}"),
+            Search { filter, ..Search::top(K, hybrid) },
+        ),
+    ])
+}
+
+async fn show_search(client: &Client, mut search: Search, reference: &History) -> Result<()> {
+    search.include.text = true;
+    let options = SearchOptions { profile: true, ..SearchOptions::default() };
+    let Answer { hits, snapshot, profile, .. } = client.search(COLLECTION, &search, &options).await?;
+    for hit in hits.iter().take(HITS_SHOWN) {
+        let excerpt = hit.document.as_ref().map(excerpt).unwrap_or_default();
+        println!("  {:>8.4}  {}  {excerpt}", hit.key.score.value(), hit.key.id);
+    }
+    let expected = reference.search(&litigation::schema().admit_search(search)?, snapshot).hits;
+    ensure!(hits.iter().map(|hit| &hit.key).eq(&expected), "the answer differs from the reference");
+    println!(
+        "  ✓ all {} hits equal one machine's brute force: same documents, order and score bits",
+        hits.len()
+    );
+    let (sent, unaided) = (profile.hits_received, profile.hits_without_cutoff);
+    println!("  ✓ shards sent {sent} candidates; the cutoff saved {}", unaided.saturating_sub(sent));
+    Ok(())
+}
+
+/// The start of the body, which follows the headers and a blank line.
+fn excerpt(document: &Document) -> String {
+    let body = document.text.split("\n\n").nth(1).and_then(|body| body.lines().last()).unwrap_or_default();
+    match body.char_indices().nth(EXCERPT_CHARACTERS) {
+        Some((end, _)) => format!("{}…", &body[..end]),
+        None => body.to_owned(),
+    }
+}
