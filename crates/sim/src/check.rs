@@ -1,0 +1,101 @@
+//! Holds what the clients saw against the promises.
+
+use std::collections::BTreeMap;
+
+use tideline_model::{Answer, Schema, Search, Snapshot, Write};
+use tideline_reference::History;
+
+use crate::Summary;
+
+#[derive(Clone)]
+pub struct Acknowledged {
+    pub key: u64,
+    pub write: Write,
+    pub number: Snapshot,
+    /// When the write was first sent under its key.
+    pub began_ms: u64,
+    pub ended_ms: u64,
+}
+
+pub struct Served {
+    pub search: Search,
+    pub answer: Answer,
+    pub began_ms: u64,
+}
+
+/// Requests are kept as they were sent, before admission.
+pub struct Record {
+    schema: Schema,
+    pub writes: Vec<Acknowledged>,
+    pub searches: Vec<Served>,
+    pub refused: u64,
+}
+
+impl Record {
+    pub fn new(schema: Schema) -> Self {
+        Self { schema, writes: Vec::new(), searches: Vec::new(), refused: 0 }
+    }
+
+    pub fn summary(&self) -> Summary {
+        let (writes, served) = (self.writes.len() as u64, self.searches.len() as u64);
+        Summary { writes, served, refused: self.refused, ..Summary::default() }
+    }
+
+    pub fn check(&self) -> Result<(), String> {
+        let history = self.history()?;
+        self.searches.iter().try_for_each(|served| {
+            let Served { answer, began_ms, .. } = served;
+            let context =
+                |why| format!("the search at {began_ms} ms, at snapshot {}, {why}", answer.snapshot);
+            self.check_search(served, &history).map_err(context)
+        })
+    }
+
+    fn history(&self) -> Result<History, String> {
+        let (mut numbers, mut keys, mut history) = (BTreeMap::new(), BTreeMap::new(), History::default());
+        for &Acknowledged { key, ref write, number, began_ms, .. } in &self.writes {
+            if *numbers.entry(key).or_insert(number) != number {
+                return Err(format!("key {key} took effect twice, as {} and {number}", numbers[&key]));
+            }
+            if *keys.entry(number).or_insert(key) != key {
+                return Err(format!("two writes were acknowledged as {number}"));
+            }
+            if number <= self.newest_before(began_ms) {
+                return Err(format!("write {number} sorts before one that ended before it began"));
+            }
+            history.apply(number, &self.schema.admit_write(write.clone()).expect("it was acknowledged"));
+        }
+        Ok(history)
+    }
+
+    fn newest_before(&self, moment_ms: u64) -> Snapshot {
+        let earlier = self.writes.iter().filter(|write| write.ended_ms < moment_ms);
+        earlier.map(|write| write.number).max().unwrap_or_default()
+    }
+
+    fn check_search(
+        &self,
+        Served { search, answer, began_ms }: &Served,
+        history: &History,
+    ) -> Result<(), String> {
+        let owed = self.newest_before(*began_ms);
+        if search.snapshot.map_or(answer.snapshot < owed, |asked| answer.snapshot != asked) {
+            return Err(format!("asked for {:?} after write {owed} was acknowledged", search.snapshot));
+        }
+        let search = self.schema.admit_search(search.clone()).expect("it was served");
+        let expected = history.search(&search, answer.snapshot);
+        if !answer.hits.iter().map(|hit| &hit.key).eq(&expected.hits) {
+            return Err(format!("gave {:?}, not {:?}, for {search:?}", answer.hits, expected.hits));
+        }
+        if answer.count != search.count.then_some(expected.count) {
+            return Err(format!("counted {:?}, not {}", answer.count, expected.count));
+        }
+        let include = search.include;
+        for hit in answer.hits.iter().filter(|_| include.text && include.attributes && include.vector) {
+            if hit.document.as_ref() != history.document(&hit.key.id, answer.snapshot) {
+                return Err(format!("gave another version of {}", hit.key.id));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! The machines, the network between them, and simulated time.
+
+use std::collections::BTreeMap;
+
+use tideline_corpus::Dice;
+use tideline_model::NodeId;
+
+use crate::machine::Machine;
+use crate::network::SimulatedNetwork;
+
+/// Also the least time that a message takes.
+const STEP_MS: u64 = 5;
+
+pub struct Cluster {
+    pub now_ms: u64,
+    pub machines: BTreeMap<NodeId, Machine>,
+    pub network: SimulatedNetwork,
+    seeds: BTreeMap<NodeId, String>,
+    dice: Dice,
+}
+
+impl Cluster {
+    pub fn new(mut dice: Dice) -> Self {
+        let shapes = [((1, 1), 1), ((3, 3), 6), ((4, 3), 6), ((5, 3), 2), ((5, 5), 4), ((6, 5), 3)];
+        let (nodes, voters) = dice.weighted(&shapes);
+        tracing::info!(nodes, voters, "cluster");
+        let seeds = (1..=voters).map(|id| (NodeId(id), format!("n{id}"))).collect();
+        let network = SimulatedNetwork::new(Dice::new(&[dice.roll()]));
+        let mut cluster = Self { now_ms: 0, machines: BTreeMap::new(), network, seeds, dice };
+        (0..nodes).for_each(|_| cluster.add_machine());
+        cluster
+    }
+
+    pub fn add_machine(&mut self) {
+        let id = NodeId(self.machines.len() as u32 + 1);
+        self.machines.insert(id, Machine::new(id));
+        self.start(id);
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.machines.keys().copied().collect()
+    }
+
+    pub fn machine(&mut self, id: NodeId) -> &mut Machine {
+        self.machines.get_mut(&id).expect("machines are never taken away")
+    }
+
+    /// Does nothing if the node is running.
+    pub fn start(&mut self, id: NodeId) {
+        if self.machines[&id].process.is_none() {
+            let (port, seeds, seed) = (self.network.port(id), self.seeds.clone(), self.dice.roll());
+            self.machine(id).start(port, seeds, seed);
+        }
+    }
+
+    pub fn step(&mut self) {
+        let _span = tracing::error_span!("at", ms = self.now_ms).entered();
+        self.network.step(self.now_ms, &self.machines);
+        self.machines.values_mut().for_each(|machine| machine.run_for(STEP_MS));
+        self.now_ms += STEP_MS;
+    }
+
+    /// What a healthy cluster would have done by now, if this one has not.
+    pub fn unsettled(&self) -> Option<String> {
+        self.machines.iter().find_map(|(id, machine)| {
+            let node = &machine.process.as_ref()?.node;
+            if !node.is_ready() {
+                return Some(format!("node {id} is not ready: {:?}", node.log.status()));
+            }
+            let ledger = node.log.ledger();
+            let (key, shard) = ledger.shards().find(|(_, shard)| shard.moving.is_some())?;
+            Some(format!("{key} is still moving: {:?}", shard.moving))
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! Runs real nodes on one thread, over a simulated network and disk, while clients write and search
+//! and faults strike. Then it heals everything, requires progress, and checks every answer.
+//!
+//! The seed decides all: the cluster's shape, the requests, the faults and every delay.
+
+mod check;
+mod clients;
+mod cluster;
+mod faults;
+mod machine;
+mod network;
+
+use std::panic::catch_unwind;
+
+use tideline_corpus::Dice;
+use tideline_model::Digest;
+
+use crate::clients::Clients;
+use crate::cluster::Cluster;
+use crate::faults::Faults;
+
+const FAULTY_MS: u64 = 25_000;
+/// How long a healed cluster may take to finish all writes and serve from every node.
+const RECOVERY_MS: u64 = 120_000;
+
+/// What a run that kept every promise got done.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub faults: u64,
+    pub writes: u64,
+    pub served: u64,
+    pub refused: u64,
+    /// Of every delivery and its time. Two runs of one seed must agree on it.
+    pub trace: Digest,
+}
+
+/// The error says which promise was broken, and how to replay the run.
+pub fn run(seed: u64) -> Result<Summary, String> {
+    let outcome = catch_unwind(|| simulate(seed)).unwrap_or_else(|_| Err("a node panicked".to_owned()));
+    outcome.map_err(|why| {
+        format!("seed {seed}: {why}\n  replay: cargo run -p tideline-sim -- {seed} --log info")
+    })
+}
+
+fn simulate(seed: u64) -> Result<Summary, String> {
+    let mut cluster = Cluster::new(Dice::new(&[seed, 0]));
+    let mut faults = Faults::new(Dice::new(&[seed, 1]));
+    let mut clients = Clients::new(seed, &cluster);
+    while cluster.now_ms < FAULTY_MS {
+        faults.step(&mut cluster);
+        clients.step(&cluster)?;
+        cluster.step();
+    }
+    faults.heal(&mut cluster);
+    clients.wind_down();
+    loop {
+        clients.step(&cluster)?;
+        cluster.step();
+        match cluster.unsettled().or_else(|| clients.unsettled()) {
+            None => break,
+            Some(why) if cluster.now_ms > FAULTY_MS + RECOVERY_MS => {
+                return Err(format!("after healing, {why}"));
+            }
+            Some(_) => {}
+        }
+    }
+    let record = clients.into_record();
+    record.check()?;
+    Ok(Summary { faults: faults.struck, trace: cluster.network.trace, ..record.summary() })
+}
