@@ -3,12 +3,13 @@
 //! Signs of life go up the tree of followers with their polls, and the leader's summary comes down
 //! with the replies. None of it is trusted for safety.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tideline_ledger::Health;
 use tideline_model::NodeId;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -38,7 +39,14 @@ pub struct Advice {
     pub edition: Edition,
     /// The last that was committed.
     pub membership: Arc<Membership>,
-    pub silent: BTreeSet<NodeId>,
+    /// The nodes that don't seem alive.
+    pub missing: BTreeMap<NodeId, Health>,
+}
+
+impl Advice {
+    pub fn health(&self, node: NodeId) -> Health {
+        self.missing.get(&node).copied().unwrap_or(Health::Alive)
+    }
 }
 
 #[derive(Default)]
@@ -94,8 +102,18 @@ impl Hearsay {
         heard_at.iter().map(|(&node, &at)| (node, now - at)).filter(|(_, age)| *age < SILENT_AFTER).collect()
     }
 
-    /// `None` if the node was never heard of.
-    pub fn silence_of(&self, node: NodeId) -> Option<Duration> {
-        self.heard_at.lock().get(&node).map(Instant::elapsed)
+    /// A leader's judgement, after it has `listened` for this long. Until it hears of a node, it keeps
+    /// its predecessor's word: a new voter's arrival deposes it, and must not revive the dead.
+    pub fn judge(&self, node: NodeId, listened: Duration, dead_after: Duration) -> Health {
+        let silence = self.heard_at.lock().get(&node).map_or(Duration::MAX, Instant::elapsed);
+        if silence <= SILENT_AFTER {
+            return Health::Alive;
+        }
+        let witnessed = match silence.min(listened) {
+            long if long > dead_after => Health::Dead,
+            long if long > SILENT_AFTER => Health::Silent,
+            _ => Health::Alive,
+        };
+        self.advice().map_or(witnessed, |advice| witnessed.max(advice.health(node)))
     }
 }

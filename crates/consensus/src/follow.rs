@@ -87,7 +87,7 @@ impl Follower {
                 let voters = advice.membership.voter_ids().collect();
                 let nodes: Vec<_> = feed.ledger().nodes().map(|node| node.spec.id).collect();
                 let mut path = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
-                path.retain(|node| !advice.silent.contains(node));
+                path.retain(|node| !advice.missing.contains_key(node));
                 path
             }
             _ => Vec::from_iter(leader),

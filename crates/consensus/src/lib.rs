@@ -87,7 +87,7 @@ impl Log {
     }
 
     pub fn seems_alive(&self, node: NodeId) -> bool {
-        self.context.hearsay.advice.borrow().as_ref().is_none_or(|advice| !advice.silent.contains(&node))
+        self.context.hearsay.advice.borrow().as_ref().is_none_or(|advice| !advice.missing.contains_key(&node))
     }
 
     pub fn status(&self) -> Status {
@@ -96,7 +96,7 @@ impl Log {
         Status {
             leader: hearsay.recent_advice(CUT_OFF_AFTER).map(|advice| advice.edition.0.node),
             voters: advice.iter().flat_map(|advice| advice.membership.voter_ids()).collect(),
-            silent: advice.map(|advice| advice.silent.clone()).unwrap_or_default(),
+            silent: advice.iter().flat_map(|advice| advice.missing.keys().copied()).collect(),
             waiting_for: self.waiting_for(),
         }
     }

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers, LogIdOptionExt};
-use tideline_ledger::{Command, Health, Ledger, plan_moves, plan_voters};
+use tideline_ledger::{Command, Ledger, plan_moves, plan_voters};
 use tideline_model::NodeId;
 use tokio::time::{Instant, sleep};
 
-use crate::advice::{CUT_OFF_AFTER, SILENT_AFTER};
+use crate::advice::Advice;
 use crate::context::Context;
 use crate::store::Store;
 use crate::types::{Proposal, Raft, members};
@@ -23,49 +23,32 @@ const CAUGHT_UP_ENTRIES: u64 = 256;
 struct Repair<'a> {
     context: &'a Context,
     raft: &'a Raft,
-    /// Since when this leader could have heard from every live node.
-    listening_since: Instant,
     /// A count of ticks, and when it was first seen.
     ticked: (u64, Instant),
 }
 
 pub async fn keep_repairing(context: &Context, raft: &Raft, store: &Store) {
-    let mut repair = Repair { context, raft, listening_since: Instant::now(), ticked: (0, Instant::now()) };
+    let mut repair = Repair { context, raft, ticked: (0, Instant::now()) };
     loop {
-        let began = Instant::now();
         sleep(ROUND).await;
-        let was_paused = began.elapsed() > ROUND + SILENT_AFTER;
-        if was_paused || context.hearsay.recent_advice(CUT_OFF_AFTER).is_none() {
-            repair.listening_since = Instant::now();
-        } else if store.failure().is_none() {
-            repair.round().await;
+        if let Some(advice) = context.hearsay.recent_advice(ROUND).filter(|_| store.failure().is_none()) {
+            repair.round(&advice).await;
         }
     }
 }
 
 impl Repair<'_> {
-    async fn round(&mut self) {
+    async fn round(&mut self, advice: &Advice) {
         let (ledger, settings) = (self.context.feed.ledger(), &self.context.config.settings);
         let tick = self.tick(&ledger);
-        let moves = plan_moves(&ledger, |node| self.health(node), settings.concurrent_moves);
+        let moves = plan_moves(&ledger, |node| advice.health(node), settings.concurrent_moves);
         for command in tick.into_iter().chain(moves) {
             tracing::info!(?command, "upkeep");
             _ = self.raft.client_write(Proposal(Arc::new(command))).await;
         }
-        if let Some(change) = self.next_change_of_members(&ledger) {
+        if let Some(change) = self.next_change_of_members(&ledger, advice) {
             tracing::info!(?change, "changing the voters");
             _ = self.raft.change_membership(change, false).await;
-        }
-    }
-
-    fn health(&self, node: NodeId) -> Health {
-        let silence = self.context.hearsay.silence_of(node).unwrap_or(Duration::MAX);
-        if silence <= SILENT_AFTER {
-            Health::Alive
-        } else if silence.min(self.listening_since.elapsed()) > self.context.config.settings.dead_after {
-            Health::Dead
-        } else {
-            Health::Silent
         }
     }
 
@@ -78,13 +61,17 @@ impl Repair<'_> {
     }
 
     /// A new voter is first a learner, until it has caught up.
-    fn next_change_of_members(&self, ledger: &Ledger) -> Option<ChangeMembers<NodeId, BasicNode>> {
+    fn next_change_of_members(
+        &self,
+        ledger: &Ledger,
+        advice: &Advice,
+    ) -> Option<ChangeMembers<NodeId, BasicNode>> {
         let now = self.raft.metrics().borrow_watched().clone();
         let voters = match now.membership_config.get_joint_config().as_slice() {
             [voters] => voters,
             halfway => return Some(ChangeMembers::ReplaceAllVoters(halfway.last()?.clone())),
         };
-        let wanted = plan_voters(ledger, |node| self.health(node), voters, self.context.config.voters);
+        let wanted = plan_voters(ledger, |node| advice.health(node), voters, self.context.config.voters);
         let members = members(&now.membership_config);
         let unwanted: BTreeSet<_> = &(&members - voters) - &wanted;
         let with_address = |&id| Some((id, BasicNode::new(&ledger.node(id)?.spec.address)));

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 
 use crate::placement::crowding;
 use crate::{Command, Ledger, Placer, Shard, ShardKey};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     Alive,
     /// It may well come back, so nothing moves to it or away.

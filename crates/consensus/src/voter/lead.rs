@@ -1,18 +1,18 @@
 //! What a voter does while it leads.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::{LogIdOptionExt, ReadPolicy};
-use tideline_ledger::{Command, Outcome};
+use tideline_ledger::{Command, Health, Outcome};
 use tideline_model::{Error, ErrorCode, NodeId};
 use tokio::time::{Instant, sleep};
 
 use super::{Voter, metrics};
-use crate::advice::{Advice, BEAT, Leader, SILENT_AFTER};
+use crate::advice::{Advice, BEAT, CUT_OFF_AFTER, Edition, Leader};
+use crate::context::Context;
 use crate::message::{Errand, Unserved};
 use crate::repair;
 use crate::types::{Proposal, Raft};
@@ -72,13 +72,15 @@ impl Voter {
     }
 
     async fn keep_advising(&self, raft: &Raft, leader: Leader) {
-        let (hearsay, began) = (&self.context.hearsay, Instant::now());
+        let (mut listening_since, mut confirmed_at) = (Instant::now(), Instant::now());
         for beat in 0.. {
             if confirm(raft).await {
-                hearsay.hear_of_nodes([(leader.node, Duration::ZERO)]);
-                let membership = metrics(raft).committed_membership_config;
-                let silent = self.silent_nodes(began.elapsed());
-                hearsay.take_advice(Arc::new(Advice { edition: (leader, beat), membership, silent }));
+                // Silence means nothing while this node is itself paused or cut off.
+                if confirmed_at.elapsed() > CUT_OFF_AFTER {
+                    listening_since = Instant::now();
+                }
+                confirmed_at = Instant::now();
+                self.advise(raft, (leader, beat), listening_since.elapsed());
             }
             if self.store.failure().is_some() {
                 self.hand_over(raft).await;
@@ -87,16 +89,14 @@ impl Voter {
         }
     }
 
-    /// A new leader goes by its predecessor's word until signs of life have had time to reach it.
-    fn silent_nodes(&self, led_for: Duration) -> BTreeSet<NodeId> {
-        let hearsay = &self.context.hearsay;
-        let before = hearsay.advice();
-        let was_silent = |node| before.as_ref().is_some_and(|advice| advice.silent.contains(&node));
-        let is_silent = |&node: &NodeId| {
-            hearsay.silence_of(node).is_none_or(|silence| silence > SILENT_AFTER)
-                && (led_for > SILENT_AFTER || was_silent(node))
-        };
-        self.context.feed.ledger().nodes().map(|node| node.spec.id).filter(is_silent).collect()
+    fn advise(&self, raft: &Raft, edition: Edition, listened: Duration) {
+        let Context { me, hearsay, feed, config, .. } = &*self.context;
+        hearsay.hear_of_nodes([(*me, Duration::ZERO)]);
+        let (ledger, membership) = (feed.ledger(), metrics(raft).committed_membership_config);
+        let nodes = ledger.nodes().map(|node| node.spec.id).chain(membership.voter_ids());
+        let judged = nodes.map(|node| (node, hearsay.judge(node, listened, config.settings.dead_after)));
+        let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
+        hearsay.take_advice(Arc::new(Advice { edition, membership, missing }));
     }
 
     /// To a voter that has saved what this one could not, if the others have committed it. If they
