@@ -13,6 +13,8 @@ pub struct ClusterBody {
     pub leader: Option<String>,
     pub nodes: Vec<NodeBody>,
     pub shards: Vec<ShardBody>,
+    /// The replicas on the node that answered. Only a replica's own node knows its state.
+    pub replicas: Vec<LocalReplica>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -49,6 +51,33 @@ pub struct ReplicaBody {
 pub struct MoveBody {
     pub from: String,
     pub to: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LocalReplica {
+    pub collection: String,
+    pub shard: u32,
+    #[serde(flatten)]
+    pub state: ReplicaState,
+    pub applied: u64,
+    /// The writes that it knows of and has yet to apply.
+    pub lag_writes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum ReplicaState {
+    Serving,
+    Rejoining,
+    Copying {
+        from: String,
+        copied_bytes: u64,
+        total_bytes: u64,
+    },
+    /// What it needs is damaged or missing on every replica.
+    Lost {
+        cause: String,
+    },
 }
 
 /// The answer to a request that has nothing to say but that it succeeded.

@@ -7,7 +7,7 @@ use tideline_model::{Change, DocId, Document, Snapshot, Value, Write};
 use utoipa::ToSchema;
 
 use crate::Vector;
-use crate::json::{UniqueMap, object};
+use crate::json::{UniqueMap, check_label, object};
 
 /// Changes that take effect together. No id may appear twice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -64,10 +64,11 @@ impl WriteRequest {
     }
 
     /// The write, upserts first, and its key.
-    pub fn into_parts(self) -> (Write, Option<String>) {
+    pub fn into_parts(self) -> tideline_model::Result<(Write, Option<String>)> {
+        check_label("idempotency_key", self.idempotency_key.as_deref())?;
         let upserts = self.upsert.into_iter().map(|document| Change::Upsert(document.into()));
         let changes = upserts.chain(self.delete.into_iter().map(Change::Delete)).collect();
-        (Write { changes }, self.idempotency_key)
+        Ok((Write { changes }, self.idempotency_key))
     }
 }
 

@@ -11,6 +11,7 @@ use tideline_model::{Error, Result};
 
 /// Errors quote the input, which may be one string of 64 MiB.
 const MAX_QUOTED_CHARS: usize = 400;
+const MAX_LABEL_BYTES: usize = 1024;
 
 /// Reads a request body. Nesting is bounded by `serde_json`, at 128 levels.
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
@@ -44,6 +45,14 @@ pub fn nearest<'a>(wrong: &str, valid: impl IntoIterator<Item = &'a str>) -> Opt
     let wrong = wrong.to_lowercase();
     let likeness = valid.into_iter().map(|name| (strsim::jaro_winkler(&wrong, name), name));
     likeness.filter(|(likeness, _)| *likeness > 0.7).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, name)| name)
+}
+
+/// For a name that a client gives to its request. An empty one is most likely an unset variable.
+pub(crate) fn check_label(field: &str, label: Option<&str>) -> Result<()> {
+    if label.is_none_or(|label| (1..=MAX_LABEL_BYTES).contains(&label.len())) {
+        return Ok(());
+    }
+    Err(Error::invalid(format!("{field}: must be 1 to {MAX_LABEL_BYTES} bytes")))
 }
 
 /// Finishes the serde impls of a type that derives them with `remote = "Self"`, so that it is read

@@ -17,7 +17,9 @@ mod tests;
 mod vector;
 
 pub use answer::{Highlight, HitBody, ScoreBits, SearchResponse};
-pub use cluster::{ClusterBody, Done, MoveBody, NodeBody, ReplicaBody, ShardBody};
+pub use cluster::{
+    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ShardBody,
+};
 pub use collection::{CollectionBody, CollectionList, CollectionSettings};
 pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
 pub use error::{ErrorBody, ErrorDetail};

@@ -6,7 +6,7 @@ use tideline_model::{
 };
 use utoipa::ToSchema;
 
-use crate::json::object;
+use crate::json::{check_label, object};
 use crate::{FilterBody, ScoreBits, Vector};
 
 const DEFAULT_K: u32 = 10;
@@ -132,6 +132,7 @@ impl SearchRequest {
         if self.timeout_ms == Some(0) {
             return Err(Error::invalid("timeout_ms: must be at least 1"));
         }
+        check_label("request_id", self.request_id.as_deref())?;
         let wants = |part| self.include.contains(&part);
         let include = Include {
             text: wants(Included::Text),

@@ -68,7 +68,9 @@ fn a_search_survives_the_way_to_json_and_back() {
 
 #[test]
 fn a_write_needs_only_ids() {
-    let (write, key) =
-        parse::<WriteRequest>(br#"{"delete": ["b"], "upsert": [{"id": "a"}]}"#).unwrap().into_parts();
+    let (write, key) = parse::<WriteRequest>(br#"{"delete": ["b"], "upsert": [{"id": "a"}]}"#)
+        .unwrap()
+        .into_parts()
+        .unwrap();
     assert!(matches!(write.changes[..], [Change::Upsert(_), Change::Delete(_)]) && key.is_none());
 }

@@ -77,7 +77,7 @@ struct State {
 }
 
 impl Phase {
-    pub(crate) fn takes_searches(&self) -> bool {
+    pub fn takes_searches(&self) -> bool {
         matches!(self, Phase::Starting | Phase::Serving)
     }
 }

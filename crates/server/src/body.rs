@@ -1,0 +1,100 @@
+//! Request bodies, with a bound on the memory that all of them hold together.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream};
+use futures::StreamExt;
+use tideline_api::MAX_BODY_BYTES;
+use tideline_model::{Error, ErrorCode, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+/// A sender that stalls must not keep its share for ever.
+const RECEIVE_WITHIN: Duration = Duration::from_secs(120);
+/// Many clients read nothing until they have sent everything, and would see a broken pipe in the
+/// place of a refusal. So a refused body is read on, and thrown away, for this long.
+const DISCARD_WITHIN: Duration = Duration::from_secs(10);
+/// Up to here, reading or writing JSON takes less than a hand-over to another thread is worth.
+const INLINE_BYTES: usize = 32 << 10;
+
+/// How many bytes of bodies may be in the node at once.
+pub struct Budget(Arc<Semaphore>);
+
+/// A body's part of the budget. Hold it for as long as anything made from the body lives.
+pub type Share = OwnedSemaphorePermit;
+
+impl Budget {
+    pub fn new(bytes: usize) -> Self {
+        Self(Arc::new(Semaphore::new(bytes)))
+    }
+
+    pub async fn read<T: Send + 'static>(
+        &self,
+        body: Body,
+        parse: fn(&[u8]) -> Result<T>,
+    ) -> Result<(T, Share)> {
+        let (bytes, share) = self.receive(body).await?;
+        // The share goes along, since parsing goes on even if the client hangs up.
+        sized(bytes.len(), move || Ok((parse(&bytes)?, share))).await
+    }
+
+    /// Bytes are charged as they arrive, so a length that is only claimed costs others nothing.
+    async fn receive(&self, body: Body) -> Result<(Vec<u8>, Share)> {
+        let mut chunks = body.into_data_stream();
+        let late = |_| Error::invalid(format!("body: not all here after {} s", RECEIVE_WITHIN.as_secs()));
+        let received = timeout(RECEIVE_WITHIN, self.collect(&mut chunks)).await.map_err(late)?;
+        if received.is_err() {
+            timeout(DISCARD_WITHIN, async { while let Some(Ok(_)) = chunks.next().await {} }).await.ok();
+        }
+        received
+    }
+
+    async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, Share)> {
+        let (mut bytes, mut share) = (Vec::new(), self.charge(0)?);
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|fault| Error::invalid(format!("body: {fault}")))?;
+            if bytes.len() + chunk.len() > MAX_BODY_BYTES {
+                let message = format!("body: larger than {} MiB", MAX_BODY_BYTES >> 20);
+                return Err(Error::new(ErrorCode::TooLarge, message));
+            }
+            share.merge(self.charge(chunk.len())?);
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok((bytes, share))
+    }
+
+    fn charge(&self, bytes: usize) -> Result<Share> {
+        let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many request bodies");
+        self.0.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
+    }
+}
+
+/// Runs `work` on about `bytes` of JSON, off the async threads unless it is small.
+pub async fn sized<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes <= INLINE_BYTES { work() } else { joined(tokio::task::spawn_blocking(work)).await }
+}
+
+pub async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_spent_budget_refuses_until_a_share_comes_back() {
+        let budget = Budget::new(100);
+        let held = budget.receive(Body::from(vec![b' '; 60])).await.unwrap();
+        let refused = budget.receive(Body::from(vec![b' '; 60])).await.unwrap_err();
+        assert_eq!(refused.code, ErrorCode::Overloaded);
+        drop(held);
+        assert_eq!(budget.receive(Body::from(vec![b' '; 100])).await.unwrap().0.len(), 100);
+    }
+}

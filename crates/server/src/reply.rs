@@ -1,0 +1,57 @@
+//! Responses. Every failure, whatever noticed it, leaves through [`Refusal`].
+
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use tideline_api::ErrorBody;
+use tideline_model::{Error, ErrorCode};
+
+pub type Reply = Result<Response, Refusal>;
+
+const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
+
+pub fn json(body: &impl Serialize) -> Response {
+    let bytes = serde_json::to_vec(body).expect("responses have only strings for keys");
+    ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], bytes).into_response()
+}
+
+#[derive(Debug)]
+pub struct Refusal(Error);
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let Refusal(error) = self;
+        let mut response = json(&ErrorBody::from(error.clone()));
+        *response.status_mut() = status_of(error.code);
+        if error.code.is_retryable() {
+            response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
+        }
+        // For the log and the metrics.
+        response.extensions_mut().insert(error);
+        response
+    }
+}
+
+fn status_of(code: ErrorCode) -> StatusCode {
+    use ErrorCode::*;
+    match code {
+        InvalidRequest => StatusCode::BAD_REQUEST,
+        Unauthorized => StatusCode::UNAUTHORIZED,
+        Forbidden => StatusCode::FORBIDDEN,
+        NotFound => StatusCode::NOT_FOUND,
+        Conflict => StatusCode::CONFLICT,
+        SnapshotPurged => StatusCode::GONE,
+        TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+        Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        ShardUnavailable | ShardRejoining | NoQuorum | OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
+        Incomplete => StatusCode::GATEWAY_TIMEOUT,
+        CorruptData => StatusCode::INTERNAL_SERVER_ERROR,
+        DiskFull => StatusCode::INSUFFICIENT_STORAGE,
+    }
+}

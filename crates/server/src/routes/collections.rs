@@ -1,0 +1,71 @@
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{CollectionBody, CollectionList, CollectionSettings, Done, parse};
+use tideline_ledger::{Collection, CollectionSpec};
+use tideline_model::{Error, Result};
+
+use super::Shared;
+use crate::extract::Path;
+use crate::reply::{Reply, json};
+
+const MAX_NAME_BYTES: usize = 128;
+
+/// List the collections
+#[utoipa::path(get, path = "/v1/collections", responses((status = 200, body = CollectionList)))]
+pub async fn list(State(app): Shared) -> Reply {
+    let collections = app.node.collections().await?.iter().map(|collection| described(collection)).collect();
+    Ok(json(&CollectionList { collections }))
+}
+
+/// Create a collection
+///
+/// Fine if it exists with these settings, and a conflict if with others.
+#[utoipa::path(put, path = "/v1/collections/{name}", params(("name" = String, Path)),
+    request_body = CollectionSettings, responses((status = 200, body = CollectionBody)))]
+pub async fn create(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+    let read = |json: &[u8]| if json.is_empty() { Ok(CollectionSettings::default()) } else { parse(json) };
+    let (settings, _share) = app.other_bodies.read(body, read).await?;
+    check_name(&name)?;
+    let (shards, replicas) = (settings.shards, settings.replicas);
+    let spec = CollectionSpec { name, schema: settings.into_schema(), shards, replicas };
+    Ok(json(&described(&*app.node.create_collection(spec).await?)))
+}
+
+/// Describe a collection
+#[utoipa::path(get, path = "/v1/collections/{name}", params(("name" = String, Path)),
+    responses((status = 200, body = CollectionBody)))]
+pub async fn describe(State(app): Shared, Path(name): Path<String>) -> Reply {
+    Ok(json(&described(&*app.node.collection(&name).await?)))
+}
+
+/// Drop a collection with all its snapshots
+#[utoipa::path(delete, path = "/v1/collections/{name}", params(("name" = String, Path)),
+    responses((status = 200, body = Done)))]
+pub async fn remove(State(app): Shared, Path(name): Path<String>) -> Reply {
+    app.node.drop_collection(&name).await?;
+    Ok(json(&Done {}))
+}
+
+/// A name must pass unescaped through URLs, shells and metric labels.
+fn check_name(name: &str) -> Result<()> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
+    if name.len() <= MAX_NAME_BYTES && name.bytes().all(is_plain) && !name.starts_with('.') {
+        return Ok(());
+    }
+    let rule = "ASCII letters, digits, `_`, `-` and `.`, not starting with `.`";
+    Err(Error::invalid(format!("name: must be at most {MAX_NAME_BYTES} {rule}")))
+}
+
+fn described(collection: &Collection) -> CollectionBody {
+    let schema = &collection.schema;
+    CollectionBody {
+        name: collection.name.to_string(),
+        dimensions: schema.dimensions,
+        metric: schema.metric,
+        shards: collection.shard_count(),
+        replicas: collection.replicas,
+        attributes: schema.attributes.clone(),
+        cluster_by: schema.cluster_by.clone(),
+        snapshot: collection.last_write,
+    }
+}

@@ -1,0 +1,39 @@
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use tideline_api::Done;
+use tideline_model::{Error, ErrorCode};
+use tideline_node::Node;
+
+use super::Shared;
+use crate::reply::{Reply, json};
+
+/// Whether the process runs
+#[utoipa::path(get, path = "/livez", responses((status = 200, body = Done)))]
+pub async fn live() -> Reply {
+    Ok(json(&Done {}))
+}
+
+/// Whether the node has caught up
+///
+/// Every replica on it serves, and it votes if it is a voter.
+#[utoipa::path(get, path = "/readyz", responses((status = 200, body = Done)))]
+pub async fn ready(State(app): Shared) -> Reply {
+    waiting_for(&app.node).map_or_else(|| Ok(json(&Done {})), |reason| Err(reason.into()))
+}
+
+/// Metrics in Prometheus's text format
+#[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "text/plain")))]
+pub async fn metrics(State(app): Shared) -> Reply {
+    Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], app.metrics.render(&app.node)).into_response())
+}
+
+pub fn waiting_for(node: &Node) -> Option<Error> {
+    if node.is_ready() {
+        return None;
+    }
+    Some(match node.log.status().waiting_for {
+        Some(reason) => Error::new(ErrorCode::NoQuorum, reason),
+        None => Error::new(ErrorCode::ShardRejoining, "some replicas on this node are catching up"),
+    })
+}

@@ -1,0 +1,93 @@
+//! The table of routes. The same table makes `/openapi.json`, so the two can't drift apart.
+
+mod cluster;
+mod collections;
+mod documents;
+mod health;
+mod search;
+
+use std::sync::Arc;
+
+use axum::http::{Method, Uri};
+use axum::routing::get;
+use axum::{Router, middleware};
+use tideline_api::{ErrorBody, nearest};
+use tideline_model::{Error, ErrorCode};
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::{OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::App;
+use crate::observe::observe;
+use crate::reply::{Refusal, json};
+
+type Shared = axum::extract::State<Arc<App>>;
+
+/// Status 200 means complete and exact. Any other has an `ErrorBody` and no hits.
+#[derive(OpenApi)]
+#[openapi(info(title = "Tideline"), components(schemas(ErrorBody)))]
+struct Description;
+
+pub fn router(app: Arc<App>) -> Router {
+    let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(collections::list))
+        .routes(routes!(collections::create, collections::describe, collections::remove))
+        .routes(routes!(documents::write))
+        .routes(routes!(documents::read))
+        .routes(routes!(search::search))
+        .routes(routes!(search::cancel))
+        .routes(routes!(cluster::status))
+        .routes(routes!(cluster::drain, cluster::stop_draining))
+        .routes(routes!(cluster::remove_node))
+        .routes(routes!(cluster::force_recovery))
+        .routes(routes!(health::live))
+        .routes(routes!(health::ready))
+        .routes(routes!(health::metrics))
+        .split_for_parts();
+    describe_errors(&mut description);
+    let patterns: Arc<[String]> = description.paths.paths.keys().cloned().collect();
+    let description = Arc::new(description);
+    router
+        .route("/openapi.json", get(move || async move { json(&description) }))
+        .method_not_allowed_fallback(|method, uri| async move { wrong_method(method, uri) })
+        .fallback(move |uri| async move { unknown_route(uri, &patterns) })
+        .layer(middleware::from_fn_with_state(app.clone(), observe))
+        .with_state(app)
+}
+
+fn describe_errors(description: &mut openapi::OpenApi) {
+    let body = Content::new(Some(Ref::from_schema_name(ErrorBody::name())));
+    let refusal = ResponseBuilder::new().description("A refusal").content("application/json", body).build();
+    for path in description.paths.paths.values_mut() {
+        for operation in
+            [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten()
+        {
+            operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
+        }
+    }
+}
+
+/// Not a 405: every status that a client can get belongs to one of the API's error codes.
+fn wrong_method(method: Method, uri: Uri) -> Refusal {
+    let message = format!("{} takes no {method}; the Allow header says what it takes", uri.path());
+    Error::new(ErrorCode::NotFound, message).into()
+}
+
+fn unknown_route(uri: Uri, patterns: &[String]) -> Refusal {
+    let path = uri.path();
+    let guesses: Vec<String> = patterns.iter().map(|pattern| filled_from(path, pattern)).collect();
+    let hint = match nearest(path, guesses.iter().map(String::as_str)) {
+        Some(guess) => format!("did you mean {guess}?"),
+        None => "/openapi.json lists them".to_owned(),
+    };
+    Error::new(ErrorCode::NotFound, format!("there is no route {path}; {hint}")).into()
+}
+
+/// `pattern`, with each placeholder replaced by what `path` has in its place.
+fn filled_from(path: &str, pattern: &str) -> String {
+    let mut given = path.split('/');
+    let fill =
+        |part| given.next().filter(|given| str::starts_with(part, '{') && !given.is_empty()).unwrap_or(part);
+    pattern.split('/').map(fill).collect::<Vec<_>>().join("/")
+}

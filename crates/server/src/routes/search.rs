@@ -1,0 +1,49 @@
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{Done, SearchRequest, SearchResponse, parse};
+use tideline_model::{Answer, Error, ErrorCode, Hit};
+use tideline_search::Options;
+
+use super::Shared;
+use crate::body::sized;
+use crate::extract::Path;
+use crate::reply::{Reply, json};
+
+/// Search
+///
+/// The answer is the one that a single machine would give over the whole snapshot. Hanging up
+/// stops the work on every shard.
+#[utoipa::path(post, path = "/v1/collections/{name}/search", params(("name" = String, Path)),
+    request_body = SearchRequest, responses((status = 200, body = SearchResponse)))]
+pub async fn search(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+    let ((search, asked), _share) =
+        app.other_bodies.read(body, |json| parse::<SearchRequest>(json)?.into_parts()).await?;
+    let timeout = asked.timeout.unwrap_or(Options::default().timeout);
+    let (include, options) = (search.include, Options { timeout, request_id: asked.request_id });
+    let answer = app.node.searcher.search(&name, search, options).await?;
+    Ok(sized(json_bytes(&answer), move || json(&SearchResponse::new(answer, include, asked.profile))).await)
+}
+
+/// Cancel a search
+///
+/// It may be running on any node, and ends as `incomplete`.
+#[utoipa::path(delete, path = "/v1/searches/{request_id}", params(("request_id" = String, Path)),
+    responses((status = 200, body = Done)))]
+pub async fn cancel(State(app): Shared, Path(request_id): Path<String>) -> Reply {
+    if app.node.searcher.cancel(&request_id).await {
+        return Ok(json(&Done {}));
+    }
+    let message = format!("no node that can be reached is running a search named {request_id:?}");
+    Err(Error::new(ErrorCode::NotFound, message).into())
+}
+
+/// A rough guess.
+fn json_bytes(answer: &Answer) -> usize {
+    const PER_HIT: usize = 80;
+    const PER_COMPONENT: usize = 20;
+    let content = |hit: &Hit| {
+        let document = hit.document.as_ref()?;
+        Some(document.text.len() + PER_COMPONENT * document.vector.as_ref().map_or(0, Vec::len))
+    };
+    answer.hits.iter().map(|hit| PER_HIT + content(hit).unwrap_or(0)).sum()
+}
