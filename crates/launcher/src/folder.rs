@@ -10,6 +10,7 @@
 use std::fs;
 use std::io::Write;
 use std::net::Ipv4Addr;
+use std::num::NonZeroUsize;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -32,7 +33,7 @@ pub struct Site {
     pub peer_port: u16,
     pub zone: String,
     /// For a node that shares its machine.
-    pub threads: Option<usize>,
+    pub threads: Option<NonZeroUsize>,
 }
 
 pub struct ClusterFolder {

@@ -1,4 +1,5 @@
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -22,7 +23,7 @@ pub struct NodeFile {
     /// Where to listen for other nodes.
     pub peer_listen: String,
     /// For searching. One for each core if left out.
-    pub threads: Option<usize>,
+    pub threads: Option<NonZeroUsize>,
     pub node: Member,
     /// The first voters, the same on every node. They found the cluster; others join through them.
     pub seeds: Vec<Seed>,

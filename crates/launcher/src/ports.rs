@@ -5,6 +5,7 @@
 //! port of the same number, a machine-wide lock that leaves nothing behind when its holder dies.
 
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -37,7 +38,7 @@ impl Reservation {
     pub fn site(&self, nodes: usize) -> Site {
         // Twice an even share of the cores, since the nodes are seldom all busy at once.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = Some((2 * cores).div_ceil(nodes).min(cores));
+        let threads = NonZeroUsize::new((2 * cores).div_ceil(nodes).min(cores));
         let host = Ipv4Addr::LOCALHOST.to_string();
         Site { host, http_port: self.first, peer_port: self.first + 1, zone: String::new(), threads }
     }

@@ -3,7 +3,10 @@
 mod bench;
 mod cluster;
 mod demo;
+mod node;
 mod process;
+mod serve;
+mod tuning;
 
 use std::process::ExitCode;
 
@@ -29,6 +32,10 @@ struct Arguments {
 enum Command {
     /// Start a local cluster with a sample case, and show that its answers are exact
     Demo(demo::Arguments),
+    /// Run everything in one process
+    Serve(serve::Arguments),
+    /// Run one node of a cluster
+    Node(node::Arguments),
     /// Start, set up, change or inspect a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -41,6 +48,8 @@ fn main() -> ExitCode {
     process::prepare(log_format);
     let outcome = match command {
         Command::Demo(arguments) => block_on(None, demo::run(arguments)),
+        Command::Serve(arguments) => serve::run(arguments),
+        Command::Node(arguments) => node::run(arguments),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
         Command::Bench(arguments) => block_on(None, bench::run(*arguments)),
     };

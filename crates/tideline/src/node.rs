@@ -1,0 +1,58 @@
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tideline_host::{Host, RealDisk};
+use tideline_launcher::{Member, NodeFile};
+use tideline_ledger::NodeSpec;
+use tideline_node::{Config, Node};
+use tideline_scan::Engine;
+use tideline_wire::TlsNetwork;
+
+use crate::process::{block_on, stop_signal};
+use crate::tuning::Tuning;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A node.toml, as `cluster init` writes them
+    #[arg(long, env = "TIDELINE_CONFIG")]
+    config: PathBuf,
+    /// In place of the file's `listen`
+    #[arg(long, env = "TIDELINE_LISTEN")]
+    listen: Option<String>,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+pub fn run(Arguments { config, listen, mut tuning }: Arguments) -> Result<()> {
+    let mut file = NodeFile::load(&config)?;
+    file.listen = listen.unwrap_or(file.listen);
+    tuning.threads = tuning.threads.or(file.threads);
+    block_on(Some(tuning.threads()), start(file, tuning))
+}
+
+async fn start(file: NodeFile, tuning: Tuning) -> Result<()> {
+    let stop = stop_signal()?;
+    let cant_open = |folder: &Path| format!("can't open {}", folder.display());
+    let host = Host::real(&file.data).with_context(|| cant_open(&file.data))?;
+    let marks = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
+    let cant_listen = |address: &str| format!("can't listen on {address}");
+    let listener = tideline_server::bind(&file.listen).await.with_context(|| cant_listen(&file.listen))?;
+    let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;
+    let network = network.with_context(|| cant_listen(&file.peer_listen))?;
+
+    let Member { id, name, url, peer_address, machine, zone } = file.node;
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), name, url, data = %file.data.display(), "starting");
+    let config = Config {
+        me: NodeSpec { id, name: name.clone(), address: peer_address, url, machine, zone },
+        voters: file.seeds.len(),
+        seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
+        marks: Arc::new(marks),
+        engine: Engine::new(tuning.threads()),
+        settings: tuning.settings(),
+    };
+    let node = Node::start(host, network.clone(), config);
+    network.serve(node.clone())?;
+    tideline_server::serve(listener, name, node, stop).await;
+    Ok(())
+}

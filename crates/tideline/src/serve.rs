@@ -1,0 +1,50 @@
+//! A cluster of one node, whose network is a function call.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tideline_host::Host;
+use tideline_ledger::NodeSpec;
+use tideline_model::NodeId;
+use tideline_node::{Config, Node};
+use tideline_scan::Engine;
+use tideline_wire::LocalHub;
+
+use crate::process::{block_on, stop_signal};
+use crate::tuning::Tuning;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, env = "TIDELINE_DATA", default_value = "tideline-data")]
+    data: PathBuf,
+    /// Port 0 takes any that is free
+    #[arg(long, env = "TIDELINE_LISTEN", default_value = "127.0.0.1:7700")]
+    listen: String,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+pub fn run(Arguments { data, listen, tuning }: Arguments) -> Result<()> {
+    block_on(Some(tuning.threads()), async {
+        let stop = stop_signal()?;
+        let listener =
+            tideline_server::bind(&listen).await.with_context(|| format!("can't listen on {listen}"))?;
+        let (id, name, url) = (NodeId(1), "n1".to_owned(), format!("http://{}", listener.local_addr()?));
+        let host = Host::real(&data).with_context(|| format!("can't open {}", data.display()))?;
+        let config = Config {
+            me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
+            seeds: [(id, String::new())].into(),
+            voters: 1,
+            marks: host.disk.clone(),
+            engine: Engine::new(tuning.threads()),
+            settings: tuning.settings(),
+        };
+        let network = LocalHub::default().join(id);
+        let node = Node::start(host, network.clone(), config);
+        network.serve(node.clone());
+        println!("Tideline {} at {url}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
+        println!("Next: curl -X PUT {url}/v1/collections/cases");
+        tideline_server::serve(listener, name, node, stop).await;
+        Ok(())
+    })
+}
