@@ -154,7 +154,7 @@ impl Matcher<'_> {
                 let prefix = wildcard.split(['*', '?']).next().unwrap_or_default();
                 for (term, offset) in self.postings.dictionary.starting_with(prefix.as_bytes()) {
                     self.stop_if_cancelled()?;
-                    if std::str::from_utf8(&term).is_ok_and(|term| pattern.matches(term)) {
+                    if std::str::from_utf8(term).is_ok_and(|term| pattern.matches(term)) {
                         visit(self.postings.list_at(offset))?;
                     }
                 }

@@ -26,7 +26,7 @@ pub fn merge(inputs: &[(&Postings, &[u32])]) -> Result<Vec<u8>> {
         heads.extend(next_term(input));
         if heads.peek().is_none_or(|Reverse((next, ..))| *next != term) {
             gathered.drain_into(&mut draft);
-            writer.add(&term, &draft);
+            writer.add(term, &draft);
         }
     }
     Ok(writer.finish())

@@ -46,6 +46,16 @@ proptest! {
     }
 }
 
+#[test]
+fn long_terms_with_one_beginning_stay_apart() {
+    let terms: Vec<String> = (1..40).flat_map(|size| ["p", "é"].map(|end| "p".repeat(size) + end)).collect();
+    let postings = Corpus::of(terms.clone()).postings;
+    for (ordinal, term) in (0..).zip(terms) {
+        let holders = postings.holding_any(&TextQuery::new(&term), &DocSet::range(0..postings.documents()));
+        assert_eq!(Vec::from_iter(holders.iter()), [ordinal]);
+    }
+}
+
 fn sample() -> Vec<u8> {
     let texts: Vec<String> = (0..300).map(|n| format!("{} b c{}", "a ".repeat(n % 4), n % 7)).collect();
     build(texts.iter().map(String::as_str))
@@ -55,7 +65,7 @@ fn sample() -> Vec<u8> {
 fn the_format_is_frozen() {
     assert_eq!(
         Digest::of(&sample()).to_string(),
-        "ee7b6ce4d30356076662fe91d4abe1981bb6fa5fec8c1619b03acf8ce3d3c2b6"
+        "b79f8cb5ae61e3968c68a4697ce75309b4426732b250c99b8cc4959c219d48fa"
     );
 }
 
