@@ -26,6 +26,12 @@ pub trait Disk: Send + Sync {
     /// A copy of `length` bytes from `offset`, or fewer if the file ends first.
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes>;
 
+    /// Like `read_at`, but from the device where that is possible: it neither trusts the page cache
+    /// nor pushes anything out of it.
+    fn read_uncached(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.read_at(path, offset, length)
+    }
+
     fn length(&self, path: &str) -> io::Result<u64>;
 
     /// Within one folder, replacing any file at `to`.

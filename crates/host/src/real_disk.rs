@@ -51,6 +51,26 @@ fn map_file(path: &Path) -> io::Result<memmap2::Mmap> {
     unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }
 }
 
+/// Direct IO moves whole sectors to aligned memory.
+#[cfg(target_os = "linux")]
+fn read_direct(path: &Path, offset: u64, length: usize) -> io::Result<Bytes> {
+    use rustix::fs::{Mode, OFlags};
+    const SECTOR_BYTES: usize = 4096;
+
+    let file = fs::File::from(rustix::fs::open(path, OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty())?);
+    let length = file.metadata()?.len().saturating_sub(offset).min(length as u64) as usize;
+    let lead = offset as usize % SECTOR_BYTES;
+    let span = (lead + length).next_multiple_of(SECTOR_BYTES);
+    let mut buffer = vec![0; span + SECTOR_BYTES];
+    let start = buffer.as_ptr().align_offset(SECTOR_BYTES);
+    let read = rustix::io::pread(&file, &mut buffer[start..][..span], offset - lead as u64)?;
+    if length > 0 && read < lead + length {
+        // A short read is no proof of a short file. The caller's ordinary read will tell.
+        return Err(ErrorKind::InvalidInput.into());
+    }
+    Ok(Bytes::from(buffer).slice(start + lead..start + lead + length))
+}
+
 impl Disk for RealDisk {
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
         {
@@ -85,6 +105,15 @@ impl Disk for RealDisk {
         file.seek(SeekFrom::Start(offset))?;
         file.take(length).read_to_end(&mut content)?;
         Ok(content.into())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_uncached(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        match read_direct(&self.root.join(path), offset, length) {
+            // Some file systems have no direct IO.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => self.read_at(path, offset, length),
+            read => read,
+        }
     }
 
     fn length(&self, path: &str) -> io::Result<u64> {

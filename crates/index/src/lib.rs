@@ -16,7 +16,7 @@
 //! | postings and codes of a segment with live documents | on the heap | as it is read, at open |
 //! | postings and codes of a segment with none | mapped | whenever a view needs them and no other holds them |
 //! | f32 vectors, stored text, positions | mapped | each row or block, on each read |
-//! | every byte of every file | | by [`Shard::scrub`], and by [`Import`] |
+//! | every byte of every file | | by [`Shard::scrub`] and by [`Import`], past the page cache |
 //!
 //! So damage to a file cannot change an answer about the present, whenever it happens. For an old
 //! snapshot it can only by striking a mapped page between the check and the last view's end. A file

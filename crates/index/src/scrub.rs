@@ -5,6 +5,7 @@ use tideline_model::{Digest, Error, Result};
 
 use crate::Shard;
 use crate::folder::{SEGMENT, SegmentFile, unreadable};
+use crate::segment::check_open;
 
 pub(crate) const READ_BYTES: u64 = 1 << 20;
 
@@ -27,7 +28,7 @@ impl FileCheck {
     fn advance(&mut self, disk: &dyn Disk, path: &str, budget: &mut u64) -> Result<bool> {
         while *budget > 0 {
             let wanted = READ_BYTES.min(*budget) as usize;
-            let bytes = disk.read_at(path, self.hasher.count(), wanted).map_err(unreadable(path))?;
+            let bytes = disk.read_uncached(path, self.hasher.count(), wanted).map_err(unreadable(path))?;
             self.hasher.update(&bytes);
             *budget -= bytes.len() as u64;
             if bytes.len() < wanted {
@@ -50,6 +51,12 @@ impl Shard {
     /// Checks up to `max_bytes` more of the shard's files. True when that ended a pass over all of
     /// them; the next call starts another.
     pub fn scrub(&self, max_bytes: u64) -> Result<bool> {
+        let outcome = self.scrub_on(max_bytes);
+        // Once closed, the folder is someone else's, and a change in it is not damage.
+        check_open(&self.closed).and(outcome)
+    }
+
+    fn scrub_on(&self, max_bytes: u64) -> Result<bool> {
         let (mut pass, mut budget) = (self.scrubbing.lock(), max_bytes);
         while let Some(file) = self.file_after(pass.done_through) {
             let resumed = pass.current.take().filter(|check| self.is_listed(check.file));

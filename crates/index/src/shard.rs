@@ -75,7 +75,8 @@ impl Shard {
     /// Makes a write visible, all at once. A number that is not above [`Self::applied`] is ignored.
     ///
     /// It touches no file. Now and then it goes on to merge small recent segments, which takes
-    /// milliseconds; left to the background, they would pile up behind a long merge.
+    /// milliseconds; left to the background, they would pile up behind a long merge. An error is from
+    /// that merge: the write is applied all the same.
     pub fn apply(&self, number: Snapshot, prepared: Prepared) -> Result<()> {
         let _changing = self.changing.lock();
         let State { applied, mut segments, .. } = self.state();

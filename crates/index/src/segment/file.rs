@@ -27,6 +27,8 @@ const SECTIONS: usize = 5;
 const FOOTER_BYTES: usize = SECTIONS * 12 + MAGIC.len() + 8;
 const ALIGNMENT: usize = 64;
 const WRITE_BYTES: usize = 1 << 20;
+/// Smaller files are mapped once: a process has only so many maps, and reading ahead costs them little.
+const SECOND_MAP_BYTES: usize = 16 << 20;
 /// A large merge syncs as it goes, or its dirty pages would delay the syncs that clients wait for.
 const SYNC_BYTES: u64 = 32 << 20;
 
@@ -157,7 +159,11 @@ impl Mapped {
         let body_bytes = whole.len().saturating_sub(FOOTER_BYTES);
         let footer = disk.read_at(path, body_bytes as u64, FOOTER_BYTES).map_err(unreadable(path))?;
         let sections = read_footer(&footer, body_bytes).map_err(|error| error.within("footer"))?;
-        Ok(Self { listed, whole, scattered: disk.map_scattered(path).map_err(unreadable(path))?, sections })
+        let scattered = match whole.len() < SECOND_MAP_BYTES {
+            true => whole.clone(),
+            false => disk.map_scattered(path).map_err(unreadable(path))?,
+        };
+        Ok(Self { listed, whole, scattered, sections })
     }
 
     pub(super) fn scattered(&self, section: Section) -> Bytes {
