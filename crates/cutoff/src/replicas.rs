@@ -24,6 +24,8 @@ impl Fault {
         match self {
             Fault::Lost => 1,
             Fault::Silent => STRIKES_A_TURN,
+            // It is behind the log, and may have caught up by its next turn.
+            Fault::Refused(error) if error.code == ErrorCode::ShardUnavailable => STRIKES_A_TURN,
             // The link that broke may have been an old one to a node that is back.
             Fault::Unreachable => 2 * STRIKES_A_TURN,
             Fault::Refused(_) => TURNS * STRIKES_A_TURN,

@@ -1,4 +1,4 @@
-//! Every order of events in a search of two shards, with every choice of up to two faults.
+//! Every order of events in a search of two shards, with every choice of one fault, or of two.
 //!
 //! The proof has no switches. A rule is taken out by blinding it: each ending is rewritten, as it
 //! reaches the coordinator, to say whatever that one rule wants to hear.
@@ -199,6 +199,12 @@ fn assert_needed(rule: Rule, k: u32) {
 #[test]
 fn no_fault_changes_an_answer() {
     check(2, 1);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn no_two_faults_change_an_answer() {
+    check(2, 2);
 }
 
 #[test]

@@ -1,0 +1,176 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tideline_corpus::{Adversary, Limits};
+use tideline_cutoff::Frame;
+use tideline_host::{Host, MemoryDisk};
+use tideline_ledger::{CollectionSpec, NodeSpec};
+use tideline_model::{Answer, NodeId, Profile, Ranking, Result, Search, Snapshot};
+use tideline_node::{Config, Node, Settings};
+use tideline_reference::History;
+use tideline_scan::Engine;
+use tideline_search::Options;
+use tideline_wire::{LocalHub, LocalNetwork, Network, NoReply, Service, decode, encode};
+
+pub const CASES: &str = "cases";
+pub const SHARDS: u32 = 7;
+
+/// A search frame on its way.
+pub struct Packet {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub frame: Frame,
+}
+
+/// Decides what arrives in place of a frame, and after how long.
+type Tamper = Box<dyn FnMut(Packet) -> Vec<(Duration, Bytes)> + Send>;
+
+impl Packet {
+    pub fn after(&self, delay: Duration) -> Vec<(Duration, Bytes)> {
+        vec![(delay, encode(&self.frame))]
+    }
+
+    pub fn pass(self) -> Vec<(Duration, Bytes)> {
+        self.after(Duration::ZERO)
+    }
+}
+
+struct TamperedNetwork {
+    inner: Arc<LocalNetwork>,
+    tamper: Arc<Mutex<Tamper>>,
+}
+
+#[async_trait]
+impl Network for TamperedNetwork {
+    fn me(&self) -> NodeId {
+        self.inner.me()
+    }
+
+    fn introduce(&self, _: NodeId, _: &str) {}
+
+    async fn call(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, NoReply> {
+        self.inner.call(to, service, request, timeout).await
+    }
+
+    fn send(&self, to: NodeId, frame: Bytes) {
+        let packet = Packet { from: self.me(), to, frame: decode(&frame).unwrap() };
+        for (delay, frame) in self.tamper.lock()(packet) {
+            let inner = self.inner.clone();
+            tokio::spawn(async move {
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                inner.send(to, frame);
+            });
+        }
+    }
+}
+
+/// Three nodes that hold a nasty corpus, and the same corpus on one machine.
+pub struct Cluster {
+    pub nodes: Vec<Arc<Node>>,
+    pub adversary: Adversary,
+    pub history: History,
+    pub snapshots: Vec<Snapshot>,
+    tamper: Arc<Mutex<Tamper>>,
+}
+
+impl Cluster {
+    pub async fn start(seed: u64, replicas: u32) -> Self {
+        let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
+        let hub = LocalHub::default();
+        let nodes: Vec<_> = (1..=3).map(|id| start_node(NodeId(id), &hub, tamper.clone())).collect();
+        while !nodes.iter().all(|node| node.is_ready()) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let adversary = Adversary::with_limits(seed, Limits { enormous_words: 200, ..Limits::LARGE });
+        let (schema, shards, replicas) = (adversary.schema().clone(), Some(SHARDS), Some(replicas));
+        nodes[0]
+            .create_collection(CollectionSpec { name: CASES.into(), schema, shards, replicas })
+            .await
+            .unwrap();
+        let mut cluster =
+            Self { nodes, adversary, history: History::default(), snapshots: Vec::new(), tamper };
+        while cluster.snapshots.last().is_none_or(|&last| cluster.history.live(last).count() < 800) {
+            cluster.write().await;
+        }
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster
+    }
+
+    async fn write(&mut self) {
+        let write = self.adversary.write();
+        let number = self.nodes[0].replication.write(CASES, write.clone(), None).await.unwrap();
+        self.history.apply(number, &self.adversary.schema().admit_write(write).unwrap());
+        self.snapshots.push(number);
+    }
+
+    pub fn tamper(&self, tamper: impl FnMut(Packet) -> Vec<(Duration, Bytes)> + Send + 'static) {
+        *self.tamper.lock() = Box::new(tamper);
+    }
+
+    /// A search that needs no statistics and scans every document.
+    pub fn vector_search(&mut self) -> Search {
+        Search::top(10, Ranking::Vector(self.adversary.vector()))
+    }
+
+    pub async fn search(&self, node: usize, search: &Search) -> Result<Answer> {
+        self.nodes[node].searcher.search(CASES, search.clone(), Options::default()).await
+    }
+
+    /// Holds the answer against the reference.
+    pub async fn check(&self, node: usize, search: &Search) -> Answer {
+        let answer = self.search(node, search).await.unwrap();
+        let snapshot = search.snapshot.unwrap_or(*self.snapshots.last().unwrap());
+        let admitted = self.adversary.schema().admit_search(search.clone()).unwrap();
+        let expected = self.history.search(&admitted, snapshot);
+        let keys: Vec<_> = answer.hits.iter().map(|hit| hit.key.clone()).collect();
+        assert_eq!((answer.snapshot, keys), (snapshot, expected.hits), "{search:?}");
+        assert_eq!(answer.count, search.count.then_some(expected.count), "{search:?}");
+        answer
+    }
+
+    /// Checks searches of every kind, at old and new snapshots, and a second page of each.
+    pub async fn check_many(&mut self, searches: usize) -> Vec<Profile> {
+        let mut profiles = Vec::new();
+        for n in 0..searches {
+            let snapshot = (n % 3 == 0).then(|| self.snapshots[n % self.snapshots.len()]);
+            let search = Search { snapshot, ..self.adversary.search() };
+            let first = self.check(n % 3, &search).await;
+            let after = first.hits.last().map(|hit| hit.key.clone());
+            profiles.extend([first.profile, self.check(n % 3, &Search { after, ..search }).await.profile]);
+        }
+        profiles
+    }
+
+    pub fn running_scans(&self) -> usize {
+        self.nodes.iter().map(|node| node.searcher.counters().running_scans).sum()
+    }
+}
+
+fn start_node(id: NodeId, hub: &LocalHub, tamper: Arc<Mutex<Tamper>>) -> Arc<Node> {
+    let name = format!("n{id}");
+    let config = Config {
+        me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
+        seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect::<BTreeMap<_, _>>(),
+        voters: 3,
+        marks: Arc::new(MemoryDisk::default()),
+        engine: Engine::inline(),
+        settings: Settings { search: tideline_search::Settings::small(), ..Settings::default() },
+    };
+    let inner = hub.join(id);
+    let host = Host::simulated(Arc::new(MemoryDisk::default()), id.0.into());
+    let node = Node::start(host, Arc::new(TamperedNetwork { inner: inner.clone(), tamper }), config);
+    inner.serve(node.clone());
+    node
+}

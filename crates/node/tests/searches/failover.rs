@@ -1,0 +1,101 @@
+//! A replica that fails mid-search is replaced at the same snapshot, or named if there is no other.
+
+use std::time::Duration;
+
+use tideline_cutoff::{Frame, Order, Part, Reply};
+use tideline_ledger::ShardKey;
+use tideline_model::{ErrorCode, NodeId, ShardId};
+use tideline_wire::Handler;
+use tokio::time::sleep;
+
+use crate::cluster::{CASES, Cluster, Packet};
+
+const VICTIM: NodeId = NodeId(3);
+
+fn shards_on_victim(cluster: &Cluster) -> Vec<ShardId> {
+    cluster.nodes[0].log.ledger().shards_on(VICTIM).map(|(key, _)| key.shard).collect()
+}
+
+fn silence_victim(cluster: &Cluster) {
+    cluster.tamper(|packet| if packet.from == VICTIM { Vec::new() } else { packet.pass() });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_goes_silent_mid_scan_is_replaced_and_then_avoided_until_it_answers() {
+    let mut cluster = Cluster::start(1, 3).await;
+    let search = cluster.vector_search();
+    cluster.tamper(|packet| match packet.frame {
+        Frame::Reply(_, Reply::Ended(..) | Reply::Running(_)) if packet.from == VICTIM => Vec::new(),
+        _ => packet.pass(),
+    });
+    assert!(cluster.check(0, &search).await.profile.failovers > 0);
+    for _ in 0..20 {
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(cluster.check(0, &search).await.profile.failovers, 0);
+    }
+
+    cluster.tamper(Packet::pass);
+    sleep(Duration::from_secs(1)).await;
+    cluster.check(0, &search).await;
+    silence_victim(&cluster);
+    assert!(cluster.check(0, &search).await.profile.failovers > 0, "it is in use again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_during_a_failover_stay_out_of_the_answer() {
+    let mut cluster = Cluster::start(1, 3).await;
+    silence_victim(&cluster);
+    let search = cluster.vector_search();
+    let writes: Vec<_> = (0..5).map(|_| cluster.adversary.write()).collect();
+    let write_meanwhile = async {
+        sleep(Duration::from_millis(20)).await;
+        for write in writes {
+            cluster.nodes[1].replication.write(CASES, write, None).await.unwrap();
+        }
+    };
+    let (answer, ()) = tokio::join!(cluster.check(0, &search), write_meanwhile);
+    assert!(answer.profile.failovers > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_replica_is_replaced_while_it_rejoins() {
+    let mut cluster = Cluster::start(1, 3).await;
+    let victim = cluster.nodes[2].clone();
+    cluster.tamper(move |packet| {
+        if let (VICTIM, Frame::Order(_, Order::Ask(ask))) = (packet.to, &packet.frame) {
+            let key = |part: &Part| ShardKey { collection: ask.collection, shard: part.shard };
+            ask.parts.iter().for_each(|part| victim.replication.report_damage(key(part)));
+        }
+        packet.pass()
+    });
+    let search = cluster.vector_search();
+    assert!(cluster.check(0, &search).await.profile.failovers > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_is_cut_off_from_the_only_replica_is_incomplete() {
+    let mut cluster = Cluster::start(1, 1).await;
+    silence_victim(&cluster);
+    let search = cluster.vector_search();
+    let error = cluster.search(0, &search).await.unwrap_err();
+    assert!(error.message.contains("cut off"), "{error}");
+    assert_eq!((error.code, error.shards), (ErrorCode::Incomplete, shards_on_victim(&cluster)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_whose_only_replica_is_dead_are_unavailable() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let coordinator = cluster.nodes[0].clone();
+    cluster.tamper(move |packet| {
+        if packet.to != VICTIM {
+            return packet.pass();
+        }
+        if matches!(packet.frame, Frame::Order(_, Order::Ask(_))) {
+            coordinator.link_lost(VICTIM);
+        }
+        Vec::new()
+    });
+    let search = cluster.vector_search();
+    let error = cluster.search(0, &search).await.unwrap_err();
+    assert_eq!((error.code, error.shards), (ErrorCode::ShardUnavailable, shards_on_victim(&cluster)));
+}
