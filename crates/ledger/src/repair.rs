@@ -1,5 +1,6 @@
 //! Plans which votes and replicas to move. A bad plan costs time only: the rules judge each move.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -114,7 +115,15 @@ impl<'a> Planner<'a> {
     }
 
     fn plan(&mut self, key: ShardKey, shard: &Shard, reason: Reason) -> Option<Command> {
-        let from = self.leaver(shard, reason).filter(|_| self.has_source(shard))?;
+        let nodes = shard.replicas.iter().map(|replica| replica.node);
+        let mut leavers: Vec<_> = nodes.filter(|&id| self.should_leave(id, shard, reason)).collect();
+        leavers.sort_by_key(|id| Reverse(self.load[id]));
+        let (from, to) =
+            leavers.into_iter().find_map(|from| Some((from, self.place(shard, from, reason)?)))?;
+        Some(Command::MoveReplica { shard: key, placed_at: shard.placed_at, from, to })
+    }
+
+    fn place(&mut self, shard: &Shard, from: NodeId, reason: Reason) -> Option<NodeId> {
         let others: Vec<_> =
             shard.replicas.iter().map(|replica| replica.node).filter(|&id| id != from).collect();
         let Self { ledger, placer, health, load, .. } = self;
@@ -127,18 +136,17 @@ impl<'a> Planner<'a> {
         let to = placer.place(&others, is_usable)?;
         *load.entry(from).or_default() -= 1;
         *load.entry(to).or_default() += 1;
-        Some(Command::MoveReplica { shard: key, placed_at: shard.placed_at, from, to })
+        Some(to)
     }
 
-    fn leaver(&self, shard: &Shard, reason: Reason) -> Option<NodeId> {
-        let mut nodes = shard.replicas.iter().map(|replica| replica.node);
+    fn should_leave(&self, node: NodeId, shard: &Shard, reason: Reason) -> bool {
         match reason {
-            Reason::Dead => nodes.find(|&id| self.health(id) == Health::Dead),
-            Reason::Draining => nodes.find(|&id| is_leaving(self.ledger, id)),
+            Reason::Dead => self.health(node) == Health::Dead && self.has_source(shard),
+            Reason::Draining => is_leaving(self.ledger, node) && self.has_source(shard),
             Reason::Full => {
-                let is_healthy = nodes.clone().all(|id| self.health(id) == Health::Alive);
-                let fullest = nodes.filter(|_| is_healthy).max_by_key(|id| self.load[id]);
-                fullest.filter(|id| self.load[id].saturating_sub(self.lightest) > 1)
+                let is_healthy =
+                    shard.replicas.iter().all(|replica| self.health(replica.node) == Health::Alive);
+                is_healthy && self.load[&node].saturating_sub(self.lightest) > 1
             }
         }
     }
@@ -146,4 +154,103 @@ impl<'a> Planner<'a> {
 
 fn is_leaving(ledger: &Ledger, id: NodeId) -> bool {
     ledger.removed_nodes.contains(&id) || ledger.node(id).is_some_and(|node| node.draining)
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_model::Snapshot;
+
+    use super::*;
+    use crate::{CollectionSpec, NodeSpec, Progress};
+
+    fn apply(ledger: &mut Ledger, command: Command) {
+        ledger.apply(Snapshot(ledger.position().0 + 1), &command).unwrap();
+    }
+
+    /// Node `n` is on machine `n % 3`.
+    fn add_nodes(ledger: &mut Ledger, ids: impl Iterator<Item = u32>) {
+        for id in ids {
+            let spec = NodeSpec { id: NodeId(id), machine: (id % 3).to_string(), ..NodeSpec::default() };
+            apply(ledger, Command::AddNodes(vec![spec]));
+            apply(ledger, Command::Register { node: NodeId(id), replaces: None, nonce: 0 });
+        }
+    }
+
+    fn cluster(nodes: u32) -> Ledger {
+        let mut ledger = Ledger::default();
+        add_nodes(&mut ledger, 1..=nodes);
+        let spec = CollectionSpec { name: "cases".into(), shards: Some(12), ..CollectionSpec::default() };
+        apply(&mut ledger, Command::CreateCollection { spec, seen: Snapshot(0) });
+        ledger
+    }
+
+    fn with(health: Health, nodes: &[u32]) -> impl Fn(NodeId) -> Health {
+        move |id| if nodes.contains(&id.0) { health } else { Health::Alive }
+    }
+
+    /// Plans and ends moves until none is wanted, and returns each node's count of replicas.
+    fn settle(ledger: &mut Ledger, health: impl Fn(NodeId) -> Health) -> Vec<usize> {
+        let ids: Vec<_> = ledger.nodes().map(|node| node.spec.id).collect();
+        for _ in 0..100 {
+            let commands = plan_moves(ledger, &health, 2);
+            if commands.is_empty() {
+                return ids.iter().map(|&id| ledger.shards_on(id).count()).collect();
+            }
+            assert!(commands.len() <= 2);
+            commands.into_iter().for_each(|command| apply(ledger, command));
+            for &node in ids.iter().filter(|&&id| health(id) == Health::Alive) {
+                let report = |(key, shard): (_, &std::sync::Arc<Shard>)| Progress {
+                    shard: key,
+                    since: shard.holder(node).unwrap().since,
+                    durable: ledger.position(),
+                };
+                let progress = ledger.shards_on(node).map(report).collect();
+                let incarnation = ledger.incarnation(node).unwrap();
+                apply(ledger, Command::Report { node, incarnation, progress, keep: Default::default() });
+            }
+        }
+        panic!("the moves never end");
+    }
+
+    #[test]
+    fn new_nodes_are_filled_without_crowding_a_machine() {
+        let mut ledger = cluster(3);
+        add_nodes(&mut ledger, 4..=5);
+        assert_eq!(settle(&mut ledger, |_| Health::Alive), [6, 6, 12, 6, 6]);
+    }
+
+    #[test]
+    fn replicas_leave_dead_and_draining_nodes_but_not_silent_ones() {
+        let mut ledger = cluster(6);
+        assert_eq!(settle(&mut ledger, with(Health::Silent, &[1])), [6; 6]);
+        apply(&mut ledger, Command::DrainNode { node: NodeId(2), draining: true });
+        assert_eq!(settle(&mut ledger, with(Health::Dead, &[1])), [0, 0, 6, 12, 12, 6]);
+    }
+
+    #[test]
+    fn nothing_moves_without_a_live_source() {
+        let mut ledger = cluster(3);
+        add_nodes(&mut ledger, 4..=6);
+        assert_eq!(plan_moves(&ledger, with(Health::Dead, &[1, 2, 3]), 2), []);
+    }
+
+    #[test]
+    fn a_move_to_a_dead_node_is_cancelled() {
+        let mut ledger = cluster(3);
+        add_nodes(&mut ledger, 4..=4);
+        let command = plan_moves(&ledger, |_| Health::Alive, 1).remove(0);
+        apply(&mut ledger, command);
+        assert!(matches!(plan_moves(&ledger, with(Health::Dead, &[4]), 1)[..], [Command::CancelMove { .. }]));
+    }
+
+    #[test]
+    fn a_vote_moves_to_a_machine_that_has_none() {
+        let (ledger, ids) = (cluster(6), |ids: &[u32]| ids.iter().copied().map(NodeId).collect());
+        assert_eq!(plan_voters(&ledger, with(Health::Dead, &[3]), &ids(&[1, 2, 3]), 3), ids(&[1, 2, 6]));
+        assert_eq!(
+            plan_voters(&ledger, with(Health::Dead, &[3, 4, 5, 6]), &ids(&[1, 2, 3]), 5),
+            ids(&[1, 2, 3])
+        );
+        assert_eq!(plan_voters(&ledger, |_| Health::Alive, &ids(&[1]), 3), ids(&[1]));
+    }
 }

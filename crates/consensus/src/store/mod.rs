@@ -199,3 +199,6 @@ fn load(disk: &dyn Disk) -> io::Result<Image> {
     }
     Ok(image)
 }
+
+#[cfg(test)]
+mod tests;

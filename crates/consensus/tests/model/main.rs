@@ -1,0 +1,111 @@
+//! An exhaustive check of voter recovery in small scopes, and that each of its rules is needed.
+
+mod world;
+
+use stateright::{Checker, Model};
+
+use world::Disk::{Empty, Old, Same};
+use world::{RECOVERS, Rule, SAFE, Scope};
+
+const ONE_OLD: Scope = Scope {
+    voters: 3,
+    restarts: &[(0, Old)],
+    candidates: &[0, 1, 2],
+    campaigns: 3,
+    rounds: &[],
+    without: None,
+};
+const TWO_OLD_IN_TURN: Scope = Scope { restarts: &[(0, Old), (0, Same), (1, Old)], campaigns: 2, ..ONE_OLD };
+const ALL_WIPED: Scope = Scope {
+    restarts: &[(0, Empty), (1, Empty), (2, Empty)],
+    campaigns: 2,
+    rounds: &[0b001, 0b010, 0b100, 0b011, 0b101, 0b110, 0b111],
+    ..ONE_OLD
+};
+/// One node's recovery is under way when another's disk goes back, and they hear node 4 only alone.
+const FIVE: Scope = Scope {
+    voters: 5,
+    restarts: &[(0, Same), (1, Old)],
+    candidates: &[3, 4],
+    campaigns: 2,
+    rounds: &[0b01111, 0b10000],
+    without: None,
+};
+
+fn check(scope: Scope) -> impl Checker<Scope> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let checker = scope.checker().threads(threads).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker
+}
+
+fn holds(scope: Scope) {
+    let checker = check(scope);
+    checker.assert_no_discovery(SAFE);
+    checker.assert_any_discovery(RECOVERS);
+}
+
+fn breaks(scope: Scope, rule: Rule) {
+    let path = check(Scope { without: Some(rule), ..scope }).assert_any_discovery(SAFE);
+    println!("without {rule:?}: {:?}", path.into_actions());
+}
+
+#[test]
+fn three_voters_survive_an_old_disk() {
+    holds(ONE_OLD);
+}
+
+#[test]
+fn three_voters_survive_old_disks_in_turn() {
+    holds(TWO_OLD_IN_TURN);
+}
+
+#[test]
+fn three_voters_never_fork_however_many_are_wiped() {
+    holds(ALL_WIPED);
+}
+
+#[test]
+fn five_voters_survive_an_old_disk_during_another_recovery() {
+    holds(FIVE);
+}
+
+#[test]
+fn a_bare_majority_is_not_enough_with_an_old_disk() {
+    breaks(ONE_OLD, Rule::DoubtOldDisks);
+}
+
+#[test]
+fn every_empty_disk_must_be_counted() {
+    breaks(ALL_WIPED, Rule::CountEmptyDisks);
+}
+
+#[test]
+fn the_founding_mark_is_needed() {
+    breaks(ALL_WIPED, Rule::FoundOnce);
+}
+
+#[test]
+fn an_era_must_be_reserved_before_it_is_used() {
+    breaks(FIVE, Rule::Reserve);
+}
+
+#[test]
+fn the_fence_is_needed() {
+    breaks(ONE_OLD, Rule::Fence);
+}
+
+#[test]
+fn logs_must_be_read_after_the_fence() {
+    breaks(FIVE, Rule::ReadLogsAfterFence);
+}
+
+#[test]
+fn no_vote_may_go_to_a_log_below_the_floor() {
+    breaks(ONE_OLD, Rule::VoteAboveFloor);
+}
+
+#[test]
+fn no_log_below_the_floor_may_campaign() {
+    breaks(ONE_OLD, Rule::CampaignAboveFloor);
+}
