@@ -55,7 +55,7 @@ impl Drop for Pool {
 impl Shared {
     fn work(&self) {
         while let Some(job) = self.next_ticket() {
-            // A bug must fail its own search, not take a thread from all others.
+            // Where a panic unwinds, the job's other threads must not answer without this slice.
             let turns_left = catch_unwind(AssertUnwindSafe(|| job.take_turn())).unwrap_or_else(|_| {
                 job.abandon();
                 0

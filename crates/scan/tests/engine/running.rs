@@ -104,7 +104,10 @@ async fn a_short_search_does_not_wait_for_a_long_one() {
     let (long, gate, long_reports) = start_blocked(&engine, case(&twin, 5, 2)).await;
     let (short, seen) = (case(&twin, 5, 1), Arc::new(AtomicU32::new(0)));
     let (reports, noted) = (long_reports.clone(), seen.clone());
-    let advisor = watcher(move |_| noted.swap(reports.load(SeqCst), SeqCst) == u32::MAX);
+    let advisor = watcher(move |_| {
+        noted.store(reports.load(SeqCst), SeqCst);
+        false
+    });
     let (answer, ()) =
         tokio::join!(biased; engine.search(short.view, short.query, advisor), async { drop(gate) });
     assert!(answer.is_ok() && long.await.unwrap());
@@ -144,6 +147,31 @@ async fn a_limit_of_none_still_counts_and_has_a_true_floor() {
     let answer =
         one_thread().search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await.unwrap();
     case.check_advised(&answer, "limit 0");
+}
+
+#[tokio::test]
+async fn a_damaged_vector_fails_the_search_that_reads_it() {
+    let mut twin = twin();
+    twin.shard.checkpoint().unwrap();
+    let (path, bytes) = twin.disk.files().into_iter().max_by_key(|file| file.1).unwrap();
+    let expected = case(&twin, DOCUMENTS, 2);
+    twin.disk.flip_bit(&path, bytes * 8 / 3);
+    twin.reopen();
+    let view = twin.shard.view(Snapshot(2));
+    let error = one_thread().search(view, expected.query, Arc::new(NoAdvice)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::CorruptData);
+}
+
+#[tokio::test]
+async fn a_panic_fails_its_own_search_alone() {
+    let case = case(&twin(), 5, 2);
+    let engine = Engine::with_settings(Settings { threads: 2, ..Settings::small() });
+    let search = |advisor: Arc<dyn Advisor>| engine.search(case.view.clone(), case.query.clone(), advisor);
+    for _ in 0..3 {
+        let advisor = watcher(|report| if report == 40 { panic!("planted") } else { false });
+        assert_eq!(search(advisor).await.unwrap_err().code, ErrorCode::Incomplete);
+    }
+    assert_eq!(search(Arc::new(NoAdvice)).await.unwrap(), case.unadvised());
 }
 
 #[tokio::test]
