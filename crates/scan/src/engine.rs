@@ -73,12 +73,12 @@ impl Engine {
         query: ShardQuery,
         advisor: Arc<dyn Advisor>,
     ) -> Result<ShardHits> {
-        let Ok(_place) = self.places.try_acquire() else {
+        let Ok(place) = self.places.clone().try_acquire_owned() else {
             let message = format!("{} searches are scanning on this node", self.settings.max_searches);
             return Err(Error::new(ErrorCode::Overloaded, message));
         };
         let (reply, answer) = oneshot::channel();
-        let job = Job::new(view, query, advisor, self.settings, reply);
+        let job = Job::new(view, query, advisor, self.settings, place, reply);
         match &self.pool {
             Some(pool) => pool.submit(job),
             None => run_inline(job).await,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tideline_index::{SegmentView, View};
 use tideline_model::{Advisor, Error, ErrorCode, RankKey, Ranking, Result, ShardHits, ShardQuery};
 use tideline_postings::{DocSet, Scorer};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::collector::Collector;
 use crate::plan::{Plan, Slice};
@@ -21,6 +21,8 @@ pub struct Job {
     view: View,
     advisor: Arc<dyn Advisor>,
     settings: Settings,
+    /// Held here and not by the caller, since a job that was given up still waits in the queue.
+    place: OwnedSemaphorePermit,
     reply: oneshot::Sender<Result<ShardHits>>,
     plan: OnceLock<Plan>,
     next_slice: AtomicUsize,
@@ -37,6 +39,7 @@ impl Job {
         query: ShardQuery,
         advisor: Arc<dyn Advisor>,
         settings: Settings,
+        place: OwnedSemaphorePermit,
         reply: oneshot::Sender<Result<ShardHits>>,
     ) -> Self {
         Self {
@@ -45,6 +48,7 @@ impl Job {
             view,
             advisor,
             settings,
+            place,
             reply,
             plan: OnceLock::new(),
             next_slice: AtomicUsize::new(0),
@@ -73,6 +77,7 @@ impl Job {
             let (hits, floor) = self.top.into_inner().finish(self.advisor.cutoff(), segments);
             ShardHits { hits, floor, count: self.query.count.then_some(self.matches.into_inner()) }
         });
+        drop(self.place);
         _ = self.reply.send(answer);
     }
 
