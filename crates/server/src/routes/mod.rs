@@ -11,7 +11,7 @@ use std::sync::Arc;
 use axum::http::{Method, Uri};
 use axum::routing::get;
 use axum::{Router, middleware};
-use tideline_api::{ErrorBody, nearest};
+use tideline_api::{Bounds, ErrorBody, nearest};
 use tideline_model::{Error, ErrorCode};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{OpenApi, ToSchema};
@@ -26,7 +26,7 @@ type Shared = axum::extract::State<Arc<App>>;
 
 /// Status 200 means complete and exact. Any other has an `ErrorBody` and no hits.
 #[derive(OpenApi)]
-#[openapi(info(title = "Tideline"), components(schemas(ErrorBody)))]
+#[openapi(info(title = "Tideline"), components(schemas(Bounds, ErrorBody)))]
 struct Description;
 
 pub fn router(app: Arc<App>) -> Router {
