@@ -50,6 +50,7 @@ impl Log {
     }
 
     async fn run(&self, errand: Errand, mut limit: Duration) -> Result<Option<Outcome>> {
+        self.require_a_log()?;
         let (began, is_read) = (Instant::now(), matches!(errand, Errand::Read));
         let (mut leaders, mut may_be_logged) = (self.context.hearsay.leader.subscribe(), false);
         let mut error = None;
@@ -97,6 +98,15 @@ impl Log {
             Ok(served) => served,
             Err(NoReply::NotSent) => Err(Unserved::NotLeading),
         }
+    }
+
+    /// Waiting can't mend this, so it must not pass for a quorum that will come back.
+    fn require_a_log(&self) -> Result<()> {
+        if self.voter.get().is_some_and(|voter| voter.has_lost_the_only_log()) {
+            let name = &self.context.config.me.name;
+            return Err(Error::corrupt(format!("the log of {name}, the only voter, is damaged or missing")));
+        }
+        Ok(())
     }
 
     fn no_quorum(&self) -> Error {

@@ -70,6 +70,14 @@ impl Voter {
         self.state.lock().recovering.clone()
     }
 
+    /// Whether this node founded the cluster alone and has lost its log. No peer can give it back.
+    pub fn has_lost_the_only_log(&self) -> bool {
+        let is_marked = self.state.lock().is_marked;
+        is_marked
+            && self.context.contacts().iter().eq([&self.context.me])
+            && !self.store.read(|image| image.whole)
+    }
+
     /// What keeps this node from voting.
     pub fn obstacle(&self) -> Option<String> {
         if let Some(failure) = self.store.failure() {
