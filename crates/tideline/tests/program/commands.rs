@@ -1,0 +1,82 @@
+//! Section 4 of the contract: what the commands leave behind, and how they end.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use tideline_client::Client;
+use tideline_corpus::Adversary;
+use tideline_launcher::{Listing, LocalNode, NodeFile};
+
+use crate::support::{PROGRAM, Record, eventually};
+
+/// Sends SIGTERM when dropped, and waits.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        let status = self.0.wait().unwrap();
+        assert!(status.success() || std::thread::panicking(), "{status}");
+    }
+}
+
+fn run(command: &mut Command) -> Running {
+    Running(command.env("TIDELINE_LOG", "off").stdout(Stdio::null()).spawn().unwrap())
+}
+
+async fn cluster_up(folder: &Path) -> (Running, Vec<LocalNode>) {
+    let launcher = run(Command::new(PROGRAM).args(["cluster", "up", "--nodes", "3", "--data"]).arg(folder));
+    let listing = eventually("cluster.json", || async { fs::read(folder.join("cluster.json")).ok() }).await;
+    (launcher, serde_json::from_slice::<Listing>(&listing).unwrap().nodes)
+}
+
+fn pid(node: &LocalNode) -> Pid {
+    Pid::from_raw(node.pid as i32).unwrap()
+}
+
+#[tokio::test]
+async fn cluster_up_lists_its_nodes_stops_them_and_brings_them_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (launcher, nodes) = cluster_up(folder.path()).await;
+    let clients: Vec<_> = nodes.iter().map(|node| Client::new(&node.url).unwrap()).collect();
+    let mut adversary = Adversary::new(31);
+    let mut record = Record::create(&clients[0], "cases", adversary.schema(), 2, 3).await;
+    record.write(&clients[1], &adversary.write()).await;
+
+    kill_process(pid(&nodes[0]), Signal::KILL).unwrap();
+    eventually("n1 to be reaped", || async { test_kill_process(pid(&nodes[0])).err() }).await;
+    fs::remove_dir_all(&nodes[0].data).unwrap();
+    let by_hand = run(Command::new(&nodes[0].command[0]).args(&nodes[0].command[1..]));
+    eventually("n1 to rejoin", || async { clients[0].ready().await.ok() }).await;
+    record.verify(&clients[0], &adversary.search()).await;
+
+    drop((by_hand, launcher));
+    assert!(nodes.iter().all(|node| test_kill_process(pid(node)).is_err()));
+    assert!(!folder.path().join("cluster.json").exists());
+
+    let (_launcher, again) = cluster_up(folder.path()).await;
+    assert!(again.iter().map(|node| &node.url).eq(nodes.iter().map(|node| &node.url)));
+    record.verify(&clients[2], &adversary.search()).await;
+}
+
+#[test]
+fn init_and_add_write_a_folder_for_each_host() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = |arguments: &[&str]| {
+        let mut command = Command::new(PROGRAM);
+        command.arg("cluster").args(arguments).arg("--folder").arg(folder.path()).output().unwrap().status
+    };
+    assert!(cluster(&["init", "a.example@east", "b.example@west", "c.example@north"]).success());
+    assert!(!cluster(&["init", "d.example"]).success(), "a cluster is founded once");
+    assert!(cluster(&["add", "a.example:7800@east"]).success());
+
+    let config = folder.path().join("n4/node.toml");
+    let NodeFile { node, seeds, .. } = NodeFile::load(&config).unwrap();
+    assert_eq!((&*node.peer_address, &*node.zone, seeds.len()), ("a.example:7801", "east", 3));
+
+    fs::write(&config, format!("lisen = 1\n{}", fs::read_to_string(&config).unwrap())).unwrap();
+    let refused = Command::new(PROGRAM).args(["node", "--config"]).arg(config).output().unwrap();
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("lisen"));
+}

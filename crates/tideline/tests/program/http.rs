@@ -1,0 +1,132 @@
+//! What surrounds the answers: cancellation, hang-ups, metrics, the description and shutdown.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tideline_client::{Client, Failure, SearchOptions};
+use tideline_corpus::Adversary;
+use tideline_model::{ErrorCode, Ranking, Search};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::support::{Record, Serve, cluster_of, eventually};
+
+async fn metric(client: &Client, name: &str) -> Option<f64> {
+    let page = client.metrics().await.unwrap();
+    page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+}
+
+async fn await_metric(client: &Client, name: &str, value: f64) {
+    eventually(name, || async { (metric(client, name).await == Some(value)).then_some(()) }).await;
+}
+
+#[tokio::test]
+async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
+    // n1 is the only voter, so with n2 paused a search gets its snapshot and then waits for shards.
+    let (_folder, cluster) = cluster_of(2).await;
+    let (client, mut adversary) = (cluster.client(0), Adversary::new(1));
+    let mut record = Record::create(&client, "cases", adversary.schema(), 4, 1).await;
+    record.write(&client, &adversary.write()).await;
+    let search = Search::top(10, Ranking::Listing);
+    record.verify(&client, &search).await;
+    cluster.pause(1);
+
+    let hasty = SearchOptions { timeout: Some(Duration::from_millis(500)), ..SearchOptions::default() };
+    let Err(Failure::Refused(late)) = client.search("cases", &search, &hasty).await else { panic!("served") };
+    assert!(late.code == ErrorCode::Incomplete && late.message.contains("deadline"), "{late:?}");
+    assert!(!late.shards.is_empty(), "{late:?}");
+
+    let named =
+        SearchOptions { timeout: Some(Duration::from_secs(600)), request_id: Some("r/1".into()), ..hasty };
+    let cancel = eventually("the search to begin", || async { client.cancel("r/1").await.ok() });
+    let (outcome, ()) = tokio::join!(client.search("cases", &search, &named), cancel);
+    let Err(Failure::Refused(cancelled)) = outcome else { panic!("served") };
+    assert!(
+        cancelled.code == ErrorCode::Incomplete && cancelled.message.contains("cancelled"),
+        "{cancelled:?}"
+    );
+
+    tokio::select! {
+        outcome = client.search("cases", &search, &named) => panic!("{outcome:?}"),
+        () = await_metric(&client, "tideline_searches_running", 1.0) => {}
+    }
+    await_metric(&client, "tideline_searches_running", 0.0).await;
+    cluster.resume(1);
+    record.verify(&client, &search).await;
+}
+
+#[tokio::test]
+async fn a_write_goes_on_to_its_end_when_its_client_hangs_up() {
+    let (_folder, cluster) = cluster_of(2).await;
+    let (client, mut adversary) = (cluster.client(0), Adversary::new(2));
+    let record = Record::create(&client, "cases", adversary.schema(), 1, 2).await;
+    record.verify(&client, &Search::top(10, Ranking::Listing)).await;
+    cluster.pause(1);
+    let impatient = client.clone().with_patience(Duration::from_secs(1));
+    let outcome = impatient.write("cases", &adversary.write(), None).await;
+    assert!(matches!(outcome, Err(Failure::NoAnswer(_))), "{outcome:?}");
+    cluster.resume(1);
+    let has_landed =
+        || async { (client.collection("cases").await.ok()?.snapshot > record.latest()).then_some(()) };
+    eventually("the write to be committed", has_landed).await;
+}
+
+#[tokio::test]
+async fn a_retryable_refusal_says_when_to_come_back() {
+    let (_folder, mut cluster) = cluster_of(2).await;
+    cluster.kill(0);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let response =
+        http.get(format!("{}/v1/collections", cluster.nodes()[1].url)).header("x-request-id", "mine");
+    let response = response.send().await.unwrap();
+    assert_eq!(response.status(), 503);
+    assert_eq!(response.headers()["retry-after"], "1");
+    assert_eq!(response.headers()["x-request-id"], "mine");
+    assert_eq!(cluster.client(1).cluster().await.unwrap().nodes.len(), 2, "the status needs no quorum");
+}
+
+#[tokio::test]
+async fn metrics_count_requests_by_route_and_refusals_by_code() {
+    let (_folder, serve) = Serve::fresh().await;
+    for name in ["a", "b"] {
+        let raw = serve.send(&format!("GET /v1/collections/{name}"), "").await;
+        assert!(raw.headers.contains_key("x-request-id"));
+    }
+    let route = r#"route="/v1/collections/{name}""#;
+    let errors = format!(r#"tideline_errors_total{{code="not_found",{route}}}"#);
+    let timed = format!(r#"tideline_request_duration_seconds_count{{method="GET",{route}}}"#);
+    assert_eq!(metric(&serve.client, &errors).await, Some(2.0));
+    assert_eq!(metric(&serve.client, &timed).await, Some(2.0));
+    assert!(metric(&serve.client, "process_cpu_seconds_total").await.is_some());
+}
+
+#[tokio::test]
+async fn the_description_defines_every_schema_that_it_names() {
+    let (_folder, serve) = Serve::fresh().await;
+    let description = serve.ok("GET /openapi.json", json!({})).await;
+    assert!(description["paths"]["/v1/collections/{name}/search"]["post"].is_object());
+    for reference in description.to_string().split("\"$ref\":\"#").skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(description.pointer(pointer).is_some(), "{pointer}");
+    }
+}
+
+#[tokio::test]
+async fn sigterm_closes_the_port_and_lets_a_running_request_finish() {
+    let (_folder, serve) = Serve::fresh().await;
+    serve.ok("PUT /v1/collections/cases", json!({})).await;
+    let (address, body) = (serve.url.trim_start_matches("http://"), r#"{"delete": ["a"]}"#);
+    let mut connection = TcpStream::connect(address).await.unwrap();
+    let head = format!("POST /v1/collections/cases/write HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
+    connection.write_all(head.as_bytes()).await.unwrap();
+    // That request, and the one for the metric.
+    await_metric(&serve.client, "tideline_requests_in_flight", 2.0).await;
+
+    serve.terminate();
+    eventually("the port to close", || async { TcpStream::connect(address).await.err() }).await;
+    connection.write_all(body.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    connection.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    assert!(serve.wait().success());
+}

@@ -1,0 +1,63 @@
+//! An answer depends on the request and the snapshot, not on shards or replicas.
+
+use tideline_corpus::{Adversary, Limits};
+use tideline_model::Search;
+
+use crate::support::{Record, Workload, cluster_of, insist};
+
+const LIMITS: Limits = Limits { ids: 1500, changes_per_write: 200, enormous_words: 2000 };
+
+#[tokio::test]
+async fn one_seven_and_sixty_four_shards_give_the_same_bits() {
+    let (_folder, cluster) = cluster_of(4).await;
+    let (clients, mut answers) = (cluster.clients(), Vec::new());
+    for shards in [1, 7, 64] {
+        let mut adversary = Adversary::with_limits(11, LIMITS);
+        let mut record =
+            Record::create(&clients[0], &format!("c{shards}"), adversary.schema(), shards, 3).await;
+        for client in clients.iter().cycle().take(12) {
+            record.write(client, &adversary.write()).await;
+        }
+        let (snapshot, mut asker, mut hits) = (Some(record.latest()), adversary.clone(), Vec::new());
+        let (name, options) = (record.name.clone(), Default::default());
+        let same_searches = async {
+            for client in clients.iter().cycle().take(40) {
+                let search = Search { snapshot, ..asker.search() };
+                hits.push(insist(|| client.search(&name, &search, &options)).await.unwrap().hits);
+            }
+        };
+        Workload { record: &mut record, adversary: &mut adversary, clients: &clients }
+            .during(same_searches)
+            .await;
+        answers.push(hits);
+    }
+    assert!(answers[0] == answers[1] && answers[0] == answers[2]);
+}
+
+/// Each node is dead in turn, and of a pair of replicas only the other can then have answered.
+/// A pair takes no writes while one is dead, so those go to a collection with three replicas.
+#[tokio::test]
+async fn every_replica_gives_the_same_bits() {
+    let (_folder, mut cluster) = cluster_of(3).await;
+    let mut adversary = Adversary::with_limits(12, LIMITS);
+    let mut pairs = Record::create(&cluster.client(0), "pairs", adversary.schema(), 7, 2).await;
+    let mut triples = Record::create(&cluster.client(0), "triples", adversary.schema(), 7, 3).await;
+    for dead in 0..3 {
+        for client in cluster.clients() {
+            pairs.write(&client, &adversary.write()).await;
+        }
+        cluster.kill(dead);
+        let (mut clients, mut asker) = (cluster.clients(), adversary.clone());
+        clients.remove(dead);
+        let search_pairs = async {
+            for client in clients.iter().cycle().take(30) {
+                pairs.verify(client, &asker.search()).await;
+            }
+        };
+        Workload { record: &mut triples, adversary: &mut adversary, clients: &clients }
+            .during(search_pairs)
+            .await;
+        cluster.restart(dead).unwrap();
+        cluster.wait_ready().await.unwrap();
+    }
+}

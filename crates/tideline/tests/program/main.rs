@@ -1,0 +1,10 @@
+//! The built program, seen from outside: real processes, sockets and disks.
+
+mod answers;
+mod bad_input;
+mod commands;
+mod durability;
+mod http;
+mod layouts;
+mod membership;
+mod support;

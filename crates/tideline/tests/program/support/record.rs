@@ -1,0 +1,139 @@
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tideline_client::{Client, CollectionSettings, Failure, SearchOptions};
+use tideline_corpus::Adversary;
+use tideline_model::{Answer, Document, Hit, Include, Schema, Search, Snapshot, Write, highlights};
+use tideline_reference::History;
+
+use super::insist;
+
+/// One collection's acknowledged writes, to hold answers against.
+pub struct Record {
+    pub name: String,
+    schema: Schema,
+    history: History,
+    /// The creation, then each write.
+    pub snapshots: Vec<Snapshot>,
+}
+
+impl Record {
+    pub async fn create(client: &Client, name: &str, schema: &Schema, shards: u32, replicas: u32) -> Self {
+        let settings = CollectionSettings::new(schema.clone(), Some(shards), Some(replicas));
+        let created = insist(|| client.create_collection(name, &settings)).await.unwrap().snapshot;
+        Self {
+            name: name.to_owned(),
+            schema: schema.clone(),
+            history: History::default(),
+            snapshots: vec![created],
+        }
+    }
+
+    pub fn latest(&self) -> Snapshot {
+        *self.snapshots.last().unwrap()
+    }
+
+    /// After a failure, the next call must be for the same write, since it gets the same key.
+    pub async fn try_write(&mut self, client: &Client, write: &Write) -> Result<(), Failure> {
+        self.acknowledge(client.write(&self.name, write, Some(&self.next_key())).await?, write);
+        Ok(())
+    }
+
+    pub async fn write(&mut self, client: &Client, write: &Write) {
+        let key = self.next_key();
+        self.acknowledge(insist(|| client.write(&self.name, write, Some(&key))).await.unwrap(), write);
+    }
+
+    fn next_key(&self) -> String {
+        format!("write-{}", self.snapshots.len())
+    }
+
+    fn acknowledge(&mut self, number: Snapshot, write: &Write) {
+        assert!(number > self.latest(), "write numbers rise");
+        self.history.apply(number, &self.schema.admit_write(write.clone()).unwrap());
+        self.snapshots.push(number);
+    }
+
+    /// Searches, and requires the reference's answer. No write may be in doubt.
+    pub async fn verify(&self, client: &Client, search: &Search) -> Answer {
+        let answer = ask(client, &self.name, search).await.unwrap();
+        self.check(search, &answer, self.latest());
+        answer
+    }
+
+    /// `owed` is the last write that was acknowledged before the search began.
+    pub fn check(&self, search: &Search, answer: &Answer, owed: Snapshot) {
+        let fits = search.snapshot.map_or(answer.snapshot >= owed, |asked| answer.snapshot == asked);
+        assert!(fits, "got snapshot {} after write {owed}, for {search:?}", answer.snapshot);
+        let search = self.schema.admit_search(search.clone()).unwrap();
+        let expected = self.history.search(&search, answer.snapshot);
+        let keys: Vec<_> = answer.hits.iter().map(|hit| hit.key.clone()).collect();
+        assert_eq!(keys, expected.hits, "{} at {}: {search:?}", self.name, answer.snapshot);
+        assert_eq!(answer.count, search.count.then_some(expected.count), "{search:?}");
+        for hit in &answer.hits {
+            check_content(hit, self.document(hit.key.id.as_str(), answer.snapshot).unwrap(), &search);
+        }
+    }
+
+    pub fn document(&self, id: &str, snapshot: Snapshot) -> Option<&Document> {
+        self.history.document(&id.into(), snapshot)
+    }
+}
+
+async fn ask(client: &Client, collection: &str, search: &Search) -> Result<Answer, Failure> {
+    let options = SearchOptions::default();
+    insist(|| client.search(collection, search, &options)).await
+}
+
+fn check_content(hit: &Hit, stored: &Document, search: &Search) {
+    let Include { text, attributes, vector, .. } = search.include;
+    let got = hit.document.clone().unwrap_or_default();
+    assert_eq!(got.text, if text { &*stored.text } else { "" });
+    assert_eq!(got.attributes, if attributes { stored.attributes.clone() } else { Default::default() });
+    assert_eq!(got.vector.as_ref(), stored.vector.as_ref().filter(|_| vector));
+    let spans = if search.include.highlights { highlights(&stored.text, search) } else { Vec::new() };
+    assert_eq!(hit.highlights, spans);
+}
+
+/// One writer and one searcher at once, each going round the given nodes.
+pub struct Workload<'a> {
+    pub record: &'a mut Record,
+    pub adversary: &'a mut Adversary,
+    pub clients: &'a [Client],
+}
+
+impl Workload<'_> {
+    const MIN_SEARCHES: usize = 40;
+
+    /// Runs until `events` is over, and then checks every answer.
+    pub async fn during(self, events: impl Future<Output = ()>) {
+        let Self { record, adversary, clients } = self;
+        let (name, mut asker) = (record.name.clone(), adversary.clone());
+        let (events_over, searches_over) = (AtomicBool::new(false), AtomicBool::new(false));
+        let acknowledged = Mutex::new(record.latest());
+        let writer = async {
+            for client in clients.iter().cycle().take_while(|_| !searches_over.load(Ordering::Relaxed)) {
+                record.write(client, &adversary.write()).await;
+                *acknowledged.lock().unwrap() = record.latest();
+            }
+        };
+        let searcher = async {
+            let mut served = Vec::new();
+            while served.len() < Self::MIN_SEARCHES || !events_over.load(Ordering::Relaxed) {
+                let (search, owed) = (asker.search(), *acknowledged.lock().unwrap());
+                let answer = ask(&clients[served.len() % clients.len()], &name, &search).await.unwrap();
+                served.push((search, answer, owed));
+            }
+            searches_over.store(true, Ordering::Relaxed);
+            served
+        };
+        let events = async {
+            events.await;
+            events_over.store(true, Ordering::Relaxed);
+        };
+        let ((), served, ()) = tokio::join!(writer, searcher, events);
+        for (search, answer, owed) in served {
+            record.check(&search, &answer, owed);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use reqwest::header::HeaderMap;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tideline_client::Client;
+
+use super::{PROGRAM, insist};
+
+/// A `tideline serve` process. Dropping it is SIGKILL.
+pub struct Serve {
+    child: Child,
+    pub url: String,
+    pub client: Client,
+}
+
+/// A response as it came.
+pub struct Raw {
+    pub status: u16,
+    pub headers: HeaderMap,
+    /// Null if it is not JSON.
+    pub body: Value,
+}
+
+impl Serve {
+    /// The process comes last, so that `let (_folder, serve)` drops it first.
+    pub async fn fresh() -> (TempDir, Self) {
+        let folder = tempfile::tempdir().unwrap();
+        let serve = Self::spawn(folder.path(), &[]);
+        insist(|| serve.client.ready()).await.unwrap();
+        (folder, serve)
+    }
+
+    /// Returns once it listens, which is before it is ready.
+    pub fn spawn(data: &Path, flags: &[&str]) -> Self {
+        let mut command = Command::new(PROGRAM);
+        command.args(["serve", "--listen", "127.0.0.1:0", "--threads", "2", "--data"]).arg(data).args(flags);
+        let mut child = command.env("TIDELINE_LOG", "off").stdout(Stdio::piped()).spawn().unwrap();
+        let banner =
+            BufReader::new(child.stdout.as_mut().unwrap()).lines().next().expect("a banner").unwrap();
+        let url = banner.split([' ', ',']).find(|word| word.starts_with("http://")).unwrap().to_owned();
+        Self { child, client: Client::new(&url).unwrap(), url }
+    }
+
+    pub fn terminate(&self) {
+        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+    }
+
+    pub fn wait(mut self) -> ExitStatus {
+        self.child.wait().unwrap()
+    }
+
+    /// `request` is a method and a path, such as `GET /livez`.
+    pub async fn send(&self, request: &str, body: impl Into<reqwest::Body>) -> Raw {
+        let (method, path) = request.split_once(' ').unwrap();
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = http.request(method.parse().unwrap(), format!("{}{path}", self.url));
+        let response = request.body(body).send().await.unwrap();
+        let (status, headers) = (response.status().as_u16(), response.headers().clone());
+        Raw { status, headers, body: response.json().await.unwrap_or_default() }
+    }
+
+    /// The body of a request that must succeed.
+    pub async fn ok(&self, request: &str, body: Value) -> Value {
+        let Raw { status, body, .. } = self.send(request, body.to_string()).await;
+        assert_eq!(status, 200, "{request}: {body}");
+        body
+    }
+}
+
+impl Drop for Serve {
+    fn drop(&mut self) {
+        self.child.kill().unwrap();
+        self.child.wait().unwrap();
+    }
+}
