@@ -1,0 +1,34 @@
+//! Runs both commands as a user would. Nothing here depends on how fast the machine is.
+
+use std::path::Path;
+
+use tideline_launcher::LocalCluster;
+use tokio::process::Command;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tideline");
+
+/// Whether it succeeded, and all that it printed.
+async fn run(arguments: &str) -> (bool, String) {
+    let output = Command::new(PROGRAM).args(arguments.split(' ')).output().await.unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[tokio::test]
+async fn the_demo_verifies_its_three_searches() {
+    let (succeeded, printed) = run("demo --documents 3000 --exit").await;
+    assert!(succeeded, "{printed}");
+    assert_eq!(printed.matches("hits equal one machine's").count(), 3, "{printed}");
+}
+
+#[tokio::test]
+async fn bench_accepts_a_corpus_loaded_in_slices_only_once_it_is_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::start(Path::new(PROGRAM), folder.path(), 1).await.unwrap();
+    let bench = format!("bench --url {} --documents 2000 --dimensions 16 --words 20", cluster.nodes()[0].url);
+    for (slice, verdict) in [("0/2", "WRONG ANSWER"), ("1/2", "answers checked against the reference")] {
+        let (succeeded, printed) = run(&format!("{bench} --load-only {slice}")).await;
+        assert!(succeeded, "{printed}");
+        let (_, printed) = run(&format!("{bench} --skip-load --rate 20 --seconds 2 --class-ms 0")).await;
+        assert!(printed.contains(verdict), "{printed}");
+    }
+}
