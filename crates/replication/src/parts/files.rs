@@ -228,3 +228,6 @@ fn scan(file: u64, content: &[u8]) -> Vec<(Digest, Entry)> {
     }
     entries
 }
+
+#[cfg(test)]
+mod tests;

@@ -20,7 +20,6 @@ impl Follower {
     /// the new are all here and checked. Fails with `corrupt_data` only if no peer has one.
     pub(super) async fn copy(&mut self, goal: &Goal, through: Snapshot) -> Result<Arc<Index>> {
         let node = self.node.clone();
-        // Any peer will do, and the last one may be the one with the bad file.
         self.supplier = None;
         let _turn = node.turns.copies.acquire().await.expect("turns are never closed");
         let (peer, listing) = self.find_checkpoint(goal, through).await?;
@@ -28,8 +27,14 @@ impl Follower {
         self.close().await;
         let held_up =
             |error: Error| Error::new(ErrorCode::ShardRejoining, format!("copying node {peer}: {error}"));
-        self.import(peer, listing).await.map_err(held_up)?;
+        if let Err(error) = self.import(peer, listing).await {
+            let got_nothing = matches!(self.replica.phase(), Phase::Copying { copied_bytes: 0, .. });
+            self.rotation += usize::from(got_nothing || error.code == ErrorCode::CorruptData);
+            return Err(held_up(error));
+        }
         self.replica.state.send_modify(|state| (state.phase, state.is_damaged) = (Phase::Rejoining, false));
+        // Should this copy prove to be wrong, the next comes from another peer.
+        self.rotation += 1;
         self.open(goal).await?.ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))
     }
 

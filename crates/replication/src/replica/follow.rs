@@ -29,12 +29,17 @@ pub(super) struct Follower {
     pub replica: Arc<Replica>,
     /// The peer that last had a part. It is asked first.
     pub supplier: Option<NodeId>,
+    /// Which peer is asked first. It starts out the same after a restart, and changes only when that
+    /// peer is no good, because a copy can resume only from the files that it began with.
+    pub rotation: usize,
     /// Attempts in a row that have failed.
     pub failures: u32,
 }
 
 pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
-    let follower = Follower { node: node.clone(), replica: replica.clone(), supplier: None, failures: 0 };
+    let rotation = replica.key.shard.0 as usize;
+    let follower =
+        Follower { node: node.clone(), replica: replica.clone(), supplier: None, rotation, failures: 0 };
     let upkeep = [
         tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
         tokio::spawn(node.clone().keep_merging(replica.clone())),
@@ -196,11 +201,11 @@ impl Follower {
         self.failures = self.failures.saturating_add(1);
     }
 
-    /// The shard's other holders, the likeliest to answer first, in another order each time.
+    /// The shard's other holders, the likeliest to answer first.
     pub(super) fn peers(&self, goal: &Goal) -> Vec<NodeId> {
         let holders = goal.shard.holders().map(|holder| holder.node);
         let mut peers: Vec<NodeId> = holders.filter(|&node| node != self.replica.me).collect();
-        let start = self.node.host.random() as usize % peers.len().max(1);
+        let start = self.rotation % peers.len().max(1);
         peers.rotate_left(start);
         peers.sort_by_key(|&peer| (!self.node.log.seems_alive(peer), Some(peer) != self.supplier));
         peers

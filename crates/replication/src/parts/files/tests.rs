@@ -1,0 +1,65 @@
+use bytes::Bytes;
+use tideline_host::{Fault, MemoryDisk};
+
+use super::*;
+
+const PART_BYTES: usize = 100;
+const RECORD_BYTES: u64 = (HEADER_BYTES + PART_BYTES) as u64;
+
+/// The empty ledger has not heard of collection 1, so it keeps those parts; collection 0 is gone.
+fn part(fill: u8, collection: u64) -> (Part, Lease) {
+    let bytes = Bytes::from(vec![fill; PART_BYTES]);
+    let shard = ShardKey { collection: CollectionId(collection), shard: ShardId(0) };
+    (Part { shard, name: Digest::of(&bytes), bytes }, Lease::Until(Snapshot(9)))
+}
+
+fn open(disk: &MemoryDisk) -> PartFiles {
+    PartFiles::open(Arc::new(disk.clone()), 4 * RECORD_BYTES).unwrap()
+}
+
+fn readable(files: &PartFiles) -> Vec<u8> {
+    (0..10).filter(|&fill| files.read(part(fill, 1).0.name).is_some()).collect()
+}
+
+#[test]
+fn a_flipped_bit_costs_one_record() {
+    let disk = MemoryDisk::default();
+    open(&disk).append(&[part(0, 1), part(1, 1), part(2, 1)]).unwrap();
+    for bit in 8 * RECORD_BYTES..16 * RECORD_BYTES {
+        let damaged = disk.copy();
+        damaged.flip_bit(&path_of(1), bit);
+        assert_eq!(readable(&open(&damaged)), [0, 2], "bit {bit}");
+    }
+}
+
+#[test]
+fn what_was_confirmed_survives_failures_before_and_after_it() {
+    for fault in [Fault::Full, Fault::FailingSync] {
+        let disk = MemoryDisk::default();
+        let files = open(&disk);
+        files.append(&[part(0, 1)]).unwrap();
+        disk.set_fault(fault);
+        files.append(&[part(1, 1)]).unwrap_err();
+        disk.set_fault(Fault::None);
+        files.append(&[part(2, 1)]).unwrap();
+        assert_eq!(readable(&files), [0, 2]);
+        for seed in 0..20 {
+            let survivors = readable(&open(&disk.after_power_loss(seed)));
+            assert!(survivors.contains(&0) && survivors.contains(&2));
+        }
+    }
+}
+
+#[test]
+fn one_needed_part_does_not_pin_a_file_nor_is_it_lost_on_the_way_out() {
+    for steps in 0..10 {
+        let disk = MemoryDisk::default();
+        let files = open(&disk);
+        files.append(&(0..8).map(|fill| part(fill, u64::from(fill == 3))).collect::<Vec<_>>()).unwrap();
+        disk.set_fault(Fault::StopAfter(steps));
+        if (0..2).all(|_| files.collect(&Ledger::default()).is_ok()) {
+            assert_eq!((readable(&files), files.bytes()), (vec![3], RECORD_BYTES));
+        }
+        assert!(readable(&open(&disk.after_power_loss(steps))).contains(&3));
+    }
+}
