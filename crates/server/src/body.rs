@@ -18,15 +18,37 @@ const DISCARD_WITHIN: Duration = Duration::from_secs(10);
 /// Up to here, reading or writing JSON takes less than a hand-over to another thread is worth.
 const INLINE_BYTES: usize = 32 << 10;
 
-/// How many bytes of bodies may be in the node at once.
-pub struct Budget(Arc<Semaphore>);
+const BUDGET_BYTES: usize = 1 << 30;
+/// A guess may exceed the whole budget, yet every legal body must get in. Two as heavy as this
+/// don't fit at once, and one leaves room for ordinary requests.
+const MAX_SHARE_BYTES: usize = BUDGET_BYTES / 4 * 3;
+
+/// The memory for bodies, and for what is parsed from them, which can be 40 times as much.
+pub struct Budget {
+    free: Arc<Semaphore>,
+    /// Guesses what a chunk of JSON will come to. `journal/http-api.md` has the measurements.
+    weigh: fn(&[u8]) -> usize,
+}
 
 /// A body's part of the budget. Hold it for as long as anything made from the body lives.
 pub type Share = OwnedSemaphorePermit;
 
 impl Budget {
-    pub fn new(bytes: usize) -> Self {
-        Self(Arc::new(Semaphore::new(bytes)))
+    /// Text and vectors stay about their size. Many tiny strings and objects don't.
+    pub fn for_writes() -> Self {
+        Self::new(|json| {
+            let count = |wanted| json.iter().filter(|&&byte| byte == wanted).count();
+            2 * json.len() + 64 * count(b'"') + 256 * count(b'{')
+        })
+    }
+
+    /// Here text too is taken apart, into terms and expressions.
+    pub fn for_searches_and_settings() -> Self {
+        Self::new(|json| 40 * json.len())
+    }
+
+    fn new(weigh: fn(&[u8]) -> usize) -> Self {
+        Self { free: Arc::new(Semaphore::new(BUDGET_BYTES)), weigh }
     }
 
     pub async fn read<T: Send + 'static>(
@@ -58,7 +80,7 @@ impl Budget {
                 let message = format!("body: larger than {} MiB", MAX_BODY_BYTES >> 20);
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
-            share.merge(self.charge(chunk.len())?);
+            share.merge(self.charge((self.weigh)(&chunk).min(MAX_SHARE_BYTES - share.num_permits()))?);
             bytes.extend_from_slice(&chunk);
         }
         Ok((bytes, share))
@@ -66,7 +88,7 @@ impl Budget {
 
     fn charge(&self, bytes: usize) -> Result<Share> {
         let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many request bodies");
-        self.0.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
+        self.free.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
     }
 }
 
@@ -89,12 +111,13 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_spent_budget_refuses_until_a_share_comes_back() {
-        let budget = Budget::new(100);
-        let held = budget.receive(Body::from(vec![b' '; 60])).await.unwrap();
-        let refused = budget.receive(Body::from(vec![b' '; 60])).await.unwrap_err();
-        assert_eq!(refused.code, ErrorCode::Overloaded);
+    async fn a_heavy_body_keeps_out_other_heavy_ones_but_not_light_ones() {
+        let budget = Budget::new(|json| json.len() << 20);
+        let receive = |bytes| budget.receive(Body::from(vec![b' '; bytes]));
+        let held = receive(5000).await.unwrap();
+        assert_eq!(receive(5000).await.unwrap_err().code, ErrorCode::Overloaded);
+        assert_eq!(receive(10).await.unwrap().0.len(), 10);
         drop(held);
-        assert_eq!(budget.receive(Body::from(vec![b' '; 100])).await.unwrap().0.len(), 100);
+        assert_eq!(receive(5000).await.unwrap().0.len(), 5000);
     }
 }

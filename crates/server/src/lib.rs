@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::serve::ListenerExt;
-use tideline_api::MAX_BODY_BYTES;
 use tideline_node::Node;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
@@ -24,8 +23,6 @@ use crate::metrics::Metrics;
 /// Connections that may wait to be accepted. Beyond it, a client loses a second to a resent SYN.
 const BACKLOG: u32 = 4096;
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
-const WRITE_BUDGET_BYTES: usize = 8 * MAX_BODY_BYTES;
-const OTHER_BUDGET_BYTES: usize = 2 * MAX_BODY_BYTES;
 
 /// What all handlers share.
 struct App {
@@ -49,7 +46,7 @@ pub async fn bind(address: &str) -> io::Result<TcpListener> {
 
 /// Answers until `stop` ends. Then it closes the port and lets running requests finish, for a while.
 pub async fn serve(listener: TcpListener, name: String, node: Arc<Node>, stop: impl Future<Output = ()>) {
-    let (write_bodies, other_bodies) = (Budget::new(WRITE_BUDGET_BYTES), Budget::new(OTHER_BUDGET_BYTES));
+    let (write_bodies, other_bodies) = (Budget::for_writes(), Budget::for_searches_and_settings());
     let writes = TaskTracker::new();
     let app = App { name, node, metrics: Metrics::new(), write_bodies, other_bodies, writes: writes.clone() };
     let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
