@@ -71,6 +71,10 @@ impl Hearsay {
         self.advised_at.lock().filter(|at| at.elapsed() < age).and_then(|_| self.advice())
     }
 
+    pub fn seems_alive(&self, node: NodeId) -> bool {
+        self.advice.borrow().as_ref().is_none_or(|advice| advice.health(node) == Health::Alive)
+    }
+
     pub fn hear_of_leader(&self, leader: Leader) {
         self.leader.send_if_modified(|known| {
             let is_newer = *known < Some(leader);

@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use crate::Log;
-use crate::advice::CUT_OFF_AFTER;
+use crate::advice::{CUT_OFF_AFTER, Leader};
 use crate::message::{Errand, Request, Served, Unserved};
 
 /// No attempt begins later than this, which is long enough for an election.
@@ -92,7 +92,14 @@ impl Log {
         if leader == self.context.me {
             return timeout(limit, self.serve(errand, position)).await.unwrap_or(Err(Unserved::Unsure));
         }
-        match self.context.ask(leader, Request::Lead { errand, position }, limit).await {
+        let reply = self
+            .context
+            .ask::<(Served, Option<Leader>)>(leader, Request::Lead { errand, position }, limit)
+            .await;
+        if let Ok((_, Some(latest))) = reply {
+            self.context.hearsay.hear_of_leader(latest);
+        }
+        match reply.map(|(served, _)| served) {
             // The network may deliver a request twice, so one refusal says nothing of the other copy.
             Ok(Err(Unserved::NotLeading)) | Err(NoReply::Lost) => Err(Unserved::Unsure),
             Ok(served) => served,

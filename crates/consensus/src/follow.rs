@@ -82,21 +82,20 @@ impl Follower {
         if leader == Some(*me) && hearsay.recent_advice(SOURCE_PATIENCE).is_some() {
             return None;
         }
-        let mut sources = match (leader, hearsay.advice()) {
-            (Some(leader), Some(advice)) => {
-                let voters = advice.membership.voter_ids().collect();
-                let nodes: Vec<_> = feed.ledger().nodes().map(|node| node.spec.id).collect();
-                let mut path = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
-                path.retain(|node| !advice.missing.contains_key(node));
-                path
-            }
-            _ => Vec::from_iter(leader),
-        };
+        let mut sources = Vec::from_iter(leader);
+        if let (Some(leader), Some(advice)) = (leader, hearsay.advice()) {
+            let voters = advice.membership.voter_ids().collect();
+            let nodes: Vec<_> = feed.ledger().nodes().map(|node| node.spec.id).collect();
+            sources = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
+            // When advice stops, the leader is the likeliest cause, and the worst node to crowd.
+            let is_child = sources.len() == 1;
+            sources.retain(|&node| hearsay.seems_alive(node) && (is_child || node != leader));
+        }
         let mut others =
             Vec::from_iter(self.context.contacts().into_iter().filter(|id| !sources.contains(id)));
-        // Nodes that know nothing yet spread over the seeds.
         let turn = me.0 as usize % others.len().max(1);
         others.rotate_left(turn);
+        others.sort_by_key(|&node| (Some(node) == leader, !hearsay.seems_alive(node)));
         sources.extend(others);
         sources.retain(|source| source != me);
         sources.get(self.failures % sources.len().max(1)).copied()

@@ -87,7 +87,7 @@ impl Log {
     }
 
     pub fn seems_alive(&self, node: NodeId) -> bool {
-        self.context.hearsay.advice.borrow().as_ref().is_none_or(|advice| !advice.missing.contains_key(&node))
+        self.context.hearsay.seems_alive(node)
     }
 
     pub fn status(&self) -> Status {
@@ -114,7 +114,9 @@ impl Log {
         let reply = async {
             match request {
                 Request::Follow(follow) => Some(encode(&follow::answer(&self.context, from, follow).await)),
-                Request::Lead { errand, position } => Some(encode(&self.serve(errand, position).await)),
+                Request::Lead { errand, position } => {
+                    Some(encode(&(self.serve(errand, position).await, self.context.hearsay.leader())))
+                }
                 Request::Recover(ask) => Some(encode(&self.voter.get()?.answer(ask).await?)),
                 Request::Raft(request) => self.voter.get()?.handle(request).await,
             }

@@ -20,7 +20,7 @@ use crate::types::{LogId, Membership, Types, Vote};
 pub enum Request {
     /// [`Followed`], once there is news or a while has passed.
     Follow(Follow),
-    /// [`Served`].
+    /// [`Served`], and the latest leader that the node knows of.
     Lead { errand: Errand, position: Snapshot },
     /// [`Surveyed`].
     Recover(Ask),

@@ -115,7 +115,9 @@ impl Voter {
                 }
                 self.stop_raft(raft).await;
             }
+            // Whatever stopped Raft, only a survey may decide that it stays stopped.
             sleep(BEAT).await;
+            self.summons.notify_one();
         }
     }
 
@@ -144,25 +146,25 @@ impl Voter {
 
     /// Passes on who leads, until Raft fails or this node is no longer a member.
     async fn watch(&self, raft: &Raft) {
-        let (hearsay, mut changes, mut member_at) =
-            (&self.context.hearsay, raft.server_metrics(), Instant::now());
-        // Advice lags, and may be from just before this node was added.
-        while member_at.elapsed() < CUT_OFF_AFTER {
+        let (hearsay, mut changes, mut outside_since) = (&self.context.hearsay, raft.server_metrics(), None);
+        loop {
             let RaftMetrics { vote, membership_config, .. } = metrics(raft);
             self.context.meet(&membership_config);
             if vote.committed {
                 hearsay.hear_of_leader(Leader { term: vote.leader_id.term, node: vote.leader_id.node_id });
             }
+            // Advice lags, and may be from just before this node was added.
             let advice = hearsay.recent_advice(CUT_OFF_AFTER);
-            if advice.is_none_or(|advice| members(&advice.membership).contains(&self.context.me)) {
-                member_at = Instant::now();
+            let is_outside =
+                advice.is_some_and(|advice| !members(&advice.membership).contains(&self.context.me));
+            outside_since = is_outside.then(|| outside_since.unwrap_or_else(Instant::now));
+            if outside_since.is_some_and(|since| since.elapsed() > CUT_OFF_AFTER) {
+                return tracing::info!("no longer a voter");
             }
             if let Ok(Err(_)) = timeout(BEAT, changes.changed()).await {
-                tracing::error!(state = ?metrics(raft).running_state, "Raft has stopped, and will start again");
-                return self.summons.notify_one();
+                return tracing::error!(state = ?metrics(raft).running_state, "Raft has stopped");
             }
         }
-        tracing::info!("no longer a voter");
     }
 
     async fn reach_floor(self: &Arc<Self>, raft: &Raft) {
