@@ -1,0 +1,80 @@
+# The search protocol
+
+The aim was the plain scheme, in which the coordinator streams its k-th best back, in a shape that can
+later reach 400 nodes at 10 ms of coordinator CPU a search. The argument for safety is in
+[docs/safety/searches.md](../docs/safety/searches.md).
+
+## What a shard counts
+
+The design had each shard end with "the number of hits that I sent". On paper that fails once any
+frame can be repeated. A repeated request that arrives after its scan has ended runs again under the
+same attempt id, hears other cutoffs and sends other hits. A hit from one run can then make up the
+count for a hit lost from the other.
+
+Remembering finished attempts would stop that only until the node restarts or the memory expires.
+Instead the count is of *candidates at or before the floor*, and the coordinator counts distinct keys
+up to the floor. That set is a fact about the snapshot, whichever run or replica sent its members. So
+frames need no sequence numbers, a node keeps nothing about an attempt that is over, and a hit that was
+reported early is not sent again at the end.
+
+## How much to report while scanning
+
+The literal scheme reports every candidate that beats the cutoff. But before the first cutoff arrives
+everything beats it. Ids are hashed to shards, so the coordinator learns almost as much from each
+shard's best 1.5 k / shards + 1. This only paces the reports: the rest are sent at the end if the cutoff
+hasn't ruled them out by then.
+
+Both were run on the production state machines, with no network: 400 shards on 400 nodes, 10,000
+uniform scores each, all scanning in step, one run each. The other variant is `reports: goal.k` in
+`Ranker::new`. Hits that reached the coordinator:
+
+| a cutoff's delay, in scans | k = 10: all | the best few | k = 10,000: all | the best few |
+|---|---|---|---|---|
+| 0 | 4,233 | 1,021 | 187,930 | 59,367 |
+| 1/16 | 6,200 | 1,506 | 310,097 | 59,384 |
+| 1/4 | 10,195 | 2,093 | 1,044,141 | 59,385 |
+| 3/4 | 12,309 | 2,518 | 2,058,630 | 132,417 |
+| 1 | 13,890 | 5,165 | 4,000,000 | 4,000,000 |
+
+With no protocol at all it would be 4,000 and 4,000,000. So at k = 10 the literal scheme sends *more*
+than no sharing, even with no delay, and ours does when the cutoff comes too late. At k = 10,000 we are
+three times over the target of 20,000, and a cutoff that misses the end of the scan saves nothing. Both
+are for quotas and prediction to fix.
+
+Decoding and ranking took the coordinator 1.9 to 2.8 ms at k = 10, and 22 ms at k = 10,000 with no delay
+(wall time on a busy machine; sending and the network are not in it).
+
+Neither end uses a timer for advice. A shard reports when 1/32, 1/16, ... 1/2 of its scan is done. The
+coordinator sends a cutoff once more than k/2 new hits have beaten the last one, and more than one for
+every four nodes. That came to about 3 cutoffs a node at k = 10 and 8 at k = 10,000, however long the
+scan lasts.
+
+## Telling a long scan from a dead node
+
+A timeout on the answer can't do it: an export may scan for seconds. The coordinator probes a node that
+has been quiet for 100 ms, and the node answers at once, beside the scan, with the shards that it is
+still working on. That one reply also finds lost requests and lost endings, and the probe renews a
+lease, so a scan whose coordinator died stops after 2.4 s. A search that takes under 100 ms sends none.
+
+After 400 ms of silence the shards go to another replica. A fixed limit would go round the replicas for
+ever on a slow network, so it doubles each time a replica is tried again, four times at most. Time is
+counted in ticks, so a coordinator that was paused doesn't wake up and blame everyone.
+
+A silent node is avoided until it answers a probe that no search waits for. Forgetting the suspicion
+after a while would be simpler, but then some searches would pay the 400 ms again for as long as the
+node is down. These numbers are reasoned, not tuned.
+
+Statistics and documents travel as frames through the same machinery, not as calls. They get failover
+for nothing, and the design's measurement of 95 µs for a stream against 6 µs for a batched frame rules
+out a call for each of 400 nodes.
+
+## The model check
+
+Switches in the proof would put test code in the one function that should have none. A rule is taken
+out by rewriting each ending on its way in, to say what that rule wants to hear. Each of the seven cases
+gives a wrong answer within 11 steps. The shortest for the hit count needs no loss at all: an ending
+that overtakes a report is enough.
+
+Two shards of two documents with any one fault make 99,757 states. Two faults were the first plan, and
+did not finish in three minutes; that check is kept as an ignored test. The check and the hostile channel
+found no bug in the protocol.
