@@ -87,6 +87,7 @@ impl<J: Job> Desk<J> {
         self.leases.is_empty()
     }
 
+    /// For a driver that runs the jobs itself, step by step.
     pub fn jobs(&mut self) -> impl Iterator<Item = &mut J> {
         self.leases.values_mut().flat_map(|lease| lease.jobs.values_mut())
     }
