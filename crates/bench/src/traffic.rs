@@ -87,12 +87,13 @@ impl Traffic {
     async fn offer_searches(self: &Arc<Self>, rate: f64, start: Instant) -> Result<Vec<Searched>> {
         let Bench { corpus, mix, checks, step, .. } = &self.bench;
         let schedule = arrivals(rate, *step, Dice::new(&[self.take_number()]));
-        let stride = schedule.len().div_ceil((*checks).max(1));
+        let total = schedule.len();
         let (mut classes_seen, mut tasks) = (BTreeSet::new(), JoinSet::new());
         for (index, due) in schedule.into_iter().map(|offset| start + offset).enumerate() {
             let number = self.take_number();
             let (class, search) = corpus.search(mix, number);
-            let is_sample = *checks > 0 && (classes_seen.insert(class) || index % stride == stride - 1);
+            let is_spaced_out = index * checks / total != (index + 1) * checks / total;
+            let is_sample = *checks > 0 && (classes_seen.insert(class) || is_spaced_out);
             if due > Instant::now() {
                 sleep_until(due).await;
             }
