@@ -89,9 +89,16 @@ impl<'a> Tiles<'a> {
             let sums = &mut self.sums[(query + i) * rows + row..][..rows - row];
             match sums.first_chunk_mut() {
                 Some(whole) => *whole = *products,
-                None => sums.copy_from_slice(&products[..rows - row]),
+                None => copy_first(*products, sums),
             }
         }
         N
     }
+}
+
+/// Apart, or the compiler makes both cases one call of `memcpy` for every four sums.
+#[cold]
+#[inline(never)]
+fn copy_first(products: [i32; TILE_ROWS], sums: &mut [i32]) {
+    sums.copy_from_slice(&products[..sums.len()]);
 }
