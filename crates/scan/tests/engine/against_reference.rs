@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tideline_corpus::{Adversary, Corpus, Dice, Limits, Mix, Shape};
 use tideline_model::{
-    Advisor, Change, Document, Metric, NoAdvice, RankKey, Ranking, Schema, Score, Search, Snapshot,
+    Advisor, Change, DocId, Document, Metric, NoAdvice, RankKey, Ranking, Schema, Score, Search, Snapshot,
     TextQuery, Weights, Write,
 };
 use tideline_scan::Engine;
@@ -163,6 +163,30 @@ async fn among_exact_duplicates_ids_decide() {
         for k in [1, 10, 5999, 6000, 6001] {
             let search = Search { count: true, ..Search::top(k, ranking.clone()) };
             check_search(&engines, &twin, search, Snapshot(3), adversary, &format!("k = {k}")).await;
+        }
+    }
+}
+
+/// Everywhere else the shard is the whole corpus, which would hide scoring by its own statistics.
+#[tokio::test(start_paused = true)]
+async fn a_shard_scores_by_the_statistics_of_the_whole_corpus() {
+    let engines = engines();
+    for seed in 0..40 {
+        let adversary = &mut Adversary::new(seed);
+        let (mut whole, mut part) = (Twin::new(adversary.schema()), Twin::new(adversary.schema()));
+        let is_here = |id: &DocId| id.as_str().bytes().last().is_some_and(|byte| byte % 2 == 0);
+        for _ in 0..12 {
+            let mut write = adversary.write();
+            whole.write(&write);
+            write.changes.retain(|change| is_here(change.id()));
+            part.write(&write);
+        }
+        for _ in 0..10 {
+            let search = Search { count: false, ..adversary.search() };
+            let Some(mut case) = whole.case(&search, Snapshot(12)) else { continue };
+            case.view = part.shard.view(Snapshot(12));
+            case.all.hits.retain(|hit| is_here(&hit.id));
+            check(adversary.dice().pick(&engines), &case, adversary, &format!("seed {seed}")).await;
         }
     }
 }
