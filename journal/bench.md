@@ -23,7 +23,7 @@ the check to fail.
 
 ## The first run
 
-The first cluster that ran (500ab98): the dev profile, three nodes and the load generator on 8 cores
+At 500ab98: the dev profile, three nodes and the load generator on 8 cores
 of a machine whose load average was 35 to 46, 200,000 documents, the default mix. Not a baseline.
 
 | offered a second | achieved | p99 ms |
