@@ -16,8 +16,8 @@ pub struct Config {
     /// How many voters to grow to: 3 or 5. A cluster founded by one voter keeps one, because that
     /// voter's old disk would never ask the others.
     pub voters: usize,
-    /// Holds the mark that says the cluster has been founded. With more than one voter it must
-    /// outlive the data folder; a lone node may pass its data disk.
+    /// Holds the mark that says the cluster has been founded, and when its voters last changed. With
+    /// more than one voter it must outlive the data folder; a lone node may pass its data disk.
     pub marks: Arc<dyn Disk>,
     pub settings: Settings,
 }

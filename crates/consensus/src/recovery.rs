@@ -38,6 +38,11 @@ pub struct Tip {
     pub index: u64,
 }
 
+impl Tip {
+    /// The entry that names the founding voters.
+    pub const FIRST: Tip = Tip { term: 0, leader: NodeId(0), index: 0 };
+}
+
 /// A log that reaches the floor holds every entry committed before the fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Floor(Option<Tip>);
@@ -69,8 +74,9 @@ pub enum Memory {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
-    /// Whether the node has the mark that it writes, outside its store, before it first runs Raft.
-    pub marked: bool,
+    /// Kept outside the store from before the node first runs Raft: the last change of members
+    /// that it knows to be committed.
+    pub mark: Option<Tip>,
     pub memory: Memory,
     pub reserved: Era,
     /// The era of its vote.
@@ -114,7 +120,9 @@ impl Recovery {
         if !best.configs.iter().chain([&best.learners]).any(|nodes| nodes.contains(&self.me)) {
             return Some(Step::Outside);
         }
-        if !best.configs.iter().all(|voters| self.is_quorum(voters, ask, reports)) {
+        // A former voter never catches up, so any number of them may have forgotten being replaced.
+        let is_outdated = !self.forced && reports.values().any(|report| report.mark > best.tip);
+        if is_outdated || !best.configs.iter().all(|voters| self.is_quorum(voters, ask, reports)) {
             return None;
         }
         Some(match ask {
@@ -129,7 +137,7 @@ impl Recovery {
 
     /// Whether nobody who answered has ever run Raft, and some seed still lacks the first entry.
     fn is_founding(&self, reports: &Reports) -> bool {
-        let is_new = |report: &Report| !report.marked && report.tip.is_none_or(|tip| tip.index == 0);
+        let is_new = |report: &Report| report.mark.is_none() && report.tip <= Some(Tip::FIRST);
         let is_empty = |seed| reports.get(seed).is_some_and(|report| report.memory == Memory::Lost);
         reports.values().all(is_new) && self.seeds.iter().any(is_empty)
     }

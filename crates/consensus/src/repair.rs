@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{BasicNode, ChangeMembers, LogIdOptionExt};
+use openraft::{BasicNode, ChangeMembers};
 use tideline_ledger::{Command, Ledger, plan_moves, plan_voters};
 use tideline_model::NodeId;
 use tokio::time::{Instant, sleep};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::advice::Advice;
 use crate::context::Context;
 use crate::store::Store;
-use crate::types::{Proposal, Raft, members};
+use crate::types::{LogId, Proposal, Raft, members};
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A learner this close to the end of the log may be given its vote.
@@ -78,7 +78,9 @@ impl Repair<'_> {
         let missing: BTreeMap<_, _> = wanted.difference(&members).filter_map(with_address).collect();
         let is_caught_up = |node| {
             let matched = now.replication.as_ref().and_then(|matched| *matched.get(node)?);
-            matched.is_some() && now.last_log_index < Some(matched.next_index() + CAUGHT_UP_ENTRIES)
+            // An entry of this leader's lies above any floor that the learner may have.
+            let is_recent = |last: LogId| now.last_log_index < Some(last.index + CAUGHT_UP_ENTRIES);
+            matched.is_some_and(|last| last.leader_id == now.vote.leader_id && is_recent(last))
         };
         if !unwanted.is_empty() {
             Some(ChangeMembers::RemoveNodes(unwanted))

@@ -2,6 +2,7 @@
 
 mod inbound;
 mod lead;
+mod mark;
 mod outbound;
 mod recover;
 
@@ -45,7 +46,7 @@ struct State {
     /// Set by a recovery, and dropped when the log reaches it.
     floor: Option<Floor>,
     is_sound: bool,
-    is_marked: bool,
+    mark: Option<Tip>,
     is_forced: bool,
     /// What the recovery under way is waiting for.
     recovering: Option<String>,
@@ -54,10 +55,10 @@ struct State {
 
 impl Voter {
     pub async fn open(context: Arc<Context>) -> io::Result<Arc<Self>> {
-        let is_marked = recover::is_marked(&context).await?;
+        let mark = mark::read(&context).await?;
         let store = Store::open(&context.host).await?;
         context.meet(&store.read(|image| image.membership()));
-        let state = Mutex::new(State { is_marked, ..State::default() });
+        let state = Mutex::new(State { mark, ..State::default() });
         Ok(Arc::new(Self { context, store, state, changing: Default::default(), summons: Notify::new() }))
     }
 
@@ -72,7 +73,7 @@ impl Voter {
 
     /// Whether this node founded the cluster alone and has lost its log. No peer can give it back.
     pub fn has_lost_the_only_log(&self) -> bool {
-        let is_marked = self.state.lock().is_marked;
+        let is_marked = self.state.lock().mark.is_some();
         is_marked
             && self.context.contacts().iter().eq([&self.context.me])
             && !self.store.read(|image| image.whole)
@@ -111,7 +112,7 @@ impl Voter {
                 tokio::select! {
                     biased;
                     _ = self.watch(&raft) => {}
-                    _ = async { tokio::join!(self.reach_floor(&raft), self.lead_when_elected(&raft)) } => {}
+                    _ = async { tokio::join!(self.reach_floor(&raft), self.lead_when_elected(&raft), self.keep_marking()) } => {}
                 }
                 self.stop_raft(raft).await;
             }

@@ -1,6 +1,5 @@
 //! Both ends of [`crate::recovery`], with a network and a disk.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,23 +14,15 @@ use super::Voter;
 use crate::context::Context;
 use crate::message::{RaftRequest, Request, Surveyed};
 use crate::recovery::{Ask, Era, Memory, Recovery, Report, Reports, Step, Tip};
-use crate::store::{DISK_RETRY, Record};
+use crate::store::Record;
 use crate::types::{Entry, LogId, NOBODY, Vote};
 
-const MARK: &str = "founded";
-const MARK_TEXT: &[u8] =
-    b"This node's cluster has been founded. While this file is here, it founds no other.\n";
 /// A survey writes nothing; the other rounds wait for a few syncs of a slow disk.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// Answers beyond a quorum make up for more old disks than are promised, so they get a moment.
 const GRACE: Duration = Duration::from_millis(50);
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
-
-pub async fn is_marked(context: &Context) -> io::Result<bool> {
-    let marks = context.config.marks.clone();
-    Ok(context.host.blocking(move || marks.read(MARK)).await?.is_some())
-}
 
 impl Voter {
     /// Sets the floor, and returns the best placed candidate; `None` if this node is no member.
@@ -46,7 +37,7 @@ impl Voter {
                 Some(Step::Ask(next)) => ask = next,
                 Some(Step::Outside) => break None,
                 Some(Step::Start(floor)) => {
-                    self.mark().await;
+                    self.mark_founded().await;
                     self.state.lock().floor = Some(floor);
                     break self.best_candidate(&reports);
                 }
@@ -107,20 +98,6 @@ impl Voter {
             Record::Whole,
         ]);
         self.store.flush().await;
-    }
-
-    async fn mark(&self) {
-        while !self.state.lock().is_marked {
-            let marks = self.context.config.marks.clone();
-            match self.context.host.blocking(move || marks.replace(MARK, MARK_TEXT)).await {
-                Ok(()) => self.state.lock().is_marked = true,
-                Err(error) => {
-                    self.state.lock().recovering =
-                        Some(format!("its disk: writing the founding mark: {error}"));
-                    sleep(DISK_RETRY).await;
-                }
-            }
-        }
     }
 
     /// The voter with the best log: one that is surely running Raft, or else this one, if possible.
@@ -184,7 +161,7 @@ impl Voter {
         self.store.read(|image| {
             let membership = image.membership();
             let report = Report {
-                marked: state.is_marked,
+                mark: state.mark,
                 memory: match (state.is_sound, image.whole) {
                     (true, _) => Memory::Sound,
                     (false, true) => Memory::Doubtful,

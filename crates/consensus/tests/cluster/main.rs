@@ -173,3 +173,24 @@ async fn three_voters_grow_to_five_and_the_leader_ticks() {
     cluster.wait_for("five voters", |log| log.status().voters.len() == 5 && log.is_ready()).await;
     cluster.wait_for("ticks", |log| log.ledger().ticks() >= 3).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn former_voters_do_not_revive_their_old_group() {
+    let mut cluster = Cluster::ready(3, 5, 0).await;
+    let old = cluster.disks[&3].copy();
+    cluster.crash(1);
+    cluster.wait_for("a new voter", |log| !log.status().voters.contains(&NodeId(1))).await;
+    cluster.log(4).commit(Command::DrainNode { node: NodeId(2), draining: true }).await.unwrap().unwrap();
+    cluster.wait_for("a new voter", |log| !log.status().voters.contains(&NodeId(2))).await;
+    cluster.restart_on(2, MemoryDisk::default());
+    cluster.create(4, "kept").await.unwrap();
+    cluster.wait_ready().await;
+    cluster.cut_off(&[1, 2, 3]);
+    sleep(A_WHILE).await;
+    cluster.restart_on(3, old);
+    cluster.start(1);
+    sleep(A_WHILE).await;
+    assert_eq!(cluster.log(1).fresh().await.unwrap_err().code, ErrorCode::NoQuorum);
+    cluster.cut_off(&[]);
+    cluster.expect_collections(1).await;
+}

@@ -189,7 +189,7 @@ impl Scope {
             Ask::Fence(era) => node.raise_vote((era.first_term(), 0)),
         }
         Report {
-            marked: self.keeps(Rule::FoundOnce),
+            mark: self.keeps(Rule::FoundOnce).then_some(Tip::FIRST),
             memory: match self.memory(node) {
                 Memory::Doubtful if !self.keeps(Rule::DoubtOldDisks) => Memory::Sound,
                 Memory::Lost if !self.keeps(Rule::CountEmptyDisks) => Memory::Doubtful,
