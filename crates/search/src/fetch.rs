@@ -5,15 +5,17 @@ use std::collections::BTreeMap;
 use tideline_cutoff::Task;
 use tideline_index::View;
 use tideline_model::{
-    DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
+    DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, Value,
+    highlights,
 };
-use tideline_wire::encode;
 
 use crate::coordinator::Coordinator;
 
 /// With `Settings::fetch_bytes`, this keeps a large export from filling the streams that other
 /// searches share.
 const IDS_A_SHARD_AND_ROUND: usize = 512;
+/// The coordinator holds all of an answer's documents, and `k` alone would allow terabytes.
+const MAX_CONTENT_BYTES: usize = 1 << 30;
 
 impl Coordinator<'_> {
     pub async fn document(&self, id: DocId) -> Result<(Snapshot, Option<Document>)> {
@@ -54,7 +56,7 @@ impl Coordinator<'_> {
         for id in ids {
             wanted.entry(id.shard(self.collection.shard_count())).or_default().push(id.clone());
         }
-        let mut documents = BTreeMap::new();
+        let (mut documents, mut bytes) = (BTreeMap::new(), 0);
         while !wanted.is_empty() {
             let next = |ids: &Vec<DocId>| ids.iter().rev().take(IDS_A_SHARD_AND_ROUND).cloned().collect();
             let parts: Vec<_> = wanted.iter().map(|(&shard, ids)| (shard, next(ids))).collect();
@@ -63,7 +65,12 @@ impl Coordinator<'_> {
             for (shard, page) in pages {
                 let ids = wanted.entry(shard).or_default();
                 ids.truncate(ids.len().saturating_sub(page.len()));
+                bytes += page.iter().flatten().map(content_bytes).sum::<usize>();
                 documents.extend(page.into_iter().flatten().map(|document| (document.id.clone(), document)));
+            }
+            if bytes > MAX_CONTENT_BYTES {
+                let message = "include: the hits hold over 1 GiB; page through them with a smaller k";
+                return Err(Error::new(ErrorCode::TooLarge, message));
             }
             wanted.retain(|_, ids| !ids.is_empty());
         }
@@ -75,6 +82,13 @@ impl Coordinator<'_> {
         let shard = id.shard(self.collection.shard_count());
         Error::new(ErrorCode::ShardUnavailable, format!("a replica of shard {shard} lacks {id}")).at([shard])
     }
+}
+
+fn content_bytes(Document { id, text, vector, attributes }: &Document) -> usize {
+    let value_bytes =
+        |value: &Value| if let Value::Keyword(word) = value { word.len() } else { size_of::<i64>() };
+    let attributes: usize = attributes.iter().map(|(name, value)| name.len() + value_bytes(value)).sum();
+    id.as_str().len() + text.len() + vector.as_deref().map_or(0, size_of_val) + attributes
 }
 
 /// The included fields of the first of `ids`: at least one document, and about `bytes` at most.
@@ -92,7 +106,7 @@ pub(crate) fn page(
             vector: document.vector.filter(|_| include.vector),
             attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
         });
-        size += encode(&document).len();
+        size += document.as_ref().map_or(1, content_bytes);
         page.push(document);
         if size >= bytes {
             break;
