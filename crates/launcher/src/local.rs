@@ -5,7 +5,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 use tideline_client::Client;
 use tokio::time::{Instant, sleep};
@@ -125,8 +125,13 @@ impl LocalCluster {
         }
     }
 
+    /// SIGSTOP. Returns once every thread has stopped: on a busy machine, some run on for a while.
     pub fn pause(&self, index: usize) {
         self.signal(index, Signal::STOP);
+        if let Some(child) = &self.processes[index].child {
+            let halted = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::process::waitid(WaitId::Pid(Pid::from_child(child)), halted).ok();
+        }
     }
 
     pub fn resume(&self, index: usize) {
