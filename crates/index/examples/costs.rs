@@ -8,10 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 use tideline_corpus::Corpus;
 use tideline_host::{Disk, RealDisk};
 use tideline_index::{Settings, Shard, View, prepare};
 use tideline_model::{Change, Filter, Snapshot, TextQuery, Value};
+
+#[global_allocator]
+static HEAP: &StatsAlloc<std::alloc::System> = &INSTRUMENTED_SYSTEM;
 
 const BATCH: u64 = 1_000;
 const CHECKPOINT_BYTES: u64 = 64 << 20;
@@ -74,7 +78,7 @@ impl Bench {
         self.shard.close();
         let (before, schema) = (heap_bytes(), self.corpus.schema());
         let (shard, time) = timed(|| Shard::open(self.disk.clone(), "shard", schema, Settings::default()));
-        let heap = heap_bytes().saturating_sub(before) / self.corpus.settings().documents;
+        let heap = (heap_bytes() - before) / self.corpus.settings().documents;
         self.shard = shard.unwrap();
         let stored: u64 = self.shard.export().listing().files.iter().map(|file| file.length).sum();
         let (ratio, digest) = (stored as f64 / self.raw_bytes as f64, self.shard.view(self.shard.applied()));
@@ -108,9 +112,7 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     (work(), start.elapsed())
 }
 
-/// 0 where there is no `/proc`. Memory that the allocator reuses does not show as growth.
 fn heap_bytes() -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
-    line.map_or(0, |kibibytes| kibibytes.trim().parse::<u64>().unwrap() << 10)
+    let stats = HEAP.stats();
+    (stats.bytes_allocated - stats.bytes_deallocated) as u64
 }
