@@ -191,7 +191,9 @@ impl Follower {
                 tracing::error!(%shard, %error, "no replica can supply this one");
                 self.replica.set_phase(Phase::Lost(error));
             }
-            Phase::Lost(_) | Phase::Copying { .. } => self.replica.set_phase(Phase::Rejoining),
+            Phase::Starting | Phase::Lost(_) | Phase::Copying { .. } => {
+                self.replica.set_phase(Phase::Rejoining)
+            }
             _ if self.failures == FAILURES_BEFORE_COPY => {
                 tracing::warn!(%shard, %error, "the replica is held up")
             }
