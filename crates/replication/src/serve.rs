@@ -45,8 +45,12 @@ impl Replication {
         if let Some(lagging) = replicas.find(|replica| replica.lags_by(self.settings.max_lag)) {
             return Err(lagging.reason_for_lag());
         }
-        // Under measurement: nothing is indexed until the replica applies the write.
-        self.parts().put(parts, Lease::Until(expires)).await.map(|()| incarnation)
+        let index = |part: &Part| {
+            self.prepared.fill(part.name, part.size(), self.index_part(schema.clone(), part.clone()))
+        };
+        let indexed = try_join_all(parts.iter().map(index));
+        let (stored, indexed) = join(self.parts().put(parts.clone(), Lease::Until(expires)), indexed).await;
+        stored.and(indexed).map(|_| incarnation)
     }
 
     pub(crate) async fn index_part(&self, schema: Arc<Schema>, part: Part) -> Result<Prepared> {
