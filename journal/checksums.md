@@ -1,0 +1,51 @@
+# A flipped bit must never change an answer
+
+Checking a memory-mapped file when it is opened is not enough. The kernel may drop a page and read it
+again a month later, from a sector that has rotted since, and a write to the file shows through the
+map at once. A scrub finds that in the end, but until then a wrong code drops a true hit silently.
+
+## What we do
+
+The table at the top of `crates/index/src/lib.rs` is the reference. The reasoning:
+
+- **What every search reads is copied to the heap** and checked there: ids, columns, codes, term lists.
+  Checking them on each read would mean a CRC over all that a scan touches. Codes had to be in memory
+  anyway. Term lists did not, and they are why memory misses its target ([layout](segment-layout.md)).
+- **What is read piecemeal stays mapped and is checked on each read**: f32 rows, records, positions. A
+  row or record is copied first and the copy is checked, so it cannot change between check and use. Its
+  CRC is on the heap, not beside it, so a sector that holds some other valid row fails too.
+- **Segments with nothing live stay mapped**, or history would fill the memory. They are checked whenever
+  a view needs them and no other view holds them. This leaves the one known gap: damage that reaches
+  such a page while a view of an old snapshot holds it. Copying for each old search would close it, at
+  about 1.2 KB of heap for each dead version in the segments that it uses.
+- **A merge checks all that it reads.** Otherwise it would give damage a fresh, valid checksum.
+- **The scrub and the import read with direct IO.** The first version read through the page cache, which
+  proves nothing about the disk, and would have pulled every f32 vector through the cache.
+
+A file that is cut short, or a read error, under a live map kills the process with SIGBUS. That costs
+time and no answer, and the next open or read reports `corrupt_data`. A folder without a manifest but
+with segments is corrupt, not empty; so an empty manifest is written before the first segment.
+
+Checksums catch accidents. A file forged with valid checksums can still make the reader panic.
+
+## Do the tests bite?
+
+`crates/index/tests/shard` flips bits across every file, before opening and under an open shard on a
+real disk, and stops the machine after every single change to the disk during checkpoints, merges and
+imports, with four power losses and one plain kill at each. All of it passed on the first run, which
+proves little. So we planted ten bugs, one at a time, and each was caught:
+
+| planted | caught by |
+|---|---|
+| removals that land during a merge are not carried over | only the test with threads |
+| the folder is not synced after the manifest's rename | three crash tests |
+| a draft is not synced | two crash tests |
+| an imported file is not synced | the crash test of imports |
+| no empty manifest before the first segment | two crash tests |
+| f32 rows are not checked | three damage tests |
+| records are not checked | three damage tests |
+| term lists stay mapped after their check | only the test that flips bits under an open shard |
+| a remembered `df` is not corrected for an older snapshot | two snapshot tests |
+| a remembered `df` is used although documents are too new | nine tests |
+
+The first is caught by timing, not by construction, and the single-threaded simulation cannot reach it.
