@@ -4,7 +4,7 @@
 //! 2. **Reserve** the next era, so that every later survey sees it.
 //! 3. **Fence**: each voter raises its vote to that era, and only then reports its log. This voids
 //!    the votes and acknowledgements that this node may have given and forgotten.
-//! 4. The best of those logs is the **floor**. Until its own log reaches it, the node helps no
+//! 4. The best of the voters' logs is the **floor**. Until its own log reaches it, the node helps no
 //!    candidate below it, itself included.
 //!
 //! `docs/safety/voters.md` has the argument, and `tests/model` checks it.
@@ -131,7 +131,11 @@ impl Recovery {
                 Step::Ask(Ask::Reserve(Era(highest + 1)))
             }
             Ask::Reserve(era) => Step::Ask(Ask::Fence(era)),
-            Ask::Fence(_) => Step::Start(Floor(best.tip)),
+            Ask::Fence(_) => {
+                // A learner may hold more than any voter, but can't be elected to hand it on.
+                let voters = best.configs.iter().flatten().filter_map(|voter| reports.get(voter));
+                Step::Start(Floor(voters.map(|report| report.tip).max()?))
+            }
         })
     }
 
@@ -160,5 +164,32 @@ impl Report {
             Ask::Reserve(era) => self.reserved >= era,
             Ask::Fence(era) => self.fenced >= era,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_learner_needs_only_a_majority_of_sound_voters_and_sets_no_floor() {
+        let (voters, learner) = (BTreeSet::from([1, 2, 3].map(NodeId)), NodeId(4));
+        let tip = |index| Some(Tip { index, ..Tip::FIRST });
+        let report = |memory, index| Report {
+            mark: tip(0),
+            memory,
+            reserved: Era(1),
+            fenced: Era(1),
+            tip: tip(index),
+            configs: vec![voters.clone()],
+            learners: [learner].into(),
+        };
+        let recovery = Recovery { me: learner, seeds: voters.clone(), forced: false };
+        let mut reports =
+            Reports::from([(NodeId(1), report(Memory::Sound, 5)), (learner, report(Memory::Doubtful, 9))]);
+        reports.insert(NodeId(2), report(Memory::Doubtful, 7));
+        assert_eq!(recovery.next(Ask::Fence(Era(1)), &reports), None);
+        reports.insert(NodeId(2), report(Memory::Sound, 7));
+        assert_eq!(recovery.next(Ask::Fence(Era(1)), &reports), Some(Step::Start(Floor(tip(7)))));
     }
 }

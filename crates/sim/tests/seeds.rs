@@ -11,3 +11,17 @@ fn every_promise_holds_on_300_seeds() {
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| assert_eq!(run(seed), run(seed), "seed {seed}"));
 }
+
+fn pass(seeds: &[u64]) {
+    seeds.par_iter().for_each(|&seed| _ = run(seed).unwrap_or_else(|failure| panic!("{failure}")));
+}
+
+#[test]
+fn a_paused_voter_keeps_its_vote() {
+    pass(&[294, 619, 757, 1210]);
+}
+
+#[test]
+fn a_learner_with_the_longest_log_blocks_no_election() {
+    pass(&[4518, 4924]);
+}

@@ -1,0 +1,16 @@
+# Bugs found
+
+Every bug that a test, the simulation or a model found, and how.
+
+- **Replacing a dead voter never ended** (a cluster test of the log). The newcomer's recovery deposed
+  the leader; the next leader counted silence from zero, saw no dead voter and dropped the newcomer.
+  A leader now keeps its predecessor's word on a node until it hears from that node.
+- **A new node stayed empty** (the planner's test). Only a shard's fullest node was tried, and in a tie
+  that could be one whose replica would have joined another on the same machine.
+- **A pause ended a vote for good** (simulation, seeds 294, 619, 757, 1210). "Not seen as a member for
+  3 s" came true when the clock jumped, and nothing started Raft again. It now takes advice that
+  excludes the node, and every stop is followed by a survey.
+- **Former voters forked the log** (rereading the argument, then a test): see
+  [voter recovery](voter-recovery.md).
+- **No leader, for ever** (simulation, seeds 4518, 4924). A learner held two uncommitted entries that no
+  voter had. Its log became everyone's floor, and it could not campaign. Only voters now set the floor.
