@@ -14,3 +14,8 @@ Every bug that a test, the simulation or a model found, and how.
   [voter recovery](voter-recovery.md).
 - **No leader, for ever** (simulation, seeds 4518, 4924). A learner held two uncommitted entries that no
   voter had. Its log became everyone's floor, and it could not campaign. Only voters now set the floor.
+- **A lone node with a damaged log said `no_quorum` for ever** (flipping bits under a real process). Clients
+  were told to retry, and operators to wait for voters that don't exist. It now says `corrupt_data`.
+- **Eight legal bodies took 15 GB** (measuring hostile input): see [the HTTP API](http-api.md).
+- **A paused node went on answering** (a test on two cores): see [local clusters](local-clusters.md).
+- **`/openapi.json` named a schema that it didn't define** (a test that follows every reference).
