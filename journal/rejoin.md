@@ -1,0 +1,57 @@
+# Rejoining
+
+**Problem.** A node can't tell that its disk is old, and after all nodes die there is no healthy peer to
+compare with. Yet none may serve what it hasn't proven.
+
+**Every start is a rejoin.** There is no fast path for a clean restart, so the path that matters is the
+one that runs all the time. It reads every byte of the replica. With 534 MiB in the page cache a node was
+ready 0.26 s after its restart; from a cold disk it will take as long as reading the data, which we have
+not measured.
+
+**The proof is against the log, not against peers.** The plan was to compare a digest of the content with
+reachable peers. That proves nothing when none is up or all are rejoining, doesn't say who is wrong when two
+differ, and makes a healthy peer hash its whole shard. Instead the ledger keeps a hash chain for each shard,
+and the index computes the same chain from its rows. Replicas that equal the ledger equal each other, so
+there is no message for comparing with a peer. A test gives a replica another shard's files, all with sound
+checksums; only the chain can tell.
+
+**Lost, or merely out of reach.** A peer answers "here", "absent" or "can't tell yet", and silence is the
+last. Only "absent" from every holder makes a replica say `corrupt_data`. A part may be rightly absent
+everywhere, when the peers have it in checkpoints only, so a copy is tried before giving up.
+
+**A report of damage doesn't condemn a replica.** It closes it and starts a rejoin from its own disk. A
+false alarm then costs a check, where otherwise it would have taken the only copy out of service.
+
+**A wrong guess: any peer will do.** Copies first asked a peer drawn at random, to spread the load and get
+past a bad one. A test that restarts a node two thirds through a copy showed that it fetched too much again:
+replicas merge on their own, so another peer has other files. The order now follows from the shard's number,
+and moves on only from a peer that gave nothing or gave damage.
+
+**Figures.** Three processes on one busy machine (load about 35 on 32 cores), dev profile, one run each;
+from starting a wiped node until all were ready:
+
+| | |
+|---|---|
+| 534 MiB in 4 shards, idle | 1.25 s |
+| about 1 GiB in 4 shards, during a bulk load | 2.97 s |
+| 1,000 collections of 4 shards and one document | 3.83 s |
+
+**Left open.** One copy fetches 4 MiB at a time with nothing in flight meanwhile, so on a long link only
+the four copies that run at once fill it. If more than 4,096 writes reach a shard during its copy, the
+replica copies again, reusing the files that its peer has not merged since.
+
+## The model check
+
+Six scenarios, from 28,856 to 264,759 states each, 820,897 in all.
+
+- The first version did not finish its move scenarios in a minute, because log positions make every order
+  of commands a different state. Collecting parts at once where nothing expires, forgetting a write's holders
+  after its commit, and splitting moves from failures brought the whole check to about 10 s.
+- Rules are taken out by having commands lie, such as a commit that quotes current incarnations whatever it
+  was told. The ledger has no switches for tests.
+- Letting a newcomer report a checkpoint that it didn't have gave no counterexample at first: it reports only
+  once it serves, and by then it has stored the parts. Two rules overlap there, and the test takes out both.
+- A move also waits for a *majority* of the new set. With three replicas the newcomer alone would do, since
+  every older write is also on one of the two that stay. We keep the rule as slack, and claim no
+  counterexample for it.
+- It found no bug in the ledger.
