@@ -19,3 +19,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **Eight legal bodies took 15 GB** (measuring hostile input): see [the HTTP API](http-api.md).
 - **A paused node went on answering** (a test on two cores): see [local clusters](local-clusters.md).
 - **`/openapi.json` named a schema that it didn't define** (a test that follows every reference).
+- **An interrupted copy began again** (a cluster test of replication). It went on from a peer drawn at
+  random, whose files were others: see [rejoining](rejoin.md).
