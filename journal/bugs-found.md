@@ -21,3 +21,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **`/openapi.json` named a schema that it didn't define** (a test that follows every reference).
 - **An interrupted copy began again** (a cluster test of replication). It went on from a peer drawn at
   random, whose files were others: see [rejoining](rejoin.md).
+- **An ending vouched for another run's hits** (the model check, with two faults). Hits reported early named
+  no snapshot: see [the search protocol](search-protocol.md).

@@ -76,10 +76,20 @@ out a call for each of 400 nodes.
 ## The model check
 
 Switches in the proof would put test code in the one function that should have none. A rule is taken
-out by rewriting each ending on its way in, to say what that rule wants to hear. Each of the seven cases
+out by rewriting each reply on its way in, to say what that rule wants to hear. Each of the seven cases
 gives a wrong answer within 11 steps. The shortest for the hit count needs no loss at all: an ending
 that overtakes a report is enough.
 
-Two shards of two documents with any one fault make 99,757 states. Two faults were the first plan, and
-did not finish in three minutes; that check is kept as an ignored test. The check and the hostile channel
-found no bug in the protocol.
+Two shards of two documents with any one fault make about 100,000 states, and passed at once, as did the
+hostile channel. Two faults make 71 million, and that check was nearly given up as too slow. After 13
+minutes it ended with a wrong answer:
+
+1. A request is repeated, and the first run reports a hit. The report is delayed.
+2. The first run ends. Its ending, with the right snapshot, says that there are two hits.
+3. The second run scans another snapshot, and its report arrives in place of the delayed one.
+
+Only endings named their snapshot and statistics, so one run's ending vouched for the other's hit. We had
+thought of this case and dismissed it, since the same request means the same snapshot. But the rule exists
+for a replica that gets that wrong, and a rule that holds only while it isn't needed is none. Now every
+frame of hits names its basis, for about 35 bytes. The two-fault check is an ignored test, and the case
+itself a quick one.

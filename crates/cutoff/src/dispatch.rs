@@ -167,7 +167,7 @@ impl Dispatch {
         let is_latest =
             |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.asked == Some((from, id.number)));
         match &reply {
-            Reply::Hits(shard, _) if is_latest(shard) => return Some(reply),
+            Reply::Hits(shard, ..) if is_latest(shard) => return Some(reply),
             Reply::Ended(shard, ..) | Reply::Answer(shard, _) if is_latest(shard) => {
                 self.close(id.number, *shard);
                 return Some(reply);

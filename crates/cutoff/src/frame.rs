@@ -82,7 +82,7 @@ pub enum Pruning {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     /// Exact candidates, in no order.
-    Hits(ShardId, Vec<RankKey>),
+    Hits(ShardId, Vec<RankKey>, Basis),
     /// The last page of hits travels with the ending, so a short scan is one frame.
     Ended(ShardId, Vec<RankKey>, Ending),
     /// The encoded answer to a task other than a scan.
@@ -93,7 +93,7 @@ pub enum Reply {
 }
 
 /// What a score depends on besides the query.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Basis {
     pub snapshot: Snapshot,
     /// Of the corpus-wide statistics.

@@ -11,6 +11,9 @@ use crate::{AttemptId, Basis, Ending};
 pub struct Testimony {
     pub attempt: AttemptId,
     pub hits: BTreeSet<RankKey>,
+    /// Of every frame. Two runs of a repeated request share an attempt, so the ending of one can't
+    /// speak for the hits of the other.
+    pub bases: BTreeSet<Basis>,
     pub ending: Option<Ending>,
 }
 
@@ -60,7 +63,8 @@ fn clears(kth: Option<&RankKey>, ending: &Ending) -> bool {
 
 impl Testimony {
     fn ending_on(&self, basis: Basis) -> Option<&Ending> {
-        self.ending.as_ref().filter(|ending| ending.attempt == self.attempt && ending.basis == basis)
+        let is_on_basis = self.bases.iter().eq([&basis]);
+        self.ending.as_ref().filter(|ending| ending.attempt == self.attempt && is_on_basis)
     }
 
     /// Only hits up to the floor are counted. One beyond it, sent before the floor was known or by

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use tideline_model::{NodeId, Profile, RankKey, Result, ShardId, Snapshot, Statistics};
 
 use crate::proof::best;
-use crate::{AttemptId, Dispatch, Doubt, Plan, Pruning, Reply, Round, Testimony, prove};
+use crate::{AttemptId, Basis, Dispatch, Doubt, Plan, Pruning, Reply, Round, Testimony, prove};
 
 /// How long hits that their ending overtook are waited for before their shard is asked again.
 const OVERTAKEN_TICKS: u32 = 2;
@@ -64,11 +64,18 @@ impl Ranker {
         }
     }
 
-    fn record(&mut self, shard: ShardId, attempt: AttemptId, hits: Vec<RankKey>) -> &mut Testimony {
+    fn record(
+        &mut self,
+        shard: ShardId,
+        attempt: AttemptId,
+        hits: Vec<RankKey>,
+        basis: Basis,
+    ) -> &mut Testimony {
         let testimony = self.testimonies.get_mut(&shard).expect("only targets are listened to");
         if testimony.attempt != attempt {
             *testimony = Testimony { attempt, ..Testimony::default() };
         }
+        testimony.bases.insert(basis);
         self.hits_received += hits.len() as u64;
         for hit in hits {
             let beats_cutoff = self.cutoff.as_ref().is_none_or(|cutoff| hit < *cutoff);
@@ -124,11 +131,11 @@ impl Round for Ranker {
 
     fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
         match self.dispatch.receive(from, attempt, reply) {
-            Some(Reply::Hits(shard, hits)) => {
-                self.record(shard, attempt, hits);
+            Some(Reply::Hits(shard, hits, basis)) => {
+                self.record(shard, attempt, hits, basis);
             }
             Some(Reply::Ended(shard, hits, ending)) => {
-                self.record(shard, attempt, hits).ending.get_or_insert(ending);
+                self.record(shard, attempt, hits, ending.basis).ending.get_or_insert(ending);
             }
             _ => {}
         }

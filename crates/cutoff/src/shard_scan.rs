@@ -48,7 +48,12 @@ impl ShardScan {
     }
 
     /// Takes candidates with their exact scores, and the share of the scan that is `done`.
-    pub fn report<'a>(&mut self, found: impl Iterator<Item = (Score, &'a str)>, done: f32) -> Vec<Reply> {
+    pub fn report<'a>(
+        &mut self,
+        found: impl Iterator<Item = (Score, &'a str)>,
+        done: f32,
+        basis: Basis,
+    ) -> Vec<Reply> {
         let Pruning::Advised { reports, .. } = self.pruning else { return Vec::new() };
         for (score, id) in found {
             self.found = self.found.saturating_add(1);
@@ -62,7 +67,7 @@ impl ShardScan {
         let news = self.leaders.difference(&self.sent).filter(|&key| is_within(key, self.cutoff()));
         let news: Vec<RankKey> = news.cloned().collect();
         self.sent.extend(news.iter().cloned());
-        self.pages(news)
+        self.pages(news, basis)
     }
 
     /// The scan's last frames. The latest cutoff applies to all that is still here.
@@ -78,7 +83,7 @@ impl ShardScan {
             Ending { attempt, basis, share, floor, hits: hits.len() as u32, count, hits_without_cutoff };
         hits.retain(|hit| !self.sent.contains(hit));
         let last_page = hits.split_off(hits.len().saturating_sub(HITS_A_FRAME));
-        let mut replies = self.pages(hits);
+        let mut replies = self.pages(hits, basis);
         replies.push(Reply::Ended(self.shard, last_page, ending));
         replies
     }
@@ -95,10 +100,12 @@ impl ShardScan {
         self.leaders.insert(RankKey { score, id: id.into() });
     }
 
-    fn pages(&self, hits: Vec<RankKey>) -> Vec<Reply> {
+    fn pages(&self, hits: Vec<RankKey>, basis: Basis) -> Vec<Reply> {
         let pages = hits.len().div_ceil(HITS_A_FRAME);
         let mut hits = hits.into_iter();
-        (0..pages).map(|_| Reply::Hits(self.shard, hits.by_ref().take(HITS_A_FRAME).collect())).collect()
+        (0..pages)
+            .map(|_| Reply::Hits(self.shard, hits.by_ref().take(HITS_A_FRAME).collect(), basis))
+            .collect()
     }
 }
 

@@ -43,6 +43,12 @@ struct Line {
     cancelled: AtomicBool,
 }
 
+/// The engine's view of a line.
+struct Advice {
+    line: Arc<Line>,
+    basis: Basis,
+}
+
 /// What the desk holds of a job. Dropping it stops the job.
 struct Started {
     line: Arc<Line>,
@@ -151,12 +157,16 @@ impl Worker {
             Some((view, text)) => self.host.blocking(move || view.statistics(&text)).await?,
             None => Statistics::default(),
         };
-        let result = self.engine.search(view, query, line.clone()).await?;
+        let result = self.engine.search(view, query, Arc::new(Advice { line: line.clone(), basis })).await?;
         Ok(line.scan.lock().end(result, basis, share))
     }
 }
 
 impl Line {
+    fn is_cancelled(&self) -> bool {
+        self.cancelled.load(Ordering::Acquire)
+    }
+
     fn send(&self, replies: Vec<Reply>) {
         // A cancelled scan may have stopped short, so nothing that it found may leave the node.
         if !self.is_cancelled() {
@@ -169,18 +179,18 @@ fn send(network: &dyn Network, to: NodeId, attempt: AttemptId, replies: Vec<Repl
     replies.into_iter().for_each(|reply| network.send(to, encode(&Frame::Reply(attempt, reply))));
 }
 
-impl Advisor for Line {
+impl Advisor for Advice {
     fn cutoff(&self) -> Option<RankKey> {
-        self.scan.lock().cutoff().cloned()
+        self.line.scan.lock().cutoff().cloned()
     }
 
     fn report(&self, found: &mut dyn Iterator<Item = (Score, &str)>, done: f32) {
-        let replies = self.scan.lock().report(found, done);
-        self.send(replies);
+        let replies = self.line.scan.lock().report(found, done, self.basis);
+        self.line.send(replies);
     }
 
     fn is_cancelled(&self) -> bool {
-        self.cancelled.load(Ordering::Acquire)
+        self.line.is_cancelled()
     }
 }
 

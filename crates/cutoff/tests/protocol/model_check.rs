@@ -1,6 +1,6 @@
 //! Every order of events in a search of two shards, with every choice of one fault, or of two.
 //!
-//! The proof has no switches. A rule is taken out by blinding it: each ending is rewritten, as it
+//! The proof has no switches. A rule is taken out by blinding it: each reply is rewritten, as it
 //! reaches the coordinator, to say whatever that one rule wants to hear.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -75,12 +75,18 @@ impl Protocol {
         {
             match rule {
                 Rule::Attempt => (attempt.round, ending.attempt.round) = (ROUND, ROUND),
-                Rule::Snapshot => ending.basis.snapshot = SNAPSHOT,
-                Rule::Digest => ending.basis.digest = Basis::new(SNAPSHOT, &world.sums).digest,
                 Rule::AllHits => ending.hits = 0,
                 Rule::Shares if shard.0 == 0 => ending.share = world.sums.clone(),
                 Rule::Shares => ending.share = Statistics::default(),
                 Rule::Floor => ending.floor = None,
+                Rule::Snapshot | Rule::Digest => {}
+            }
+        }
+        if let Frame::Reply(_, Reply::Hits(.., basis) | Reply::Ended(.., Ending { basis, .. })) = &mut frame {
+            match self.without {
+                Some(Rule::Snapshot) => basis.snapshot = SNAPSHOT,
+                Some(Rule::Digest) => basis.digest = Basis::new(SNAPSHOT, &world.sums).digest,
+                _ => {}
             }
         }
         world.deliver((node, frame));
@@ -185,7 +191,8 @@ impl Model for Protocol {
 }
 
 fn check(k: u32, faults: u32) {
-    let checker = Protocol::new(k, faults, None).checker().threads(4).spawn_dfs().join();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let checker = Protocol::new(k, faults, None).checker().threads(threads).spawn_dfs().join();
     println!("k = {k}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -202,7 +209,7 @@ fn no_fault_changes_an_answer() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes most of a CPU hour"]
 fn no_two_faults_change_an_answer() {
     check(2, 2);
 }

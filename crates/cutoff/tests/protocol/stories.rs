@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use tideline_cutoff::{Ask, AttemptId, Desk, Frame, Order, Part, Pruning, Reply};
-use tideline_model::{Error, ErrorCode, NodeId, ShardId};
+use tideline_cutoff::{Ask, AttemptId, Basis, Desk, Frame, Order, Part, Pruning, Reply};
+use tideline_model::{Error, ErrorCode, NodeId, ShardId, Snapshot};
 
 use crate::world::{COORDINATOR, Corpus, Packet, ROUND, SNAPSHOT, Scan, World, key};
 
@@ -120,6 +120,17 @@ fn one_repair_is_enough_however_many_cutoffs_are_forged() {
     });
     assert_served(&world);
     assert_eq!(world.profile().repairs, 3, "one for each shard");
+}
+
+/// Found by the model check with two faults.
+#[test]
+fn a_hit_from_a_second_run_on_another_snapshot_is_not_served() {
+    let mut world = world(2, 2, 1, 3);
+    let Some((node, Frame::Order(attempt, _))) = world.in_flight.first().cloned() else { unreachable!() };
+    let stale = Reply::Hits(ShardId(0), vec![key(999.0, "deleted")], Basis::new(Snapshot(4), &world.sums));
+    world.deliver((node, Frame::Reply(attempt, stale)));
+    finish(&mut world, 64, Some);
+    assert_served(&world);
 }
 
 #[test]

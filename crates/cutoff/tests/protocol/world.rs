@@ -72,7 +72,8 @@ impl Scan {
             self.result.floor = self.result.floor.take().into_iter().chain(cutoff).min();
         }
         let done = self.position as f32 / all as f32;
-        let mut replies = self.end.report(found.iter().map(|key| (key.score, key.id.as_str())), done);
+        let mut replies =
+            self.end.report(found.iter().map(|key| (key.score, key.id.as_str())), done, self.basis);
         self.result.hits.extend(found);
         if self.position == all {
             let ShardHits { mut hits, mut floor, .. } = std::mem::take(&mut self.result);
