@@ -1,6 +1,7 @@
 //! The command line. Each subcommand has a module; `docs/commands.md` describes them.
 
 mod bench;
+mod chaos;
 mod cluster;
 mod demo;
 mod node;
@@ -41,6 +42,9 @@ enum Command {
     Cluster(cluster::Command),
     /// Measure searches a second per core, and check the answers
     Bench(Box<bench::Arguments>),
+    /// Check the promises while nodes fail
+    #[command(subcommand)]
+    Chaos(chaos::Command),
 }
 
 fn main() -> ExitCode {
@@ -52,6 +56,7 @@ fn main() -> ExitCode {
         Command::Node(arguments) => node::run(arguments),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
         Command::Bench(arguments) => block_on(None, bench::run(*arguments)),
+        Command::Chaos(command) => block_on(None, chaos::run(command)),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

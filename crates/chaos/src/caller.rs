@@ -1,0 +1,114 @@
+//! The only way to a node, so that nothing escapes the record. It speaks HTTP itself, since
+//! `tideline-client` hides the statuses, headers and stray fields that the checker wants to see.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Method, RequestBuilder, Url};
+use tideline_model::ErrorCode;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use crate::record::{Entry, Exchange, Reply, Request, Writer};
+
+/// Short, so that a paused node doesn't soak up all the clients.
+const PATIENCE: Duration = Duration::from_secs(10);
+const MAX_UNWRITTEN_ENTRIES: usize = 1024;
+
+pub struct Caller {
+    http: reqwest::Client,
+    urls: Vec<Url>,
+    began: Instant,
+    entries: mpsc::Sender<Entry>,
+    writer: JoinHandle<Result<()>>,
+}
+
+impl Caller {
+    pub fn new(urls: &[String], record: &Path) -> Result<Self> {
+        let urls = urls.iter().map(|url| Url::parse(url)).collect::<Result<Vec<_>, _>>()?;
+        ensure!(!urls.is_empty() && urls.iter().all(Url::has_host), "give URLs like http://host:port");
+        let (entries, mut queue) = mpsc::channel(MAX_UNWRITTEN_ENTRIES);
+        let mut file = Writer::create(record)?;
+        let writer = tokio::task::spawn_blocking(move || {
+            while let Some(entry) = queue.blocking_recv() {
+                file.append(&entry)?;
+            }
+            file.finish()
+        });
+        let http = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?;
+        Ok(Self { http, urls, began: Instant::now(), entries, writer })
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.urls.len()
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.began.elapsed().as_micros() as u64
+    }
+
+    pub async fn call(&self, node: usize, request: Request) -> Reply {
+        self.exchange(node, request, None).await
+    }
+
+    /// Sends a request that must be refused with `code`, if it is answered at all.
+    pub async fn provoke(&self, node: usize, request: Request, code: ErrorCode) -> Reply {
+        self.exchange(node, request, Some(code)).await
+    }
+
+    pub async fn note(&self, entry: Entry) {
+        // If the writer has failed, `finish` says why.
+        self.entries.send(entry).await.ok();
+    }
+
+    pub async fn finish(self) -> Result<()> {
+        drop(self.entries);
+        self.writer.await?
+    }
+
+    async fn exchange(&self, node: usize, request: Request, deserves: Option<ErrorCode>) -> Reply {
+        let prepared = self.prepare(node, &request);
+        let sent_us = self.now_us();
+        let reply = match send(prepared).await {
+            Ok(reply) => reply,
+            Err(error) if error.is_connect() => Reply::NotSent,
+            Err(_) => Reply::NoAnswer,
+        };
+        let ended_us = self.now_us();
+        let exchange = Exchange { node, sent_us, ended_us, request, deserves, reply: reply.clone() };
+        self.note(Entry::Exchange(Box::new(exchange))).await;
+        reply
+    }
+
+    fn prepare(&self, node: usize, request: &Request) -> RequestBuilder {
+        let to = |method, path: &[&str]| {
+            let mut url = self.urls[node].clone();
+            url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(path);
+            self.http.request(method, url)
+        };
+        let on = |method, collection: &str, rest: &[&str]| {
+            to(method, &[&["v1", "collections", collection], rest].concat())
+        };
+        match request {
+            Request::Create { collection, settings } => on(Method::PUT, collection, &[]).json(settings),
+            Request::Describe { collection } => on(Method::GET, collection, &[]),
+            Request::Drop { collection } => on(Method::DELETE, collection, &[]),
+            Request::Write { collection, body } => on(Method::POST, collection, &["write"]).json(body),
+            Request::Search { collection, body } => on(Method::POST, collection, &["search"]).json(body),
+            Request::Fetch { collection, id, snapshot } => {
+                on(Method::GET, collection, &["documents", id.as_str()]).query(&[("snapshot", snapshot)])
+            }
+            Request::Cancel { request_id } => to(Method::DELETE, &["v1", "searches", request_id]),
+            Request::Ready => to(Method::GET, &["readyz"]),
+        }
+    }
+}
+
+async fn send(request: RequestBuilder) -> reqwest::Result<Reply> {
+    let response = request.send().await?;
+    let (status, has_retry_after) =
+        (response.status().as_u16(), response.headers().contains_key(RETRY_AFTER));
+    Ok(Reply::Answered { status, has_retry_after, body: response.text().await? })
+}

@@ -1,0 +1,145 @@
+//! Holds a record against the promises, in two passes. The first learns from the replies to writes
+//! what each snapshot must hold. The second judges every exchange by that.
+
+mod reads;
+mod refusals;
+mod report;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+pub use report::{Breach, Report};
+use tideline_model::{ErrorCode, Search};
+
+use self::writes::{Truth, Writes};
+use crate::record::{self, Entry, Exchange, Request};
+
+/// A breach, and the evidence for it.
+type Verdict = std::result::Result<(), (Breach, String)>;
+
+pub fn check(path: &Path) -> Result<Report> {
+    let (mut run, mut writes, mut report) = (Run::default(), Writes::default(), Report::default());
+    for entry in record::read(path)? {
+        let entry = entry?;
+        run.learn(&entry, &mut report);
+        if let Entry::Exchange(exchange) = entry {
+            writes.learn(*exchange);
+        }
+    }
+    let truth = writes.settle(&mut report)?;
+    run.check_recovery(&mut report);
+    let report = Mutex::new(report);
+    record::read(path)?.par_bridge().try_for_each(|entry| {
+        if let Entry::Exchange(exchange) = entry?
+            && let Err((breach, evidence)) = run.judge(&exchange, &truth)
+        {
+            let (url, seconds) = (&run.urls[exchange.node], exchange.sent_us as f64 / 1e6);
+            report.lock().breach(breach, format!("sent at {seconds:.6} s to {url}: {evidence}"));
+        }
+        anyhow::Ok(())
+    })?;
+    Ok(report.into_inner())
+}
+
+/// What the record says of the run as a whole.
+#[derive(Default)]
+struct Run {
+    urls: Vec<String>,
+    collections: Vec<String>,
+    healed_us: Option<u64>,
+    /// The searches whose cancellation was acknowledged.
+    cancelled: BTreeSet<String>,
+    /// What each node last said of itself.
+    is_ready: BTreeMap<usize, bool>,
+    /// What each node has done since the faults ended, in the words of [`duties`].
+    done: BTreeSet<(usize, String)>,
+}
+
+impl Run {
+    fn learn(&mut self, entry: &Entry, report: &mut Report) {
+        match entry {
+            Entry::Began { urls, collections } => {
+                (self.urls, self.collections) = (urls.clone(), collections.clone());
+            }
+            Entry::Healed { at_us } => self.healed_us = Some(*at_us),
+            Entry::Exchange(exchange) => {
+                report.count(exchange, self.is_ready.get(&exchange.node) == Some(&false));
+                if let Request::Ready = exchange.request {
+                    self.is_ready.insert(exchange.node, exchange.reply.is_success());
+                }
+                if exchange.reply.is_success() {
+                    self.learn_from_success(exchange, report);
+                }
+            }
+        }
+    }
+
+    fn learn_from_success(&mut self, exchange: &Exchange, report: &mut Report) {
+        let duty = match (&exchange.request, self.healed_us) {
+            (Request::Cancel { request_id }, _) => {
+                self.cancelled.insert(request_id.clone());
+                return;
+            }
+            (Request::Ready, Some(healed_us)) => {
+                report.recovery_us = report.recovery_us.max(exchange.ended_us - healed_us);
+                "become ready".to_owned()
+            }
+            (Request::Write { collection, .. }, Some(_)) => format!("write to {collection}"),
+            (Request::Search { collection, body }, Some(_))
+                if body.snapshot.is_none() && body.k == Some(Search::MAX_K) =>
+            {
+                format!("list {collection}")
+            }
+            _ => return,
+        };
+        self.done.insert((exchange.node, duty));
+    }
+
+    fn check_recovery(&self, report: &mut Report) {
+        if self.healed_us.is_none() {
+            return report.breach(Breach::NoRecovery, "the record has no audit".to_owned());
+        }
+        for (node, url) in self.urls.iter().enumerate() {
+            for duty in duties(&self.collections).filter(|duty| !self.done.contains(&(node, duty.clone()))) {
+                report.breach(Breach::NoRecovery, format!("after the faults, {url} did not {duty}"));
+            }
+        }
+    }
+
+    fn judge(&self, exchange: &Exchange, truth: &Truth) -> Verdict {
+        refusals::judge(exchange)?;
+        let in_audit = self.healed_us.is_some_and(|healed_us| healed_us <= exchange.sent_us);
+        let (succeeded, refusal) = (exchange.reply.is_success(), exchange.reply.refusal());
+        let verdict = match &exchange.request {
+            Request::Search { collection, body } if succeeded => {
+                reads::judge_search(exchange, body, &truth[collection]).and_then(|()| {
+                    match body.request_id.as_ref().filter(|&id| self.cancelled.contains(id)) {
+                        Some(id) => Err((Breach::IgnoredCancel, format!("{id} was cancelled, yet answered"))),
+                        None => Ok(()),
+                    }
+                })
+            }
+            Request::Fetch { collection, id, snapshot }
+                if succeeded || refusal == Some(ErrorCode::NotFound) =>
+            {
+                reads::judge_fetch(exchange, id, *snapshot, &truth[collection])
+            }
+            _ => Ok(()),
+        };
+        // What is still missing when all is healed is gone.
+        verdict.map_err(|(breach, evidence)| match breach {
+            Breach::StaleRead | Breach::ShortAnswer if in_audit => (Breach::LostWrite, evidence),
+            _ => (breach, evidence),
+        })
+    }
+}
+
+/// What every node must manage once the faults have ended.
+fn duties(collections: &[String]) -> impl Iterator<Item = String> {
+    let on_each = collections.iter().flat_map(|name| [format!("write to {name}"), format!("list {name}")]);
+    on_each.chain(["become ready".to_owned()])
+}

@@ -1,0 +1,87 @@
+//! Each answer against the reference. Since the reference applies a write whole, once and for good,
+//! this also catches one that is torn across shards, and an old snapshot that has changed.
+
+use tideline_api::{DocumentBody, HitBody, SearchRequest, SearchResponse};
+use tideline_model::{DocId, Document, Hit, Include, RankKey, Search, Snapshot};
+
+use super::writes::Collection;
+use super::{Breach, Verdict};
+use crate::record::Exchange;
+
+pub fn judge_search(exchange: &Exchange, request: &SearchRequest, collection: &Collection) -> Verdict {
+    let wrong = |evidence: String| (Breach::WrongAnswer, evidence);
+    let search = request.clone().into_parts().and_then(|(search, _)| collection.schema.admit_search(search));
+    let search = search.map_err(|error| wrong(format!("a bad search was answered: {error}")))?;
+    let answer: SearchResponse = exchange.reply.success().ok_or_else(|| wrong("no answer's shape".into()))?;
+    let (snapshot, floor) = (answer.snapshot, collection.acknowledged.highest_before(exchange.sent_us));
+    match search.snapshot {
+        Some(asked) if asked != snapshot => return Err(wrong(format!("asked for {asked}, got {snapshot}"))),
+        None if snapshot < floor => {
+            return Err((Breach::StaleRead, format!("read {snapshot} after {floor} was acknowledged")));
+        }
+        _ => {}
+    }
+    compare(&search, answer, collection).map_err(|(breach, evidence)| {
+        let request = serde_json::to_string(request).unwrap_or_default();
+        (breach, format!("at snapshot {snapshot}, {evidence}; the search was {request}"))
+    })
+}
+
+fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> Verdict {
+    let expected = collection.history.search(search, answer.snapshot);
+    let (got, wanted) = (answer.hits.len(), expected.hits.len());
+    if got != wanted {
+        let breach = if got < wanted { Breach::ShortAnswer } else { Breach::WrongAnswer };
+        return Err((breach, format!("{got} hits instead of {wanted}")));
+    }
+    for (rank, (hit, key)) in answer.hits.into_iter().zip(&expected.hits).enumerate() {
+        let document = collection.history.document(&key.id, answer.snapshot).expect("the reference found it");
+        if !is_exact(hit.clone(), key, document, search.include) {
+            return Err((Breach::WrongAnswer, format!("hit {rank} is {hit:?} instead of {key:?}")));
+        }
+    }
+    if answer.count != search.count.then_some(expected.count) {
+        return Err((
+            Breach::WrongAnswer,
+            format!("a count of {:?} instead of {}", answer.count, expected.count),
+        ));
+    }
+    Ok(())
+}
+
+fn is_exact(hit: HitBody, key: &RankKey, document: &Document, include: Include) -> bool {
+    let score = hit.score;
+    let Hit { key: got, document: included, .. } = hit.into();
+    let included = Document { id: key.id.clone(), ..included.unwrap_or_default() };
+    let mut wanted = Document { id: key.id.clone(), ..Document::default() };
+    if include.text {
+        wanted.text.clone_from(&document.text);
+    }
+    if include.attributes {
+        wanted.attributes.clone_from(&document.attributes);
+    }
+    if include.vector {
+        wanted.vector.clone_from(&document.vector);
+    }
+    got == *key && score == f64::from(key.score.value()) && included == wanted
+}
+
+/// A fetch doesn't say which snapshot it read, so any that was possible at the time will do.
+pub fn judge_fetch(
+    exchange: &Exchange,
+    id: &DocId,
+    asked: Option<Snapshot>,
+    collection: &Collection,
+) -> Verdict {
+    let got = exchange.reply.success::<DocumentBody>().map(Document::from);
+    let fits = |&snapshot: &Snapshot| collection.history.document(id, snapshot) == got.as_ref();
+    let floor = asked.unwrap_or_else(|| collection.acknowledged.highest_before(exchange.sent_us));
+    let mut racing = (collection.began_us.range(floor..))
+        .filter(|&(_, &began_us)| asked.is_none() && began_us <= exchange.ended_us);
+    if fits(&floor) || racing.any(|(number, _)| fits(number)) {
+        return Ok(());
+    }
+    let was_once_right = got.is_none() || collection.began_us.range(..floor).any(|(number, _)| fits(number));
+    let breach = if asked.is_none() && was_once_right { Breach::StaleRead } else { Breach::WrongAnswer };
+    Err((breach, format!("document {id} is {got:?}, which is not so at {floor}")))
+}

@@ -1,0 +1,66 @@
+//! Each error against the table in `docs/api.md`, which is written out again here on purpose.
+
+use serde::Deserialize;
+use tideline_api::ErrorDetail;
+use tideline_model::ErrorCode::{self, *};
+
+use super::{Breach, Verdict};
+use crate::record::{Exchange, Reply, Request};
+
+/// Nothing may stand beside the error, least of all hits.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OnlyAnError {
+    error: ErrorDetail,
+}
+
+pub fn judge(Exchange { request, deserves, reply, .. }: &Exchange) -> Verdict {
+    let Reply::Answered { status, has_retry_after, body } = reply else { return Ok(()) };
+    let bad = |fault: &str| Err((Breach::BadRefusal, format!("{} {fault}: {status} {body}", request.kind())));
+    if *status == 200 {
+        return deserves.map_or(Ok(()), |code| bad(&format!("deserved {code:?}")));
+    }
+    let Ok(OnlyAnError { error }) = serde_json::from_str(body) else { return bad("got no error's shape") };
+    let retryable = [429, 503, 504, 507].contains(status);
+    if *status != status_of(error.code) || error.retryable != retryable || *has_retry_after != retryable {
+        return bad("got the wrong status or advice on retrying");
+    }
+    if error.message.is_empty() || (*deserves != Some(error.code) && !may_get(request, error.code)) {
+        return bad("can't fail that way");
+    }
+    Ok(())
+}
+
+/// `corrupt_data` is never allowed: it says that no intact copy is left, and the faults leave one.
+fn may_get(request: &Request, code: ErrorCode) -> bool {
+    use Request::*;
+    match code {
+        Overloaded | NoQuorum => true,
+        ShardUnavailable | ShardRejoining => {
+            matches!(request, Write { .. } | Search { .. } | Fetch { .. } | Ready)
+        }
+        OutcomeUnknown | DiskFull => matches!(request, Write { .. } | Create { .. } | Drop { .. }),
+        Incomplete => matches!(request, Search { .. } | Fetch { .. }),
+        NotFound => matches!(request, Fetch { .. } | Cancel { .. }),
+        InvalidRequest | Unauthorized | Forbidden | Conflict | SnapshotPurged | TooLarge | CorruptData => {
+            false
+        }
+    }
+}
+
+fn status_of(code: ErrorCode) -> u16 {
+    match code {
+        InvalidRequest => 400,
+        Unauthorized => 401,
+        Forbidden => 403,
+        NotFound => 404,
+        Conflict => 409,
+        SnapshotPurged => 410,
+        TooLarge => 413,
+        Overloaded => 429,
+        CorruptData => 500,
+        ShardUnavailable | ShardRejoining | NoQuorum | OutcomeUnknown => 503,
+        Incomplete => 504,
+        DiskFull => 507,
+    }
+}

@@ -1,0 +1,118 @@
+//! From the replies to writes, what each collection must hold.
+//!
+//! Every write has a key, and one that is in doubt is sent again in the audit. So by the end of
+//! the record each has either a number, or only replies that rule out any effect.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use tideline_api::{WriteRequest, WriteResponse};
+use tideline_model::{Schema, Snapshot};
+use tideline_reference::History;
+
+use super::{Breach, Report};
+use crate::record::{Exchange, Request};
+
+/// By the collection's name.
+pub type Truth = BTreeMap<String, Collection>;
+
+#[derive(Default)]
+pub struct Collection {
+    pub schema: Schema,
+    pub history: History,
+    pub acknowledged: Acknowledged,
+    /// When each write was first sent in a way that could take effect.
+    pub began_us: BTreeMap<Snapshot, u64>,
+}
+
+/// When each number was acknowledged, keeping only those that raised the highest so far.
+#[derive(Default)]
+pub struct Acknowledged(Vec<(u64, Snapshot)>);
+
+impl Acknowledged {
+    fn new(mut all: Vec<(u64, Snapshot)>) -> Self {
+        all.sort();
+        all.dedup_by(|later, kept| later.1 <= kept.1);
+        Self(all)
+    }
+
+    pub fn highest_before(&self, time_us: u64) -> Snapshot {
+        let earlier = &self.0[..self.0.partition_point(|&(at_us, _)| at_us < time_us)];
+        earlier.last().map_or_else(Snapshot::default, |&(_, number)| number)
+    }
+}
+
+#[derive(Default)]
+pub struct Writes {
+    truth: Truth,
+    /// By collection and key.
+    tries: BTreeMap<(String, String), Tries>,
+}
+
+/// The tries of one write that may have taken effect.
+struct Tries {
+    body: WriteRequest,
+    began_us: u64,
+    acknowledged: Vec<(u64, Snapshot)>,
+}
+
+impl Writes {
+    pub fn learn(&mut self, Exchange { request, reply, sent_us, ended_us, deserves, .. }: Exchange) {
+        match request {
+            Request::Create { collection, settings } => {
+                self.truth.entry(collection).or_default().schema = settings.into_schema();
+            }
+            Request::Write { collection, body } if deserves.is_none() && !reply.rules_out_effect() => {
+                let name = (collection, body.idempotency_key.clone().unwrap_or_default());
+                let first = Tries { body, began_us: sent_us, acknowledged: Vec::new() };
+                let tries = self.tries.entry(name).or_insert(first);
+                tries.began_us = tries.began_us.min(sent_us);
+                tries
+                    .acknowledged
+                    .extend(reply.success().map(|WriteResponse { snapshot }| (ended_us, snapshot)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks the numbers against each other, and builds each collection's history.
+    pub fn settle(mut self, report: &mut Report) -> Result<Truth> {
+        let anywhere = self.acknowledged(|_| true);
+        for name in self.truth.keys().cloned().collect::<Vec<_>>() {
+            let acknowledged = self.acknowledged(|collection| collection == name);
+            self.truth.entry(name).or_default().acknowledged = acknowledged;
+        }
+        let mut owners = BTreeMap::new();
+        for ((name, key), Tries { body, began_us, acknowledged }) in self.tries {
+            let mut breach =
+                |breach, evidence| report.breach(breach, format!("write {key} to {name} {evidence}"));
+            let Some(&(_, number)) = acknowledged.first() else {
+                breach(Breach::NoRecovery, "is still in doubt, so answers may be misjudged".to_owned());
+                continue;
+            };
+            if let Some((_, other)) = acknowledged.iter().find(|&&(_, other)| other != number) {
+                breach(Breach::RepeatedWrite, format!("got both {number} and {other}"));
+            }
+            if let Some(owner) = owners.insert(number, key.clone()) {
+                breach(Breach::WrongNumber, format!("got {number}, as did {owner}"));
+            }
+            let earlier = anywhere.highest_before(began_us);
+            if number <= earlier {
+                breach(
+                    Breach::WrongNumber,
+                    format!("got {number}, but began after {earlier} was acknowledged"),
+                );
+            }
+            let collection = self.truth.get_mut(&name).context("a write to no collection")?;
+            collection.history.apply(number, &collection.schema.admit_write(body.into_parts()?.0)?);
+            collection.began_us.insert(number, began_us);
+        }
+        report.writes = owners.len();
+        Ok(self.truth)
+    }
+
+    fn acknowledged(&self, within: impl Fn(&str) -> bool) -> Acknowledged {
+        let tries = self.tries.iter().filter(|((collection, _), _)| within(collection));
+        Acknowledged::new(tries.flat_map(|(_, tries)| tries.acknowledged.clone()).collect())
+    }
+}

@@ -1,0 +1,247 @@
+//! Hurts a local cluster. Faults overlap freely, with one exception, which is the limit of what
+//! Tideline promises: once a disk has lost synced data, no other does until its node is ready again.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tideline_corpus::Dice;
+use tideline_launcher::LocalCluster;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep};
+
+use crate::disk;
+
+const MAX_GAP_MS: u64 = 1_500;
+const MAX_HOLD_MS: u64 = 2_500;
+/// One fault in this many lasts ten times as long, so that the cluster starts to repair around it.
+const LONG_HOLD_ODDS: u64 = 25;
+const MAX_ADDED_NODES: usize = 2;
+const PATIENCE: Duration = Duration::from_millis(500);
+/// Long enough for an election and a few writes.
+const STALE_VOTER_STAGE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Kill,
+    KillLeader,
+    KillAll,
+    Pause,
+    EmptyDisk,
+    OldDisk,
+    FlippedBits,
+    /// A voter loses writes that the only other voters that are up never saw.
+    StaleVoter,
+    Drain,
+    AddNode,
+}
+
+const FAULTS: [(Fault, u32); 10] = [
+    (Fault::Kill, 8),
+    (Fault::KillLeader, 4),
+    (Fault::KillAll, 2),
+    (Fault::Pause, 8),
+    (Fault::EmptyDisk, 6),
+    (Fault::OldDisk, 8),
+    (Fault::FlippedBits, 8),
+    (Fault::StaleVoter, 2),
+    (Fault::Drain, 3),
+    (Fault::AddNode, 1),
+];
+
+/// Strikes for about `duration`, and leaves every node running. Returns the faults that struck.
+/// It fails if a node ends by itself.
+pub async fn strike(
+    cluster: &mut LocalCluster,
+    seed: u64,
+    duration: Duration,
+) -> Result<BTreeMap<Fault, u64>> {
+    let (founders, end) = (cluster.nodes().len(), Instant::now() + duration);
+    let dice = Dice::new(&[seed]);
+    let mut striker =
+        Striker { cluster, founders, dice, held: BTreeMap::new(), damaged: None, draining: None };
+    let mut struck = BTreeMap::new();
+    while Instant::now() < end {
+        sleep(Duration::from_millis(striker.dice.below(MAX_GAP_MS))).await;
+        striker.release(Instant::now()).await?;
+        let (fault, node) = (striker.dice.weighted(&FAULTS), striker.any_node());
+        if striker.strike(fault, node).await? {
+            tracing::debug!("{fault:?}, aimed at n{}", node + 1);
+            *struck.entry(fault).or_default() += 1;
+        }
+    }
+    striker.release_all().await?;
+    Ok(struck)
+}
+
+#[derive(Clone, Copy)]
+enum Release {
+    Restart,
+    Resume,
+}
+
+struct Striker<'a> {
+    cluster: &'a mut LocalCluster,
+    founders: usize,
+    dice: Dice,
+    /// The nodes under a fault, and when and how it ends.
+    held: BTreeMap<usize, (Instant, Release)>,
+    /// The node that has lost synced data and has not been ready since.
+    damaged: Option<usize>,
+    draining: Option<usize>,
+}
+
+impl Striker<'_> {
+    /// `false` if the fault doesn't fit the moment.
+    async fn strike(&mut self, fault: Fault, node: usize) -> Result<bool> {
+        let (data, backup) = self.folders(node);
+        match fault {
+            Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBits | Fault::StaleVoter
+                if self.damaged.is_some() =>
+            {
+                return Ok(false);
+            }
+            Fault::Kill | Fault::Pause if self.held.contains_key(&node) => return Ok(false),
+            Fault::Kill => self.kill_and_back_up(node)?,
+            Fault::KillLeader => match self.roles(node).await {
+                Some((leader, _)) if !self.held.contains_key(&leader) => self.kill_and_back_up(leader)?,
+                _ => return Ok(false),
+            },
+            Fault::KillAll => {
+                (0..self.cluster.nodes().len()).for_each(|node| self.cluster.pause(node));
+                (0..self.cluster.nodes().len()).for_each(|node| self.kill(node));
+            }
+            Fault::Pause => {
+                self.cluster.pause(node);
+                self.hold(node, Release::Resume);
+            }
+            Fault::EmptyDisk => {
+                self.cluster.wipe(node)?;
+                self.damage(node);
+            }
+            Fault::OldDisk if !backup.exists() => return Ok(false),
+            Fault::OldDisk => self.restore(node)?,
+            Fault::FlippedBits => {
+                // It runs on with the damage for a while. The restart makes it look at every file.
+                disk::flip_bits(&data, &mut self.dice)?;
+                self.damage(node);
+            }
+            Fault::StaleVoter => return self.stale_voter(node).await,
+            Fault::Drain => return Ok(self.toggle_drain(node).await),
+            Fault::AddNode if self.cluster.nodes().len() == self.founders + MAX_ADDED_NODES => {
+                return Ok(false);
+            }
+            Fault::AddNode => {
+                self.release_all().await?;
+                self.cluster.add_node().await?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// 1. A minority of the voters dies, and the rest go on taking writes.
+    /// 2. The rest die, and one of them gets a disk from before step 1.
+    /// 3. It comes back with the minority. They are a majority, and none has the writes.
+    async fn stale_voter(&mut self, asked: usize) -> Result<bool> {
+        let Some((_, voters)) = self.roles(asked).await.filter(|(_, voters)| voters.len() >= 3) else {
+            return Ok(false);
+        };
+        let (behind, ahead) = voters.split_at(voters.len() / 2);
+        self.kill_and_back_up(ahead[0])?;
+        self.release_all().await?;
+        self.cluster.wait_ready().await?;
+        behind.iter().for_each(|&node| self.kill(node));
+        sleep(STALE_VOTER_STAGE).await;
+        ahead.iter().for_each(|&node| self.kill(node));
+        self.restore(ahead[0])?;
+        for &node in behind.iter().chain(&ahead[..1]) {
+            self.held.remove(&node);
+            self.cluster.restart(node)?;
+        }
+        sleep(STALE_VOTER_STAGE).await;
+        Ok(true)
+    }
+
+    /// Calls off the drain that is on, or starts one.
+    async fn toggle_drain(&mut self, node: usize) -> bool {
+        let (drained, on) = (self.draining.unwrap_or(node), self.draining.is_none());
+        let client = self.cluster.client(self.founders - 1 - node % self.founders).with_patience(PATIENCE);
+        let done = client.set_draining(&self.cluster.nodes()[drained].name, on).await.is_ok();
+        if on || done {
+            self.draining = on.then_some(drained);
+        }
+        on && done
+    }
+
+    /// Ends the faults that are due.
+    async fn release(&mut self, now: Instant) -> Result<()> {
+        if let Some((node, status)) = self.cluster.reap().pop() {
+            bail!("{} ended by itself with {status}{}", node.name, node.last_words());
+        }
+        for (node, (_, release)) in self.held.extract_if(.., |_, (until, _)| *until <= now) {
+            match release {
+                Release::Restart => self.cluster.restart(node)?,
+                Release::Resume => self.cluster.resume(node),
+            }
+        }
+        if let Some(node) = self.damaged.filter(|node| !self.held.contains_key(node))
+            && self.cluster.client(node).with_patience(PATIENCE).ready().await.is_ok()
+        {
+            self.damaged = None;
+        }
+        Ok(())
+    }
+
+    async fn release_all(&mut self) -> Result<()> {
+        let last = self.held.values().map(|&(until, _)| until).max();
+        self.release(last.unwrap_or_else(Instant::now)).await
+    }
+
+    fn kill(&mut self, node: usize) {
+        self.cluster.kill(node);
+        self.hold(node, Release::Restart);
+    }
+
+    fn kill_and_back_up(&mut self, node: usize) -> Result<()> {
+        self.kill(node);
+        let (data, backup) = self.folders(node);
+        Ok(block_in_place(|| disk::copy(&data, &backup))?)
+    }
+
+    fn restore(&mut self, node: usize) -> Result<()> {
+        self.cluster.kill(node);
+        self.damage(node);
+        let (data, backup) = self.folders(node);
+        Ok(block_in_place(|| disk::copy(&backup, &data))?)
+    }
+
+    fn damage(&mut self, node: usize) {
+        self.damaged = Some(node);
+        self.hold(node, Release::Restart);
+    }
+
+    fn hold(&mut self, node: usize, release: Release) {
+        let stretch = if self.dice.below(LONG_HOLD_ODDS) == 0 { 10 } else { 1 };
+        let until = Instant::now() + Duration::from_millis(self.dice.below(MAX_HOLD_MS) * stretch);
+        self.held.insert(node, (until, release));
+    }
+
+    /// The leader and the voters, as `asked` last heard.
+    async fn roles(&self, asked: usize) -> Option<(usize, Vec<usize>)> {
+        let heard = self.cluster.client(asked).with_patience(PATIENCE).cluster().await.ok()?;
+        let index = |name: &str| self.cluster.nodes().iter().position(|node| node.name == name);
+        let voters = heard.nodes.iter().filter(|node| node.voter).filter_map(|node| index(&node.name));
+        Some((index(heard.leader.as_ref()?)?, voters.collect()))
+    }
+
+    /// The node's data, and the place for an old copy of it.
+    fn folders(&self, node: usize) -> (PathBuf, PathBuf) {
+        let data = &self.cluster.nodes()[node].data;
+        (data.clone(), data.with_extension("old"))
+    }
+
+    fn any_node(&mut self) -> usize {
+        self.dice.below(self.cluster.nodes().len() as u64) as usize
+    }
+}

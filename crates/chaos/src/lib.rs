@@ -1,0 +1,19 @@
+//! Checks Tideline's promises from outside, while nodes fail. `docs/faults.md` lists them.
+//!
+//! Three parts, which share nothing but the [record](record):
+//!
+//! - a [`Load`] of clients that use the HTTP API alone, and write down all that they send and get;
+//! - [`strike`], which hurts a local cluster meanwhile. Faults may come from elsewhere instead;
+//! - [`check`], which holds a record against the brute-force reference and the documented rules.
+
+mod audit;
+mod caller;
+mod check;
+mod disk;
+mod faults;
+mod load;
+pub mod record;
+
+pub use check::{Breach, Report, check};
+pub use faults::{Fault, strike};
+pub use load::Load;

@@ -1,0 +1,137 @@
+//! All that the clients of one run sent and got.
+//!
+//! The file is one [`Entry`] a line as JSON, compressed with zstd. Exchanges come in the order in
+//! which they ended. Times are read from one monotonic clock in one process, so the nodes' clocks
+//! play no part: if one exchange ended before another was sent, it really did.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tideline_api::{CollectionSettings, ErrorBody, SearchRequest, WriteRequest};
+use tideline_model::{DocId, ErrorCode, Snapshot};
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// The first entry. Exchanges name a node by its place in `urls`.
+    Began {
+        urls: Vec<String>,
+        collections: Vec<String>,
+    },
+    Exchange(Box<Exchange>),
+    /// The load and the faults have ended. What follows is the audit.
+    Healed {
+        at_us: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    pub node: usize,
+    pub sent_us: u64,
+    pub ended_us: u64,
+    pub request: Request,
+    /// Set for a request that is wrong on purpose.
+    pub deserves: Option<ErrorCode>,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    Create { collection: String, settings: CollectionSettings },
+    Describe { collection: String },
+    Drop { collection: String },
+    Write { collection: String, body: WriteRequest },
+    Search { collection: String, body: SearchRequest },
+    Fetch { collection: String, id: DocId, snapshot: Option<Snapshot> },
+    Cancel { request_id: String },
+    Ready,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Answered {
+        status: u16,
+        has_retry_after: bool,
+        /// As it arrived.
+        body: String,
+    },
+    /// No connection was made, so the request had no effect.
+    NotSent,
+    /// The connection broke, or the client gave up.
+    NoAnswer,
+}
+
+impl Request {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Request::Create { .. } => "create",
+            Request::Describe { .. } => "describe",
+            Request::Drop { .. } => "drop",
+            Request::Write { .. } => "write",
+            Request::Search { .. } => "search",
+            Request::Fetch { .. } => "fetch",
+            Request::Cancel { .. } => "cancel",
+            Request::Ready => "ready",
+        }
+    }
+}
+
+impl Reply {
+    pub fn is_success(&self) -> bool {
+        matches!(self, Reply::Answered { status: 200, .. })
+    }
+
+    /// The body of a success.
+    pub fn success<T: DeserializeOwned>(&self) -> Option<T> {
+        match self {
+            Reply::Answered { status: 200, body, .. } => serde_json::from_str(body).ok(),
+            _ => None,
+        }
+    }
+
+    pub fn refusal(&self) -> Option<ErrorCode> {
+        match self {
+            Reply::Answered { status: 200, .. } | Reply::NotSent | Reply::NoAnswer => None,
+            Reply::Answered { body, .. } => Some(serde_json::from_str::<ErrorBody>(body).ok()?.error.code),
+        }
+    }
+
+    /// Whether a write that got this reply is sure not to have happened, now or later.
+    pub fn rules_out_effect(&self) -> bool {
+        matches!(self, Reply::NotSent) || self.refusal().is_some_and(|code| code != ErrorCode::OutcomeUnknown)
+    }
+}
+
+pub struct Writer(zstd::Encoder<'static, File>);
+
+impl Writer {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create(path).with_context(|| format!("can't write {}", path.display()))?;
+        Ok(Self(zstd::Encoder::new(file, COMPRESSION_LEVEL)?))
+    }
+
+    pub fn append(&mut self, entry: &Entry) -> Result<()> {
+        let mut line = serde_json::to_vec(entry)?;
+        line.push(b'\n');
+        Ok(self.0.write_all(&line)?)
+    }
+
+    pub fn finish(self) -> Result<()> {
+        Ok(self.0.finish()?.sync_all()?)
+    }
+}
+
+/// Reads a line at a time, since a long record does not fit in memory.
+pub fn read(path: &Path) -> Result<impl Iterator<Item = Result<Entry>> + Send + use<>> {
+    let file = File::open(path).with_context(|| format!("can't read {}", path.display()))?;
+    Ok(BufReader::new(zstd::Decoder::new(file)?).lines().map(|line| Ok(serde_json::from_str(&line?)?)))
+}

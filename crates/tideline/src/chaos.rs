@@ -1,0 +1,96 @@
+//! `tideline chaos`. `docs/faults.md` describes it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tideline_chaos::{Load, strike};
+use tideline_launcher::LocalCluster;
+use tokio::sync::oneshot;
+
+use crate::process::stop_signal;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a local cluster, hurt it under load, and check the record
+    Run {
+        #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..))]
+        nodes: u16,
+        /// A new folder for the cluster and the record. By default a temporary one, kept on failure
+        #[arg(long)]
+        folder: Option<PathBuf>,
+        #[command(flatten)]
+        load: LoadArguments,
+    },
+    /// Put a running cluster under load, while its faults come from elsewhere. SIGINT starts the audit early
+    Record {
+        /// Every node's URL
+        #[arg(long, required = true, value_delimiter = ',')]
+        url: Vec<String>,
+        /// The file to write
+        record: PathBuf,
+        #[command(flatten)]
+        load: LoadArguments,
+    },
+    /// Hold a record against the promises
+    Check { record: PathBuf },
+}
+
+#[derive(clap::Args)]
+pub struct LoadArguments {
+    /// Picks the requests and the faults, but not their timing
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How long the load lasts before the audit
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// Errands a second, each of one or a few requests
+    #[arg(long, default_value_t = 150, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    rate: u32,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Run { nodes, folder: Some(folder), load } => run_locally(nodes, &folder, load).await,
+        Command::Run { nodes, folder: None, load } => {
+            let folder = tempfile::Builder::new().prefix("tideline-chaos-").tempdir()?;
+            let outcome = run_locally(nodes, folder.path(), load).await;
+            outcome.inspect_err(|_| eprintln!("the logs and the record are in {}", folder.keep().display()))
+        }
+        Command::Record { url, record, load: LoadArguments { seed, seconds, rate } } => {
+            let stop = stop_signal()?;
+            let load = Load::prepare(&url, seed, &record).await?;
+            load.run(rate, async { _ = tokio::time::timeout(Duration::from_secs(seconds), stop).await }).await
+        }
+        Command::Check { record } => check(&record),
+    }
+}
+
+async fn run_locally(nodes: u16, folder: &Path, load: LoadArguments) -> Result<()> {
+    let (LoadArguments { seed, seconds, rate }, stop) = (load, stop_signal()?);
+    let mut cluster = LocalCluster::start(&std::env::current_exe()?, folder, nodes.into()).await?;
+    let urls: Vec<_> = cluster.nodes().iter().map(|node| node.url.clone()).collect();
+    let record = folder.join("record.zst");
+    let (heal, healed) = oneshot::channel::<()>();
+    let load = tokio::spawn(Load::prepare(&urls, seed, &record).await?.run(rate, async { _ = healed.await }));
+    let finish = async {
+        let struck = strike(&mut cluster, seed, Duration::from_secs(seconds)).await?;
+        println!("seed {seed}: {} faults, {struck:?}", struck.values().sum::<u64>());
+        drop(heal);
+        load.await??;
+        cluster.wait_ready().await
+    };
+    let outcome = tokio::select! {
+        outcome = finish => outcome,
+        () = stop => anyhow::bail!("interrupted"),
+    };
+    drop(cluster);
+    outcome.and_then(|()| check(&record))
+}
+
+fn check(record: &Path) -> Result<()> {
+    let report = tideline_chaos::check(record)?;
+    println!("{report}");
+    ensure!(report.breaches.is_empty(), "a promise was broken");
+    Ok(())
+}
