@@ -104,9 +104,11 @@ impl Voter {
         if is_member || self.context.config.seeds.contains_key(&me) {
             self.summons.notify_one();
         }
+        let mut pause = BEAT;
         loop {
             self.summons.notified().await;
             let Some(best) = self.recover().await else { continue };
+            let began = Instant::now();
             if let Some(raft) = self.start_raft().await {
                 self.prompt_election(best);
                 tokio::select! {
@@ -116,8 +118,10 @@ impl Voter {
                 }
                 self.stop_raft(raft).await;
             }
+            // Each start deposes the leader, so a Raft that keeps failing must back off.
+            pause = if began.elapsed() > LONGEST_STALL { BEAT } else { LONGEST_STALL.min(pause * 2) };
+            sleep(pause).await;
             // Whatever stopped Raft, only a survey may decide that it stays stopped.
-            sleep(BEAT).await;
             self.summons.notify_one();
         }
     }
