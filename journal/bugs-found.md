@@ -12,7 +12,7 @@ Every bug that a test, the simulation or a model found, and how.
   excludes the node, and every stop is followed by a survey.
 - **Former voters forked the log** (rereading the argument, then a test): see
   [voter recovery](voter-recovery.md).
-- **No leader, for ever** (simulation, seeds 4518, 4924). A learner held two uncommitted entries that no
+- **No leader, for ever** (simulation, seed 4518; 2234 and 4924 stalled alike). A learner held two uncommitted entries that no
   voter had. Its log became everyone's floor, and it could not campaign. Only voters now set the floor.
 - **A lone node with a damaged log said `no_quorum` for ever** (flipping bits under a real process). Clients
   were told to retry, and operators to wait for voters that don't exist. It now says `corrupt_data`.

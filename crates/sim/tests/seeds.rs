@@ -23,5 +23,5 @@ fn a_paused_voter_keeps_its_vote() {
 
 #[test]
 fn a_learner_with_the_longest_log_blocks_no_election() {
-    pass(&[4518, 4924]);
+    pass(&[2234, 4518, 4924]);
 }
