@@ -91,5 +91,5 @@ minutes it ended with a wrong answer:
 Only endings named their snapshot and statistics, so one run's ending vouched for the other's hit. We had
 thought of this case and dismissed it, since the same request means the same snapshot. But the rule exists
 for a replica that gets that wrong, and a rule that holds only while it isn't needed is none. Now every
-frame of hits names its basis, for about 35 bytes. The two-fault check is an ignored test, and the case
-itself a quick one.
+frame of hits names its basis, for about 35 bytes. The same check then passed (71,092,532 states, 56
+CPU minutes). It is kept as an ignored test, and the case itself as a quick one.
