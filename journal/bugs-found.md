@@ -23,3 +23,5 @@ Every bug that a test, the simulation or a model found, and how.
   random, whose files were others: see [rejoining](rejoin.md).
 - **An ending vouched for another run's hits** (the model check, with two faults). Hits reported early named
   no snapshot: see [the search protocol](search-protocol.md).
+- **Damage could change an answer about an old snapshot** (reading our own list of gaps). A segment with
+  nothing live was checked and then read through its map: see [checksums](checksums.md).

@@ -14,10 +14,12 @@ The table at the top of `crates/index/src/lib.rs` is the reference. The reasonin
 - **What is read piecemeal stays mapped and is checked on each read**: f32 rows, records, positions. A
   row or record is copied first and the copy is checked, so it cannot change between check and use. Its
   CRC is on the heap, not beside it, so a sector that holds some other valid row fails too.
-- **Segments with nothing live stay mapped**, or history would fill the memory. They are checked whenever
-  a view needs them and no other view holds them. This leaves the one known gap: damage that reaches
-  such a page while a view of an old snapshot holds it. Copying for each old search would close it, at
-  about 1.2 KB of heap for each dead version in the segments that it uses.
+- **Segments with nothing live give their copies up**, or history would fill the memory. At first they
+  were checked whenever a view needed them, and then read through the map. That left a gap: damage that
+  reached a page while a view of an old snapshot held it. Our test held only a view of the present; made
+  to hold old ones, it failed at once. Now they are copied again when asked for, and the copy stays until
+  a checkpoint or a scrub finds that nobody has asked since the last, so that paging through an old
+  snapshot pays once. Positions had a narrower gap of the same kind, between a block's check and its use.
 - **A merge checks all that it reads.** Otherwise it would give damage a fresh, valid checksum.
 - **The scrub and the import read with direct IO.** The first version read through the page cache, which
   proves nothing about the disk, and would have pulled every f32 vector through the cache.
@@ -48,4 +50,6 @@ proves little. So we planted ten bugs, one at a time, and each was caught:
 | a remembered `df` is not corrected for an older snapshot | two snapshot tests |
 | a remembered `df` is used although documents are too new | nine tests |
 
-The first is caught by timing, not by construction, and the single-threaded simulation cannot reach it.
+The first was caught by timing, not by construction, and the single-threaded simulation cannot reach it.
+So `overlaps.rs` now applies writes from inside a checkpoint's or a merge's own calls to the disk, at each
+call in turn. Planted again, the bug fails both of its tests.

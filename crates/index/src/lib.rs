@@ -14,14 +14,13 @@
 //! |---|---|---|
 //! | manifest, ids, numbers, attribute columns | on the heap | as it is read, at open |
 //! | postings and codes of a segment with live documents | on the heap | as it is read, at open |
-//! | postings and codes of a segment with none | mapped | whenever a view needs them and no other holds them |
+//! | postings and codes of a segment with none | on the heap while old snapshots use them | as it is read |
 //! | f32 vectors, stored text, positions | mapped | each row or block, on each read |
 //! | every byte of every file | | by [`Shard::scrub`] and by [`Import`], past the page cache |
 //!
-//! So damage to a file cannot change an answer about the present, whenever it happens. For an old
-//! snapshot it can only by striking a mapped page between the check and the last view's end. A file
-//! that is cut short or unreadable while it is mapped kills the process, and is reported at the next
-//! open or read. Faults of the memory itself are left to the hardware.
+//! What is checked is always a copy, never the map. So damage to a file cannot change an answer,
+//! whenever it happens. A file that is cut short or unreadable while it is mapped kills the process,
+//! and is reported at the next open or read. Faults of the memory itself are left to the hardware.
 
 mod copy;
 mod filter;

@@ -50,6 +50,7 @@ impl Shard {
         }
         claim.commit(outputs, state.applied)?;
         self.folder.sweep(|name| name.ends_with(PART));
+        self.release_idle_history();
         Ok(state.applied)
     }
 

@@ -73,6 +73,7 @@ impl Shard {
             }
         }
         *pass = Pass::default();
+        self.release_idle_history();
         let _committing = self.committing.lock();
         match self.folder.listing()?.durable < self.durable() {
             true => Err(Error::corrupt("the manifest is missing or out of date")),

@@ -128,6 +128,11 @@ impl Shard {
         drop(self.writing.write());
     }
 
+    /// There is no clock here, so checkpoints and scrubs stand in for one.
+    pub(crate) fn release_idle_history(&self) {
+        self.state().segments.iter().for_each(|segment| segment.release_if_idle());
+    }
+
     pub(crate) fn state(&self) -> State {
         self.state.lock().clone()
     }

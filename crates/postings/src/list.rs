@@ -282,7 +282,7 @@ impl<'a> Block<'a> {
         let offset = self.index.map_or(0, |index| self.list.block_bytes(index).1);
         let bytes = positions::verified_run(self.list.positions, offset)?;
         let (ordinals, frequencies) = self.postings();
-        let mut run = RunReader::new(bytes, occurrences(frequencies));
+        let mut run = RunReader::new(&bytes, occurrences(frequencies));
         let mut start = 0;
         for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
             if wanted(ordinal) {

@@ -23,11 +23,12 @@ pub fn put_block(section: &mut Vec<u8>, gaps: &[u32]) {
     header.copy_from_slice(&header_of(run, offset));
 }
 
-pub fn verified_run(section: &[u8], offset: usize) -> Result<&[u8]> {
+/// The copy is what gets checked, since a mapped page can change under its reader.
+pub fn verified_run(section: &[u8], offset: usize) -> Result<Vec<u8>> {
     let verified = || {
         let (header, rest) = section.get(offset..)?.split_first_chunk::<HEADER_BYTES>()?;
-        let run = rest.get(..u64::from_le_bytes(*header) as u32 as usize)?;
-        (!run.is_empty() && *header == header_of(run, offset)).then_some(run)
+        let run = rest.get(..u64::from_le_bytes(*header) as u32 as usize)?.to_vec();
+        (!run.is_empty() && *header == header_of(&run, offset)).then_some(run)
     };
     verified().ok_or_else(|| Error::corrupt(format!("positions: checksum mismatch at byte {offset}")))
 }

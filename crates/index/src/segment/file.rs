@@ -189,6 +189,10 @@ impl Mapped {
         self.check(section, Bytes::from_owner(copy).slice(start..))
     }
 
+    pub(super) fn copy_mapped(&self, section: Section) -> Result<Bytes> {
+        self.check(section, aligned_copy(&self.unchecked(section)))
+    }
+
     fn check(&self, section: Section, bytes: Bytes) -> Result<Bytes> {
         let checked = verify(&bytes, self.sections[section as usize].1);
         checked.map(|()| bytes).map_err(|error| error.within(format_args!("section {section:?}")))

@@ -110,12 +110,7 @@ impl<'a> Merge<'a> {
         let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
         let new_ordinals = self.new_ordinals();
         let inputs = readers.iter().zip(&new_ordinals).map(|(readers, new)| (&readers.postings, &new[..]));
-        let merged = tideline_postings::merge(&inputs.collect::<Vec<_>>());
-        // Those that were read in place might have changed since their check.
-        for input in self.inputs.iter().filter(|input| input.resident.lock().is_none()) {
-            input.check_mapped_readers()?;
-        }
-        merged
+        tideline_postings::merge(&inputs.collect::<Vec<_>>())
     }
 
     /// Codes depend on their neighbours, so they are made again from the f32 vectors.

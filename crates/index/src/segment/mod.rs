@@ -10,7 +10,7 @@ mod file;
 mod merge;
 mod rows;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -39,9 +39,14 @@ pub(crate) struct Segment {
     ids: IdTable,
     vectors: Bytes,
     records: Bytes,
-    /// Held for as long as the present may need them.
-    resident: Mutex<Option<Arc<Readers>>>,
-    borrowed: Mutex<Weak<Readers>>,
+    resident: Mutex<Resident>,
+}
+
+#[derive(Default)]
+struct Resident {
+    /// Held for as long as the present may need them, or old snapshots go on asking for them.
+    readers: Option<Arc<Readers>>,
+    was_asked_for: bool,
 }
 
 /// What a scan reads, already checked.
@@ -75,8 +80,7 @@ impl Readers {
 impl Segment {
     fn new(rows: Rows, vectors: Bytes, records: Bytes, bytes: u64, file: Option<Mapped>) -> Self {
         let (ids, removals) = (IdTable::new(&rows), Removals::new(&rows));
-        let (resident, borrowed) = Default::default();
-        Self { rows, removals, file, bytes, ids, vectors, records, resident, borrowed }
+        Self { rows, removals, file, bytes, ids, vectors, records, resident: Mutex::default() }
     }
 
     fn in_memory(rows: Rows, body: Body) -> Self {
@@ -86,7 +90,7 @@ impl Segment {
             .and_then(|it| Readers::new(&rows, it, body.codes))
             .expect("just built");
         let segment = Self::new(rows, body.vectors, body.records, bytes as u64, None);
-        *segment.resident.lock() = Some(readers);
+        segment.resident.lock().readers = Some(readers);
         segment
     }
 
@@ -110,31 +114,37 @@ impl Segment {
             file.checked(Section::Postings)?;
             Readers::new(&self.rows, postings, file.copy(disk, path, Section::Codes)?)
         };
-        *self.resident.lock() = Some(copy().map_err(|error| error.within(path))?);
+        self.resident.lock().readers = Some(copy().map_err(|error| error.within(path))?);
         Ok(())
     }
 
     /// Gives the heap copy up if only old snapshots can need it.
     pub fn release_if_history(&self) {
         if self.file.is_some() && self.removals.is_history() {
-            *self.resident.lock() = None;
+            self.resident.lock().readers = None;
+        }
+    }
+
+    /// Likewise, unless a view has asked for it since the last call.
+    pub fn release_if_idle(&self) {
+        // If it is locked, a view is asking right now.
+        if self.resident.try_lock().is_some_and(|mut it| !std::mem::take(&mut it.was_asked_for)) {
+            self.release_if_history();
         }
     }
 
     pub fn readers(&self) -> Result<Arc<Readers>> {
-        if let Some(readers) = self.resident.lock().clone() {
-            return Ok(readers);
-        }
-        let mut borrowed = self.borrowed.lock();
-        let readers = borrowed.upgrade().map_or_else(|| self.check_mapped_readers(), Ok)?;
-        *borrowed = Arc::downgrade(&readers);
-        Ok(readers)
+        let mut resident = self.resident.lock();
+        resident.was_asked_for = true;
+        let readers = resident.readers.take().map_or_else(|| self.copy_history(), Ok)?;
+        Ok(resident.readers.insert(readers).clone())
     }
 
-    fn check_mapped_readers(&self) -> Result<Arc<Readers>> {
+    /// From the map, since a merge may have removed the file's name.
+    fn copy_history(&self) -> Result<Arc<Readers>> {
         let file = self.file.as_ref().expect("a segment without a file stays resident");
-        let checked = |section| file.checked(section).map_err(|error| self.blame(error));
-        Readers::new(&self.rows, Postings::open(checked(Section::Postings)?)?, checked(Section::Codes)?)
+        let copy = |section| file.copy_mapped(section).map_err(|error| self.blame(error));
+        Readers::new(&self.rows, Postings::open(copy(Section::Postings)?)?, copy(Section::Codes)?)
     }
 
     /// Every change to `id` here, oldest first.

@@ -2,7 +2,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use tideline_host::{Disk, MemoryDisk, RealDisk};
+use tideline_index::View;
+use tideline_kernels::Isa;
 use tideline_model::{ErrorCode, Result};
+use tideline_vectors::Bound;
 
 use crate::world::{FOLDER, World, scrub};
 
@@ -63,14 +66,27 @@ fn a_merge_does_not_give_damage_a_fresh_checksum() {
     }
 }
 
+/// Each document's length and the bounds on its score, which no comparison with the writes covers.
+fn scan_inputs(view: &View) -> Result<Vec<(u32, f32)>> {
+    let (query, mut inputs) = (vec![0.5; view.schema().dimensions.unwrap() as usize], Vec::new());
+    for segment in view.segments()? {
+        let (block, rows) = (segment.codes().unwrap().block(0), Vec::from_iter(0..segment.rows()));
+        let mut uppers = vec![0.0; rows.len()];
+        block.bounds(Isa::best(), Bound::Upper, &rows, &[&block.probe(Isa::best(), &query)], &mut uppers);
+        inputs.extend(rows.iter().map(|&row| segment.postings().length(row)).zip(uppers));
+    }
+    Ok(inputs)
+}
+
 /// On a real disk, where a change to the file shows through its maps at once.
 #[test]
 fn nor_does_a_bit_that_flips_while_the_shard_is_open() {
     let (mut world, root) = (World::new(3), tempfile::tempdir().unwrap());
     let shard = world.open_on(Arc::new(RealDisk::open(root.path().into()).unwrap())).unwrap();
     world.grow(&shard, 5);
-    let present = shard.view(world.last());
-    world.check(&present).unwrap();
+    // Some of these hold segments that have nothing live.
+    let held: Vec<View> = world.writes.iter().rev().step_by(3).map(|write| shard.view(write.0)).collect();
+    let sound_scans: Vec<_> = held.iter().map(|view| scan_inputs(view).unwrap()).collect();
     for entry in std::fs::read_dir(root.path().join(FOLDER)).unwrap() {
         let path = entry.unwrap().path();
         let sound = std::fs::read(&path).unwrap();
@@ -78,7 +94,10 @@ fn nor_does_a_bit_that_flips_while_the_shard_is_open() {
         for offset in offsets(sound.len() as u64, 150) {
             let byte = sound[offset as usize];
             file.write_all_at(&[byte ^ 1 << (offset % 8)], offset).unwrap();
-            assert_right_or_corrupt(world.check(&present));
+            for (view, sound) in held.iter().zip(&sound_scans) {
+                assert_right_or_corrupt(world.check(view));
+                assert_right_or_corrupt(scan_inputs(view).map(|inputs| assert_eq!(&inputs, sound)));
+            }
             assert_right_or_corrupt(world.check_all(&shard));
             assert_corrupt(scrub(&shard));
             file.write_all_at(&[byte], offset).unwrap();

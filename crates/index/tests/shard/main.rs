@@ -3,5 +3,6 @@
 mod copies;
 mod crashes;
 mod damage;
+mod overlaps;
 mod snapshots;
 mod world;

@@ -41,7 +41,6 @@ fn so_it_does_with_large_segments() {
     (0..2).for_each(|seed| wander(World::with(seed, limits, settings), 40));
 }
 
-/// Only removals that land while a merge writes are carried over in its second step.
 #[test]
 fn writes_checkpoints_merges_and_searches_run_at_once() {
     let (mut world, folder) = (World::new(1), tempfile::tempdir().unwrap());
