@@ -1,6 +1,8 @@
+use std::collections::BTreeMap;
 use std::mem::take;
 
 use tideline_kernels::Isa;
+use tideline_model::Digest;
 
 use crate::bound::encode_row;
 use crate::layout::{self, BLOCK_ROWS, Measures};
@@ -20,6 +22,10 @@ pub struct Builder {
     axis: Option<Vec<f32>>,
     measures: Vec<Measures>,
     presence: Vec<u64>,
+    firsts: Vec<u16>,
+    /// The block's first row with each vector. A collision would give a document another's score,
+    /// so the hash is a cryptographic one.
+    seen: BTreeMap<Digest, u16>,
 }
 
 impl Builder {
@@ -31,6 +37,8 @@ impl Builder {
             axis: None,
             measures: Vec::new(),
             presence: Vec::new(),
+            firsts: Vec::new(),
+            seen: BTreeMap::new(),
         }
     }
 
@@ -81,6 +89,8 @@ impl Builder {
         let (row, start) = (self.measures.len(), out.len());
         let end = start + layout::width(self.dimensions);
         self.presence.resize(row / 64 + 1, 0);
+        let digest = Digest::of(bytemuck::cast_slice(vector.unwrap_or_default()));
+        self.firsts.push(*self.seen.entry(digest).or_insert(row as u16));
         if let Some(vector) = vector {
             out.resize(end, 0);
             self.measures.push(encode_row(self.isa, vector, axis, &mut out[start..]));
@@ -94,6 +104,8 @@ impl Builder {
     fn end_block(&mut self, out: &mut Vec<u8>) {
         layout::write_part(bytemuck::cast_slice(&take(&mut self.measures)), out);
         layout::write_part(bytemuck::cast_slice(&take(&mut self.presence)), out);
+        layout::write_part(bytemuck::cast_slice(&take(&mut self.firsts)), out);
+        self.seen.clear();
         self.axis = None;
     }
 }

@@ -22,6 +22,7 @@ pub struct Block<'a> {
     codes: &'a [u8],
     measures: &'a [Measures],
     presence: &'a [u64],
+    firsts: &'a [u16],
 }
 
 impl<'a> Codes<'a> {
@@ -46,17 +47,19 @@ impl<'a> Codes<'a> {
     pub fn block(&self, number: u32) -> Block<'a> {
         let rows = (self.rows - number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
         let mut start = number as usize * layout::block_bytes(self.dimensions, BLOCK_ROWS as usize);
-        let [axis, codes, measures, presence] = layout::part_bytes(self.dimensions, rows).map(|bytes| {
-            let part = &self.bytes[start..][..bytes];
-            start += bytes.next_multiple_of(LINE_BYTES);
-            part
-        });
+        let [axis, codes, measures, presence, firsts] =
+            layout::part_bytes(self.dimensions, rows).map(|bytes| {
+                let part = &self.bytes[start..][..bytes];
+                start += bytes.next_multiple_of(LINE_BYTES);
+                part
+            });
         use bytemuck::cast_slice;
         Block {
             axis: cast_slice(axis),
             codes,
             measures: cast_slice(measures),
             presence: cast_slice(presence),
+            firsts: cast_slice(firsts),
         }
     }
 }
@@ -69,6 +72,11 @@ impl<'a> Block<'a> {
     /// Bit `row % 64` of word `row / 64` is set if the row has a vector.
     pub fn presence(&self) -> &'a [u64] {
         self.presence
+    }
+
+    /// The first row whose vector has the same bits as this one's, and so the same scores.
+    pub fn first_alike(&self, row: u32) -> u32 {
+        self.firsts[row as usize].into()
     }
 
     pub fn probe(&self, isa: Isa, query: &[f32]) -> Probe {

@@ -2,7 +2,7 @@
 //! the dimensions and the number of rows.
 //!
 //! Rows come in blocks of [`BLOCK_ROWS`], of which only the last may be short. With `width` the
-//! dimensions rounded up to 64, a block of `n` rows is four parts, each padded with zeros to 64 bytes:
+//! dimensions rounded up to 64, a block of `n` rows is five parts, each padded with zeros to 64 bytes:
 //!
 //! | part     | bytes               | content                                                   |
 //! |----------|---------------------|-----------------------------------------------------------|
@@ -10,6 +10,7 @@
 //! | codes    | n × width           | a row after another; a byte is the code plus 128          |
 //! | measures | n × 20              | five `f32` for each row: see [`Measures`]                 |
 //! | presence | 8 × ⌈n / 64⌉        | `u64`: bit `r % 64` of word `r / 64` if row `r` has a vector |
+//! | firsts   | n × 2               | `u16`: the block's first row with the same vector, bit for bit |
 //!
 //! Numbers are little-endian. A row without a vector is stored as the zero vector.
 
@@ -20,6 +21,7 @@ const _: () = assert!(cfg!(target_endian = "little"), "codes are read in place")
 
 /// Rows that share an axis. A query is coded anew for each block, so blocks must not be small.
 pub const BLOCK_ROWS: u32 = 16_384;
+const _: () = assert!(BLOCK_ROWS <= 1 << u16::BITS, "a row's number is stored in 16 bits");
 /// Added to a row's codes, since the processor multiplies unsigned bytes with signed ones.
 pub const CODE_BIAS: u8 = 128;
 
@@ -42,9 +44,10 @@ pub fn width(dimensions: usize) -> usize {
 }
 
 /// The bytes of each part of a block, without padding.
-pub fn part_bytes(dimensions: usize, rows: usize) -> [usize; 4] {
+pub fn part_bytes(dimensions: usize, rows: usize) -> [usize; 5] {
     let presence = rows.div_ceil(64) * size_of::<u64>();
-    [dimensions * size_of::<f32>(), rows * width(dimensions), rows * size_of::<Measures>(), presence]
+    let (axis, firsts) = (dimensions * size_of::<f32>(), rows * size_of::<u16>());
+    [axis, rows * width(dimensions), rows * size_of::<Measures>(), presence, firsts]
 }
 
 pub fn block_bytes(dimensions: usize, rows: usize) -> usize {

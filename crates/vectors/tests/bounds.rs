@@ -132,6 +132,17 @@ fn a_common_direction_does_not_loosen_the_bounds() {
 }
 
 #[test]
+fn only_the_very_same_vectors_of_one_block_are_alike() {
+    let kinds = [Some(vec![1.0, 0.5]), Some(vec![1.0, 0.5f32.next_up()]), None, Some(vec![0.0, 0.0])];
+    let rows: Vec<Row> = kinds.iter().cycle().take(BLOCK_ROWS as usize + 9).cloned().collect();
+    let bytes = build(2, &rows);
+    let codes = Codes::new(&bytes, 2, rows.len() as u32).unwrap();
+    for row in 0..rows.len() as u32 {
+        assert_eq!(codes.block(row / BLOCK_ROWS).first_alike(row % BLOCK_ROWS), row % 4);
+    }
+}
+
+#[test]
 fn codes_of_the_wrong_length_are_corrupt() {
     let bytes = build(3, &[Some(vec![1.0, 2.0, 3.0])]);
     for (bytes, rows) in [(&bytes[..bytes.len() - 1], 1), (&bytes[..], 2), (&bytes[..], 0)] {
@@ -146,5 +157,5 @@ fn the_format_is_frozen() {
         (!n.is_multiple_of(5)).then(|| (0..70).map(|i| ((n * 31 + i * i) % 97) as f32 - 30.5).collect())
     };
     let bytes = build(70, &(0..300).map(row).collect::<Vec<Row>>());
-    assert_eq!(format!("{:?}", Digest::of(&bytes)), "e8722e5b845f");
+    assert_eq!(format!("{:?}", Digest::of(&bytes)), "00615d2e132d");
 }
