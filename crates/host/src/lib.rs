@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use disk::{Disk, File};
 pub use memory_disk::{Fault, MemoryDisk};
-pub use real_disk::RealDisk;
+pub use real_disk::{RealDisk, read_ahead};
 
 #[derive(Clone)]
 pub struct Host {

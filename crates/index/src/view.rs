@@ -56,6 +56,11 @@ impl View {
         &self.0.schema
     }
 
+    /// The same for all views of one open shard, and for no other shard while this view lives.
+    pub fn shard_identity(&self) -> usize {
+        Arc::as_ptr(&self.0.schema).addr()
+    }
+
     /// The segments that have a visible document. For an old snapshot the first call may read files.
     pub fn segments(&self) -> Result<&[SegmentView]> {
         let at_snapshot = |segment: &Arc<Segment>| {
@@ -168,6 +173,11 @@ impl SegmentView {
     /// `None` in a collection without vectors.
     pub fn codes(&self) -> Option<Codes<'_>> {
         self.readers.codes(&self.segment.rows)
+    }
+
+    /// Where [`Self::vector`] will read, for hints to the processor and the disk.
+    pub fn vector_place(&self, ordinal: u32) -> &[u8] {
+        self.segment.unchecked_vector(ordinal)
     }
 
     /// Puts the document's checked f32 vector in `out`. False if it has none.

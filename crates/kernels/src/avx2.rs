@@ -30,8 +30,6 @@ impl Kernel for Avx2 {
         let mut sums = [[_mm256_setzero_si256(); TILE_ROWS]; N];
         for at in (0..queries[0].len() * LINE_BYTES).step_by(STEP_BYTES) {
             let mut rows = [_mm256_setzero_si256(); TILE_ROWS];
-            // One row's line at each of a line's four steps.
-            _mm_prefetch::<_MM_HINT_T1>(tile.ahead[at / STEP_BYTES % TILE_ROWS].wrapping_byte_add(at).cast());
             for (row, lines) in rows.iter_mut().zip(&tile.rows) {
                 // SAFETY: the caller gave rows as long as the queries, which steps divide evenly.
                 *row = _mm256_cvtepu8_epi16(unsafe { _mm_loadu_si128(lines.as_ptr().byte_add(at).cast()) });

@@ -29,6 +29,15 @@ pub fn code_dots(tiles: Tiles) {
     unsafe { tiles.run::<Avx512, TILE_QUERIES>() }
 }
 
+#[target_feature(enable = "avx512f")]
+pub fn reaching(values: &[f32; 64], least: f32) -> u64 {
+    values.as_chunks::<16>().0.iter().rev().fold(0, |bits, values| {
+        // SAFETY: 16 values fill a register.
+        let values = unsafe { _mm512_loadu_ps(values.as_ptr()) };
+        bits << 16 | u64::from(_mm512_cmp_ps_mask::<_CMP_GE_OQ>(values, _mm512_set1_ps(least)))
+    })
+}
+
 impl Kernel for Avx512 {
     #[inline]
     #[target_feature(enable = "avx512f,avx512vnni")]
@@ -37,7 +46,6 @@ impl Kernel for Avx512 {
         for line in 0..queries[0].len() {
             let mut rows = [_mm512_setzero_si512(); TILE_ROWS];
             for (i, row) in rows.iter_mut().enumerate() {
-                _mm_prefetch::<_MM_HINT_T1>(tile.ahead[i].wrapping_add(line).cast());
                 // SAFETY: the caller gave rows as long as the queries, and a line is 64 bytes.
                 *row = unsafe { _mm512_loadu_si512(tile.rows[i].as_ptr().add(line).cast()) };
             }

@@ -20,6 +20,20 @@ pub const LINE_BYTES: usize = 64;
 /// The longest code whose sum of products cannot overflow an `i32`.
 pub const MAX_CODE_BYTES: usize = 1 << 16;
 
+/// Starts to fetch `bytes` from memory. It never faults, even if their pages are on disk.
+#[inline(always)]
+pub fn prefetch(bytes: &[u8]) {
+    for line in bytes.chunks(LINE_BYTES) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a hint, which every such processor has.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(line.as_ptr().cast());
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        let _ = line;
+    }
+}
+
 /// An instruction set that this processor has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Isa(Kind);
@@ -58,9 +72,10 @@ impl Isa {
     /// `q` and `rows[r]` goes to `sums[q * rows.len() + r]`.
     ///
     /// A row is as long as a query, a multiple of [`LINE_BYTES`]. Each is read from memory once,
-    /// however many queries there are, and rows that were not chosen are not read at all.
-    pub fn code_dots(self, codes: &[u8], rows: &[u32], queries: &[&[i8]], sums: &mut [i32]) {
-        let Some(tiles) = Tiles::new(codes, rows, queries, sums) else { return };
+    /// however many queries there are, and rows that were not chosen are not read at all. The
+    /// `next` rows are those of the next call, which this one starts to fetch.
+    pub fn code_dots(self, codes: &[u8], rows: &[u32], next: &[u32], queries: &[&[i8]], sums: &mut [i32]) {
+        let Some(tiles) = Tiles::new(codes, rows, next, queries, sums) else { return };
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
@@ -72,6 +87,17 @@ impl Isa {
             // SAFETY: as above.
             Kind::Neon => unsafe { neon::code_dots(tiles) },
             Kind::Portable => portable::code_dots(tiles),
+        }
+    }
+
+    /// Bit `i` is set if `values[i]` is at least `least`. There are at most 64 values.
+    #[inline]
+    pub fn reaching(self, values: &[f32], least: f32) -> u64 {
+        match (self.0, values.first_chunk::<64>()) {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `available` saw the features before it made `self`.
+            (Kind::Avx512Vnni, Some(values)) => unsafe { avx512::reaching(values, least) },
+            _ => portable::reaching(values, least),
         }
     }
 

@@ -22,6 +22,14 @@ fn code_dot(row: &[u8], query: &[i8]) -> i32 {
     row.iter().zip(query).fold(0, |sum, (&x, &q)| sum.wrapping_add(i32::from(x) * i32::from(q)))
 }
 
+pub fn reaching(values: &[f32], least: f32) -> u64 {
+    // Most often none does, and this test is easy to vectorize.
+    if !values.iter().fold(false, |any, &value| any | (value >= least)) {
+        return 0;
+    }
+    values.iter().rev().fold(0, |bits, &value| bits << 1 | u64::from(value >= least))
+}
+
 /// The order of these additions is part of every vector score.
 #[inline(always)]
 pub fn exact_dot(a: &[f32], b: &[f32]) -> f64 {

@@ -2,7 +2,7 @@
 
 use std::array;
 
-use crate::{LINE_BYTES, MAX_CODE_BYTES};
+use crate::{LINE_BYTES, MAX_CODE_BYTES, prefetch};
 
 pub const TILE_ROWS: usize = 4;
 /// How far ahead rows are fetched. The processor cannot guess the rows that a filter passes.
@@ -13,9 +13,6 @@ pub type Line<T> = [T; LINE_BYTES];
 /// Rows that are multiplied together, each as long as the queries.
 pub struct Tile<'a> {
     pub rows: [&'a [Line<u8>]; TILE_ROWS],
-    /// Rows that a later tile will read.
-    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
-    pub ahead: [*const Line<u8>; TILE_ROWS],
 }
 
 pub trait Kernel {
@@ -31,18 +28,32 @@ pub struct Tiles<'a> {
     codes: &'a [Line<u8>],
     lines_per_row: usize,
     rows: &'a [u32],
+    next: &'a [u32],
     queries: &'a [&'a [i8]],
     sums: &'a mut [i32],
 }
 
 impl<'a> Tiles<'a> {
     /// `None` if there are no queries.
-    pub fn new(codes: &'a [u8], rows: &'a [u32], queries: &'a [&[i8]], sums: &'a mut [i32]) -> Option<Self> {
+    pub fn new(
+        codes: &'a [u8],
+        rows: &'a [u32],
+        next: &'a [u32],
+        queries: &'a [&[i8]],
+        sums: &'a mut [i32],
+    ) -> Option<Self> {
         assert_eq!(sums.len(), rows.len() * queries.len(), "one sum for each row and query");
         let bytes = queries.first()?.len();
         assert!(bytes.is_multiple_of(LINE_BYTES) && bytes <= MAX_CODE_BYTES, "a code is whole lines");
         assert!(queries.iter().all(|query| query.len() == bytes), "queries have one length");
-        Some(Self { codes: codes.as_chunks().0, lines_per_row: bytes / LINE_BYTES, rows, queries, sums })
+        Some(Self {
+            codes: codes.as_chunks().0,
+            lines_per_row: bytes / LINE_BYTES,
+            rows,
+            next,
+            queries,
+            sums,
+        })
     }
 
     /// Takes the queries `WIDE` at a time while there are so many.
@@ -51,19 +62,22 @@ impl<'a> Tiles<'a> {
     /// The processor has `K`'s instruction set.
     #[inline(always)]
     pub unsafe fn run<K: Kernel, const WIDE: usize>(mut self) {
+        let rounds = self.queries.len().div_ceil(WIDE);
+        let lines_per_round = (TILE_ROWS * self.lines_per_row).div_ceil(rounds);
         for first_row in (0..self.rows.len()).step_by(TILE_ROWS) {
-            let tile = Tile {
-                rows: array::from_fn(|i| self.row(first_row + i)),
-                ahead: array::from_fn(|i| self.row(first_row + PREFETCH_ROWS + i).as_ptr()),
-            };
+            let tile = Tile { rows: array::from_fn(|i| self.row(first_row + i)) };
+            let mut ahead = self.ahead(first_row + PREFETCH_ROWS).into_iter().flatten();
             let mut done = 0;
             while done < self.queries.len() {
+                // In address order, and a few at a time, so that memory works while the tile does.
+                ahead.by_ref().take(lines_per_round).for_each(|line| prefetch(line));
                 // SAFETY: the caller vouches for the instruction set.
                 done += unsafe {
                     match self.queries.len() - done {
                         1 => self.multiply::<K, 1>(&tile, first_row, done),
-                        left if left < WIDE => self.multiply::<K, 2>(&tile, first_row, done),
-                        _ => self.multiply::<K, WIDE>(&tile, first_row, done),
+                        left if left >= WIDE => self.multiply::<K, WIDE>(&tile, first_row, done),
+                        2 => self.multiply::<K, 2>(&tile, first_row, done),
+                        _ => self.multiply::<K, 3>(&tile, first_row, done),
                     }
                 };
             }
@@ -73,8 +87,20 @@ impl<'a> Tiles<'a> {
     /// Past the end, the last row stands in, so that every tile is full.
     #[inline(always)]
     fn row(&self, place: usize) -> &'a [Line<u8>] {
-        let row = self.rows[place.min(self.rows.len() - 1)] as usize;
-        &self.codes[row * self.lines_per_row..][..self.lines_per_row]
+        self.lines(self.rows[place.min(self.rows.len() - 1)])
+    }
+
+    #[inline(always)]
+    fn ahead(&self, first: usize) -> [&'a [Line<u8>]; TILE_ROWS] {
+        array::from_fn(|i| {
+            let row = self.rows.get(first + i).or_else(|| self.next.get(first + i - self.rows.len()));
+            row.map_or(&[][..], |&row| self.lines(row))
+        })
+    }
+
+    #[inline(always)]
+    fn lines(&self, row: u32) -> &'a [Line<u8>] {
+        &self.codes[row as usize * self.lines_per_row..][..self.lines_per_row]
     }
 
     /// # Safety

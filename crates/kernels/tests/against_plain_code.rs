@@ -16,7 +16,7 @@ fn check_code_dots(codes: &[u8], rows: &[u32], queries: &[&[i8]]) {
         queries.iter().flat_map(|query| rows.iter().map(|&row| dot(query, row))).collect();
     for isa in Isa::available() {
         let mut sums = vec![7; expected.len()];
-        isa.code_dots(codes, rows, queries, &mut sums);
+        isa.code_dots(codes, rows, rows, queries, &mut sums);
         assert_eq!(sums.into_iter().map(i64::from).collect::<Vec<_>>(), expected, "{isa:?}");
     }
 }
@@ -40,6 +40,16 @@ proptest! {
     ) {
         let queries: Vec<&[i8]> = queries.iter().map(|query| &query[..lines * LINE_BYTES]).collect();
         check_code_dots(&bytes[offset..][..ROWS * lines * LINE_BYTES], &rows, &queries);
+    }
+
+    #[test]
+    fn reaching_marks_the_values_from_the_least_up(values in vec(component(), 60..=64), place in 0..60usize) {
+        for isa in Isa::available() {
+            let bits = isa.reaching(&values, values[place]);
+            for i in 0..64 {
+                prop_assert_eq!(bits >> i & 1 == 1, values.get(i).is_some_and(|&value| value >= values[place]));
+            }
+        }
     }
 
     #[test]
@@ -67,5 +77,5 @@ fn the_largest_products_neither_saturate_nor_overflow() {
 #[test]
 #[should_panic = "out of range"]
 fn a_row_outside_the_codes_is_never_read() {
-    Isa::best().code_dots(&[0; LINE_BYTES], &[1], &[&[0; LINE_BYTES]], &mut [0]);
+    Isa::best().code_dots(&[0; LINE_BYTES], &[1], &[], &[&[0; LINE_BYTES]], &mut [0]);
 }

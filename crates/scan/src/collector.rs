@@ -10,7 +10,7 @@ use crate::top::{Found, reaches};
 const MAX_BATCH: u32 = 256;
 
 /// Scoring code may leave a matching document out only if [`Self::admits`] refuses an upper bound
-/// on its score, or [`Self::is_paged_past`] accepts a lower bound. Then the floor is true.
+/// on its score. Then the floor is true.
 pub struct Collector<'a> {
     job: &'a Job,
     segments: &'a [SegmentView],
@@ -45,7 +45,7 @@ impl<'a> Collector<'a> {
 
     /// Whether the document would rank at or before the query's `after` with this score.
     #[inline]
-    pub fn is_paged_past(&self, ordinal: u32, score: Score) -> bool {
+    fn is_paged_past(&self, ordinal: u32, score: Score) -> bool {
         self.after().is_some_and(|after| reaches(after, score, || self.id(ordinal)))
     }
 

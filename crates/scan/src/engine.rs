@@ -7,8 +7,8 @@ use tideline_model::{Advisor, Error, ErrorCode, Result, ShardHits, ShardQuery};
 use tideline_vectors::BLOCK_ROWS;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::job::Job;
-use crate::pool::Pool;
+use crate::job::{Job, Next};
+use crate::pool::Pools;
 
 /// Without threads, a search lets time pass before this many of its turns, so that simulated
 /// messages can reach it while it scans.
@@ -17,7 +17,8 @@ const PAUSED_TURNS: u32 = 3;
 /// None of these changes an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// With none, a search runs in its caller's task.
+    /// For light searches, and as many again for heavy ones. With none, a search runs in its
+    /// caller's task.
     pub threads: usize,
     pub isa: Isa,
     /// The rows whose vectors a thread scans before the next search has its turn. A power of two.
@@ -44,7 +45,7 @@ impl Settings {
 #[derive(Clone)]
 pub struct Engine {
     settings: Settings,
-    pool: Option<Arc<Pool>>,
+    pool: Option<Arc<Pools>>,
     places: Arc<Semaphore>,
 }
 
@@ -60,7 +61,7 @@ impl Engine {
 
     pub fn with_settings(settings: Settings) -> Self {
         assert!(BLOCK_ROWS.is_multiple_of(settings.slice_rows), "a slice lies within one block of codes");
-        let pool = (settings.threads > 0).then(|| Arc::new(Pool::start(settings.threads)));
+        let pool = (settings.threads > 0).then(|| Arc::new(Pools::start(settings.threads)));
         Self { settings, pool, places: Arc::new(Semaphore::new(settings.max_searches)) }
     }
 
@@ -89,7 +90,7 @@ impl Engine {
 
 async fn run_inline(job: Job) {
     for turn in 0.. {
-        if job.take_turn() == 0 {
+        if job.take_turn(false) == Next::Turns(0) {
             break;
         }
         if turn < PAUSED_TURNS {

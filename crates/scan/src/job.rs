@@ -3,24 +3,44 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tideline_index::{SegmentView, View};
 use tideline_model::{Advisor, Error, ErrorCode, RankKey, Ranking, Result, ShardHits, ShardQuery};
-use tideline_postings::{DocSet, Scorer};
+use tideline_postings::Scorer;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::collector::Collector;
 use crate::plan::{Plan, Slice};
+use crate::rescore::Backlog;
+use crate::sweep::sweep;
 use crate::top::{Found, Top};
-use crate::vector::Vectors;
-use crate::{Settings, listing, sum, text, vector};
+use crate::{Settings, listing, text};
+
+/// A search for more hits than this, or with more terms, is heavy.
+const MAX_LIGHT_LIMIT: u32 = 1000;
+const MAX_LIGHT_TERMS: usize = 32;
+/// A filter that takes longer is started again among the heavy searches.
+const MAX_LIGHT_PLANNING: Duration = Duration::from_millis(10);
+
+/// What a job needs after a turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// So many more turns could begin at once. With 0, this thread is done with the job.
+    Turns(usize),
+    /// Its slices are to be swept on the shard's circuit.
+    Ride,
+    /// It is to go on among the heavy searches.
+    Patience,
+}
 
 pub struct Job {
     pub query: ShardQuery,
-    view: View,
+    pub view: View,
+    pub settings: Settings,
+    pub backlog: Mutex<Backlog>,
     advisor: Arc<dyn Advisor>,
-    settings: Settings,
     /// Held here and not by the caller, since a job that was given up still waits in the queue.
     place: OwnedSemaphorePermit,
     reply: oneshot::Sender<Result<ShardHits>>,
@@ -43,6 +63,7 @@ impl Job {
         reply: oneshot::Sender<Result<ShardHits>>,
     ) -> Self {
         Self {
+            backlog: Mutex::new(Backlog::new(query.limit)),
             top: Mutex::new(Top::new(query.limit)),
             query,
             view,
@@ -58,13 +79,26 @@ impl Job {
         }
     }
 
-    /// Does a bounded amount of work, and returns how many slices nobody has started. The first
-    /// turn must end before another begins.
-    pub fn take_turn(&self) -> usize {
-        self.scan_slices().unwrap_or_else(|error| {
-            _ = self.failure.set(error);
-            0
-        })
+    pub fn is_heavy(&self) -> bool {
+        self.query.limit > MAX_LIGHT_LIMIT || self.has_many_terms()
+    }
+
+    /// Does a bounded amount of work. The first turn must end before another begins.
+    pub fn take_turn(&self, is_hurried: bool) -> Next {
+        self.or_fail(self.work(is_hurried)).unwrap_or(Next::Turns(0))
+    }
+
+    /// An error ends the job: its other threads stop, and it is the answer.
+    pub fn or_fail<T>(&self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| _ = self.failure.set(error)).ok()
+    }
+
+    pub fn plan(&self) -> &Plan {
+        self.plan.get().expect("slices come from the plan")
+    }
+
+    pub fn segments(&self) -> &[SegmentView] {
+        self.view.segments().expect("the plan was made from them")
     }
 
     pub fn abandon(&self) {
@@ -74,6 +108,11 @@ impl Job {
     /// Sends the answer, once every turn has ended.
     pub fn finish(self) {
         let answer = self.check_wanted().and_then(|()| self.view.segments()).map(|segments| {
+            let is_whole = self.scanned.load(Relaxed) == self.plan.get().map_or(0, |plan| plan.documents);
+            assert!(
+                is_whole && self.backlog.lock().is_settled(),
+                "a job ends only when all its work is done"
+            );
             let (hits, floor) = self.top.into_inner().finish(self.advisor.cutoff(), segments);
             ShardHits { hits, floor, count: self.query.count.then_some(self.matches.into_inner()) }
         });
@@ -102,66 +141,103 @@ impl Job {
         top.cutoff(advice)
     }
 
-    fn share_done(&self) -> f32 {
-        self.plan.get().map_or(0.0, |plan| self.scanned.load(Relaxed) as f32 / plan.documents.max(1) as f32)
+    /// Like [`Self::exchange`], but first spends time on making the cutoff as high as it can be.
+    pub fn tightest_cutoff(&self) -> Option<RankKey> {
+        self.top.lock().trim(self.segments());
+        self.exchange(&[], self.segments())
     }
 
-    /// Small slices share a turn, so that a tiny shard needs only one.
-    fn scan_slices(&self) -> Result<usize> {
-        self.check_wanted()?;
-        let segments = self.view.segments()?;
-        let plan = match self.plan.get() {
-            Some(plan) => plan,
-            None => {
-                let plan =
-                    Plan::new(&self.view, &self.query, self.settings.slice_rows, || self.check_wanted())?;
-                self.plan.get_or_init(|| plan)
-            }
-        };
-        let mut documents = 0;
-        while documents < self.settings.slice_rows.div_ceil(2) {
-            let Some(slice) = plan.slices.get(self.next_slice.fetch_add(1, Relaxed)) else { break };
-            self.scan(plan, slice, segments)?;
-            documents += slice.documents;
-        }
-        Ok(plan.slices.len().saturating_sub(self.next_slice.load(Relaxed)))
-    }
-
-    fn scan(&self, plan: &Plan, slice: &Slice, segments: &[SegmentView]) -> Result<()> {
-        let mut collector = Collector::new(self, segments, slice.segment);
-        let matches = self.score(plan, slice, &segments[slice.segment as usize], &mut collector)?;
-        collector.refresh()?;
+    pub fn count_scanned(&self, slice: &Slice, matches: u64) {
         self.matches.fetch_add(matches, Relaxed);
         self.scanned.fetch_add(slice.documents.into(), Relaxed);
-        self.advisor.report(&mut std::iter::empty(), self.share_done());
-        Ok(())
     }
 
-    /// Returns the number of matches, if the query asks for it.
-    fn score(
-        &self,
-        plan: &Plan,
-        slice: &Slice,
-        segment: &SegmentView,
-        collector: &mut Collector,
-    ) -> Result<u64> {
-        let scorer = |text| Scorer::new(segment.postings(), text, &plan.bm25);
-        let vectors = |vector| Vectors::new(self.settings.isa, segment, slice, vector);
-        let with_text = |text| segment.postings().holding_any(text, &slice.passing);
-        let count =
-            |matching: &dyn Fn() -> DocSet| if self.query.count { matching().len().into() } else { 0 };
-        match &self.query.ranking {
-            Ranking::Listing => Ok(listing::scan(segment, slice, collector)),
-            Ranking::Vector(vector) => vector::scan(&vectors(vector), slice, collector),
-            Ranking::Text(text) => {
-                text::scan(scorer(text), slice, collector)?;
-                Ok(count(&|| with_text(text)))
-            }
-            Ranking::Sum { text, vector, weights } => {
-                let vectors = vectors(vector);
-                sum::scan(scorer(text), &vectors, *weights, slice, collector)?;
-                Ok(count(&|| with_text(text).or(&vectors.matching(slice))))
+    pub fn report_progress(&self) {
+        self.advisor.report(&mut std::iter::empty(), self.share_done());
+    }
+
+    /// Exactly 1 once all slices are scanned, and less before.
+    pub fn share_scanned(&self) -> f64 {
+        self.scanned.load(Relaxed) as f64 / self.plan().documents.max(1) as f64
+    }
+
+    /// The advisor takes this share's leaders to have been reported, so vectors count once rescored.
+    fn share_done(&self) -> f32 {
+        (if self.has_vector() { self.backlog.lock().share_rescored() } else { self.share_scanned() }) as f32
+    }
+
+    fn has_vector(&self) -> bool {
+        matches!(self.query.ranking, Ranking::Vector(_) | Ranking::Sum { .. })
+    }
+
+    fn has_many_terms(&self) -> bool {
+        self.query.ranking.text().is_some_and(|text| text.terms.len() > MAX_LIGHT_TERMS)
+    }
+
+    fn work(&self, is_hurried: bool) -> Result<Next> {
+        self.check_wanted()?;
+        if self.plan.get().is_none() {
+            let Some(plan) = self.make_plan(is_hurried)? else { return Ok(Next::Patience) };
+            let plan = self.plan.get_or_init(|| plan);
+            // A tiny scan would wait longer than it takes, and many terms would hold the others up.
+            let is_long = plan.documents >= self.turn_documents().into();
+            if self.settings.threads > 0 && self.has_vector() && is_long && !self.has_many_terms() {
+                self.next_slice.store(plan.slices.len(), Relaxed);
+                return Ok(Next::Ride);
             }
         }
+        // Small pieces share a turn, so that a tiny shard needs only one.
+        let (plan, mut documents) = (self.plan(), 0);
+        while documents < self.turn_documents() {
+            if let Some(cost) = self.rescore_some()? {
+                documents += cost;
+            } else if let Some(slice) = plan.slices.get(self.next_slice.fetch_add(1, Relaxed)) {
+                self.scan(slice)?;
+                documents += slice.documents;
+            } else {
+                break;
+            }
+        }
+        let slices_left = plan.slices.len().saturating_sub(self.next_slice.load(Relaxed));
+        Ok(Next::Turns(slices_left + self.backlog.lock().turns_due()))
+    }
+
+    fn turn_documents(&self) -> u32 {
+        self.settings.slice_rows.div_ceil(2)
+    }
+
+    /// `None` if it takes too long for a hurried turn.
+    fn make_plan(&self, is_hurried: bool) -> Result<Option<Plan>> {
+        let deadline =
+            (is_hurried && self.query.filter.is_some()).then(|| Instant::now() + MAX_LIGHT_PLANNING);
+        let is_late = || deadline.is_some_and(|deadline| Instant::now() > deadline);
+        let must_stop = || self.check_wanted().is_err() || is_late();
+        match Plan::new(&self.view, &self.query, self.settings.slice_rows, &must_stop) {
+            Err(error) if error.code == ErrorCode::Incomplete && is_late() => Ok(None),
+            plan => plan.map(Some),
+        }
+    }
+
+    fn scan(&self, slice: &Slice) -> Result<()> {
+        if self.has_vector() {
+            sweep(&[(self, slice)])
+                .into_iter()
+                .try_for_each(|(rider, catch)| rider.alight(catch).map(drop))?;
+            return self.check_wanted();
+        }
+        let segment = &self.segments()[slice.segment as usize];
+        let mut collector = Collector::new(self, self.segments(), slice.segment);
+        let matches = match self.query.ranking.text() {
+            None => listing::scan(segment, slice, &mut collector),
+            Some(text) => {
+                text::scan(Scorer::new(segment.postings(), text, &self.plan().bm25), slice, &mut collector)?;
+                let count = || segment.postings().holding_any(text, &slice.passing).len();
+                if self.query.count { count().into() } else { 0 }
+            }
+        };
+        collector.refresh()?;
+        self.count_scanned(slice, matches);
+        self.report_progress();
+        Ok(())
     }
 }

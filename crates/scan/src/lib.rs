@@ -2,17 +2,24 @@
 //!
 //! An [`Engine`] turns a query into a `Job`. The job's `Plan` cuts the shard into slices, which the
 //! threads of a `Pool` take in turns. The code for each ranking scores a slice and offers documents
-//! to a `Collector`, which alone decides what is withheld, and so alone answers for the floor.
+//! to a `Collector`, which decides what is withheld, and so answers for the floor.
+//!
+//! Vectors take two steps. All jobs on a shard ride one `Circuit`, which `sweep`s each slice of
+//! codes once for all of them. What the codes cannot rule out waits on the job's `Shortlist`, and
+//! is `rescore`d as late as possible.
 
+mod circuit;
 mod collector;
 mod engine;
 mod job;
 mod listing;
 mod plan;
 mod pool;
+mod rescore;
+mod shortlist;
 mod sum;
+mod sweep;
 mod text;
 mod top;
-mod vector;
 
 pub use engine::{Engine, Settings};

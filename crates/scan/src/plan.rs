@@ -1,14 +1,17 @@
 //! Cuts a search into slices that can be scanned in any order, on any thread.
 
-use tideline_index::View;
+use tideline_index::{SegmentView, View};
 use tideline_model::score::Bm25;
-use tideline_model::{Error, Ranking, Result, ShardQuery, TextQuery};
+use tideline_model::{Error, ErrorCode, Ranking, Result, ShardQuery, TextQuery};
 use tideline_postings::DocSet;
 
 /// Text is mostly skipped, so a slice of it can be longer for the same time.
 const TEXT_SLICE_FACTOR: u32 = 8;
+/// 2^32 over the golden ratio. Its multiples fill a circle as evenly as any can.
+const GOLDEN_STEP: u32 = 0x9e37_79b9;
 
 pub struct Plan {
+    /// In the order of their stops.
     pub slices: Vec<Slice>,
     /// In all slices.
     pub documents: u64,
@@ -21,14 +24,33 @@ pub struct Slice {
     /// Those that the snapshot holds and the filter passes. Never empty.
     pub passing: DocSet,
     pub documents: u32,
+    pub stop: Stop,
+}
+
+/// A slice's place on a circle, the same for every search of these rows. Any arc of the circle is
+/// spread over all the shard, so the part of a scan that is done is a fair sample wherever it began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stop {
+    angle: u32,
+    segment_identity: usize,
+}
+
+impl Stop {
+    /// The step is odd, so no two slices of a segment have one angle.
+    fn new(segment: &SegmentView, number: u32) -> Self {
+        let angle =
+            segment.rows().wrapping_mul(segment.rows()).wrapping_add(number).wrapping_mul(GOLDEN_STEP);
+        Self { angle, segment_identity: segment.identity() }
+    }
 }
 
 impl Plan {
+    /// Gives up as `incomplete` once it `must_stop`.
     pub fn new(
         view: &View,
         query: &ShardQuery,
         slice_rows: u32,
-        check_wanted: impl Fn() -> Result<()>,
+        must_stop: &dyn Fn() -> bool,
     ) -> Result<Self> {
         check_shape(view, query)?;
         let span = match query.ranking {
@@ -38,15 +60,24 @@ impl Plan {
         };
         let mut slices = Vec::new();
         for (segment, reader) in (0..).zip(view.segments()?) {
-            check_wanted()?;
-            let passing = reader.passing(query.filter.as_ref(), &|| check_wanted().is_err())?;
+            if must_stop() {
+                return Err(Error::new(ErrorCode::Incomplete, "the search was cancelled"));
+            }
+            let passing = reader.passing(query.filter.as_ref(), must_stop)?;
             let mut next = 0;
             while let Some(first) = passing.next_from(next) {
                 next = (first - first % span).saturating_add(span);
                 let passing = passing.within(first..next);
-                slices.push(Slice { segment, documents: passing.len(), passing });
+                slices.push(Slice {
+                    segment,
+                    documents: passing.len(),
+                    passing,
+                    stop: Stop::new(reader, first / span),
+                });
             }
         }
+        // Not by identity too: that is an address, and the simulation must replay.
+        slices.sort_by_key(|slice| slice.stop.angle);
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
         let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
         Ok(Self { slices, documents, bm25 })

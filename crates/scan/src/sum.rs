@@ -4,58 +4,55 @@
 //! needs there, and the postings skip those that cannot have it. The sum never falls as either
 //! side rises, since the weights are positive and rounding is monotone, so bounds carry through it.
 
-use std::cmp::Reverse;
+use tideline_model::{Score, Weights, score};
+use tideline_postings::{Scored, Scorer, least_units};
 
-use tideline_model::{Result, Score, Weights, score};
-use tideline_postings::{Scorer, least_units};
-use tideline_vectors::Bound;
-
-use crate::collector::Collector;
-use crate::plan::Slice;
+use crate::shortlist::Shortlist;
+use crate::sweep::Rider;
 use crate::text::windows;
-use crate::vector::{Survivor, Vectors};
 
-pub fn scan(
-    mut scorer: Scorer,
-    vectors: &Vectors,
-    weights: Weights,
-    slice: &Slice,
-    collector: &mut Collector,
-) -> Result<()> {
+/// `uppers` are by ordinal from the slice's first, and minus infinity where no vector was bounded.
+pub fn scan(mut scorer: Scorer, weights: Weights, uppers: &[f32], rider: &Rider, shortlist: &mut Shortlist) {
+    let (slice, isa) = (rider.slice, rider.isa);
+    let first = slice.passing.bounds().start;
     let blend = |text, vector| score::sum(weights, text, vector);
-    let (least, with_vector) = (collector.least_score(), vectors.matching(slice));
-    let mut survivors = Vec::new();
     for window in windows(slice) {
-        let ordinals: Vec<u32> = with_vector.within(window.clone()).iter().collect();
-        let uppers = vectors.bounds(Bound::Upper, ordinals.iter().copied());
-        // From 0, which is the vector score of a document that has none.
-        let ceiling = Score::new(uppers.iter().copied().fold(0.0, f32::max));
-        let needed = least_text(|text| blend(text, ceiling) >= least);
-        let mut consider = |ordinal, text, vector| {
-            let upper = blend(text, Score::new(vector));
-            if upper >= least {
-                survivors.push(Survivor { upper, ordinal: Reverse(ordinal), text });
-            }
+        let least = Score::new(shortlist.least());
+        let uppers = &uppers[(window.start - first) as usize..][..window.len()];
+        let ceiling = Score::new(isa.vectorize(
+            #[inline(always)]
+            || highest_or_zero(uppers),
+        ));
+        let needed = least_enough(|text| blend(text, ceiling) >= least);
+        let texts = scorer.reaching(&slice.passing, window.clone(), least_units(needed));
+        let mut consider = |ordinal: u32, text| {
+            let upper = uppers[(ordinal - window.start) as usize];
+            rider.consider(ordinal, text, if upper > f32::NEG_INFINITY { upper } else { 0.0 }, shortlist);
         };
+        texts.iter().for_each(|&Scored { ordinal, units }| consider(ordinal, score::text(units)));
         // A document that the scorer leaves out falls short, unless no text is needed: then it has none.
-        let mut texts = scorer.reaching(&slice.passing, window, least_units(needed)).iter().peekable();
-        for (&ordinal, &upper) in ordinals.iter().zip(&uppers) {
-            while let Some(text) = texts.next_if(|text| text.ordinal < ordinal) {
-                consider(text.ordinal, score::text(text.units), 0.0);
-            }
-            match texts.next_if(|text| text.ordinal == ordinal) {
-                Some(text) => consider(ordinal, score::text(text.units), upper),
-                None if needed == Score::ZERO => consider(ordinal, Score::ZERO, upper),
-                None => {}
+        if needed == Score::ZERO {
+            let is_enough = |vector| blend(Score::ZERO, vector) >= least;
+            let enough = if is_enough(Score::ZERO) { f32::MIN } else { least_enough(is_enough).value() };
+            let mut texts = texts.iter().peekable();
+            for (ordinal, _) in window.clone().zip(uppers).filter(|&(_, &upper)| upper >= enough) {
+                while texts.next_if(|text| text.ordinal < ordinal).is_some() {}
+                if texts.peek().is_none_or(|text| text.ordinal != ordinal) {
+                    consider(ordinal, Score::ZERO);
+                }
             }
         }
-        texts.for_each(|text| consider(text.ordinal, score::text(text.units), 0.0));
     }
-    vectors.rescore(survivors, blend, collector)
 }
 
-/// The lowest text score that is enough. Scores from 0 up order as their bits do.
-fn least_text(is_enough: impl Fn(Score) -> bool) -> Score {
+/// 0 is the vector score of a document that has none. Values from 0 up order as their bits do.
+#[inline(always)]
+fn highest_or_zero(values: &[f32]) -> f32 {
+    f32::from_bits(values.iter().fold(0, |highest, value| highest.max(value.to_bits() as i32)) as u32)
+}
+
+/// The lowest score from 0 up that is enough.
+fn least_enough(is_enough: impl Fn(Score) -> bool) -> Score {
     let score = |bits| Score::new(f32::from_bits(bits));
     let (mut low, mut high) = (0, f32::MAX.to_bits());
     while low < high {

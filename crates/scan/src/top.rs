@@ -75,7 +75,8 @@ impl Top {
         (hits, higher(self.last_kept, self.highest_advice))
     }
 
-    fn trim(&mut self, segments: &[SegmentView]) {
+    /// Makes the cutoff as high as what was found allows.
+    pub fn trim(&mut self, segments: &[SegmentView]) {
         if self.found.len() > self.limit {
             let (_, last, _) =
                 self.found.select_nth_unstable_by(self.limit - 1, |a, b| a.compare(*b, segments));

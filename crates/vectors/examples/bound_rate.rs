@@ -7,11 +7,10 @@ use std::time::Instant;
 
 use rand::{Rng, SeedableRng};
 use tideline_kernels::{Isa, LINE_BYTES};
-use tideline_vectors::{BLOCK_ROWS, Bound, Builder, Codes};
+use tideline_vectors::{BLOCK_ROWS, Builder, Codes, Request};
 
 const DIMENSIONS: u32 = 768;
 const ROWS: u32 = 1 << 20;
-const ROWS_PER_CALL: usize = 1024;
 
 fn main() {
     let mut chance = rand_chacha::ChaCha8Rng::seed_from_u64(1);
@@ -29,25 +28,24 @@ fn main() {
     let codes = Codes::new(&bytes[padding..], DIMENSIONS, ROWS).expect("the builder wrote them");
     for isa in Isa::available() {
         for (queries, one_row_in) in [(1, 1), (6, 1), (48, 1), (1, 100)] {
-            let rows: Vec<u32> = (0..BLOCK_ROWS).filter(|_| chance.random_ratio(1, one_row_in)).collect();
+            let word =
+                |_| (0..64).fold(0, |word, _| word << 1 | u64::from(chance.random_ratio(1, one_row_in)));
+            let wanted: Vec<u64> = (0..BLOCK_ROWS / 64).map(word).collect();
+            let rows = wanted.iter().map(|word| word.count_ones() as usize).sum::<usize>();
             let seconds =
-                (0..3).map(|_| time_pass(isa, codes, &rows, &vectors[..queries])).fold(f64::MAX, f64::min);
-            let rate = (rows.len() * queries) as f64 * f64::from(ROWS / BLOCK_ROWS) / seconds / 1e6;
+                (0..3).map(|_| time_pass(isa, codes, &wanted, &vectors[..queries])).fold(f64::MAX, f64::min);
+            let rate = (rows * queries) as f64 * f64::from(ROWS / BLOCK_ROWS) / seconds / 1e6;
             println!("{isa:?}, {queries:2} queries, 1 row in {one_row_in:3}: {rate:6.1} M pairs/s");
         }
     }
 }
 
-fn time_pass(isa: Isa, codes: Codes, rows: &[u32], queries: &[Vec<f32>]) -> f64 {
+fn time_pass(isa: Isa, codes: Codes, wanted: &[u64], queries: &[Vec<f32>]) -> f64 {
     let start = Instant::now();
-    let mut bounds = vec![0.0; ROWS_PER_CALL * queries.len()];
     for block in (0..ROWS / BLOCK_ROWS).map(|number| codes.block(number)) {
         let probes: Vec<_> = queries.iter().map(|query| block.probe(isa, query)).collect();
-        let probes: Vec<_> = probes.iter().collect();
-        for rows in rows.chunks(ROWS_PER_CALL) {
-            block.bounds(isa, Bound::Upper, rows, &probes, &mut bounds[..rows.len() * probes.len()]);
-            black_box(&bounds);
-        }
+        let requests: Vec<_> = probes.iter().map(|probe| Request { probe, wanted }).collect();
+        block.sweep(isa, &requests, |_, uppers| uppers.reaching(50.0, |row, _| _ = black_box(row)));
     }
     start.elapsed().as_secs_f64()
 }

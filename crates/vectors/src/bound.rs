@@ -32,12 +32,6 @@ use crate::split::{Split, split};
 /// Covers all `f64` errors 32 times over, and is a thirtieth of an `f32`'s precision.
 const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Bound {
-    Lower,
-    Upper,
-}
-
 /// A query, coded for one block.
 pub struct Probe {
     lines: Vec<Line>,
@@ -56,6 +50,7 @@ pub struct Probe {
 struct Line([i8; LINE_BYTES]);
 
 /// The [`Measures`] of some rows, by field, so that all queries can sweep them with SIMD.
+#[repr(align(64))]
 pub struct Columns<const N: usize>([[f64; N]; 5]);
 
 /// Writes a row's biased codes and returns its measures.
@@ -91,34 +86,41 @@ impl Probe {
 
     /// `sums` are this probe's products with the codes of the rows in `columns`.
     #[inline(always)]
-    pub(crate) fn bounds<const N: usize>(
-        &self,
-        bound: Bound,
-        sums: &[i32],
-        columns: &Columns<N>,
-        out: &mut [f32],
-    ) {
+    pub(crate) fn uppers<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, out: &mut [f32]) {
         let [along, step, lost, kept, slack] = &columns.0;
-        let sign = if bound == Bound::Upper { 1.0 } else { -1.0 };
-        let (rest, own_lost, whole) = (sign * self.rest, sign * self.lost, sign * self.whole);
         for i in 0..N.min(sums.len()).min(out.len()) {
             let product = f64::from(sums[i].wrapping_sub(self.bias));
             let estimate = self.along * along[i] + self.step * step[i] * product;
-            let radius = rest * lost[i] + own_lost * kept[i] + whole * slack[i];
-            out[i] = (estimate + radius) as f32;
+            out[i] = (estimate + self.radius(lost[i], kept[i], slack[i])) as f32;
         }
+    }
+
+    /// Estimate + radius is above the `f32` before `upper`, so this is at most estimate - radius,
+    /// give or take one more `f64` rounding. With no radius, the upper bound is the score.
+    #[inline]
+    pub(crate) fn lower(&self, row: &Measures, upper: f32) -> f32 {
+        let radius = self.radius(row.lost.into(), row.kept.into(), row.slack.into());
+        if radius == 0.0 { upper } else { (f64::from(upper.next_down()) - 2.0 * radius) as f32 }
+    }
+
+    #[inline(always)]
+    fn radius(&self, lost: f64, kept: f64, slack: f64) -> f64 {
+        self.rest * lost + self.lost * kept + self.whole * slack
     }
 }
 
 impl<const N: usize> Columns<N> {
-    pub fn gather(measures: &[Measures], rows: &[u32]) -> Self {
-        let mut columns = [[0.0; N]; 5];
-        for (i, &row) in rows.iter().enumerate() {
+    pub fn new() -> Box<Self> {
+        Box::new(Self([[0.0; N]; 5]))
+    }
+
+    #[inline(always)]
+    pub fn gather(&mut self, measures: &[Measures], rows: &[u32]) {
+        for (i, &row) in rows.iter().take(N).enumerate() {
             let Measures { along, step, lost, kept, slack } = measures[row as usize];
-            for (column, value) in columns.iter_mut().zip([along, step, lost, kept, slack]) {
+            for (column, value) in self.0.iter_mut().zip([along, step, lost, kept, slack]) {
                 column[i] = f64::from(value);
             }
         }
-        Self(columns)
     }
 }

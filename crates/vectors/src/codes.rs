@@ -1,11 +1,8 @@
 use tideline_kernels::{Isa, LINE_BYTES};
 use tideline_model::{Error, Result};
 
-use crate::bound::{Bound, Columns, Probe};
+use crate::bound::Probe;
 use crate::layout::{self, BLOCK_ROWS, Measures};
-
-/// Rows bounded at a time: few enough that their sums and measures stay in cache.
-const BATCH_ROWS: usize = 256;
 
 /// A segment's codes, read in place. Making one costs nothing.
 #[derive(Clone, Copy)]
@@ -19,8 +16,8 @@ pub struct Codes<'a> {
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
     axis: &'a [f32],
-    codes: &'a [u8],
-    measures: &'a [Measures],
+    pub(crate) codes: &'a [u8],
+    pub(crate) measures: &'a [Measures],
     presence: &'a [u64],
     firsts: &'a [u16],
 }
@@ -65,6 +62,7 @@ impl<'a> Codes<'a> {
 }
 
 impl<'a> Block<'a> {
+    #[inline]
     pub fn has_vector(&self, row: u32) -> bool {
         self.presence[row as usize / 64] >> (row % 64) & 1 == 1
     }
@@ -75,6 +73,7 @@ impl<'a> Block<'a> {
     }
 
     /// The first row whose vector has the same bits as this one's, and so the same scores.
+    #[inline]
     pub fn first_alike(&self, row: u32) -> u32 {
         self.firsts[row as usize].into()
     }
@@ -83,26 +82,9 @@ impl<'a> Block<'a> {
         Probe::new(isa, query, self.axis)
     }
 
-    /// Bounds the score of each of `rows` for each of this block's `probes`, in one pass over the
-    /// rows' codes. The bound for probe `p` and `rows[r]` goes to `out[p * rows.len() + r]`.
-    ///
-    /// Both bounds are 0 for a row without a vector.
-    pub fn bounds(&self, isa: Isa, bound: Bound, rows: &[u32], probes: &[&Probe], out: &mut [f32]) {
-        assert_eq!(out.len(), rows.len() * probes.len(), "one bound for each row and probe");
-        let queries: Vec<&[i8]> = probes.iter().map(|probe| probe.codes()).collect();
-        let mut sums = vec![0; rows.len().min(BATCH_ROWS) * probes.len()];
-        for (number, batch) in rows.chunks(BATCH_ROWS).enumerate() {
-            let sums = &mut sums[..batch.len() * probes.len()];
-            isa.code_dots(self.codes, batch, &queries, sums);
-            let columns = Columns::<BATCH_ROWS>::gather(self.measures, batch);
-            for ((probe, sums), out) in
-                probes.iter().zip(sums.chunks(batch.len())).zip(out.chunks_mut(rows.len()))
-            {
-                isa.vectorize(
-                    #[inline(always)]
-                    || probe.bounds(bound, sums, &columns, &mut out[number * BATCH_ROWS..]),
-                );
-            }
-        }
+    /// The lower bound that goes with a row's `upper` bound for `probe`.
+    #[inline]
+    pub fn lower(&self, probe: &Probe, row: u32, upper: f32) -> f32 {
+        probe.lower(&self.measures[row as usize], upper)
     }
 }

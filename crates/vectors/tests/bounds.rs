@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng as Chance;
 use tideline_kernels::Isa;
 use tideline_model::{Digest, ErrorCode, score};
-use tideline_vectors::{BLOCK_ROWS, Block, Bound, Builder, Codes};
+use tideline_vectors::{BLOCK_ROWS, Block, Builder, Codes, Request};
 
 type Row = Option<Vec<f32>>;
 
@@ -19,12 +19,18 @@ fn build(dimensions: usize, rows: &[Row]) -> Vec<u8> {
 /// Lower and upper, for each query and then each row.
 fn bounds(isa: Isa, block: Block, rows: usize, queries: &[Vec<f32>]) -> [Vec<f32>; 2] {
     let probes: Vec<_> = queries.iter().map(|query| block.probe(isa, query)).collect();
-    let rows: Vec<u32> = (0..rows as u32).collect();
-    [Bound::Lower, Bound::Upper].map(|bound| {
-        let mut out = vec![f32::NAN; rows.len() * probes.len()];
-        block.bounds(isa, bound, &rows, &probes.iter().collect::<Vec<_>>(), &mut out);
-        out
-    })
+    let wanted = bitset(rows, |_| true);
+    let requests: Vec<_> = probes.iter().map(|probe| Request { probe, wanted: &wanted }).collect();
+    let mut uppers = vec![f32::NAN; rows * probes.len()];
+    block.sweep(isa, &requests, |query, bounds| bounds.copy_to(&mut uppers[query * rows..], 0));
+    let lower = |(i, &upper): (usize, &f32)| block.lower(&probes[i / rows], (i % rows) as u32, upper);
+    [uppers.iter().enumerate().map(lower).collect(), uppers]
+}
+
+fn bitset(rows: usize, mut holds: impl FnMut(usize) -> bool) -> Vec<u64> {
+    let mut words = vec![0; rows.div_ceil(64)];
+    (0..rows).for_each(|row| words[row / 64] |= u64::from(holds(row)) << (row % 64));
+    words
 }
 
 /// Returns the mean distance between the bounds.
@@ -112,6 +118,38 @@ fn blocks_of_every_length_are_read_back() {
     for count in [0, 1, 63, 64, 255, 256, 257, BLOCK_ROWS - 1, BLOCK_ROWS, 2 * BLOCK_ROWS + 3] {
         let rows: Vec<Row> = (0..count).map(|row| (row % 7 > 0).then(|| uniform(chance, 5))).collect();
         check(&rows, &[uniform(chance, 5), uniform(chance, 5)], &format!("{count} rows"));
+    }
+}
+
+#[test]
+fn a_shared_sweep_shows_each_request_its_own_rows_once() {
+    const ROWS: usize = 1500;
+    let (isa, chance) = (Isa::best(), &mut Chance::seed_from_u64(3));
+    let bytes = build(9, &(0..ROWS).map(|_| Some(uniform(chance, 9))).collect::<Vec<_>>());
+    let block = Codes::new(&bytes, 9, ROWS as u32).unwrap().block(0);
+    for count in (0..20).cycle().take(200) {
+        let queries: Vec<_> = (0..count).map(|_| uniform(chance, 9)).collect();
+        let [_, all] = bounds(isa, block, ROWS, &queries);
+        let mut choose = |query: &Vec<f32>| {
+            let (start, share) =
+                (chance.random_range(0..700), *[0.0, 0.01, 0.12, 0.9, 1.0].choose(chance).unwrap());
+            let wanted =
+                bitset(chance.random_range(0..=ROWS), |row| row >= start && chance.random_bool(share));
+            (block.probe(isa, query), wanted)
+        };
+        let choices: Vec<_> = queries.iter().map(&mut choose).collect();
+        let requests: Vec<_> = choices.iter().map(|(probe, wanted)| Request { probe, wanted }).collect();
+        let (mut seen, mut copied) = (vec![0; all.len()], vec![f32::NAN; all.len()]);
+        block.sweep(isa, &requests, |query, bounds| {
+            bounds.reaching(0.5, |row, _| seen[query * ROWS + row as usize] += 1);
+            bounds.copy_to(&mut copied[query * ROWS..], 0);
+        });
+        for (i, &upper) in all.iter().enumerate() {
+            let (wanted, row) = (requests[i / ROWS].wanted, i % ROWS);
+            let is_wanted = wanted.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1);
+            assert_eq!(seen[i], i32::from(is_wanted && upper >= 0.5));
+            assert!(if is_wanted { copied[i] == upper } else { copied[i].is_nan() });
+        }
     }
 }
 

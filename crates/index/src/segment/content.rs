@@ -47,7 +47,7 @@ impl Blobs {
         verify(bytemuck::cast_slice(out), self.checksums[ordinal as usize])
     }
 
-    fn unchecked<'a>(&self, section: &'a [u8], ordinal: u32) -> Result<&'a [u8]> {
+    pub fn unchecked<'a>(&self, section: &'a [u8], ordinal: u32) -> Result<&'a [u8]> {
         section
             .get(span(&self.ends, ordinal as usize))
             .ok_or_else(|| Error::corrupt("a row is out of bounds"))

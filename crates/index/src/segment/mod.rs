@@ -158,6 +158,10 @@ impl Segment {
         Ok(!out.is_empty())
     }
 
+    pub fn unchecked_vector(&self, ordinal: u32) -> &[u8] {
+        self.rows.vectors.unchecked(&self.vectors, ordinal).unwrap_or_default()
+    }
+
     pub fn document(&self, ordinal: u32) -> Result<Document> {
         let mut vector = Vec::new();
         let vector = self.vector(ordinal, &mut vector)?.then_some(vector);

@@ -36,7 +36,7 @@ impl Advisor for Fickle {
     }
 }
 
-async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, label: &str) {
+pub async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, label: &str) {
     let search = |advisor| engine.search(case.view.clone(), case.query.clone(), advisor);
     let expected = case.unadvised();
     assert_eq!(search(Arc::new(NoAdvice)).await.unwrap(), expected, "{label}: {:?}", case.query);

@@ -1,3 +1,4 @@
 mod against_reference;
 mod running;
+mod sharing;
 mod twin;

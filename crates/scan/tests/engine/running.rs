@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use tideline_corpus::{Corpus, Shape};
-use tideline_model::{Advisor, ErrorCode, NoAdvice, RankKey, Ranking, Score, Search, Snapshot};
+use tideline_model::{Advisor, ErrorCode, Filter, NoAdvice, RankKey, Ranking, Score, Search, Snapshot};
 use tideline_scan::{Engine, Settings};
 use tokio::sync::Notify;
 
@@ -14,7 +14,7 @@ use crate::twin::{Case, Twin, engines};
 const DOCUMENTS: u32 = 1600;
 
 /// Calls its function at each report, with the report's number. It returns whether to cancel.
-struct Watcher<F> {
+pub struct Watcher<F> {
     on_report: F,
     reports: AtomicU32,
     cancelled: AtomicBool,
@@ -34,7 +34,7 @@ impl<F: Fn(u32) -> bool + Send + Sync> Advisor for Watcher<F> {
     }
 }
 
-fn watcher<F: Fn(u32) -> bool>(on_report: F) -> Arc<Watcher<F>> {
+pub fn watcher<F: Fn(u32) -> bool>(on_report: F) -> Arc<Watcher<F>> {
     Arc::new(Watcher { on_report, reports: AtomicU32::new(0), cancelled: AtomicBool::new(false) })
 }
 
@@ -112,6 +112,41 @@ async fn a_short_search_does_not_wait_for_a_long_one() {
         tokio::join!(biased; engine.search(short.view, short.query, advisor), async { drop(gate) });
     assert!(answer.is_ok() && long.await.unwrap());
     assert!(seen.load(SeqCst) < long_reports.load(SeqCst) / 4);
+}
+
+#[tokio::test]
+async fn a_light_search_does_not_wait_for_a_heavy_one_to_end_its_turn() {
+    let (twin, engine) = (twin(), one_thread());
+    let (heavy, gate, _) = start_blocked(&engine, case(&twin, 10_000, 1)).await;
+    let light = case(&twin, 5, 2);
+    let answer = engine.search(light.view.clone(), light.query.clone(), Arc::new(NoAdvice)).await;
+    assert_eq!(answer.unwrap(), light.unadvised());
+    drop(gate);
+    assert!(heavy.await.unwrap());
+}
+
+#[tokio::test]
+async fn a_slow_filter_starts_again_among_the_heavy_searches() {
+    /// Makes planning slow, since that asks whether to stop.
+    struct Slow(AtomicBool);
+    impl Advisor for Slow {
+        fn cutoff(&self) -> Option<RankKey> {
+            None
+        }
+
+        fn report(&self, _: &mut dyn Iterator<Item = (Score, &str)>, _: f32) {}
+
+        fn is_cancelled(&self) -> bool {
+            if !self.0.fetch_or(std::thread::current().name() == Some("scan-heavy"), SeqCst) {
+                std::thread::sleep(std::time::Duration::from_millis(20));
+            }
+            false
+        }
+    }
+    let (mut case, advisor) = (case(&twin(), 5, 2), Arc::new(Slow(AtomicBool::new(false))));
+    case.query.filter = Some(Filter::And(Vec::new()));
+    let answer = one_thread().search(case.view.clone(), case.query.clone(), advisor.clone()).await;
+    assert!(answer.unwrap() == case.unadvised() && advisor.0.load(SeqCst));
 }
 
 #[tokio::test]

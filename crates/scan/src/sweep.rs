@@ -1,0 +1,113 @@
+//! Scans one slice of codes for all the jobs that want it, and shortlists what each cannot rule out.
+
+use tideline_index::SegmentView;
+use tideline_kernels::Isa;
+use tideline_model::{Ranking, Result, Score};
+use tideline_postings::{DocSet, Scorer};
+use tideline_vectors::{BLOCK_ROWS, Block, Probe, Request};
+
+use crate::job::Job;
+use crate::plan::Slice;
+use crate::shortlist::{Shortlist, Survivor};
+use crate::sum;
+use crate::top::reaches;
+
+/// One job's part in the sweep of one slice.
+pub struct Rider<'a> {
+    pub isa: Isa,
+    pub slice: &'a Slice,
+    job: &'a Job,
+    segment: &'a SegmentView,
+    block: Block<'a>,
+    /// The ordinal of the block's row 0.
+    base: u32,
+    probe: Probe,
+    /// A bit for each row of the block that passes the filter and has a vector.
+    wanted: Vec<u64>,
+}
+
+/// What a rider gathers.
+pub struct Catch {
+    shortlist: Shortlist,
+    /// For a weighted sum, as [`sum::scan`] takes them. Otherwise empty.
+    uppers: Vec<f32>,
+}
+
+/// All the slices are at one stop. Each rider has yet to [alight](Rider::alight) with its catch.
+pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(Rider<'a>, Catch)> {
+    let riders: Vec<Rider> = slices.iter().map(|&(job, slice)| Rider::new(job, slice)).collect();
+    let Some(first) = riders.first() else { return Vec::new() };
+    let mut catches: Vec<Catch> = riders.iter().map(Rider::empty_catch).collect();
+    let requests: Vec<_> = riders.iter().map(|it| Request { probe: &it.probe, wanted: &it.wanted }).collect();
+    first.block.sweep(first.isa, &requests, |place, bounds| {
+        let (rider, Catch { shortlist, uppers }) = (&riders[place], &mut catches[place]);
+        if uppers.is_empty() {
+            bounds.reaching(shortlist.least(), |row, upper| {
+                rider.consider(rider.base + row, Score::ZERO, upper, shortlist);
+            });
+        } else {
+            bounds.copy_to(uppers, rider.slice.passing.bounds().start - rider.base);
+        }
+    });
+    riders.into_iter().zip(catches).collect()
+}
+
+impl<'a> Rider<'a> {
+    fn new(job: &'a Job, slice: &'a Slice) -> Self {
+        let (isa, segment) = (job.settings.isa, &job.segments()[slice.segment as usize]);
+        let bounds = slice.passing.bounds();
+        let base = bounds.start - bounds.start % BLOCK_ROWS;
+        let block = segment.codes().expect("the plan checked the dimensions").block(base / BLOCK_ROWS);
+        let words = (base / 64..bounds.end.div_ceil(64)).zip(block.presence());
+        let wanted = words.map(|(word, present)| slice.passing.word(word) & present).collect();
+        Self { isa, slice, job, segment, block, base, probe: block.probe(isa, job.vector()), wanted }
+    }
+
+    fn empty_catch(&self) -> Catch {
+        let cutoff = self.job.exchange(&[], self.job.segments());
+        let least = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
+        let shortlist = Shortlist::new(self.job.query.limit, least.max(self.job.backlog.lock().least()));
+        let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
+        let uppers = vec![f32::NEG_INFINITY; if is_sum { self.slice.passing.bounds().len() } else { 0 }];
+        Catch { shortlist, uppers }
+    }
+
+    /// Takes a matching document, once, with its text score and the upper bound of its vector's.
+    #[inline]
+    pub fn consider(&self, ordinal: u32, text: Score, vector_upper: f32, shortlist: &mut Shortlist) {
+        let upper = self.job.blend(text, vector_upper);
+        if upper.value() < shortlist.least() {
+            return;
+        }
+        let row = ordinal - self.base;
+        let mut lower = self.job.blend(text, self.block.lower(&self.probe, row, vector_upper));
+        if let Some(after) = &self.job.query.after {
+            let is_paged_past = |score| reaches(after, score, || self.segment.id(ordinal));
+            if is_paged_past(lower) {
+                return;
+            } else if is_paged_past(upper) {
+                lower = Score::new(f32::NEG_INFINITY);
+            }
+        }
+        let (segment, alike) = (self.slice.segment, self.base + self.block.first_alike(row));
+        shortlist.push(Survivor { upper: upper.value(), text, segment, ordinal, alike }, lower.value());
+    }
+
+    /// Hands the catch to the job. Returns whether the caller must see to it that the job gets a turn.
+    pub fn alight(self, Catch { mut shortlist, uppers }: Catch) -> Result<bool> {
+        let mut matches = self.wanted.iter().map(|word| word.count_ones()).sum();
+        if let Ranking::Sum { text, weights, .. } = &self.job.query.ranking {
+            let postings = self.segment.postings();
+            let scorer = Scorer::new(postings, text, &self.job.plan().bm25);
+            sum::scan(scorer, *weights, &uppers, &self, &mut shortlist);
+            if self.job.query.count {
+                let word = |word: u32| self.wanted[(word - self.base / 64) as usize];
+                let with_vector = DocSet::from_words(self.slice.passing.bounds(), word);
+                matches = postings.holding_any(text, &self.slice.passing).or(&with_vector).len();
+            }
+        }
+        let needs_turn = self.job.shortlist(self.slice, matches.into(), shortlist)?;
+        self.job.report_progress();
+        Ok(needs_turn)
+    }
+}

@@ -1,0 +1,145 @@
+//! Bounds a block's rows for many queries at once, each with its own choice of rows.
+//!
+//! Fetching a row from memory costs about as much as multiplying it with eight queries. So in each
+//! window, the queries that want many of its rows are multiplied with all rows that any of them
+//! wants. A query that wants few saves them up, and goes through them alone at the end.
+
+use tideline_kernels::Isa;
+
+use crate::bound::{Columns, Probe};
+use crate::codes::Block;
+
+const WORD_ROWS: usize = u64::BITS as usize;
+/// Rows bounded at a time: few enough that their sums and measures stay in cache.
+const WINDOW_ROWS: usize = 256;
+const WINDOW_WORDS: usize = WINDOW_ROWS / WORD_ROWS;
+/// A query that wants fewer rows of a window does not share it.
+const MIN_SHARED_ROWS: u32 = WINDOW_ROWS as u32 / 8;
+
+pub struct Request<'a> {
+    /// Made by the block that is swept.
+    pub probe: &'a Probe,
+    /// Row `r` is wanted if bit `r % 64` of word `r / 64` is set. Missing words are 0.
+    pub wanted: &'a [u64],
+}
+
+/// Upper bounds on one request's scores for some rows, which ascend. It may not want them all.
+pub struct Uppers<'a> {
+    isa: Isa,
+    wanted: &'a [u64],
+    rows: &'a [u32],
+    uppers: &'a [f32],
+}
+
+/// Rows, and the requests that are multiplied with them.
+#[derive(Default)]
+struct Batch {
+    rows: Vec<u32>,
+    requests: Vec<usize>,
+}
+
+impl Block<'_> {
+    /// Calls `visit` with a request's place and bounds, until each has seen each row that it wants,
+    /// once. The bound of a row without a vector is 0.
+    pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, Uppers)) {
+        let batches = batches(requests);
+        let (mut sums, mut queries) = (vec![0; WINDOW_ROWS * requests.len()], Vec::new());
+        let (mut columns, mut uppers) = (Columns::<WINDOW_ROWS>::new(), [0.0; WINDOW_ROWS]);
+        for (number, Batch { rows, requests: places }) in batches.iter().enumerate() {
+            queries.clear();
+            queries.extend(places.iter().map(|&place| requests[place].probe.codes()));
+            let next = batches.get(number + 1).map_or(&[][..], |next| &next.rows);
+            let sums = &mut sums[..rows.len() * places.len()];
+            columns.gather(self.measures, rows);
+            isa.code_dots(self.codes, rows, next, &queries, sums);
+            for (&place, sums) in places.iter().zip(sums.chunks(rows.len())) {
+                let (Request { probe, wanted }, uppers) = (&requests[place], &mut uppers[..rows.len()]);
+                isa.vectorize(
+                    #[inline(always)]
+                    || probe.uppers(sums, &columns, uppers),
+                );
+                visit(place, Uppers { isa, wanted, rows, uppers });
+            }
+        }
+    }
+}
+
+impl Uppers<'_> {
+    /// Calls `visit` with each wanted row whose bound is at least `least`, and the bound.
+    #[inline]
+    pub fn reaching(&self, least: f32, mut visit: impl FnMut(u32, f32)) {
+        for (rows, uppers) in self.rows.chunks(WORD_ROWS).zip(self.uppers.chunks(WORD_ROWS)) {
+            for place in ones(self.isa.reaching(uppers, least)) {
+                let row = rows[place];
+                if word(self.wanted, row as usize / WORD_ROWS) >> (row as usize % WORD_ROWS) & 1 == 1 {
+                    visit(row, uppers[place]);
+                }
+            }
+        }
+    }
+
+    /// Puts each wanted row's bound in `out[row - first_row]`.
+    pub fn copy_to(&self, out: &mut [f32], first_row: u32) {
+        let start = self.rows[0] as usize;
+        let is_window = start.is_multiple_of(WINDOW_ROWS)
+            && (0..WINDOW_WORDS).all(|i| word(self.wanted, start / WORD_ROWS + i) == u64::MAX);
+        if is_window {
+            out[start - first_row as usize..][..WINDOW_ROWS].copy_from_slice(self.uppers);
+        } else {
+            self.reaching(f32::NEG_INFINITY, |row, upper| out[(row - first_row) as usize] = upper);
+        }
+    }
+}
+
+fn batches(requests: &[Request]) -> Vec<Batch> {
+    let words = requests.iter().map(|request| request.wanted.len()).max().unwrap_or(0);
+    let (mut batches, mut saved) = (Vec::new(), vec![Vec::new(); requests.len()]);
+    for first in (0..words).step_by(WINDOW_WORDS) {
+        let (mut shared, mut union) = (Batch::default(), [0; WINDOW_WORDS]);
+        for (place, request) in requests.iter().enumerate() {
+            let wanted: [u64; WINDOW_WORDS] = std::array::from_fn(|i| word(request.wanted, first + i));
+            if wanted == [0; WINDOW_WORDS] {
+            } else if wanted.iter().map(|word| word.count_ones()).sum::<u32>() >= MIN_SHARED_ROWS {
+                union = std::array::from_fn(|i| union[i] | wanted[i]);
+                shared.requests.push(place);
+            } else {
+                push_rows(wanted, first, &mut saved[place]);
+            }
+        }
+        if !shared.requests.is_empty() {
+            push_rows(union, first, &mut shared.rows);
+            batches.push(shared);
+        }
+    }
+    for (place, rows) in saved.iter().enumerate() {
+        batches.extend(
+            rows.chunks(WINDOW_ROWS).map(|rows| Batch { rows: rows.to_vec(), requests: vec![place] }),
+        );
+    }
+    batches
+}
+
+fn push_rows(words: [u64; WINDOW_WORDS], first_word: usize, rows: &mut Vec<u32>) {
+    rows.reserve(WINDOW_ROWS);
+    for (number, word) in (first_word..).zip(words) {
+        let base = (number * WORD_ROWS) as u32;
+        match word {
+            u64::MAX => rows.extend(base..base + u64::BITS),
+            _ => rows.extend(ones(word).map(|bit| base + bit as u32)),
+        }
+    }
+}
+
+#[inline]
+fn word(words: &[u64], number: usize) -> u64 {
+    words.get(number).copied().unwrap_or(0)
+}
+
+#[inline]
+fn ones(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
+        word &= word - 1;
+        Some(bit)
+    })
+}
