@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -51,6 +53,12 @@ pub struct ReplicaBody {
 pub struct MoveBody {
     pub from: String,
     pub to: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReplicasBody {
+    /// What each node that answered says of its own replicas.
+    pub nodes: BTreeMap<String, Vec<LocalReplica>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

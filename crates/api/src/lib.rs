@@ -18,7 +18,7 @@ mod vector;
 
 pub use answer::{Highlight, HitBody, ScoreBits, SearchResponse};
 pub use cluster::{
-    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ShardBody,
+    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
 };
 pub use collection::{CollectionBody, CollectionList, CollectionSettings};
 pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};

@@ -20,12 +20,14 @@ pub(crate) enum Request {
     Export { shard: ShardKey, through: Snapshot },
     /// A piece of a file that was listed for the caller. Replies `Result<Bytes>`.
     Chunk { shard: ShardKey, file: Digest, offset: u64 },
+    /// Replies `Vec<ReplicaStatus>`.
+    Status,
 }
 
 impl Request {
     pub fn service(&self) -> Service {
         match self {
-            Request::Store { .. } | Request::Part(_) => Service::Replication,
+            Request::Store { .. } | Request::Part(_) | Request::Status => Service::Replication,
             Request::Export { .. } | Request::Chunk { .. } => Service::Copy,
         }
     }

@@ -1,16 +1,18 @@
 //! Asking other nodes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use tideline_model::NodeId;
 use tideline_wire::{decode, encode};
 use tokio::time::timeout;
 
-use crate::Replication;
 use crate::messages::{Request, Supply};
+use crate::{ReplicaStatus, Replication};
 
 /// How long a peer has to itself before the next is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
@@ -18,6 +20,18 @@ const HEDGE_AFTER: Duration = Duration::from_millis(200);
 const LARGE_BYTES: u64 = 1 << 20;
 
 impl Replication {
+    /// What each node that answers promptly says of its replicas. It is for operators only.
+    pub async fn replicas_everywhere(&self) -> BTreeMap<NodeId, Vec<ReplicaStatus>> {
+        let ask = |node| async move {
+            Some((node, timeout(self.settings.patience, self.ask(node, Request::Status, 0)).await.ok()??))
+        };
+        join_all(self.log.ledger().nodes().map(|node| ask(node.spec.id)))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
     /// A call that moves about `bytes`, one way or the other. `None` if there is no reply.
     pub(crate) async fn ask<Reply>(&self, to: NodeId, request: Request, bytes: u64) -> Option<Reply>
     where

@@ -24,6 +24,7 @@ impl Replication {
                 let supply = self.supply_part(name).await;
                 self.host.blocking(move || encode(&supply)).await
             }
+            Request::Status => encode(&self.status().replicas),
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Chunk { shard, file, offset } => {
                 let chunk = self.chunk(from, shard, file, offset).await;

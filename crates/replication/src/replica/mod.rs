@@ -8,6 +8,7 @@ mod upkeep;
 use std::io;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tideline_host::Disk;
 use tideline_index::{Shard as Index, View};
 use tideline_ledger::{Backlog, Ledger, Progress, Shard, ShardKey};
@@ -19,7 +20,7 @@ use crate::messages::Supply;
 
 const FOLDER: &str = "shards";
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     /// Of a collection that has just been created. Searches wait the moment that it takes.
     Starting,
@@ -35,7 +36,7 @@ pub enum Phase {
     Lost(Error),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub shard: ShardKey,
     pub phase: Phase,

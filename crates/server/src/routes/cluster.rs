@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use axum::extract::State;
 use tideline_api::{
-    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ShardBody,
+    ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
 };
 use tideline_ledger::{Ledger, Replica};
 use tideline_model::NodeId;
@@ -41,6 +41,19 @@ pub async fn status(State(app): Shared) -> Reply {
         shards: shards(&ledger),
         replicas: replicas.filter_map(|replica| local_replica(&ledger, replica)).collect(),
     }))
+}
+
+/// Show the state of every replica
+///
+/// Each node is asked for its own. One that doesn't answer within a second is left out.
+#[utoipa::path(get, path = "/v1/cluster/replicas", responses((status = 200, body = ReplicasBody)))]
+pub async fn replicas(State(app): Shared) -> Reply {
+    let (reports, ledger) = (app.node.replication.replicas_everywhere().await, app.node.log.ledger());
+    let nodes = reports.into_iter().map(|(node, replicas)| {
+        let replicas = replicas.into_iter().filter_map(|replica| local_replica(&ledger, replica));
+        (name_of(&ledger, node), replicas.collect())
+    });
+    Ok(json(&ReplicasBody { nodes: nodes.collect() }))
 }
 
 /// Drain a node

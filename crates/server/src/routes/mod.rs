@@ -2,6 +2,7 @@
 
 mod cluster;
 mod collections;
+mod console;
 mod documents;
 mod health;
 mod search;
@@ -38,6 +39,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(search::search))
         .routes(routes!(search::cancel))
         .routes(routes!(cluster::status))
+        .routes(routes!(cluster::replicas))
         .routes(routes!(cluster::drain, cluster::stop_draining))
         .routes(routes!(cluster::remove_node))
         .routes(routes!(cluster::force_recovery))
@@ -50,6 +52,7 @@ pub fn router(app: Arc<App>) -> Router {
     let description = Arc::new(description);
     router
         .route("/openapi.json", get(move || async move { json(&description) }))
+        .merge(console::router())
         .method_not_allowed_fallback(|method, uri| async move { wrong_method(method, uri) })
         .fallback(move |uri| async move { unknown_route(uri, &patterns) })
         .layer(middleware::from_fn_with_state(app.clone(), observe))

@@ -1,0 +1,48 @@
+// A whole result from one snapshot. Nothing is saved unless every match has arrived.
+
+import { pageAfter, toJson } from "./api.js";
+import { download, number } from "./dom.js";
+
+const PAGE = 1000;
+// The file is built in the tab's memory.
+const MAX_HITS = 200_000;
+
+export async function exportAll({ collection, request, count }, format, onProgress, signal) {
+  if (count > MAX_HITS) {
+    throw new Error(`a browser exports at most ${number(MAX_HITS)} documents; use “tideline export” for more`);
+  }
+  const k = Math.min(PAGE, request.fusion?.rrf?.window ?? PAGE);
+  const paged = { ...request, k, count: true, profile: false, include: ["text", "attributes"] };
+  const hits = [];
+  const receipts = [];
+  let page;
+  do {
+    page = await pageAfter(collection, paged, hits.at(-1), signal);
+    hits.push(...page.hits);
+    receipts.push(page.receipt);
+    onProgress(hits.length / Math.max(page.count, 1));
+  } while (page.hits.length === k);
+  if (hits.length !== page.count) throw new Error(`${hits.length} of ${page.count} documents arrived`);
+
+  const name = `${collection}-${request.snapshot}`;
+  download(`${name}.${format}`, "text/plain", format === "csv" ? csv(hits) : jsonLines(hits));
+  download(`${name}.receipts.jsonl`, "text/plain", jsonLines(receipts));
+}
+
+const jsonLines = (items) => items.map((item) => `${toJson(item)}\n`);
+
+function csv(hits) {
+  const names = [...new Set(hits.flatMap((hit) => Object.keys(hit.attributes)))].sort();
+  const attribute = (hit, name) => (Object.hasOwn(hit.attributes, name) ? hit.attributes[name] : "");
+  const row = (hit, at) => [at + 1, hit.id, hit.score, hit.score_bits, ...names.map((name) => attribute(hit, name)), hit.text];
+  const rows = [["rank", "id", "score", "score_bits", ...names, "text"], ...hits.map(row)];
+  // Without the byte order mark, spreadsheets don't read UTF-8.
+  return ["\ufeff", ...rows.map((cells) => `${cells.map(cell).join(",")}\r\n`)];
+}
+
+// A spreadsheet runs a cell that begins like a formula, quoted or not. An apostrophe makes it text.
+function cell(value) {
+  if (typeof value !== "string") return String(value);
+  const inert = /^[\t\r\n]|^\s*[=+\-@＝＋－＠]/.test(value) ? `'${value}` : value;
+  return `"${inert.replaceAll('"', '""')}"`;
+}

@@ -1,0 +1,138 @@
+// The lawyer's page.
+
+import { call, collectionPath, fromJson, pageAfter, toJson } from "./api.js";
+import { showCost } from "./cost.js";
+import { byId, download, number, plural, showError } from "./dom.js";
+import { exportAll } from "./export.js";
+import { showFilters } from "./filters.js";
+import { hitCard } from "./hit.js";
+
+const PAGE = 25;
+// Without a vector, a document is searched for by its first words.
+const LIKE_CHARACTERS = 4000;
+
+let collections = [];
+let readFilters = () => [];
+// The ranking that "More like this" has put in the place of the words.
+let like = null;
+// What is on the page. Its request names its snapshot, so later pages and exports read the same one.
+let shown = null;
+let running = new AbortController();
+
+export function openSearch() {
+  if (collections.length > 0) return;
+  attempt(async (signal) => {
+    ({ collections } = await call("v1/collections", undefined, signal));
+    if (collections.length === 0) throw new Error("There is no collection yet. “tideline import” makes one.");
+    byId("collection").replaceChildren(...collections.map(({ name }) => new Option(name)));
+    chooseCollection();
+  });
+}
+
+function chooseCollection() {
+  readFilters = showFilters(byId("filters"), collections[byId("collection").selectedIndex].attributes);
+  setLike(null);
+}
+
+// Runs one action in the place of any other. Hanging up on that one also stops it on the shards.
+async function attempt(action) {
+  running.abort();
+  const { signal } = (running = new AbortController());
+  showError(byId("search-error"), null);
+  byId("search").ariaBusy = "true";
+  await action(signal).catch((error) => signal.aborted || showError(byId("search-error"), error));
+  if (!signal.aborted) byId("search").ariaBusy = null;
+}
+
+async function search(signal) {
+  // A failed search must not leave the last one's hits looking like its own.
+  byId("results").hidden = true;
+  const [words, match, snapshot] = ["words", "match", "snapshot"].map((id) => byId(id).value.trim());
+  const conditions = [...readFilters(), ...(match ? [{ match }] : [])];
+  const request = {
+    ...(like ?? (words && { text: words })),
+    filter: conditions.length > 1 ? { and: conditions } : conditions[0],
+    snapshot: snapshot ? BigInt(snapshot) : undefined,
+    k: PAGE,
+    count: true,
+    profile: true,
+    include: ["text", "attributes", "highlights"],
+  };
+  const collection = byId("collection").value;
+  show(collection, request, await pageAfter(collection, request, undefined, signal), "Exact");
+}
+
+async function rerun(file, signal) {
+  byId("results").hidden = true;
+  const saved = fromJson(await file.text());
+  const receipt = saved.receipt ?? saved;
+  const answer = await call("v1/rerun", { receipt }, signal);
+  const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores`;
+  show(receipt.collection, fromJson(receipt.request), answer, basis);
+}
+
+function show(collection, request, answer, basis) {
+  const { snapshot, count, receipt } = answer;
+  shown = { collection, request: { ...request, snapshot }, count, receipt };
+  byId("count").textContent =
+    count === undefined ? plural(answer.hits.length, "hit") : `${plural(count, "document")} ${count === 1 ? "matches" : "match"}`;
+  byId("basis").textContent = `${basis} · ${collection} at snapshot ${snapshot}`;
+  showCost(byId("cost"), answer.profile);
+  byId("hits").replaceChildren();
+  addHits(answer.hits);
+  byId("welcome").hidden = true;
+  byId("results").hidden = false;
+}
+
+function addHits(hits) {
+  for (const hit of hits) byId("hits").append(hitCard(hit, (id) => attempt((signal) => findSimilar(id, signal))));
+  shown.last = hits.at(-1);
+  byId("more").hidden = hits.length < shown.request.k || byId("hits").children.length === shown.count;
+}
+
+async function findSimilar(id, signal) {
+  const { collection, request } = shown;
+  const path = `${collectionPath(collection)}/documents/${encodeURIComponent(id)}?snapshot=${request.snapshot}`;
+  const { vector, text = "" } = await call(path, undefined, signal);
+  if (byId("collection").value !== collection) {
+    byId("collection").value = collection;
+    chooseCollection();
+  }
+  setLike(vector ? { vector } : { text: text.slice(0, LIKE_CHARACTERS).toWellFormed() }, id);
+  scrollTo(0, 0);
+  await search(signal);
+}
+
+function setLike(ranking, id) {
+  like = ranking;
+  byId("words").disabled = Boolean(like);
+  byId("like").hidden = !like;
+  byId("like").firstChild.textContent = `Ranked by likeness to ${id}`;
+}
+
+for (const format of ["csv", "jsonl"]) {
+  const button = byId(`export-${format}`);
+  const label = button.textContent;
+  const onProgress = (share) => (button.textContent = `${number(Math.round(100 * share))}%`);
+  button.onclick = () =>
+    attempt((signal) => exportAll(shown, format, onProgress, signal).finally(() => (button.textContent = label)));
+}
+byId("save-receipt").onclick = () =>
+  download(`${shown.collection}-${shown.request.snapshot}.receipt.json`, "application/json", [toJson(shown.receipt, 2)]);
+byId("more").onclick = () =>
+  attempt(async (signal) => addHits((await pageAfter(shown.collection, shown.request, shown.last, signal)).hits));
+byId("rerun").onchange = ({ target }) => {
+  const [file] = target.files;
+  attempt((signal) => rerun(file, signal).finally(() => (target.value = "")));
+};
+byId("query").onsubmit = (event) => {
+  event.preventDefault();
+  attempt(search);
+};
+byId("match").onkeydown = (event) => {
+  if (event.key !== "Enter" || event.shiftKey) return;
+  event.preventDefault();
+  byId("query").requestSubmit();
+};
+byId("collection").onchange = chooseCollection;
+byId("like").lastChild.onclick = () => setLike(null);

@@ -1,0 +1,38 @@
+//! The console's files, built into the program so that it works offline. They hold no data: the
+//! page gets that from the API, with the user's key.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+/// Documents are hostile. The browser runs only these files, and refuses to parse any string as markup.
+const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+                      require-trusted-types-for 'script'";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+const FILES: [(&str, &str, &str); 12] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
+    ("/console/icon.svg", "image/svg+xml", include_str!("../../console/icon.svg")),
+    ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/style.css")),
+    ("/console/api.js", SCRIPT, include_str!("../../console/api.js")),
+    ("/console/cluster.js", SCRIPT, include_str!("../../console/cluster.js")),
+    ("/console/cost.js", SCRIPT, include_str!("../../console/cost.js")),
+    ("/console/dom.js", SCRIPT, include_str!("../../console/dom.js")),
+    ("/console/export.js", SCRIPT, include_str!("../../console/export.js")),
+    ("/console/filters.js", SCRIPT, include_str!("../../console/filters.js")),
+    ("/console/hit.js", SCRIPT, include_str!("../../console/hit.js")),
+    ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
+    ("/console/search.js", SCRIPT, include_str!("../../console/search.js")),
+];
+
+pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.into_iter().fold(Router::new(), |router, (path, kind, content)| {
+        let headers = [
+            (header::CONTENT_TYPE, kind),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        router.route(path, get(move || async move { (headers, content) }))
+    })
+}
