@@ -26,7 +26,12 @@ fn main() {
         id: format!("DOC-{rank:09}").into(),
     };
     let hits = (0..HITS).map(|rank| Hit { key: key(rank), document: None, highlights: Vec::new() }).collect();
-    let response = SearchResponse::new(Answer { hits, ..Answer::default() }, Include::default(), false);
+    let response = SearchResponse::new(
+        Answer { hits, ..Answer::default() },
+        Default::default(),
+        Include::default(),
+        false,
+    );
     time(&format!("write {HITS} hits"), || serde_json::to_vec(&response).unwrap());
 }
 

@@ -7,7 +7,7 @@ use tideline_model::{Answer, DocId, Document, Hit, Include, Profile, RankKey, Sc
 use utoipa::ToSchema;
 
 use crate::document::converted;
-use crate::{Attribute, Vector};
+use crate::{Attribute, Receipt, Vector};
 
 /// A complete and exact result.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -17,6 +17,8 @@ pub struct SearchResponse {
     pub hits: Vec<HitBody>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
+    /// Keep it to have this search rerun, or verified without the cluster.
+    pub receipt: Receipt,
     /// What the search cost: `hits_received`, `bytes_received`, `repairs` and more.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -56,20 +58,23 @@ pub struct Highlight {
 pub struct ScoreBits(pub Score);
 
 impl SearchResponse {
-    pub fn new(answer: Answer, include: Include, profile: bool) -> Self {
+    pub fn new(answer: Answer, receipt: Receipt, include: Include, profile: bool) -> Self {
         Self {
             snapshot: answer.snapshot,
             hits: answer.hits.into_iter().map(|hit| HitBody::new(hit, include)).collect(),
             count: answer.count,
+            receipt,
             profile: profile.then_some(answer.profile),
         }
     }
 }
 
 impl From<SearchResponse> for Answer {
-    fn from(SearchResponse { snapshot, hits, count, profile }: SearchResponse) -> Self {
+    fn from(SearchResponse { snapshot, hits, count, receipt, profile }: SearchResponse) -> Self {
         let hits = hits.into_iter().map(Hit::from).collect();
-        Self { snapshot, hits, count, statistics: None, profile: profile.unwrap_or_default() }
+        let (chain, statistics) =
+            (receipt.chain.parse().unwrap_or_default(), receipt.statistics.map(Into::into));
+        Self { snapshot, chain, hits, count, statistics, profile: profile.unwrap_or_default() }
     }
 }
 

@@ -53,6 +53,12 @@ pub struct CollectionBody {
     /// The number of its last write, or of its creation.
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
+    /// While there is a legal hold, it can be neither purged nor dropped.
+    pub holds: Vec<String>,
+    /// The nodes that have yet to confirm that they have erased all purged content.
+    pub erasing: Vec<String>,
+    /// It is only partly restored, and can be neither searched nor written.
+    pub restoring: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -58,6 +58,7 @@ impl WriteRequest {
             match change {
                 Change::Upsert(document) => request.upsert.push(DocumentBody::new(document, Vector::Packed)),
                 Change::Delete(id) => request.delete.push(id),
+                Change::Purge(_) | Change::Erased { .. } => panic!("a purge has a route of its own"),
             }
         }
         request

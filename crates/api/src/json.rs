@@ -48,7 +48,7 @@ pub fn nearest<'a>(wrong: &str, valid: impl IntoIterator<Item = &'a str>) -> Opt
 }
 
 /// For a name that a client gives to its request. An empty one is most likely an unset variable.
-pub(crate) fn check_label(field: &str, label: Option<&str>) -> Result<()> {
+pub fn check_label(field: &str, label: Option<&str>) -> Result<()> {
     if label.is_none_or(|label| (1..=MAX_LABEL_BYTES).contains(&label.len())) {
         return Ok(());
     }

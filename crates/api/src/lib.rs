@@ -10,7 +10,9 @@ mod collection;
 mod document;
 mod error;
 mod filter;
+mod history;
 mod json;
+mod receipt;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -24,8 +26,12 @@ pub use collection::{CollectionBody, CollectionList, CollectionSettings};
 pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
 pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody};
-pub use json::{UniqueMap, nearest, parse};
+pub use history::{ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgeRequest, RestoreRequest, Seal};
+pub use json::{UniqueMap, check_label, nearest, parse};
+pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use vector::Vector;
 
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// An old write can't be divided, and the largest grow when they are spelled as archives spell them.
+pub const MAX_RESTORE_BYTES: usize = 4 * MAX_BODY_BYTES;

@@ -15,25 +15,37 @@ const DEFAULT_K: u32 = 10;
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct SearchRequest {
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub vector: Option<Vector>,
     /// Only with both `text` and `vector`. Reciprocal rank fusion if left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub fusion: Option<Fusion>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<FilterBody>,
     #[schema(minimum = 1, maximum = 100_000, default = 10)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub k: Option<u32>,
     /// If left out, one that holds every write acknowledged so far.
     #[schema(value_type = Option<u64>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub snapshot: Option<Snapshot>,
     /// The last hit of the page before.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<After>,
     /// Also count all matches, whatever `k` and `after` are.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub count: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub include: Vec<Included>,
     #[schema(minimum = 1, default = 30_000)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u32>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub profile: bool,
     /// A name to cancel this search by, through any node.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,
 }
 object!(SearchRequest);
@@ -125,6 +137,13 @@ impl SearchRequest {
             profile: options.profile,
             request_id: options.request_id.clone(),
         }
+    }
+
+    /// What a receipt keeps: all that bears on the answer, with the vector in its short form.
+    pub fn essentials(&self) -> Self {
+        let copy = self.clone();
+        let vector = copy.vector.map(|vector| Vector::Packed(vector.into()));
+        Self { vector, timeout_ms: None, profile: false, request_id: None, ..copy }
     }
 
     /// The search, not yet admitted, and how to run it.

@@ -3,11 +3,13 @@
 //! Writes and searches are sent as their author made them. The node admits them, so a vector that
 //! was already scaled for `cosine` would be scaled twice.
 
+mod custody;
+
 use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
-pub use tideline_api::{ClusterBody, CollectionBody, CollectionSettings, SearchOptions};
+pub use tideline_api::{ClusterBody, CollectionBody, CollectionSettings, Receipt, SearchOptions};
 use tideline_api::{
     CollectionList, DocumentBody, Done, ErrorBody, SearchRequest, SearchResponse, WriteRequest, WriteResponse,
 };
@@ -103,8 +105,15 @@ impl Client {
 
     /// Dropping the future hangs up, which cancels the search.
     pub async fn search(&self, collection: &str, search: &Search, options: &SearchOptions) -> Result<Answer> {
-        let request = self.request(Method::POST, &["v1", "collections", collection, "search"]);
-        Ok(read::<SearchResponse>(request.json(&SearchRequest::new(search, options))).await?.into())
+        Ok(self.search_with_receipt(collection, &SearchRequest::new(search, options)).await?.into())
+    }
+
+    pub async fn search_with_receipt(
+        &self,
+        collection: &str,
+        request: &SearchRequest,
+    ) -> Result<SearchResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "search"]).json(request)).await
     }
 
     pub async fn cancel(&self, request_id: &str) -> Result<()> {

@@ -10,7 +10,6 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use serde::{Deserialize, Serialize};
 use tideline_host::Host;
 use tideline_ledger::{Keys, Ledger};
-use tideline_model::Snapshot;
 use tideline_wire::{decode, encode};
 
 use crate::feed::Feed;
@@ -68,7 +67,7 @@ impl RaftStateMachine<Types> for Machine {
         let State { meta, ledger, keys } = &mut self.state;
         let (after, mut effective, mut replies) = (ledger.position(), Vec::new(), Vec::new());
         while let Some((entry, responder)) = entries.try_next().await? {
-            let (at, mut outcome) = (Snapshot(entry.log_id.index), None);
+            let (at, mut outcome) = (ledger.position_of(entry.log_id.index), None);
             meta.last_log_id = Some(entry.log_id);
             match entry.payload {
                 EntryPayload::Blank => {}

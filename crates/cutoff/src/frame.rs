@@ -57,6 +57,10 @@ pub enum Task {
     Scan(ShardQuery),
     /// Answered with an `Option<Document>` for each of the first one or more of the part's ids.
     Fetch(Include),
+    /// Answered with the number of the shard's last write and the collection's hash chain after it.
+    Chain,
+    /// A scan, without cutoffs, of what purges have left. Answered in one frame.
+    Salvage(ShardQuery),
 }
 
 /// One shard's part in a round.

@@ -1,5 +1,6 @@
 use std::fs;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -88,7 +89,10 @@ impl Disk for RealDisk {
         }
         // Truncating in place would pull the pages from under anyone who has the old file mapped.
         self.remove(path)?;
-        Ok(Box::new(fs::File::create_new(self.root.join(path))?))
+        // Documents and the signing key are for the node's own user alone.
+        Ok(Box::new(
+            fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(self.root.join(path))?,
+        ))
     }
 
     fn reopen(&self, path: &str, length: u64) -> io::Result<Box<dyn File>> {

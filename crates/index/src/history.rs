@@ -48,6 +48,12 @@ impl Visible {
         self.tokens -= u64::from(rows.lengths[ordinal as usize]);
     }
 
+    /// Hides a document that no removal up to the snapshot accounts for.
+    pub fn withhold(&mut self, rows: &Rows, ordinal: u32) {
+        self.hide(rows, ordinal);
+        self.removals = None;
+    }
+
     fn show(&mut self, rows: &Rows, ordinal: u32) {
         self.set.insert(ordinal);
         self.documents += 1;
@@ -104,10 +110,7 @@ impl Removals {
         later.into_iter().for_each(|(_, ordinal)| visible.show(rows, ordinal));
         if snapshot < rows.last_number {
             let too_new = (0..rows.documents()).filter(|&ordinal| rows.number(ordinal) > snapshot);
-            for ordinal in too_new {
-                visible.hide(rows, ordinal);
-                visible.removals = None;
-            }
+            too_new.for_each(|ordinal| visible.withhold(rows, ordinal));
         }
         (visible.documents > 0).then_some(visible)
     }

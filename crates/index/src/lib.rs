@@ -27,6 +27,7 @@ mod filter;
 mod folder;
 mod history;
 mod policy;
+mod purge;
 mod rewrite;
 mod scrub;
 mod segment;

@@ -46,7 +46,7 @@ impl Shard {
         let mut outputs = Vec::new();
         for inputs in policy::batches(&claim.segments.clone(), |it| it.bytes, self.settings.max_segment_bytes)
         {
-            outputs.push(claim.write(inputs, sources(inputs).collect())?);
+            outputs.push(claim.write(inputs, sources(inputs).collect(), &[])?);
         }
         claim.commit(outputs, state.applied)?;
         self.folder.sweep(|name| name.ends_with(PART));
@@ -69,9 +69,28 @@ impl Shard {
             sources(&inputs).partition(|source| live[source.input].contains(source.ordinal));
         let mut outputs = Vec::new();
         for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
-            outputs.push(claim.write(&inputs, part)?);
+            outputs.push(claim.write(&inputs, part, &[])?);
         }
         claim.commit(outputs, Snapshot::default()).map(|()| true)
+    }
+
+    /// Writes a file again without the content of some upserts. It does nothing if a merge has the
+    /// file, or has replaced it.
+    pub(crate) fn rewrite_without(&self, segment: &Arc<Segment>, purged: &[u32]) -> Result<()> {
+        let _writing = self.writing.read();
+        check_open(&self.closed)?;
+        let inputs = vec![segment.clone()];
+        let mut claim = {
+            let mut claimed = self.claimed.lock();
+            if is_among(segment, &claimed) || !is_among(segment, &self.state().segments) {
+                return Ok(());
+            }
+            claimed.push(segment.clone());
+            Claim { shard: self, segments: inputs.clone(), drafts: Vec::new() }
+        };
+        let purged: Vec<Source> = purged.iter().map(|&ordinal| Source { input: 0, ordinal }).collect();
+        let output = claim.write(&inputs, sources(&inputs).collect(), &purged)?;
+        claim.commit(vec![output], Snapshot::default())
     }
 
     /// The caller holds `changing`.
@@ -118,11 +137,11 @@ impl State {
 }
 
 impl Claim<'_> {
-    fn write(&mut self, inputs: &[Arc<Segment>], sources: Vec<Source>) -> Result<Output> {
+    fn write(&mut self, inputs: &[Arc<Segment>], sources: Vec<Source>, purged: &[Source]) -> Result<Output> {
         let shard = self.shard;
         let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));
         self.drafts.push(path.clone());
-        let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed);
+        let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed).erasing(purged)?;
         let mut output = Output::new(merge.write(Draft::create(&shard.folder, &path)?)?, inputs, &merge);
         output.carry_removals(shard.applied());
         output.segment.make_resident(&*shard.folder.disk, &path)?;

@@ -19,6 +19,8 @@ pub struct Shard {
     pub(crate) settings: Settings,
     pub(crate) closed: AtomicBool,
     pub(crate) drafts: AtomicU64,
+    /// The files hold nothing that a write up to this number purged.
+    pub(crate) erased_through: AtomicU64,
     pub(crate) scrubbing: Mutex<Pass>,
     /// Shared by all that writes to the folder, so that `close` can wait for it.
     pub(crate) writing: RwLock<()>,
@@ -62,6 +64,7 @@ impl Shard {
             settings,
             closed: AtomicBool::new(false),
             drafts: AtomicU64::new(0),
+            erased_through: AtomicU64::new(0),
             scrubbing: Mutex::default(),
             writing: RwLock::default(),
             checkpointing: Mutex::default(),

@@ -1,9 +1,12 @@
 //! A shard as it was at one snapshot.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::sync::{Arc, OnceLock};
 
 use tideline_model::{
-    Change, Digest, DocId, Document, Filter, Result, Schema, Snapshot, Statistics, TextQuery,
+    Change, Digest, DocId, Document, Filter, HistoryPage, Result, Schema, Snapshot, Statistics, TextQuery,
+    Value, Write,
 };
 use tideline_postings::{DocSet, Postings};
 use tideline_vectors::Codes;
@@ -11,6 +14,7 @@ use tideline_vectors::Codes;
 use crate::Settings;
 use crate::filter::Sieve;
 use crate::history::Visible;
+use crate::purge::{self, Numbered};
 use crate::segment::{Readers, Segment};
 
 /// Pins the segments that it was made from, so writes and merges never change it. Cheap to clone.
@@ -33,9 +37,6 @@ pub struct SegmentView {
     readers: Arc<Readers>,
     visible: Visible,
 }
-
-/// A change's number, the place of its segment, and its ordinal.
-type Numbered = (Snapshot, u32, u32);
 
 impl View {
     pub(crate) fn new(
@@ -62,14 +63,36 @@ impl View {
     }
 
     /// The segments that have a visible document. For an old snapshot the first call may read files.
+    /// Fails with `snapshot_purged` if the snapshot had a document that has been purged since.
     pub fn segments(&self) -> Result<&[SegmentView]> {
-        let at_snapshot = |segment: &Arc<Segment>| {
-            let visible = segment.removals.visible(&segment.rows, self.0.snapshot)?;
-            Some(segment.readers().map(|readers| SegmentView { segment: segment.clone(), readers, visible }))
+        self.0.searchable.get_or_init(|| self.searchable(&[])).as_deref().map_err(Clone::clone)
+    }
+
+    /// What purges have left of the snapshot, and how many documents they took. No search of it is
+    /// exact, but a rerun's receipt can show that one is.
+    pub fn remains(&self) -> (View, u64) {
+        let Pinned { schema, common_term_documents, snapshot, segments, .. } = &*self.0;
+        let missing = purge::missing_at(segments, *snapshot);
+        let (schema, segments, searchable) =
+            (schema.clone(), segments.clone(), self.searchable(&missing).into());
+        let (common_term_documents, snapshot) = (*common_term_documents, *snapshot);
+        let remains = Pinned { schema, common_term_documents, snapshot, segments, searchable };
+        (Self(Arc::new(remains)), missing.len() as u64)
+    }
+
+    fn searchable(&self, withheld: &[Numbered]) -> Result<Vec<SegmentView>> {
+        let Pinned { segments, snapshot, .. } = &*self.0;
+        if purge::missing_at(segments, *snapshot) != withheld {
+            return Err(purge::refusal(*snapshot));
+        }
+        let at_snapshot = |(place, segment): (u32, &Arc<Segment>)| {
+            let mut visible = segment.removals.visible(&segment.rows, *snapshot)?;
+            let unerased = withheld.iter().filter(|it| it.1 == place && segment.rows.is_upsert(it.2));
+            unerased.for_each(|it| visible.withhold(&segment.rows, it.2));
+            let view = |readers| SegmentView { segment: segment.clone(), readers, visible: visible.clone() };
+            (visible.documents > 0).then(|| segment.readers().map(view))
         };
-        let segments =
-            self.0.searchable.get_or_init(|| self.0.segments.iter().filter_map(at_snapshot).collect());
-        segments.as_deref().map_err(Clone::clone)
+        (0..).zip(&**segments).filter_map(at_snapshot).collect()
     }
 
     /// This shard's share of the corpus statistics.
@@ -86,21 +109,32 @@ impl View {
         Ok(sum)
     }
 
+    /// Fails with `snapshot_purged` if that version has been purged.
     pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
-        let versions = self.0.segments.iter().flat_map(|segment| {
-            segment
-                .versions_of(id.as_str())
-                .map(move |ordinal| (segment.rows.number(ordinal), segment, ordinal))
+        let Pinned { segments, snapshot, .. } = &*self.0;
+        let Some((_, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot) else {
+            return Ok(None);
+        };
+        match purge::is_purged_after(segments, id.as_str(), *snapshot) {
+            true => Err(purge::refusal(*snapshot)),
+            false => segments[place as usize].document(ordinal).map(Some),
+        }
+    }
+
+    /// The last write to this shard up to the snapshot, and the collection's hash chain after it.
+    pub fn chain(&self) -> Option<(Snapshot, Digest)> {
+        let latest = self.0.segments.iter().filter_map(|segment| {
+            let chains = &segment.rows.chains;
+            chains[..chains.partition_point(|link| link.0 <= self.0.snapshot)].last().copied()
         });
-        let latest = versions.filter(|version| version.0 <= self.0.snapshot).max_by_key(|version| version.0);
-        let upsert = latest.filter(|(_, segment, ordinal)| segment.rows.is_upsert(*ordinal));
-        upsert.map(|(_, segment, ordinal)| segment.document(ordinal)).transpose()
+        latest.max()
     }
 
     /// The hash chain of this shard's part of each write up to the snapshot, worked out afresh from
     /// the segments' rows. It is the same on every replica, and the same as the log's.
     pub fn digest(&self) -> Digest {
-        let changes = self.numbered_after(Snapshot::default());
+        let mut changes = self.numbered_after(Snapshot::default());
+        changes.sort_unstable();
         changes.chunk_by(|a, b| a.0 == b.0).fold(Digest::default(), |chain, write| {
             let digest = |&(_, place, ordinal): &Numbered| {
                 self.0.segments[place as usize].rows.digests[ordinal as usize]
@@ -109,19 +143,41 @@ impl View {
         })
     }
 
-    /// The writes numbered above `after` and up to the snapshot, oldest first, each with its changes
-    /// in the order of their ids. Every change is checked against its digest.
-    pub fn changes(&self, after: Snapshot) -> impl Iterator<Item = Result<(Snapshot, Vec<Change>)>> + use<> {
-        let (segments, mut rest) =
-            (self.0.segments.clone(), self.numbered_after(after).into_iter().peekable());
-        std::iter::from_fn(move || {
-            let number = rest.peek()?.0;
-            let write: Vec<Numbered> = std::iter::from_fn(|| rest.next_if(|next| next.0 == number)).collect();
-            let changes = write.iter().map(|&(_, place, ordinal)| segments[place as usize].change(ordinal));
-            Some(changes.collect::<Result<Vec<_>>>().map(|mut changes| {
-                changes.sort_by(|a, b| a.id().cmp(b.id()));
-                (number, changes)
-            }))
+    /// The writes numbered above `after` and up to the snapshot, until they come to about `bytes`.
+    /// Changes are in the order of their ids, and each is checked against its digest. What has been
+    /// purged, even after the snapshot, comes as erased.
+    pub fn history(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
+        let mut rest: BinaryHeap<_> = self.numbered_after(after).into_iter().map(Reverse).collect();
+        let (mut page, mut size) = (HistoryPage { through: self.0.snapshot, ..HistoryPage::default() }, 0);
+        while let Some(Reverse(numbered @ (number, ..))) = rest.pop() {
+            match page.writes.last() {
+                Some(&(last, _)) if last == number => {}
+                Some(_) if size >= bytes => {
+                    page.through = Snapshot(number.0 - 1);
+                    break;
+                }
+                _ => page.writes.push((number, Write::default())),
+            }
+            let change = self.change(numbered)?;
+            if let Change::Purge(id) = &change {
+                let changes = purge::changes_to(&self.0.segments, id.as_str());
+                page.purged.extend(changes.map(|change| change.0).filter(|&earlier| earlier < number));
+            }
+            size += rough_bytes(&change);
+            page.writes.last_mut().expect("a write was begun").1.changes.push(change);
+        }
+        page.writes.iter_mut().for_each(|(_, write)| write.changes.sort_by(|a, b| a.id().cmp(b.id())));
+        Ok(page)
+    }
+
+    fn change(&self, (number, place, ordinal): Numbered) -> Result<Change> {
+        Ok(match self.0.segments[place as usize].change(ordinal)? {
+            Change::Upsert(document)
+                if purge::is_purged_after(&self.0.segments, document.id.as_str(), number) =>
+            {
+                Change::Erased { content: document.content_digest(), id: document.id }
+            }
+            change => change,
         })
     }
 
@@ -131,9 +187,19 @@ impl View {
             let all = segment.rows.numbers.iter().zip(0..).map(|(&number, ordinal)| (number, place, ordinal));
             changes.extend(all.filter(|change| after < change.0 && change.0 <= self.0.snapshot));
         }
-        changes.sort_unstable();
         changes
     }
+}
+
+fn rough_bytes(change: &Change) -> usize {
+    const PER_FIELD: usize = 64;
+    let content = change.document().map_or(0, |Document { text, vector, attributes, .. }| {
+        let keyword = |value: &Value| if let Value::Keyword(word) = value { word.len() } else { 0 };
+        let attributes: usize =
+            attributes.iter().map(|(name, value)| PER_FIELD + name.len() + keyword(value)).sum();
+        text.len() + size_of_val(vector.as_deref().unwrap_or_default()) + attributes
+    });
+    PER_FIELD + change.id().as_str().len() + content
 }
 
 impl SegmentView {

@@ -1,9 +1,10 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Schema, ShardId, Snapshot};
 
-use crate::{Shard, ShardKey};
+use crate::{Origin, Shard, ShardKey};
 
 /// What a client asks for when it creates a collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,10 +25,17 @@ pub struct Collection {
     pub replicas: u32,
     /// The newest write's number, or the position that created the collection.
     pub last_write: Snapshot,
-    /// [`Digest::then`] over every write's number and digest. It doesn't depend on the sharding.
+    /// [`Digest::then`] over the number and digest of every write that has a change. It doesn't
+    /// depend on the sharding.
     pub chain: Digest,
     /// Indexed by [`ShardId`].
     pub shards: Vec<Arc<Shard>>,
+    /// The legal holds, each with the position that placed it.
+    pub holds: Arc<BTreeMap<String, Snapshot>>,
+    /// The archive that it was restored from, if any.
+    pub origin: Option<Arc<Origin>>,
+    /// Some of that archive's writes have yet to arrive, so it can be neither read nor written.
+    pub is_restoring: bool,
 }
 
 impl Collection {

@@ -1,7 +1,8 @@
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, ShardId, Snapshot};
+use tideline_signature::PublicKey;
 
-use crate::{Backlog, CollectionSpec, Incarnation, NodeSpec, ShardKey};
+use crate::{Backlog, CollectionSpec, Incarnation, NodeSpec, Origin, Restore, ShardKey};
 
 /// A record of the log. Fields that quote the ledger make a late duplicate harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ pub enum Command {
         /// The position of a fresh ledger. Refused if the name has been dropped since.
         seen: Snapshot,
     },
-    /// Fine if it is gone already.
+    /// Fine if it is gone already. Refused under a legal hold.
     DropCollection(CollectionId),
     Commit(Commit),
     Report {
@@ -52,6 +53,30 @@ pub enum Command {
     },
     /// The leader proposes `ticks() + 1` once it has seen `ticks()` for [`crate::TICK_INTERVAL`].
     Tick(u64),
+    /// Like `CreateCollection`, but for an archive's history, which `Restore`s then bring in.
+    BeginRestore {
+        spec: CollectionSpec,
+        seen: Snapshot,
+        origin: Origin,
+    },
+    Restore(Restore),
+    PlaceHold {
+        collection: CollectionId,
+        label: String,
+    },
+    ReleaseHold {
+        collection: CollectionId,
+        label: String,
+        placed_at: Snapshot,
+    },
+    AddSigner {
+        key: PublicKey,
+        node: NodeId,
+    },
+    /// Retires every signing key, unless that has been done since the fresh position `seen`.
+    RotateSigners {
+        seen: Snapshot,
+    },
 }
 
 /// A write whose parts are stored.
@@ -65,6 +90,7 @@ pub struct Commit {
     pub expires: Snapshot,
     /// One for each shard that the write touches, in the shards' order.
     pub parts: Vec<PartCopies>,
+    pub purges: bool,
 }
 
 /// One shard's share of a write, and who has it on disk.
@@ -79,7 +105,8 @@ pub struct PartCopies {
     pub holders: Vec<(NodeId, Incarnation)>,
 }
 
-/// A replica's checkpoint holds every write to its shard numbered up to `durable`.
+/// A replica's checkpoint holds every write to its shard numbered up to `durable`, and its files
+/// hold nothing that those writes purged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Progress {
     pub shard: ShardKey,

@@ -3,8 +3,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_signature::PublicKey;
 
-use crate::{Collection, Incarnation, Node, Shard, ShardKey};
+use crate::{Collection, Incarnation, Node, Shard, ShardKey, Signer};
 
 /// The cluster's state at one position of the log. A clone shares all that doesn't change later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -18,6 +19,12 @@ pub struct Ledger {
     pub(crate) names: Arc<BTreeMap<String, CollectionId>>,
     /// When each name was last dropped.
     pub(crate) dropped: Arc<BTreeMap<String, Snapshot>>,
+    /// How far positions are ahead of the log's indices.
+    pub(crate) skipped: u64,
+    pub(crate) discarded_at: Snapshot,
+    /// Every key that has signed receipts here.
+    pub(crate) signers: Arc<BTreeMap<PublicKey, Signer>>,
+    pub(crate) rotated_at: Snapshot,
 }
 
 impl Ledger {
@@ -29,6 +36,11 @@ impl Ledger {
     /// The position that last gave any node a replica or took one away.
     pub fn placed_at(&self) -> Snapshot {
         self.placed_at
+    }
+
+    /// The position of the command at this index of the log, if it is the next to be applied.
+    pub fn position_of(&self, index: u64) -> Snapshot {
+        Snapshot(index + self.skipped)
     }
 
     pub fn ticks(&self) -> u64 {
@@ -86,7 +98,12 @@ impl Ledger {
     /// The snapshot that a request reads: the one it `asked` for, or else the newest. Only a fresh
     /// ledger can tell that a snapshot doesn't exist yet, or which is the newest.
     pub fn snapshot_for(&self, collection: &Collection, asked: Option<Snapshot>) -> Result<Snapshot> {
+        collection.require_whole()?;
         let Some(asked) = asked else { return Ok(collection.last_write) };
+        if collection.origin.as_ref().is_some_and(|origin| (origin.created..=origin.through).contains(&asked))
+        {
+            return Ok(asked);
+        }
         if asked > self.position {
             return Err(Error::invalid(format!("snapshot {asked} doesn't exist yet")));
         }

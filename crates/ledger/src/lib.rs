@@ -9,6 +9,7 @@
 
 mod collection;
 mod command;
+mod custody;
 mod keys;
 mod ledger;
 mod node;
@@ -19,6 +20,7 @@ mod shard;
 
 pub use collection::{Collection, CollectionSpec};
 pub use command::{Command, Commit, Key, Outcome, PartCopies, Progress, Refusal};
+pub use custody::{Origin, Restore, Signer};
 pub use keys::{Keys, TICK_INTERVAL};
 pub use ledger::Ledger;
 pub use node::{Incarnation, Node, NodeSpec};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot};
 
 use crate::{
-    Backlog, Collection, CollectionSpec, Command, Commit, Incarnation, Ledger, Move, Node, NodeSpec, Outcome,
-    PartCopies, Placer, Progress, Refusal, Replica, Shard, ShardKey,
+    Backlog, Collection, CollectionSpec, Command, Commit, Incarnation, Ledger, Link, Move, Node, NodeSpec,
+    Outcome, PartCopies, Placer, Progress, Refusal, Replica, Shard, ShardKey,
 };
 
 const DEFAULT_REPLICAS: u32 = 3;
@@ -24,7 +24,7 @@ impl Ledger {
             Command::RemoveNode(node) => self.remove_node(at, *node),
             Command::Register { node, replaces, nonce } => self.register(at, *node, *replaces, *nonce),
             Command::CreateCollection { spec, seen } => self.create_collection(at, spec, *seen),
-            Command::DropCollection(id) => Ok(self.drop_collection(at, *id)),
+            Command::DropCollection(id) => self.drop_collection(at, *id),
             Command::Commit(commit) => self.commit(at, commit),
             Command::Report { node, incarnation, progress, keep } => {
                 self.report(at, *node, *incarnation, progress, *keep)
@@ -37,6 +37,14 @@ impl Ledger {
                 Ok(self.set_move(at, *shard, None))
             }
             Command::Tick(count) => self.tick(at, *count),
+            Command::BeginRestore { spec, seen, origin } => self.begin_restore(at, spec, *seen, origin),
+            Command::Restore(restore) => self.restore(at, restore),
+            Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label),
+            Command::ReleaseHold { collection, label, placed_at } => {
+                self.release_hold(at, *collection, label, *placed_at)
+            }
+            Command::AddSigner { key, node } => self.add_signer(at, *key, *node),
+            Command::RotateSigners { seen } => Ok(self.rotate_signers(at, *seen)),
         }?;
         self.position = self.position.max(effective);
         Ok(effective)
@@ -96,7 +104,12 @@ impl Ledger {
         Ok(at)
     }
 
-    fn create_collection(&mut self, at: Snapshot, spec: &CollectionSpec, seen: Snapshot) -> Outcome {
+    pub(crate) fn create_collection(
+        &mut self,
+        at: Snapshot,
+        spec: &CollectionSpec,
+        seen: Snapshot,
+    ) -> Outcome {
         if let Ok(existing) = self.collection(&spec.name) {
             let message = format!("collection {} exists with other settings", spec.name);
             let conflict = Error::new(ErrorCode::Conflict, message).into();
@@ -115,6 +128,9 @@ impl Ledger {
             last_write: at,
             chain: Digest::default(),
             shards: (0..shards).map(|_| Arc::new(Shard::new(placer.place_shard(replicas), at))).collect(),
+            holds: Arc::default(),
+            origin: None,
+            is_restoring: false,
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));
@@ -136,15 +152,39 @@ impl Ledger {
         Ok((shards, replicas))
     }
 
-    fn drop_collection(&mut self, at: Snapshot, id: CollectionId) -> Snapshot {
-        let Some(collection) = self.collections.remove(&id) else { return self.position };
+    fn drop_collection(&mut self, at: Snapshot, id: CollectionId) -> Outcome {
+        let Some(collection) = self.collections.get(&id).cloned() else { return Ok(self.position) };
+        collection.require_no_hold()?;
+        self.collections.remove(&id);
         Arc::make_mut(&mut self.names).remove(&*collection.name);
         Arc::make_mut(&mut self.dropped).insert(collection.name.to_string(), at);
-        self.placed_at = at;
-        at
+        (self.placed_at, self.discarded_at) = (at, at);
+        Ok(at)
     }
 
     fn commit(&mut self, at: Snapshot, commit: &Commit) -> Outcome {
+        let collection = self.collection_by_id(commit.collection)?;
+        collection.require_whole()?;
+        self.check_commit(commit)?;
+        if commit.purges {
+            collection.require_no_hold()?;
+            // Abandoned parts may hold the content too. This makes all that are older expire.
+            self.skip_past(at, commit.expires);
+        }
+        let collection = self.collection_mut(commit.collection);
+        collection.last_write = at;
+        if !commit.parts.is_empty() {
+            collection.chain = collection.chain.then(at, commit.digest);
+        }
+        for part in &commit.parts {
+            let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
+            let link = Link { number: at, chain: shard.head().chain.then(at, part.changes) };
+            shard.append(link, collection.chain, part, commit.purges);
+        }
+        Ok(at)
+    }
+
+    pub(crate) fn check_commit(&self, commit: &Commit) -> Result<(), Refusal> {
         let collection = self.collection_by_id(commit.collection)?;
         if self.position >= commit.expires {
             return Err(Refusal::Expired);
@@ -152,15 +192,7 @@ impl Ledger {
         if !commit.parts.is_sorted_by(|a, b| a.shard < b.shard) {
             return Err(Error::invalid("a commit's parts must be in the order of their shards").into());
         }
-        for part in &commit.parts {
-            self.check_part(collection, part)?;
-        }
-        let collection = self.collection_mut(commit.collection);
-        (collection.last_write, collection.chain) = (at, collection.chain.then(at, commit.digest));
-        for part in &commit.parts {
-            Arc::make_mut(&mut collection.shards[part.shard.0 as usize]).append(at, part);
-        }
-        Ok(at)
+        commit.parts.iter().try_for_each(|part| self.check_part(collection, part))
     }
 
     fn check_part(&self, collection: &Collection, part: &PartCopies) -> Result<(), Refusal> {
@@ -198,9 +230,14 @@ impl Ledger {
             let shard = self.shard_mut(key);
             shard.holder_mut(node).expect("the node holds this shard").durable = Some(durable);
             shard.try_to_end_move(at);
+            let was_trimmed = shard.trimmed.number;
             shard.trim(keep);
+            let trimmed_a_purge = was_trimmed < shard.last_purge && shard.last_purge <= shard.trimmed.number;
             if shard.placed_at == at {
                 self.placed_at = at;
+            }
+            if trimmed_a_purge {
+                self.discarded_at = at;
             }
             effective = at;
         }
@@ -244,7 +281,7 @@ impl Ledger {
         self.shard(key).filter(|shard| shard.placed_at == placed_at).ok_or(Refusal::Outdated)
     }
 
-    fn known_node(&self, id: NodeId) -> Result<&Node, Error> {
+    pub(crate) fn known_node(&self, id: NodeId) -> Result<&Node, Error> {
         self.node(id).ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no node {id}")))
     }
 
@@ -252,7 +289,7 @@ impl Ledger {
         Arc::make_mut(Arc::make_mut(&mut self.nodes).get_mut(&id).expect("the node was looked up"))
     }
 
-    fn collection_mut(&mut self, id: CollectionId) -> &mut Collection {
+    pub(crate) fn collection_mut(&mut self, id: CollectionId) -> &mut Collection {
         Arc::make_mut(self.collections.get_mut(&id).expect("the collection was looked up"))
     }
 

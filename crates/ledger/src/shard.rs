@@ -30,6 +30,8 @@ pub struct Shard {
     pub trimmed: Link,
     /// The writes after `trimmed`, oldest first.
     pub pending: VecDeque<Pending>,
+    /// The newest write that purged here; 0 if none has. No search may overlook it, at any snapshot.
+    pub last_purge: Snapshot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,6 +63,8 @@ pub struct Link {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pending {
     pub link: Link,
+    /// The collection's chain after this write. The shard keeps it, so that the ledger need not.
+    pub collection_chain: Digest,
     /// The hash of the part's bytes.
     pub part: Digest,
     pub bytes: u64,
@@ -85,7 +89,8 @@ impl Shard {
 
     pub(crate) fn new(nodes: Vec<NodeId>, at: Snapshot) -> Self {
         let replicas = nodes.into_iter().map(|node| Replica { node, since: at, durable: None }).collect();
-        Self { replicas, moving: None, placed_at: at, trimmed: Link::default(), pending: VecDeque::new() }
+        let (trimmed, pending, last_purge) = Default::default();
+        Self { replicas, moving: None, placed_at: at, trimmed, pending, last_purge }
     }
 
     pub fn head(&self) -> Link {
@@ -95,6 +100,11 @@ impl Shard {
     /// The number of the newest write that touched this shard; 0 if none has.
     pub fn last_write(&self) -> Snapshot {
         self.head().number
+    }
+
+    /// The write that a replica must have applied before it may be read at `snapshot`.
+    pub fn needed_for(&self, snapshot: Snapshot) -> Snapshot {
+        self.last_write().min(snapshot).max(self.last_purge)
     }
 
     /// The replicas, and a move's newcomer.
@@ -135,9 +145,11 @@ impl Shard {
         self.replicas.iter_mut().chain(newcomer).find(|replica| replica.node == node)
     }
 
-    pub(crate) fn append(&mut self, number: Snapshot, part: &PartCopies) {
-        let link = Link { number, chain: self.head().chain.then(number, part.changes) };
-        self.pending.push_back(Pending { link, part: part.name, bytes: part.bytes });
+    pub(crate) fn append(&mut self, link: Link, collection_chain: Digest, part: &PartCopies, purges: bool) {
+        self.pending.push_back(Pending { link, collection_chain, part: part.name, bytes: part.bytes });
+        if purges {
+            self.last_purge = link.number;
+        }
     }
 
     /// Ends the move, if the newcomer and a majority of the new set hold all that came before it.
@@ -152,11 +164,14 @@ impl Shard {
     }
 
     /// Forgets the writes that are in every checkpoint, and beyond `keep` those in a majority's.
+    /// Nothing from before a purge is kept for stragglers, since its parts may hold what was purged.
     pub(crate) fn trim(&mut self, keep: Backlog) {
         let mut backlog = self.backlog_after(Snapshot(0));
+        let has_purged = self.has_quorum(|replica| replica.durable >= Some(self.last_purge));
         while let Some(&Pending { link, bytes, .. }) = self.pending.front() {
             let holds = |replica: &Replica| replica.durable >= Some(link.number);
-            if !(self.holders().all(holds) || backlog.exceeds(keep) && self.has_quorum(holds)) {
+            let is_pressing = backlog.exceeds(keep) || has_purged && link.number <= self.last_purge;
+            if !(self.holders().all(holds) || is_pressing && self.has_quorum(holds)) {
                 break;
             }
             self.pending.pop_front();

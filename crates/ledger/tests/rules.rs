@@ -70,7 +70,7 @@ impl Story {
         let (digest, holders) = (Digest::of(&self.length.to_le_bytes()), holders.collect());
         let parts = vec![PartCopies { shard: ShardId(0), name: digest, bytes: 10, changes: digest, holders }];
         let (key, expires) = (Key::drawn(self.length.into()), Snapshot(self.ledger.position().0 + 3));
-        Commit { collection: self.key().collection, key, digest, expires, parts }
+        Commit { collection: self.key().collection, key, digest, expires, parts, purges: false }
     }
 
     fn commit(&mut self, commit: &Commit) -> Outcome {

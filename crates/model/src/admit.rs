@@ -42,7 +42,7 @@ impl Schema {
                         .map_err(|error| Error::invalid(format!("upsert[{upserts}].{error}")))?;
                     upserts += 1;
                 }
-                Change::Delete(id) => {
+                Change::Delete(id) | Change::Purge(id) | Change::Erased { id, .. } => {
                     check_id(id, &mut ids)
                         .map_err(|error| error.within(format_args!("delete[{deletes}]")))?;
                     deletes += 1;
@@ -50,6 +50,11 @@ impl Schema {
             }
         }
         Ok(write)
+    }
+
+    /// Checks a write that was admitted long ago, and leaves its vectors as they are.
+    pub fn readmit_write(&self, write: Write) -> Result<Write> {
+        Schema { metric: Metric::Dot, ..self.clone() }.admit_write(write)
     }
 
     /// Admits a document as a write of it alone would.

@@ -1,8 +1,8 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, DocId};
+use crate::{Digest, DocId, Snapshot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Document {
@@ -26,6 +26,13 @@ pub enum Value {
 pub enum Change {
     Upsert(Document),
     Delete(DocId),
+    /// A delete that also erases the content of every earlier version.
+    Purge(DocId),
+    /// What a purge leaves of an upsert. Its digest is the upsert's, so hash chains still hold.
+    Erased {
+        id: DocId,
+        content: Digest,
+    },
 }
 
 /// Changes that take effect together. No id appears twice.
@@ -34,15 +41,34 @@ pub struct Write {
     pub changes: Vec<Change>,
 }
 
+/// A stretch of a collection's or a shard's history.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HistoryPage {
+    /// Oldest first. None is empty, since a write of nothing leaves no trace.
+    pub writes: Vec<(Snapshot, Write)>,
+    /// No write up to here is left out.
+    pub through: Snapshot,
+    /// The numbers of the earlier writes that these writes' purges reach back into.
+    pub purged: BTreeSet<Snapshot>,
+}
+
 impl Document {
     /// Frozen: hash chains in receipts and archives are built from it.
     pub fn digest(&self) -> Digest {
+        upsert_digest(&self.id, self.content_digest())
+    }
+
+    /// Apart from the id, so that an erased version still proves whose it was.
+    pub fn content_digest(&self) -> Digest {
         let vector: Vec<u8> = self.vector.iter().flatten().flat_map(|x| x.to_le_bytes()).collect();
         let attributes: Vec<_> = self.attributes.iter().map(|(name, value)| (name, value.tagged())).collect();
         let attributes = attributes.iter().flat_map(|(name, value)| [name.as_bytes(), value]);
-        let head = [b"upsert", self.id.as_str().as_bytes(), self.text.as_bytes(), &vector];
-        Digest::of_fields(head.into_iter().chain(attributes))
+        Digest::of_fields([self.text.as_bytes(), &vector].into_iter().chain(attributes))
     }
+}
+
+fn upsert_digest(id: &DocId, content: Digest) -> Digest {
+    Digest::of_fields([b"upsert", id.as_str().as_bytes(), &content.0])
 }
 
 impl Value {
@@ -59,19 +85,29 @@ impl Change {
     pub fn id(&self) -> &DocId {
         match self {
             Change::Upsert(document) => &document.id,
-            Change::Delete(id) => id,
+            Change::Delete(id) | Change::Purge(id) | Change::Erased { id, .. } => id,
         }
+    }
+
+    pub fn document(&self) -> Option<&Document> {
+        if let Change::Upsert(document) = self { Some(document) } else { None }
     }
 
     pub fn digest(&self) -> Digest {
         match self {
             Change::Upsert(document) => document.digest(),
             Change::Delete(id) => Digest::of_fields([b"delete", id.as_str().as_bytes()]),
+            Change::Purge(id) => Digest::of_fields([b"purge", id.as_str().as_bytes()]),
+            Change::Erased { id, content } => upsert_digest(id, *content),
         }
     }
 }
 
 impl Write {
+    pub fn purges(&self) -> bool {
+        self.changes.iter().any(|change| matches!(change, Change::Purge(_)))
+    }
+
     /// The same for any order of the changes and any number of shards.
     pub fn digest(&self) -> Digest {
         Digest::of_set(self.changes.iter().map(Change::digest))

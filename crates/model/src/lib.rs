@@ -19,7 +19,7 @@ mod schema;
 pub mod score;
 
 pub use digest::Digest;
-pub use document::{Change, Document, Value, Write};
+pub use document::{Change, Document, HistoryPage, Value, Write};
 pub use error::{Error, ErrorCode, Result};
 pub use filter::{Filter, Match, Pattern};
 pub use highlight::highlights;

@@ -3,7 +3,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Document, Filter, RankKey, Snapshot, Statistics, analyzer};
+use crate::{Digest, Document, Filter, RankKey, Snapshot, Statistics, analyzer};
 
 /// An admitted search. With a snapshot, it fixes the answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +124,8 @@ pub struct Include {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Answer {
     pub snapshot: Snapshot,
+    /// The hash chain of the collection's writes up to the snapshot.
+    pub chain: Digest,
     pub hits: Vec<Hit>,
     pub count: Option<u64>,
     /// The corpus-wide sums that the text was scored with, if there was text.

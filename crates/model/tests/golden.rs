@@ -60,11 +60,11 @@ fn digests() {
     };
     assert_eq!(
         document.digest().to_string(),
-        "4f72aa7a05cb4af05ce124ae4d7682ff0cb69fee76753c1cca52feaace82a01d"
+        "d3b796970a99100d4353010f9fc0f1493746b2d773a806d0d5789dcf9ef551e5"
     );
     let write = Write { changes: vec![Change::Upsert(document), Change::Delete("ABC-002".into())] };
     let chain = Digest::default().then(Snapshot(42), write.digest());
-    assert_eq!(chain.to_string(), "37b8d62098441e0f6e0d600a4e50b42a400164e4a6df5f1051c699bc11b9af01");
+    assert_eq!(chain.to_string(), "56be95ffe0849e271d640c5ff4feaccf162dcf64c3055b97ce02fd07c7b6f557");
 }
 
 #[test]

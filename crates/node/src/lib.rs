@@ -1,11 +1,15 @@
 //! One node, assembled. The program, the tests and the simulation all start nodes this way, and
 //! differ only in the [`Host`] and the [`Network`] that they pass.
 
+mod custody;
+mod notary;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use notary::Notary;
 use tideline_consensus::Log;
 use tideline_host::{Disk, Host};
 use tideline_ledger::{Collection, CollectionSpec, Command, NodeSpec};
@@ -48,19 +52,22 @@ pub struct Node {
     pub replication: Arc<Replication>,
     pub searcher: Arc<Searcher>,
     pub engine: Engine,
+    pub notary: Arc<Notary>,
 }
 
 impl Node {
     /// Returns at once. The caller hands the node to its network, and it catches up from there.
     pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Node> {
         let Config { me, seeds, voters, marks, engine, settings } = config;
-        let log_config = tideline_consensus::Config { me, seeds, voters, marks, settings: settings.log };
+        let log_config =
+            tideline_consensus::Config { me, seeds, voters, marks: marks.clone(), settings: settings.log };
         let log = Log::start(host.clone(), network.clone(), log_config);
+        let notary = Notary::start(host.clone(), marks, log.clone(), network.me());
         let replication =
             Replication::start(host.clone(), network.clone(), log.clone(), settings.replication);
         let searcher =
             Searcher::start(host, network, log.clone(), replication.clone(), engine.clone(), settings.search);
-        Arc::new(Node { log, replication, searcher, engine })
+        Arc::new(Node { log, replication, searcher, engine, notary })
     }
 
     /// Whether every replica here serves, and the node votes if it is a voter.

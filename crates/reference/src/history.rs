@@ -1,10 +1,10 @@
 use std::collections::BTreeMap;
 
-use tideline_model::{Change, DocId, Document, Search, Snapshot, Statistics, Write};
+use tideline_model::{DocId, Document, Search, Snapshot, Statistics, Write};
 
 use crate::{Analyzed, Census, Expected};
 
-/// Every version of every document of one collection, in memory.
+/// Every version of every document of one collection, in memory. A purge only deletes here.
 #[derive(Clone, Debug, Default)]
 pub struct History {
     /// What each write left under each id: a document, or `None` after a delete.
@@ -15,10 +15,7 @@ impl History {
     /// Records an admitted write. Writes may be recorded in any order, and more than once.
     pub fn apply(&mut self, number: Snapshot, write: &Write) {
         for change in &write.changes {
-            let version = match change {
-                Change::Upsert(document) => Some(Analyzed::from(document.clone())),
-                Change::Delete(_) => None,
-            };
+            let version = change.document().cloned().map(Analyzed::from);
             self.versions.entry(change.id().clone()).or_default().insert(number, version);
         }
     }

@@ -13,10 +13,12 @@
 
 mod budget;
 mod exports;
+mod history;
 mod messages;
 mod parts;
 mod peers;
 mod replica;
+mod restore;
 mod serve;
 mod settings;
 mod supervisor;

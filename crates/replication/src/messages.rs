@@ -7,6 +7,7 @@ use tideline_ledger::ShardKey;
 use tideline_model::{Digest, Schema, Snapshot};
 use tideline_wire::Service;
 
+use crate::history::Stretch;
 use crate::parts::Part;
 
 #[derive(Serialize, Deserialize)]
@@ -22,13 +23,15 @@ pub(crate) enum Request {
     Chunk { shard: ShardKey, file: Digest, offset: u64 },
     /// Replies `Vec<ReplicaStatus>`.
     Status,
+    /// Replies `Result<HistoryPage>`.
+    History(Stretch),
 }
 
 impl Request {
     pub fn service(&self) -> Service {
         match self {
             Request::Store { .. } | Request::Part(_) | Request::Status => Service::Replication,
-            Request::Export { .. } | Request::Chunk { .. } => Service::Copy,
+            Request::Export { .. } | Request::Chunk { .. } | Request::History(_) => Service::Copy,
         }
     }
 }

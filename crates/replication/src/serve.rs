@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
-use tideline_index::{Listing, Prepared, prepare};
+use tideline_index::{Listing, prepare};
 use tideline_ledger::{Incarnation, ShardKey};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_wire::{decode, encode};
@@ -13,7 +13,7 @@ use tokio::time::{sleep_until, timeout};
 
 use crate::Replication;
 use crate::messages::{Request, Supply};
-use crate::parts::{Lease, Part};
+use crate::parts::{Indexed, Lease, Part, Share};
 
 impl Replication {
     /// Answers a call to `Service::Replication` or `Service::Copy`.
@@ -29,6 +29,10 @@ impl Replication {
             Request::Chunk { shard, file, offset } => {
                 let chunk = self.chunk(from, shard, file, offset).await;
                 self.host.blocking(move || encode(&chunk)).await
+            }
+            Request::History(stretch) => {
+                let page = self.read_history(stretch).await;
+                self.host.blocking(move || encode(&page)).await
             }
         })
     }
@@ -54,8 +58,9 @@ impl Replication {
         stored.and(indexed).map(|_| incarnation)
     }
 
-    pub(crate) async fn index_part(&self, schema: Arc<Schema>, part: Part) -> Result<Prepared> {
-        self.in_turn(&self.turns.indexing, move || Ok(prepare(&schema, &part.changes()?))).await
+    pub(crate) async fn index_part(&self, schema: Arc<Schema>, part: Part) -> Result<Indexed> {
+        let index = move |share: Share| (share.restores, prepare(&schema, &share.changes));
+        self.in_turn(&self.turns.indexing, move || Ok(part.shares()?.into_iter().map(index).collect())).await
     }
 
     async fn await_incarnation(&self) -> Result<Incarnation> {
@@ -81,6 +86,7 @@ impl Replication {
         if index.durable() < through && self.checkpoint(&index).await.is_err() {
             return Supply::Unknown;
         }
+        replica.grown.notify_one();
         let export = self.host.blocking(move || index.export()).await;
         let listing = export.listing().clone();
         self.exports.pin(to, key, export);

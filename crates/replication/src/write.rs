@@ -27,16 +27,16 @@ impl Replication {
     ) -> Result<Snapshot> {
         // Fresh, or the write could be judged by the schema of a collection that has been replaced.
         let collection = self.log.fresh().await?.collection(collection)?.clone();
-        let (id, salt) =
-            (collection.id, u128::from(self.host.random()) << 64 | u128::from(self.host.random()));
+        collection.require_whole()?;
+        let (id, salt) = (collection.id, self.salt());
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
         let split = self.host.blocking(split).await?;
         let _loan = self.coordinating.lend(split.parts.iter().map(|(part, _)| part.size()).sum())?;
         let Some(key) = key.map(|key| Key::chosen(id, key)) else {
-            return self.store_and_commit(id, &split, Key::drawn(salt)).await;
+            return self.store_and_commit(id, &split, Key::drawn(salt), Command::Commit).await;
         };
-        match self.store_and_commit(id, &split, key).await {
+        match self.store_and_commit(id, &split, key, Command::Commit).await {
             Err(error) if matches!(error.code, ErrorCode::ShardUnavailable | ErrorCode::DiskFull) => {
                 self.recall(id, &split, key).await.unwrap_or(Err(error))
             }
@@ -44,16 +44,21 @@ impl Replication {
         }
     }
 
-    async fn store_and_commit(
+    pub(crate) fn salt(&self) -> u128 {
+        u128::from(self.host.random()) << 64 | u128::from(self.host.random())
+    }
+
+    pub(crate) async fn store_and_commit(
         self: &Arc<Self>,
         id: CollectionId,
         split: &Split,
         key: Key,
+        command: impl Fn(Commit) -> Command,
     ) -> Result<Snapshot> {
         let mut round = 1;
         loop {
             let commit = self.store(&self.log.ledger(), id, split, key).await?;
-            match self.log.commit(Command::Commit(commit)).await? {
+            match self.log.commit(command(commit)).await? {
                 Err(Refusal::TooFewCopies(_) | Refusal::Expired) if round < MAX_ROUNDS => round += 1,
                 outcome => return Ok(outcome?),
             }
@@ -62,8 +67,8 @@ impl Replication {
 
     /// What the log says of a key that it knows. The commit that asks has expired, so it can't take effect.
     async fn recall(&self, collection: CollectionId, split: &Split, key: Key) -> Option<Result<Snapshot>> {
-        let commit =
-            Commit { collection, key, digest: split.digest, expires: Snapshot(0), parts: Vec::new() };
+        let Split { digest, purges, .. } = *split;
+        let commit = Commit { collection, key, digest, expires: Snapshot(0), parts: Vec::new(), purges };
         match self.log.commit(Command::Commit(commit)).await {
             Ok(Err(Refusal::Expired)) => None,
             Ok(outcome) => Some(outcome.map_err(Error::from)),
@@ -104,7 +109,14 @@ impl Replication {
             let (shard, name, bytes) = (part.shard.shard, part.name, part.size());
             PartCopies { shard, name, bytes, changes: *changes, holders: tally.holders(shard) }
         });
-        Ok(Commit { collection: id, key, digest: split.digest, expires, parts: parts.collect() })
+        Ok(Commit {
+            collection: id,
+            key,
+            digest: split.digest,
+            expires,
+            parts: parts.collect(),
+            purges: split.purges,
+        })
     }
 
     async fn store_on(

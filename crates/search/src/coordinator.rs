@@ -13,6 +13,7 @@ use tideline_model::{
 use tideline_wire::{decode, encode};
 
 use crate::Searcher;
+use crate::past::Salvage;
 use crate::rounds::Trace;
 
 /// Statistics are a function of the snapshot, so only a bug or damage makes them fail twice.
@@ -25,12 +26,14 @@ pub(crate) struct Coordinator<'a> {
     pub snapshot: Snapshot,
     /// Breaks ties between replicas, the same way in each round.
     rotation: usize,
+    /// Set for a rerun of a snapshot that has lost documents to purges.
+    pub salvage: Option<&'a Salvage>,
 }
 
-struct Winners {
-    keys: Vec<RankKey>,
-    count: Option<u64>,
-    statistics: Option<Statistics>,
+pub(crate) struct Winners {
+    pub keys: Vec<RankKey>,
+    pub count: Option<u64>,
+    pub statistics: Option<Statistics>,
 }
 
 impl<'a> Coordinator<'a> {
@@ -44,20 +47,32 @@ impl<'a> Coordinator<'a> {
         let collection = ledger.collection(name)?.clone();
         let snapshot = ledger.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();
-        Ok(Self { searcher, trace, collection, snapshot, rotation: searcher.host.random() as usize })
+        Ok(Self {
+            searcher,
+            trace,
+            collection,
+            snapshot,
+            rotation: searcher.host.random() as usize,
+            salvage: None,
+        })
     }
 
     pub async fn answer(&self, search: Search) -> Result<Answer> {
         let search = self.collection.schema.admit_search(search)?;
-        let Winners { keys, count, statistics } = match &search.query {
-            Query::Rrf(rrf) => self.fused(rrf, &search).await?,
-            Query::Ranked(ranking) => {
-                let query = shard_query(ranking.clone(), search.k, &search);
-                self.ranked(ShardQuery { after: search.after.clone(), count: search.count, ..query }).await?
-            }
-        };
+        let (chain, Winners { keys, count, statistics }) =
+            futures::try_join!(self.chain(), self.winners(&search))?;
         let hits = self.hits(keys, search).await?;
-        Ok(Answer { snapshot: self.snapshot, hits, count, statistics, ..Answer::default() })
+        Ok(Answer { snapshot: self.snapshot, chain, hits, count, statistics, ..Answer::default() })
+    }
+
+    async fn winners(&self, search: &Search) -> Result<Winners> {
+        match &search.query {
+            Query::Rrf(rrf) => self.fused(rrf, search).await,
+            Query::Ranked(ranking) => {
+                let query = shard_query(ranking.clone(), search.k, search);
+                self.ranked(ShardQuery { after: search.after.clone(), count: search.count, ..query }).await
+            }
+        }
     }
 
     /// Two proofs at the window's depth. `after` and the count concern the fused list.
@@ -74,6 +89,9 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn ranked(&self, query: ShardQuery) -> Result<Winners> {
+        if let Some(salvage) = self.salvage {
+            return self.salvaged(query, salvage).await;
+        }
         for _ in 0..STATISTICS_TRIES {
             let statistics = match query.ranking.text() {
                 Some(text) => Some(self.statistics(text).await?),
@@ -118,7 +136,7 @@ impl<'a> Coordinator<'a> {
             .collect()
     }
 
-    fn every_shard(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {
+    pub fn every_shard(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {
         (0..self.collection.shard_count()).map(|shard| (ShardId(shard), Vec::new()))
     }
 
@@ -128,7 +146,7 @@ impl<'a> Coordinator<'a> {
             let mut replicas: Vec<_> = placed.replicas.iter().map(|replica| replica.node).collect();
             let turn = self.rotation % replicas.len().max(1);
             replicas.rotate_left(turn);
-            Target { part: Part { shard, needs: placed.last_write().min(self.snapshot), ids }, replicas }
+            Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
         };
         let mut targets: Vec<Target> = shards.map(target).collect();
         let rounds = &self.searcher.rounds;

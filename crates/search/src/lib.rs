@@ -7,6 +7,7 @@
 mod coordinator;
 mod counters;
 mod fetch;
+mod past;
 mod peers;
 mod requests;
 mod rounds;
@@ -27,6 +28,7 @@ use tideline_wire::{Network, decode};
 use coordinator::Coordinator;
 pub use counters::Counters;
 use counters::Tally;
+pub use past::Salvage;
 use requests::Requests;
 use rounds::{Rounds, Trace};
 use worker::Worker;
@@ -103,9 +105,33 @@ impl Searcher {
     /// `search` is as the client sent it. It is admitted here, under the schema of the collection
     /// that is really searched, since a name can be dropped and used again at any time.
     pub async fn search(&self, collection: &str, search: Search, options: Options) -> Result<Answer> {
+        let asked = search.snapshot;
+        self.run(collection, search, options, None).await.map_err(|error| past::overtaken(error, asked))
+    }
+
+    /// Searches what purges have left of a snapshot. This is not that snapshot's answer unless the
+    /// caller proves it so, by the digest in a receipt.
+    pub async fn salvage(
+        &self,
+        collection: &str,
+        search: Search,
+        options: Options,
+        salvage: &Salvage,
+    ) -> Result<Answer> {
+        self.run(collection, search, options, Some(salvage)).await
+    }
+
+    async fn run(
+        &self,
+        collection: &str,
+        search: Search,
+        options: Options,
+        salvage: Option<&Salvage>,
+    ) -> Result<Answer> {
         let trace = Trace::default();
         let work = async {
-            let coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
+            let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
+            coordinator.salvage = salvage;
             coordinator.answer(search).await
         };
         let answer = self.supervise(&trace, options, work).await;
@@ -123,7 +149,9 @@ impl Searcher {
     ) -> Result<(Snapshot, Option<Document>)> {
         let trace = Trace::default();
         let work = async { Coordinator::begin(self, &trace, collection, snapshot).await?.document(id).await };
-        self.supervise(&trace, Options::default(), work).await
+        self.supervise(&trace, Options::default(), work)
+            .await
+            .map_err(|error| past::overtaken(error, snapshot))
     }
 
     /// Cancels the searches sent to any node under `request_id`. Returns whether one was found.

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use crate::{Settings, fetch};
+use crate::{Settings, fetch, past};
 
 pub(crate) struct Worker {
     host: Host,
@@ -142,6 +142,8 @@ impl Worker {
         let answer = match Arc::unwrap_or_clone(task) {
             Task::Scan(query) => return self.scan(line, view, query).await,
             Task::Statistics(text) => encode(&self.host.blocking(move || view.statistics(&text)).await?),
+            Task::Chain => encode(&view.chain()),
+            Task::Salvage(query) => encode(&past::scan_remains(&self.host, &self.engine, view, query).await?),
             Task::Fetch(include) => {
                 let bytes = self.fetch_bytes;
                 encode(&self.host.blocking(move || fetch::page(&view, &part.ids, include, bytes)).await?)

@@ -28,6 +28,7 @@ pub struct Budget {
     free: Arc<Semaphore>,
     /// Guesses what a chunk of JSON will come to. `journal/http-api.md` has the measurements.
     weigh: fn(&[u8]) -> usize,
+    max_body_bytes: usize,
 }
 
 /// A body's part of the budget. Hold it for as long as anything made from the body lives.
@@ -48,7 +49,12 @@ impl Budget {
     }
 
     fn new(weigh: fn(&[u8]) -> usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(BUDGET_BYTES)), weigh }
+        Self { free: Arc::new(Semaphore::new(BUDGET_BYTES)), weigh, max_body_bytes: MAX_BODY_BYTES }
+    }
+
+    /// The same memory, for larger bodies.
+    pub fn allowing(&self, max_body_bytes: usize) -> Self {
+        Self { free: self.free.clone(), weigh: self.weigh, max_body_bytes }
     }
 
     pub async fn read<T: Send + 'static>(
@@ -76,8 +82,8 @@ impl Budget {
         let (mut bytes, mut share) = (Vec::new(), self.charge(0)?);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|fault| Error::invalid(format!("body: {fault}")))?;
-            if bytes.len() + chunk.len() > MAX_BODY_BYTES {
-                let message = format!("body: larger than {} MiB", MAX_BODY_BYTES >> 20);
+            if bytes.len() + chunk.len() > self.max_body_bytes {
+                let message = format!("body: larger than {} MiB", self.max_body_bytes >> 20);
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
             share.merge(self.charge((self.weigh)(&chunk).min(MAX_SHARE_BYTES - share.num_permits()))?);

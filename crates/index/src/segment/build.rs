@@ -2,54 +2,61 @@
 
 use std::borrow::Cow;
 
-use tideline_model::{Change, Document, Schema, Snapshot};
+use tideline_model::{Change, Digest, Document, Schema, Snapshot};
 use tideline_postings::Postings;
 use tideline_vectors::Builder;
 
 use super::column::{Column, key_of};
 use super::content::RecordEncoder;
 use super::file::aligned_copy;
-use super::{Body, Rows, Segment};
+use super::{Body, Mark, Rows, Segment};
 
 /// A write that is indexed and lacks only its number.
-pub struct Prepared(Option<Segment>);
+pub struct Prepared(Option<Segment>, Digest);
 
 /// Does all the heavy work of a write. The changes were admitted under `schema`, so no id is there
 /// twice and every vector has its dimensions.
 pub fn prepare(schema: &Schema, changes: &[Change]) -> Prepared {
     if changes.is_empty() {
-        return Prepared(None);
+        return Prepared(None, Digest::default());
     }
     let mut changes: Vec<&Change> = changes.iter().collect();
     changes.sort_by_cached_key(|&change| {
-        let cluster = upserted(change).map(|document| key(document, schema.cluster_by.as_ref()?));
+        let cluster = change.document().map(|document| key(document, schema.cluster_by.as_ref()?));
         (cluster.is_none(), cluster, change.id())
     });
     let mut rows = Rows::new(schema.dimensions);
     for change in &changes {
+        rows.marks.extend(mark(change).map(|mark| (rows.numbers.len() as u32, mark)));
         rows.push(change.id().as_str(), Snapshot::default(), change.digest());
     }
     rows.finish();
-    let documents: Vec<&Document> = changes.into_iter().filter_map(upserted).collect();
+    let documents: Vec<&Document> = changes.into_iter().filter_map(Change::document).collect();
     for name in schema.attributes.keys() {
         rows.columns.insert(name.clone(), Column::new(documents.iter().map(|document| key(document, name))));
     }
     let body = body(&documents, &mut rows);
-    Prepared(Some(Segment::in_memory(rows, body)))
+    Prepared(Some(Segment::in_memory(rows, body)), Digest::default())
 }
 
 impl Prepared {
+    /// Stores the collection's hash chain after this write with it, for [`crate::View::chain`].
+    pub fn chained(self, chain: Digest) -> Self {
+        Self(self.0, chain)
+    }
+
     pub(crate) fn numbered(self, number: Snapshot) -> Option<Segment> {
         let mut segment = self.0?;
-        segment.rows.number_all(number);
+        segment.rows.number_all(number, self.1);
         Some(segment)
     }
 }
 
-fn upserted(change: &Change) -> Option<&Document> {
+fn mark(change: &Change) -> Option<Mark> {
     match change {
-        Change::Upsert(document) => Some(document),
-        Change::Delete(_) => None,
+        Change::Upsert(_) | Change::Delete(_) => None,
+        Change::Purge(_) => Some(Mark::Purge),
+        Change::Erased { content, .. } => Some(Mark::Erased(*content)),
     }
 }
 

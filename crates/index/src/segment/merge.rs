@@ -4,21 +4,22 @@
 //! All that is read is checked first, so damage cannot pass into a file with a fresh checksum.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use tideline_model::{Error, ErrorCode, Result, Schema};
+use tideline_model::{Digest, Error, ErrorCode, Result, Schema, Snapshot};
 use tideline_postings::DROPPED;
 use tideline_vectors::Builder;
 
 use super::column::Column;
 use super::content::Blobs;
 use super::file::{Section, Sink};
-use super::{Rows, Segment};
+use super::{Mark, Rows, Segment};
 
 /// A change's place among the inputs.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Source {
     pub input: usize,
     pub ordinal: u32,
@@ -30,6 +31,8 @@ pub(crate) struct Merge<'a> {
     /// By new ordinal.
     sources: Vec<Source>,
     documents: usize,
+    /// The upserts that lose their content.
+    erased: BTreeMap<Source, Mark>,
     closed: &'a AtomicBool,
 }
 
@@ -48,7 +51,19 @@ impl<'a> Merge<'a> {
             (!rows.is_upsert(ordinal), cluster, rows.id(ordinal), rows.number(ordinal))
         });
         let documents = sources.partition_point(|source| inputs[source.input].rows.is_upsert(source.ordinal));
-        Self { schema, inputs, sources, documents, closed }
+        Self { schema, inputs, sources, documents, erased: BTreeMap::new(), closed }
+    }
+
+    /// Leaves only a mark of these upserts.
+    pub fn erasing(mut self, purged: &[Source]) -> Result<Self> {
+        for &source in purged {
+            let content = self.inputs[source.input].document(source.ordinal)?.content_digest();
+            self.erased.insert(source, Mark::Erased(content));
+        }
+        self.sources.retain(|source| !self.erased.contains_key(source));
+        self.sources.extend(purged);
+        self.documents -= purged.len();
+        Ok(self)
     }
 
     /// For each input, the new ordinal of each of its documents, or [`DROPPED`].
@@ -80,18 +95,31 @@ impl<'a> Merge<'a> {
 
     fn rows(&self) -> Rows {
         let mut rows = Rows::new(self.schema.dimensions);
-        for &Source { input, ordinal } in &self.sources {
+        for (new, source @ &Source { input, ordinal }) in (0..).zip(&self.sources) {
             let old = &self.inputs[input].rows;
             rows.push(old.id(ordinal), old.number(ordinal), old.digests[ordinal as usize]);
-            rows.lengths.extend(old.lengths.get(ordinal as usize));
+            match (new as usize) < self.documents {
+                true => rows.lengths.push(old.lengths[ordinal as usize]),
+                false => rows
+                    .marks
+                    .extend(self.erased.get(source).or(old.marks.get(&ordinal)).map(|&it| (new, it))),
+            }
         }
         rows.finish();
+        rows.chains = self.chains(rows.numbers.clone());
         for name in self.schema.attributes.keys() {
             let keys = keys_by_input(self.inputs, name);
             let key = |source: &Source| keys[source.input][source.ordinal as usize].map(Cow::Borrowed);
             rows.columns.insert(name.clone(), Column::new(self.upserts().iter().map(key)));
         }
         rows
+    }
+
+    fn chains(&self, mut numbers: Vec<Snapshot>) -> Vec<(Snapshot, Digest)> {
+        numbers.sort_unstable();
+        let all = self.inputs.iter().flat_map(|input| input.rows.chains.iter().copied());
+        let kept: BTreeMap<_, _> = all.filter(|link| numbers.binary_search(&link.0).is_ok()).collect();
+        kept.into_iter().collect()
     }
 
     fn copy_blobs(&self, section: Section, of: fn(&Rows) -> &Blobs, sink: &mut impl Sink) -> Result<Blobs> {

@@ -1,7 +1,7 @@
 //! A segment: an immutable batch of changes, in memory or in one file.
 //!
 //! Each change has an ordinal. Upserts come first, ordered by `cluster_by`, id and number, and only
-//! they have postings, codes and content. Deletes follow.
+//! they have postings, codes and content. Deletes, purges and erased upserts follow.
 
 mod build;
 mod column;
@@ -22,7 +22,7 @@ use tideline_vectors::Codes;
 pub use build::{Prepared, prepare};
 pub(crate) use file::{Draft, Mapped, Memory};
 pub(crate) use merge::{Merge, Source, check_open};
-pub(crate) use rows::Rows;
+pub(crate) use rows::{Mark, Rows};
 
 use crate::folder::{SegmentFile, decode};
 use crate::history::Removals;
@@ -173,9 +173,12 @@ impl Segment {
 
     /// The change as it was written, proven by its digest.
     pub fn change(&self, ordinal: u32) -> Result<Change> {
-        let change = match self.rows.is_upsert(ordinal) {
-            true => Change::Upsert(self.document(ordinal)?),
-            false => Change::Delete(self.rows.id(ordinal).into()),
+        let id = self.rows.id(ordinal).into();
+        let change = match self.rows.marks.get(&ordinal) {
+            None if self.rows.is_upsert(ordinal) => Change::Upsert(self.document(ordinal)?),
+            None => Change::Delete(id),
+            Some(Mark::Purge) => Change::Purge(id),
+            Some(&Mark::Erased(content)) => Change::Erased { id, content },
         };
         let is_intact = change.digest() == self.rows.digests[ordinal as usize];
         is_intact.then_some(change).ok_or_else(|| self.blame(Error::corrupt("digest mismatch")))

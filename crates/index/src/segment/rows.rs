@@ -30,6 +30,17 @@ pub(crate) struct Rows {
     pub columns: BTreeMap<String, Column>,
     pub vectors: Blobs,
     pub records: Blobs,
+    /// The changes without content that are not plain deletes, by ordinal.
+    pub marks: BTreeMap<u32, Mark>,
+    /// Each number here, ascending, with the whole collection's hash chain after that write.
+    pub chains: Vec<(Snapshot, Digest)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Mark {
+    Purge,
+    /// An upsert whose content had this digest.
+    Erased(Digest),
 }
 
 /// A row's share of the fields above, beside its id.
@@ -62,8 +73,9 @@ impl Rows {
         self.last_number = self.numbers.iter().copied().max().unwrap_or_default();
     }
 
-    pub fn number_all(&mut self, number: Snapshot) {
+    pub fn number_all(&mut self, number: Snapshot, chain: Digest) {
         self.numbers.fill(number);
+        self.chains = vec![(number, chain)];
         (self.first_number, self.last_number) = (number, number);
     }
 
@@ -77,6 +89,11 @@ impl Rows {
 
     pub fn is_upsert(&self, ordinal: u32) -> bool {
         ordinal < self.documents()
+    }
+
+    /// Whether it is an upsert, or was one before its content was erased.
+    pub fn is_version(&self, ordinal: u32) -> bool {
+        self.is_upsert(ordinal) || matches!(self.marks.get(&ordinal), Some(Mark::Erased(_)))
     }
 
     #[inline]

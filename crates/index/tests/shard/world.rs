@@ -125,8 +125,7 @@ impl World {
         let digests = |(number, write): &(Snapshot, Write)| (*number, write.digest());
         let chain = seen().map(digests).fold(Digest::default(), |chain, it| chain.then(it.0, it.1));
         assert_eq!(view.digest(), chain);
-        let exported = view.changes(after).map(|it| it.map(|(number, changes)| (number, Write { changes })));
-        let exported: Vec<_> = exported.collect::<Result<_>>()?;
+        let exported = view.history(after, usize::MAX)?.writes;
         assert!(exported.iter().map(digests).eq(seen().filter(|write| write.0 > after).map(digests)));
         Ok(())
     }

@@ -49,6 +49,8 @@ struct Tail {
 struct Catalog {
     entries: BTreeMap<Digest, Entry>,
     file_lengths: BTreeMap<u64, u64>,
+    /// The ledger's `discarded_at` when the files were last known to hold no purged content.
+    swept_at: Snapshot,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,17 +104,33 @@ impl PartFiles {
         let tail = &mut *self.tail.lock();
         let needed_bytes = self.catalog.lock().review(ledger);
         let files = self.catalog.lock().file_lengths.clone();
-        let mut sparse = None;
+        let must_sweep = self.catalog.lock().swept_at < ledger.discarded_at();
+        let (mut sparse, mut tainted) = (None, Vec::new());
         for (number, length) in files {
             match needed_bytes.get(&number) {
                 None => self.remove(tail, number)?,
+                Some(&needed) if must_sweep && needed < length => tainted.push(number),
                 Some(needed) if needed * SPARSE < length && length >= self.file_bytes => {
                     sparse = Some(number)
                 }
                 Some(_) => {}
             }
         }
+        if must_sweep {
+            self.sweep(tail, &tainted)?;
+            self.catalog.lock().swept_at = ledger.discarded_at();
+        }
         sparse.map_or(Ok(()), |number| self.vacate(tail, number))
+    }
+
+    /// Removes these files now, after moving what is needed of them to a new one.
+    fn sweep(&self, tail: &mut Tail, files: &[u64]) -> io::Result<()> {
+        tail.file.take_if(|_| files.contains(&tail.number));
+        for &file in files {
+            self.vacate(tail, file)?;
+            self.remove(tail, file)?;
+        }
+        Ok(())
     }
 
     /// Copies a file's needed parts to the tail, so that the next collection frees it.
@@ -149,11 +167,12 @@ impl PartFiles {
             ));
             records.extend_from_slice(&part.bytes);
         }
+        // Counted first, so that a sweep knows of what a failed append leaves behind.
+        self.catalog.lock().file_lengths.insert(tail.number, tail.length + records.len() as u64);
         file.append(&records)?;
         file.sync()?;
         (tail.file, tail.length) = (Some(file), tail.length + records.len() as u64);
         let mut catalog = self.catalog.lock();
-        catalog.file_lengths.insert(tail.number, tail.length);
         for (name, entry) in entries {
             let lease = catalog.entries.get(&name).map_or(entry.lease, |old| old.lease.extended(entry.lease));
             catalog.entries.insert(name, Entry { lease, ..entry });
@@ -180,7 +199,13 @@ impl Catalog {
     fn review(&mut self, ledger: &Ledger) -> BTreeMap<u64, u64> {
         let mut needed_bytes = BTreeMap::new();
         self.entries.retain(|&name, entry| {
-            let Some(lease) = entry.lease.reviewed(entry.shard, name, ledger) else { return false };
+            let Some(lease) = entry.lease.reviewed(entry.shard, name, ledger) else {
+                // It may have arrived after the sweep that was meant for it.
+                if entry.lease.predates_discard(entry.shard, ledger) {
+                    self.swept_at = Snapshot(0);
+                }
+                return false;
+            };
             entry.lease = lease;
             *needed_bytes.entry(entry.file).or_default() += (HEADER_BYTES + entry.length) as u64;
             true

@@ -16,6 +16,14 @@ impl Lease {
         self.max(other)
     }
 
+    /// For a lease that is over: whether its part is from before the latest purge or drop.
+    pub fn predates_discard(self, key: ShardKey, ledger: &Ledger) -> bool {
+        match self {
+            Lease::Until(expires) => expires <= ledger.discarded_at(),
+            Lease::Committed(number) => ledger.shard(key).is_none_or(|shard| number <= shard.last_purge),
+        }
+    }
+
     /// What remains of the lease, or `None` if the part may go. An old ledger only keeps it longer:
     /// one that has reached the expiry holds every commit that could count on the part.
     pub fn reviewed(self, key: ShardKey, part: Digest, ledger: &Ledger) -> Option<Lease> {

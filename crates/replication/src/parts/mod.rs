@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tideline_ledger::{Collection, ShardKey};
+use tideline_index::Prepared;
+use tideline_ledger::{Collection, Link, ShardKey};
 use tideline_model::{Change, Digest, Error, Result, ShardId, Write};
 use tideline_wire::{decode, encode};
 
@@ -23,37 +24,57 @@ pub(crate) struct Part {
     pub shard: ShardKey,
     /// The hash of `bytes`.
     pub name: Digest,
-    /// `(salt: u128, Vec<Change>)` in postcard. The salt is drawn for each request, so no two commits
+    /// `(salt: u128, Vec<Share>)` in postcard. The salt is drawn for each request, so no two commits
     /// share a part, and one that has been committed and trimmed can be collected at once.
     pub bytes: Bytes,
 }
 
+/// A shard's changes from one write. A part has one, unless it restores a run of old writes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Share {
+    /// An old write's number, and the collection's chain after it. The log gives a new one's.
+    pub restores: Option<Link>,
+    pub changes: Vec<Change>,
+}
+
+/// A part's shares, ready to be applied.
+pub(crate) type Indexed = Vec<(Option<Link>, Prepared)>;
+
 /// A write, divided among the shards that it touches.
 pub(crate) struct Split {
     pub digest: Digest,
+    pub purges: bool,
     /// In the shards' order, each with the digest of its changes.
     pub parts: Vec<(Part, Digest)>,
 }
 
 impl Split {
     pub fn new(collection: &Collection, write: Write, salt: u128) -> Self {
-        let mut shares = BTreeMap::<ShardId, Vec<Change>>::new();
-        for change in write.changes {
-            shares.entry(change.id().shard(collection.shard_count())).or_default().push(change);
-        }
-        let (mut parts, mut all_digests) = (Vec::new(), Vec::new());
-        for (shard, changes) in shares {
+        let (purges, mut parts, mut all_digests) = (write.purges(), Vec::new(), Vec::new());
+        for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
             all_digests.extend(&digests);
-            let shard = ShardKey { collection: collection.id, shard };
-            let bytes = encode(&(salt, changes));
-            parts.push((Part { shard, name: Digest::of(&bytes), bytes }, Digest::of_set(digests)));
+            let part = Part::new(collection, shard, salt, &[Share { restores: None, changes }]);
+            parts.push((part, Digest::of_set(digests)));
         }
-        Self { digest: Digest::of_set(all_digests), parts }
+        Self { digest: Digest::of_set(all_digests), purges, parts }
     }
 }
 
+pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardId, Vec<Change>> {
+    let mut shares = BTreeMap::<ShardId, Vec<Change>>::new();
+    for change in write.changes {
+        shares.entry(change.id().shard(collection.shard_count())).or_default().push(change);
+    }
+    shares
+}
+
 impl Part {
+    pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: &[Share]) -> Self {
+        let bytes = encode(&(salt, shares));
+        Self { shard: ShardKey { collection: collection.id, shard }, name: Digest::of(&bytes), bytes }
+    }
+
     pub fn size(&self) -> u64 {
         self.bytes.len() as u64
     }
@@ -62,8 +83,8 @@ impl Part {
         Digest::of(&self.bytes) == self.name
     }
 
-    pub fn changes(&self) -> Result<Vec<Change>> {
-        let decoded = self.is_intact().then(|| decode::<(u128, Vec<Change>)>(&self.bytes)).flatten();
+    pub fn shares(&self) -> Result<Vec<Share>> {
+        let decoded = self.is_intact().then(|| decode::<(u128, Vec<Share>)>(&self.bytes)).flatten();
         Ok(decoded.ok_or_else(|| Error::corrupt(format!("part {} is damaged", self.name)))?.1)
     }
 }

@@ -3,10 +3,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_index::Prepared;
 use tideline_model::{Digest, Result};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
+
+use super::Indexed;
 
 /// By then the write was abandoned, or the replica came by the part in another way.
 const MAX_AGE: Duration = Duration::from_secs(30);
@@ -26,7 +27,7 @@ struct Content {
 
 struct Slot {
     /// Locked while the part is being indexed.
-    prepared: Arc<tokio::sync::Mutex<Option<Prepared>>>,
+    prepared: Arc<tokio::sync::Mutex<Option<Indexed>>>,
     bytes: u64,
     made: Instant,
 }
@@ -41,7 +42,7 @@ impl PreparedCache {
         &self,
         name: Digest,
         bytes: u64,
-        work: impl Future<Output = Result<Prepared>>,
+        work: impl Future<Output = Result<Indexed>>,
     ) -> Result<()> {
         if let Some(mut slot) = self.reserve(name, bytes) {
             *slot = Some(work.await?);
@@ -50,7 +51,7 @@ impl PreparedCache {
     }
 
     /// Waits if the part is being indexed right now.
-    pub async fn take(&self, name: Digest) -> Option<Prepared> {
+    pub async fn take(&self, name: Digest) -> Option<Indexed> {
         let slot = {
             let mut content = self.content.lock();
             let slot = content.slots.remove(&name)?;
@@ -66,7 +67,7 @@ impl PreparedCache {
         content.bytes = content.slots.values().map(|slot| slot.bytes).sum();
     }
 
-    fn reserve(&self, name: Digest, bytes: u64) -> Option<OwnedMutexGuard<Option<Prepared>>> {
+    fn reserve(&self, name: Digest, bytes: u64) -> Option<OwnedMutexGuard<Option<Indexed>>> {
         let mut content = self.content.lock();
         if content.slots.contains_key(&name) || content.bytes + bytes > self.limit_bytes {
             return None;

@@ -52,8 +52,8 @@ pub(crate) struct Replica {
     /// What the ledger wants it to be; `None` if the ledger has no such replica.
     goal: watch::Sender<Option<Goal>>,
     state: watch::Sender<State>,
-    /// Rung when the index may be worth merging.
-    grown: Notify,
+    /// Rung when the index may be worth merging, or have purged content to erase.
+    pub grown: Notify,
 }
 
 #[derive(Clone)]
@@ -168,7 +168,7 @@ impl Replica {
     pub fn progress(&self) -> Option<Progress> {
         let state = self.state.borrow();
         let index = state.index.as_ref().filter(|_| state.phase == Phase::Serving)?;
-        Some(Progress { shard: self.key, since: state.since?, durable: index.durable() })
+        Some(Progress { shard: self.key, since: state.since?, durable: index.erased_through() })
     }
 
     pub fn phase(&self) -> Phase {

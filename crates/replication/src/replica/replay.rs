@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use tideline_index::{Prepared, Shard as Index};
-use tideline_ledger::Pending;
+use tideline_ledger::{Link, Pending};
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 
 use super::Goal;
 use super::follow::Follower;
 use crate::messages::{Request, Supply};
-use crate::parts::{Lease, Part};
+use crate::parts::{Indexed, Lease, Part};
 use crate::peers::first_to_supply;
 
 /// Parts that are fetched and indexed at once.
@@ -60,20 +60,25 @@ impl Follower {
         Ok(missing)
     }
 
-    async fn apply(&self, index: &Arc<Index>, write: Pending, prepared: Prepared) -> Result<()> {
+    async fn apply(&self, index: &Arc<Index>, write: Pending, prepared: Indexed) -> Result<()> {
         let (node, number) = (&self.node, write.link.number);
         if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * MAX_UNSAVED_CHECKPOINTS {
             node.checkpoint(index).await?;
+            self.replica.grown.notify_one();
         }
         let index = index.clone();
-        node.host.blocking(move || index.apply(number, prepared)).await?;
+        let apply = move |(restores, prepared): (Option<Link>, Prepared)| {
+            let link = restores.unwrap_or(Link { number, chain: write.collection_chain });
+            index.apply(link.number, prepared.chained(link.chain))
+        };
+        node.host.blocking(move || prepared.into_iter().try_for_each(apply)).await?;
         node.parts().note_commit(write.part, number);
         self.replica.state.send_modify(|_| {});
         Ok(())
     }
 
     /// The write's part, indexed, and the peer that it came from if it wasn't here.
-    async fn find(&self, goal: &Goal, write: Pending) -> Result<Supply<(Option<NodeId>, Prepared)>> {
+    async fn find(&self, goal: &Goal, write: Pending) -> Result<Supply<(Option<NodeId>, Indexed)>> {
         if let Some(prepared) = self.node.prepared.take(write.part).await {
             return Ok(Supply::Here((None, prepared)));
         }

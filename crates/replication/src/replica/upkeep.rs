@@ -58,6 +58,10 @@ impl Replication {
     async fn merge(&self, replica: &Replica) -> Result<()> {
         let (reserve, largest) = (self.settings.reserve_bytes, self.settings.index.max_segment_bytes);
         while let Some(index) = replica.serving_index() {
+            if index.erased_through() < index.durable() {
+                self.erase(replica, index).await;
+                continue;
+            }
             let disk = self.host.disk.clone();
             let merge = move || -> Result<bool> {
                 let bytes: u64 = index.export().listing().files.iter().map(|file| file.length).sum();
@@ -68,6 +72,14 @@ impl Replication {
             }
         }
         Ok(())
+    }
+
+    /// It comes before any merge, and is tried until it succeeds.
+    async fn erase(&self, replica: &Replica, index: Arc<Index>) {
+        match self.in_turn(&self.turns.merges, move || index.erase_once()).await {
+            Ok(()) => self.progressed.notify_one(),
+            Err(error) => replica.recover_from(error, "purge").await,
+        }
     }
 
     /// Reads every replica's files against their checksums, slowly, again and again.
@@ -110,14 +122,15 @@ impl Replica {
     }
 }
 
-/// Whether much is unsaved, or a move waits for it, or the ledger no longer names it for a replay.
+/// Whether much is unsaved, or a move or a purge waits for it, or the ledger no longer names it for a replay.
 fn is_checkpoint_due(shard: &Shard, durable: Snapshot, applied: Snapshot, limit: Backlog) -> bool {
     let (since_checkpoint, ahead) = (shard.backlog_after(durable), shard.backlog_after(applied));
     let unsaved = Backlog {
         writes: since_checkpoint.writes.saturating_sub(ahead.writes),
         bytes: since_checkpoint.bytes.saturating_sub(ahead.bytes),
     };
-    let holds_up_move =
-        shard.moving.is_some_and(|moving| durable < moving.through && moving.through <= applied);
-    unsaved.exceeds(limit) || holds_up_move || durable < shard.trimmed.number
+    let is_unsaved = |write: Snapshot| durable < write && write <= applied;
+    let is_awaited =
+        is_unsaved(shard.last_purge) || shard.moving.is_some_and(|moving| is_unsaved(moving.through));
+    unsaved.exceeds(limit) || is_awaited || durable < shard.trimmed.number
 }

@@ -216,7 +216,11 @@ impl Cluster {
             for node in shard.replicas.iter().map(|replica| replica.node.0) {
                 if self.wires.processes.lock().contains_key(&node) {
                     let view = self.view(node, key.shard.0).await.unwrap();
-                    assert_eq!(view.changes(Snapshot(0)).collect::<Result<Vec<_>>>().unwrap(), expected);
+                    let writes = view.history(Snapshot(0), usize::MAX).unwrap().writes.into_iter();
+                    assert_eq!(
+                        writes.map(|(number, write)| (number, write.changes)).collect::<Vec<_>>(),
+                        expected
+                    );
                 }
             }
         }

@@ -244,7 +244,14 @@ impl World {
         }
         let (digest, key, before) = (name(write), Key::drawn(write.into()), self.ledger.clone());
         let parts = vec![PartCopies { shard: SHARD.shard, name: digest, bytes: 1, changes: digest, holders }];
-        self.log(Command::Commit(Commit { collection: SHARD.collection, key, digest, expires, parts }));
+        self.log(Command::Commit(Commit {
+            collection: SHARD.collection,
+            key,
+            digest,
+            expires,
+            parts,
+            purges: false,
+        }));
         (self.ledger.position() > before.position()).then_some(())?;
         self.committed.push((self.ledger.position(), write));
         // Forget what can't matter any more. A duplicate is best off if it names every node.

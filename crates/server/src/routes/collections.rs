@@ -5,6 +5,7 @@ use tideline_ledger::{Collection, CollectionSpec};
 use tideline_model::{Error, Result};
 
 use super::Shared;
+use crate::App;
 use crate::extract::Path;
 use crate::reply::{Reply, json};
 
@@ -13,7 +14,8 @@ const MAX_NAME_BYTES: usize = 128;
 /// List the collections
 #[utoipa::path(get, path = "/v1/collections", responses((status = 200, body = CollectionList)))]
 pub async fn list(State(app): Shared) -> Reply {
-    let collections = app.node.collections().await?.iter().map(|collection| described(collection)).collect();
+    let collections =
+        app.node.collections().await?.iter().map(|collection| described(&app, collection)).collect();
     Ok(json(&CollectionList { collections }))
 }
 
@@ -28,14 +30,14 @@ pub async fn create(State(app): Shared, Path(name): Path<String>, body: Body) ->
     check_name(&name)?;
     let (shards, replicas) = (settings.shards, settings.replicas);
     let spec = CollectionSpec { name, schema: settings.into_schema(), shards, replicas };
-    Ok(json(&described(&*app.node.create_collection(spec).await?)))
+    Ok(json(&described(&app, &*app.node.create_collection(spec).await?)))
 }
 
 /// Describe a collection
 #[utoipa::path(get, path = "/v1/collections/{name}", params(("name" = String, Path)),
     responses((status = 200, body = CollectionBody)))]
 pub async fn describe(State(app): Shared, Path(name): Path<String>) -> Reply {
-    Ok(json(&described(&*app.node.collection(&name).await?)))
+    Ok(json(&described(&app, &*app.node.collection(&name).await?)))
 }
 
 /// Drop a collection with all its snapshots
@@ -47,7 +49,7 @@ pub async fn remove(State(app): Shared, Path(name): Path<String>) -> Reply {
 }
 
 /// A name must pass unescaped through URLs, shells and metric labels.
-fn check_name(name: &str) -> Result<()> {
+pub fn check_name(name: &str) -> Result<()> {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
     if name.len() <= MAX_NAME_BYTES && name.bytes().all(is_plain) && !name.starts_with('.') {
         return Ok(());
@@ -56,8 +58,9 @@ fn check_name(name: &str) -> Result<()> {
     Err(Error::invalid(format!("name: must be at most {MAX_NAME_BYTES} {rule}")))
 }
 
-fn described(collection: &Collection) -> CollectionBody {
-    let schema = &collection.schema;
+pub fn described(app: &App, collection: &Collection) -> CollectionBody {
+    let (schema, ledger) = (&collection.schema, app.node.log.ledger());
+    let name_of = |id| Some(ledger.node(id)?.spec.name.clone());
     CollectionBody {
         name: collection.name.to_string(),
         dimensions: schema.dimensions,
@@ -67,5 +70,8 @@ fn described(collection: &Collection) -> CollectionBody {
         attributes: schema.attributes.clone(),
         cluster_by: schema.cluster_by.clone(),
         snapshot: collection.last_write,
+        holds: collection.holds.keys().cloned().collect(),
+        erasing: collection.erasing().into_iter().filter_map(name_of).collect(),
+        restoring: collection.is_restoring,
     }
 }

@@ -3,8 +3,11 @@
 mod cluster;
 mod collections;
 mod console;
+mod custody;
 mod documents;
 mod health;
+mod history;
+mod rerun;
 mod search;
 
 use std::sync::Arc;
@@ -38,6 +41,14 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(documents::read))
         .routes(routes!(search::search))
         .routes(routes!(search::cancel))
+        .routes(routes!(rerun::rerun))
+        .routes(routes!(rerun::signers))
+        .routes(routes!(rerun::rotate_signers))
+        .routes(routes!(custody::purge))
+        .routes(routes!(custody::place_hold, custody::release_hold))
+        .routes(routes!(history::seal))
+        .routes(routes!(history::read))
+        .routes(routes!(history::begin_restore, history::restore))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::replicas))
         .routes(routes!(cluster::drain, cluster::stop_draining))

@@ -1,6 +1,8 @@
+use std::time::SystemTime;
+
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{Done, SearchRequest, SearchResponse, parse};
+use tideline_api::{Done, Receipt, SearchRequest, SearchResponse, parse};
 use tideline_model::{Answer, Error, ErrorCode, Hit};
 use tideline_search::Options;
 
@@ -16,12 +18,19 @@ use crate::reply::{Reply, json};
 #[utoipa::path(post, path = "/v1/collections/{name}/search", params(("name" = String, Path)),
     request_body = SearchRequest, responses((status = 200, body = SearchResponse)))]
 pub async fn search(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
-    let ((search, asked), _share) =
-        app.other_bodies.read(body, |json| parse::<SearchRequest>(json)?.into_parts()).await?;
+    let asked_at = SystemTime::now();
+    let read =
+        |json: &[u8]| parse::<SearchRequest>(json).and_then(|it| Ok((it.essentials(), it.into_parts()?)));
+    let ((request, (search, asked)), _share) = app.other_bodies.read(body, read).await?;
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let (include, options) = (search.include, Options { timeout, request_id: asked.request_id });
     let answer = app.node.searcher.search(&name, search, options).await?;
-    Ok(sized(json_bytes(&answer), move || json(&SearchResponse::new(answer, include, asked.profile))).await)
+    let (key, bytes) = (app.node.notary.key().await?, json_bytes(&answer));
+    let reply = move || {
+        let receipt = Receipt::new(&name, &request, &answer, asked_at).signed(&key);
+        json(&SearchResponse::new(answer, receipt, include, asked.profile))
+    };
+    Ok(sized(bytes, reply).await)
 }
 
 /// Cancel a search
@@ -38,7 +47,7 @@ pub async fn cancel(State(app): Shared, Path(request_id): Path<String>) -> Reply
 }
 
 /// A rough guess.
-fn json_bytes(answer: &Answer) -> usize {
+pub fn json_bytes(answer: &Answer) -> usize {
     const PER_HIT: usize = 80;
     const PER_COMPONENT: usize = 20;
     let content = |hit: &Hit| {

@@ -71,7 +71,11 @@ async fn an_answer_has_the_documented_shape() {
         "id": "a/1", "score": 1.0, "score_bits": "3f800000", "text": "Café bid", "attributes": {"matter": "m1"},
         "highlights": [{"start": 6, "end": 9, "text": "bid"}],
     });
-    assert_eq!(serve.ok(SEARCH, search).await, json!({"snapshot": snapshot, "hits": [hit], "count": 1}));
+    let answer = serve.ok(SEARCH, search).await;
+    assert_eq!(
+        answer,
+        json!({"snapshot": snapshot, "hits": [hit], "count": 1, "receipt": answer["receipt"]})
+    );
 
     let listing =
         serve.ok(SEARCH, json!({"after": {"score_bits": "00000000", "id": "a/1"}, "profile": true})).await;

@@ -64,7 +64,10 @@ fn is_refused_properly(case: &Case, Raw { status, body, .. }: &Raw) -> bool {
 }
 
 async fn state(serve: &Serve) -> [Value; 2] {
-    [serve.ok("GET /v1/collections", json!({})).await, serve.ok(SEARCH, json!({"include": ["text"]})).await]
+    let mut listing = serve.ok(SEARCH, json!({"include": ["text"]})).await;
+    // All of the receipt but its time, and so its signature, must stay the same too.
+    (listing["receipt"]["asked_at"], listing["receipt"]["signature"]) = (Value::Null, Value::Null);
+    [serve.ok("GET /v1/collections", json!({})).await, listing]
 }
 
 #[tokio::test]

@@ -1,0 +1,159 @@
+//! A collection's history, as backups read it and restores send it. Archives store these same
+//! shapes, so they are frozen.
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Change, Digest, DocId, Error, Result, Snapshot, Write};
+use tideline_signature::{PublicKey, SecretKey};
+use utoipa::ToSchema;
+
+use crate::json::object;
+use crate::{CollectionSettings, DocumentBody, Vector};
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct PurgeRequest {
+    #[schema(value_type = Vec<String>)]
+    pub ids: Vec<DocId>,
+}
+object!(PurgeRequest);
+
+/// A node's signed word on what a collection was at one moment. It heads an archive.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct Seal {
+    pub collection: String,
+    pub settings: CollectionSettings,
+    #[schema(value_type = u64)]
+    pub created: Snapshot,
+    #[schema(value_type = u64)]
+    pub last_write: Snapshot,
+    /// The newest snapshot that existed.
+    #[schema(value_type = u64)]
+    pub through: Snapshot,
+    /// The hash chain of every write.
+    pub chain: String,
+    pub holds: Vec<String>,
+    /// Every key whose receipts the collection honours.
+    pub signers: Vec<String>,
+    /// RFC 3339.
+    pub sealed_at: String,
+    pub signer: String,
+    pub signature: String,
+}
+object!(Seal);
+
+/// One write, with its documents as they are stored: under `cosine`, already scaled.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
+pub struct ArchivedWrite {
+    #[schema(value_type = u64)]
+    pub number: Snapshot,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub upsert: Vec<DocumentBody>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub delete: Vec<DocId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub purge: Vec<DocId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub erased: Vec<Erased>,
+}
+object!(ArchivedWrite);
+
+/// An upsert that a later write purged.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct Erased {
+    #[schema(value_type = String)]
+    pub id: DocId,
+    /// The digest of what it held.
+    pub content: String,
+}
+object!(Erased);
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HistoryBody {
+    pub writes: Vec<ArchivedWrite>,
+    /// No write up to here is left out. The next page comes after it.
+    #[schema(value_type = u64)]
+    pub through: Snapshot,
+    /// The numbers of earlier writes that purges have changed, so copies of them are out of date.
+    #[schema(value_type = Vec<u64>)]
+    pub purged: Vec<Snapshot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct BeginRestore {
+    pub seal: Seal,
+    /// Chosen as for a new collection if left out.
+    pub shards: Option<u32>,
+    pub replicas: Option<u32>,
+}
+object!(BeginRestore);
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct RestoreRequest {
+    pub writes: Vec<ArchivedWrite>,
+    /// The hash chain after the last of them.
+    pub chain: String,
+}
+object!(RestoreRequest);
+
+impl Seal {
+    pub fn signed(mut self, key: &SecretKey) -> Self {
+        self.signer = key.public().to_string();
+        self.signature = key.sign(self.message());
+        self
+    }
+
+    /// The key that signed it, if it is unaltered.
+    pub fn check(&self) -> Result<PublicKey> {
+        let signer = self.signer.parse::<PublicKey>().ok();
+        let altered = || Error::invalid("seal: the signature does not match, so it has been altered");
+        signer.filter(|key| key.has_signed(self.message(), &self.signature)).ok_or_else(altered)
+    }
+
+    /// The numbers of shards and replicas are only a reminder, and are not signed.
+    fn message(&self) -> Digest {
+        let CollectionSettings { dimensions, metric, attributes, cluster_by, .. } = &self.settings;
+        let Self {
+            collection, created, last_write, through, chain, holds, signers, sealed_at, signer, ..
+        } = self;
+        let schema = (dimensions, metric, attributes, cluster_by);
+        let values =
+            (collection, schema, created, last_write, through, chain, holds, signers, sealed_at, signer);
+        Digest::of_fields([&b"tideline seal"[..], &serde_json::to_vec(&values).expect("plain data")])
+    }
+}
+
+impl From<(Snapshot, Write)> for ArchivedWrite {
+    fn from((number, write): (Snapshot, Write)) -> Self {
+        let mut archived = Self { number, ..Self::default() };
+        for change in write.changes {
+            match change {
+                Change::Upsert(document) => archived.upsert.push(DocumentBody::new(document, Vector::Packed)),
+                Change::Delete(id) => archived.delete.push(id),
+                Change::Purge(id) => archived.purge.push(id),
+                Change::Erased { id, content } => {
+                    archived.erased.push(Erased { id, content: content.to_string() })
+                }
+            }
+        }
+        archived
+    }
+}
+
+impl ArchivedWrite {
+    pub fn into_parts(self) -> Result<(Snapshot, Write)> {
+        let mut changes: Vec<Change> = self.upsert.into_iter().map(|it| Change::Upsert(it.into())).collect();
+        changes.extend(self.delete.into_iter().map(Change::Delete));
+        changes.extend(self.purge.into_iter().map(Change::Purge));
+        for Erased { id, content } in self.erased {
+            changes.push(Change::Erased { id, content: content.parse()? });
+        }
+        Ok((self.number, Write { changes }))
+    }
+}

@@ -1,0 +1,182 @@
+//! Receipts, version 1. Frozen: one that was ever issued must stay good.
+//!
+//! What is signed is a digest of the values, not the JSON, so the order of keys and the spacing don't
+//! matter. Outside `request`, which is one string, there are no floats and no integer above 2^53, so
+//! a receipt survives any JSON library. `docs/reruns.md` spells the digests out.
+
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Answer, Digest, Error, RankKey, Result, Search, Snapshot, Statistics, score};
+use tideline_signature::{PublicKey, SecretKey};
+use utoipa::ToSchema;
+
+use crate::json::object;
+use crate::{SearchRequest, parse};
+
+const VERSION: u32 = 1;
+
+/// A node's signed word that this request had this answer at this snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct Receipt {
+    pub version: u32,
+    pub collection: String,
+    /// The search, as JSON. Its filter includes any that the asker's key forces.
+    pub request: String,
+    #[schema(value_type = u64)]
+    pub snapshot: Snapshot,
+    /// The hash chain of every write up to the snapshot.
+    pub chain: String,
+    /// The version of the score formulas.
+    pub scoring: u32,
+    /// What the text was scored with. Absent without text, and for a key with a forced filter.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statistics: Option<StatisticsBody>,
+    /// How many hits were returned.
+    pub hits: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count: Option<u64>,
+    /// Of the hits' ids and score bits, in order.
+    pub digest: String,
+    /// The name of the API key. Absent on a cluster without keys.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub asked_by: Option<String>,
+    /// RFC 3339, by the clock of the node that signed.
+    pub asked_at: String,
+    /// An Ed25519 public key.
+    pub signer: String,
+    pub signature: String,
+}
+object!(Receipt);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct StatisticsBody {
+    pub documents: u64,
+    pub tokens: u64,
+    /// How many documents hold each distinct term of the text, in the terms' byte order.
+    pub holding: Vec<u64>,
+}
+object!(StatisticsBody);
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct RerunRequest {
+    pub receipt: Receipt,
+    #[schema(minimum = 1, default = 30_000)]
+    pub timeout_ms: Option<u32>,
+}
+object!(RerunRequest);
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignerList {
+    pub signers: Vec<SignerBody>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignerBody {
+    pub key: String,
+    /// Absent for a key that came with a restored collection.
+    pub node: Option<String>,
+    /// It signs no more here. What it has signed stays good.
+    pub retired: bool,
+}
+
+impl Receipt {
+    /// Not yet signed, and without an asker.
+    pub fn new(collection: &str, request: &SearchRequest, answer: &Answer, asked_at: SystemTime) -> Self {
+        Self {
+            version: VERSION,
+            collection: collection.to_owned(),
+            request: serde_json::to_string(request).expect("a request has only strings for keys"),
+            snapshot: answer.snapshot,
+            chain: answer.chain.to_string(),
+            scoring: score::VERSION,
+            statistics: answer.statistics.clone().map(Into::into),
+            hits: answer.hits.len() as u64,
+            count: answer.count,
+            digest: digest_of(answer.hits.iter().map(|hit| &hit.key)).to_string(),
+            asked_at: humantime::format_rfc3339_millis(asked_at).to_string(),
+            ..Self::default()
+        }
+    }
+
+    pub fn signed(mut self, key: &SecretKey) -> Self {
+        self.signer = key.public().to_string();
+        self.signature = key.sign(self.message());
+        self
+    }
+
+    /// The key that signed it, if it is unaltered. Whether to trust that key is the caller's question.
+    pub fn check(&self) -> Result<PublicKey> {
+        let signer = self.signer.parse::<PublicKey>().ok();
+        let altered = || Error::invalid("receipt: the signature does not match, so it has been altered");
+        let signer =
+            signer.filter(|key| key.has_signed(self.message(), &self.signature)).ok_or_else(altered)?;
+        match (self.version, self.scoring) {
+            (VERSION, score::VERSION) => Ok(signer),
+            _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),
+        }
+    }
+
+    /// The search at the receipt's snapshot, not yet admitted.
+    pub fn search(&self) -> Result<Search> {
+        let request = parse::<SearchRequest>(self.request.as_bytes()).and_then(SearchRequest::into_parts);
+        let (search, _) = request.map_err(|error| error.within("receipt.request"))?;
+        Ok(Search { snapshot: Some(self.snapshot), ..search })
+    }
+
+    /// Whether these are the hits and the count that it was issued for.
+    pub fn is_for<'a>(&self, hits: impl Iterator<Item = &'a RankKey>, count: Option<u64>) -> bool {
+        digest_of(hits).to_string() == self.digest && count == self.count
+    }
+
+    fn message(&self) -> Digest {
+        let sums = self.statistics.as_ref().map(|sums| {
+            let numbers = [&sums.documents, &sums.tokens].into_iter().chain(&sums.holding);
+            numbers.map(u64::to_string).collect::<Vec<_>>().join(" ")
+        });
+        let optional = |value: Option<String>| value.map(|value| format!("={value}")).unwrap_or_default();
+        let fields: [&str; 14] = [
+            "tideline receipt",
+            &self.version.to_string(),
+            &self.collection,
+            &self.request,
+            &self.snapshot.to_string(),
+            &self.chain,
+            &self.scoring.to_string(),
+            &optional(sums),
+            &self.hits.to_string(),
+            &optional(self.count.map(|count| count.to_string())),
+            &self.digest,
+            &optional(self.asked_by.clone()),
+            &self.asked_at,
+            &self.signer,
+        ];
+        Digest::of_fields(fields.map(str::as_bytes))
+    }
+}
+
+/// Laid out first and hashed in one piece, since BLAKE3 is fastest on long inputs.
+fn digest_of<'a>(hits: impl Iterator<Item = &'a RankKey>) -> Digest {
+    let mut bytes = Vec::new();
+    for RankKey { score, id } in hits {
+        bytes.extend(score.bits().to_le_bytes());
+        bytes.extend((id.as_str().len() as u32).to_le_bytes());
+        bytes.extend_from_slice(id.as_str().as_bytes());
+    }
+    Digest::of(&bytes)
+}
+
+impl From<Statistics> for StatisticsBody {
+    fn from(Statistics { documents, tokens, holding }: Statistics) -> Self {
+        Self { documents, tokens, holding }
+    }
+}
+
+impl From<StatisticsBody> for Statistics {
+    fn from(StatisticsBody { documents, tokens, holding }: StatisticsBody) -> Self {
+        Self { documents, tokens, holding }
+    }
+}

@@ -1,0 +1,88 @@
+//! Purges. Views withhold a purged version from the moment that the purge is applied; its bytes
+//! leave the files later, by a rewrite that keeps only its id, number and digest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tideline_model::{Error, ErrorCode, Result, Snapshot};
+
+use crate::Shard;
+use crate::segment::{Mark, Segment};
+
+/// A change's number, the place of its segment, and its ordinal.
+pub(crate) type Numbered = (Snapshot, u32, u32);
+
+/// Every change to `id`, in no order.
+pub(crate) fn changes_to(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = Numbered> {
+    (0..).zip(segments).flat_map(move |(place, segment)| {
+        segment.versions_of(id).map(move |ordinal| (segment.rows.number(ordinal), place, ordinal))
+    })
+}
+
+/// The version of `id` that `snapshot` shows, or did until a purge.
+pub(crate) fn version_at(segments: &[Arc<Segment>], id: &str, snapshot: Snapshot) -> Option<Numbered> {
+    let latest = changes_to(segments, id).filter(|change| change.0 <= snapshot).max();
+    latest.filter(|&(_, place, ordinal)| segments[place as usize].rows.is_version(ordinal))
+}
+
+pub(crate) fn is_purged_after(segments: &[Arc<Segment>], id: &str, number: Snapshot) -> bool {
+    changes_to(segments, id).any(|(later, place, ordinal)| {
+        later > number && segments[place as usize].rows.marks.get(&ordinal) == Some(&Mark::Purge)
+    })
+}
+
+/// The id and the number of each purge above `after`. For the newest snapshot it reads no row.
+fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> impl Iterator<Item = (&str, Snapshot)> {
+    let later = segments.iter().map(|segment| &segment.rows).filter(move |rows| rows.last_number > after);
+    let purges = later.flat_map(|rows| {
+        let ordinals = rows.marks.iter().filter(|(_, mark)| **mark == Mark::Purge);
+        ordinals.map(|(&ordinal, _)| (rows.id(ordinal), rows.number(ordinal)))
+    });
+    purges.filter(move |purge| purge.1 > after)
+}
+
+/// The versions that `snapshot` showed until they were purged.
+pub(crate) fn missing_at(segments: &[Arc<Segment>], snapshot: Snapshot) -> Vec<Numbered> {
+    let mut missing: Vec<Numbered> =
+        purges_after(segments, snapshot).filter_map(|(id, _)| version_at(segments, id, snapshot)).collect();
+    missing.sort_unstable();
+    missing.dedup();
+    missing
+}
+
+/// It names no id, which the asker may have no right to know.
+pub(crate) fn refusal(snapshot: Snapshot) -> Error {
+    Error::new(ErrorCode::SnapshotPurged, format!("a document of snapshot {snapshot} has been purged"))
+}
+
+impl Shard {
+    /// The last write up to which the shard is saved, and its files hold nothing that was purged.
+    pub fn erased_through(&self) -> Snapshot {
+        let (state, erased) = (self.state(), Snapshot(self.erased_through.load(Ordering::Relaxed)));
+        let owed = purges_after(&state.segments, erased).map(|(_, number)| Snapshot(number.0 - 1));
+        owed.fold(state.durable, Snapshot::min)
+    }
+
+    /// One step towards [`Self::erased_through`] being [`Self::durable`]: it rewrites one file, or
+    /// finds none that needs it. A purge counts only once it is saved, so no copy of the files can
+    /// lack a version's content without saying why.
+    pub fn erase_once(&self) -> Result<()> {
+        let (state, erased) = (self.state(), Snapshot(self.erased_through.load(Ordering::Relaxed)));
+        let mut purged = BTreeMap::<u32, Vec<u32>>::new();
+        for (id, purge) in purges_after(&state.segments, erased).filter(|purge| purge.1 <= state.durable) {
+            for (_, place, ordinal) in changes_to(&state.segments, id).filter(|change| change.0 < purge) {
+                if state.segments[place as usize].rows.is_upsert(ordinal) {
+                    purged.entry(place).or_default().push(ordinal);
+                }
+            }
+        }
+        if let Some((place, mut ordinals)) = purged.pop_first() {
+            ordinals.sort_unstable();
+            ordinals.dedup();
+            return self.rewrite_without(&state.segments[place as usize], &ordinals);
+        }
+        self.erased_through.fetch_max(state.durable.0, Ordering::Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,199 @@
+//! What keeps old answers provable: signing keys, legal holds and restores. See `docs/reruns.md`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot};
+use tideline_signature::PublicKey;
+
+use crate::{Collection, CollectionSpec, Commit, Ledger, Link, Outcome, Refusal};
+
+const MAX_HOLDS: usize = 1024;
+
+/// The owner of a signing key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Signer {
+    pub node: String,
+    pub since: Snapshot,
+}
+
+/// What an archive says of its collection, besides the schema and the writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    /// The position that first created the collection, on whichever cluster that was.
+    pub created: Snapshot,
+    pub last_write: Snapshot,
+    /// The newest snapshot that existed. Later writes must be numbered above it.
+    pub through: Snapshot,
+    pub chain: Digest,
+    /// The keys whose receipts the collection honours.
+    pub signers: BTreeSet<PublicKey>,
+    pub holds: BTreeSet<String>,
+}
+
+/// A run of an archive's writes, under their old numbers. Each part holds its share of all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Restore {
+    pub commit: Commit,
+    /// The collection's chain before the run, so that it takes effect once and in its turn.
+    pub after: Digest,
+    /// The collection's chain after the run.
+    pub head: Link,
+    /// The same for the shard of each part.
+    pub shard_heads: Vec<Link>,
+}
+
+impl Collection {
+    pub fn require_whole(&self) -> Result<(), Error> {
+        let message = || format!("{} is only partly restored: finish the restore, or drop it", self.name);
+        if self.is_restoring { Err(Error::new(ErrorCode::Conflict, message())) } else { Ok(()) }
+    }
+
+    pub fn require_no_hold(&self) -> Result<(), Error> {
+        let Some(label) = self.holds.keys().next() else { return Ok(()) };
+        Err(Error::new(ErrorCode::Conflict, format!("{} is under the legal hold {label:?}", self.name)))
+    }
+
+    /// The nodes that have yet to say that their replicas hold nothing that was purged.
+    pub fn erasing(&self) -> BTreeSet<NodeId> {
+        let purged = self.shards.iter().filter(|shard| shard.last_purge > Snapshot(0));
+        let owing = purged.flat_map(|shard| shard.holders().filter(|it| it.durable < Some(shard.last_purge)));
+        owing.map(|replica| replica.node).collect()
+    }
+
+    fn end_restore_if_whole(&mut self) {
+        if let Some(origin) = self.origin.as_ref().filter(|origin| origin.chain == self.chain) {
+            (self.last_write, self.is_restoring) = (origin.last_write, false);
+        }
+    }
+}
+
+impl Ledger {
+    /// The last position by which parts that may hold purged or dropped content stopped being needed.
+    pub fn discarded_at(&self) -> Snapshot {
+        self.discarded_at
+    }
+
+    pub fn signers(&self) -> impl Iterator<Item = (&PublicKey, &Signer)> {
+        self.signers.iter()
+    }
+
+    pub fn signer(&self, key: &PublicKey) -> Option<&Signer> {
+        self.signers.get(key)
+    }
+
+    /// A retired key signs no more, but what it has signed stays good.
+    pub fn is_retired(&self, signer: &Signer) -> bool {
+        signer.since < self.rotated_at
+    }
+
+    pub fn honours(&self, collection: &Collection, key: &PublicKey) -> bool {
+        self.signers.contains_key(key)
+            || collection.origin.as_ref().is_some_and(|it| it.signers.contains(key))
+    }
+
+    /// What an archive of the collection as it is now would say.
+    pub fn origin_for(&self, collection: &Collection) -> Origin {
+        let earlier = collection.origin.as_deref();
+        let inherited = earlier.into_iter().flat_map(|origin| &origin.signers);
+        Origin {
+            created: earlier.map_or(Snapshot(collection.id.0), |origin| origin.created),
+            last_write: collection.last_write,
+            through: earlier.map_or(self.position, |origin| origin.through.max(self.position)),
+            chain: collection.chain,
+            signers: self.signers.keys().chain(inherited).copied().collect(),
+            holds: collection.holds.keys().cloned().collect(),
+        }
+    }
+
+    /// Makes every position after `at` greater than `position`.
+    pub(crate) fn skip_past(&mut self, at: Snapshot, position: Snapshot) {
+        self.skipped += position.0.saturating_sub(at.0);
+    }
+
+    pub(crate) fn begin_restore(
+        &mut self,
+        at: Snapshot,
+        spec: &CollectionSpec,
+        seen: Snapshot,
+        origin: &Origin,
+    ) -> Outcome {
+        if let Ok(existing) = self.collection(&spec.name) {
+            let message = format!("collection {} exists, and is not a restore of this archive", spec.name);
+            let is_same = existing.origin.as_deref() == Some(origin);
+            is_same.then_some(()).ok_or(Error::new(ErrorCode::Conflict, message))?;
+            return self.create_collection(at, spec, seen);
+        }
+        self.create_collection(at, spec, seen)?;
+        self.skip_past(at, origin.through);
+        let collection = self.collection_mut(CollectionId(at.0));
+        collection.holds = Arc::new(origin.holds.iter().map(|label| (label.clone(), at)).collect());
+        (collection.origin, collection.is_restoring) = (Some(Arc::new(origin.clone())), true);
+        collection.last_write = origin.created;
+        collection.end_restore_if_whole();
+        Ok(at)
+    }
+
+    pub(crate) fn restore(&mut self, at: Snapshot, restore: &Restore) -> Outcome {
+        let Restore { commit, after, head, shard_heads } = restore;
+        let collection = self.collection_by_id(commit.collection)?;
+        if collection.chain == head.chain {
+            return Ok(self.position);
+        }
+        if !collection.is_restoring || collection.chain != *after {
+            return Err(Refusal::Outdated);
+        }
+        self.check_commit(commit)?;
+        let collection = self.collection_mut(commit.collection);
+        (collection.last_write, collection.chain) = (head.number, head.chain);
+        for (part, &link) in commit.parts.iter().zip(shard_heads) {
+            let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
+            shard.append(link, head.chain, part, commit.purges);
+        }
+        collection.end_restore_if_whole();
+        Ok(at)
+    }
+
+    pub(crate) fn place_hold(&mut self, at: Snapshot, id: CollectionId, label: &str) -> Outcome {
+        let holds = &self.collection_by_id(id)?.holds;
+        if holds.contains_key(label) {
+            return Ok(self.position);
+        }
+        if holds.len() >= MAX_HOLDS {
+            return Err(Error::invalid(format!("a collection has at most {MAX_HOLDS} holds")).into());
+        }
+        Arc::make_mut(&mut self.collection_mut(id).holds).insert(label.to_owned(), at);
+        Ok(at)
+    }
+
+    pub(crate) fn release_hold(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        label: &str,
+        placed_at: Snapshot,
+    ) -> Outcome {
+        if self.collection_by_id(id)?.holds.get(label) != Some(&placed_at) {
+            return Ok(self.position);
+        }
+        Arc::make_mut(&mut self.collection_mut(id).holds).remove(label);
+        Ok(at)
+    }
+
+    pub(crate) fn add_signer(&mut self, at: Snapshot, key: PublicKey, node: NodeId) -> Outcome {
+        if self.signers.contains_key(&key) {
+            return Ok(self.position);
+        }
+        let signer = Signer { node: self.known_node(node)?.spec.name.clone(), since: at };
+        Arc::make_mut(&mut self.signers).insert(key, signer);
+        Ok(at)
+    }
+
+    pub(crate) fn rotate_signers(&mut self, at: Snapshot, seen: Snapshot) -> Snapshot {
+        if self.rotated_at <= seen {
+            self.rotated_at = at;
+        }
+        self.rotated_at
+    }
+}

@@ -1,0 +1,38 @@
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{Done, PurgeRequest, WriteResponse, check_label, parse};
+
+use super::Shared;
+use crate::extract::Path;
+use crate::reply::{Reply, json};
+
+/// Purge documents
+///
+/// Deletes them and erases every version that they ever had. It can't be undone. From the reply on
+/// no request can read them; the collection's `erasing` names the nodes that may still store them.
+#[utoipa::path(post, path = "/v1/collections/{name}/purge", params(("name" = String, Path)),
+    request_body = PurgeRequest, responses((status = 200, body = WriteResponse)))]
+pub async fn purge(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+    let (request, _share) = app.write_bodies.read(body, parse::<PurgeRequest>).await?;
+    let snapshot = app.node.purge(&name, request.ids.into_iter().collect()).await?;
+    Ok(json(&WriteResponse { snapshot }))
+}
+
+/// Place a legal hold
+///
+/// While a collection has any, it can be neither purged nor dropped.
+#[utoipa::path(put, path = "/v1/collections/{name}/holds/{label}",
+    params(("name" = String, Path), ("label" = String, Path)), responses((status = 200, body = Done)))]
+pub async fn place_hold(State(app): Shared, Path((name, label)): Path<(String, String)>) -> Reply {
+    check_label("label", Some(&label))?;
+    app.node.place_hold(&name, label).await?;
+    Ok(json(&Done {}))
+}
+
+/// Release a legal hold
+#[utoipa::path(delete, path = "/v1/collections/{name}/holds/{label}",
+    params(("name" = String, Path), ("label" = String, Path)), responses((status = 200, body = Done)))]
+pub async fn release_hold(State(app): Shared, Path((name, label)): Path<(String, String)>) -> Reply {
+    app.node.release_hold(&name, label).await?;
+    Ok(json(&Done {}))
+}

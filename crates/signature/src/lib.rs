@@ -1,0 +1,58 @@
+//! Ed25519 (RFC 8032) over a 32-byte digest. Keys and signatures are spelled in lowercase hex.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Error, Result};
+
+/// It has no `Debug` and no serde form, so that it can't reach a log.
+pub struct SecretKey(SigningKey);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicKey([u8; 32]);
+
+impl SecretKey {
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(seed))
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    pub fn sign(&self, message: Digest) -> String {
+        hex::encode(self.0.sign(&message.0).to_bytes())
+    }
+}
+
+impl PublicKey {
+    pub fn has_signed(&self, message: Digest, signature: &str) -> bool {
+        let (Ok(key), Some(signature)) = (VerifyingKey::from_bytes(&self.0), from_hex(signature)) else {
+            return false;
+        };
+        key.verify_strict(&message.0, &Signature::from_bytes(&signature)).is_ok()
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        from_hex(text).map(Self).ok_or_else(|| Error::invalid("a public key is 64 lowercase hex digits"))
+    }
+}
+
+/// Only one spelling is taken, so that no character of a signed statement can change unnoticed.
+fn from_hex<const N: usize>(text: &str) -> Option<[u8; N]> {
+    let mut bytes = [0; N];
+    hex::decode_to_slice(text, &mut bytes).ok()?;
+    (!text.bytes().any(|digit| digit.is_ascii_uppercase())).then_some(bytes)
+}
