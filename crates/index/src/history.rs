@@ -98,6 +98,11 @@ impl Removals {
         self.0.lock().live.documents == 0
     }
 
+    pub fn hides_all_at(&self, snapshot: Snapshot) -> bool {
+        let log = self.0.lock();
+        log.live.documents == 0 && log.seen_at(snapshot) == log.entries.len()
+    }
+
     pub fn visible(&self, rows: &Rows, snapshot: Snapshot) -> Option<Visible> {
         if snapshot < rows.first_number {
             return None;

@@ -95,6 +95,16 @@ impl View {
         (0..).zip(&**segments).filter_map(at_snapshot).collect()
     }
 
+    /// Work on the view grows with this, at most. Rows that are not visible count too.
+    pub fn rows(&self) -> u64 {
+        self.0.segments.iter().map(|segment| u64::from(segment.rows.documents())).sum()
+    }
+
+    /// Whether [`Self::segments`] will read no file, unless the shard changes first.
+    pub fn is_in_memory(&self) -> bool {
+        self.0.segments.iter().all(|it| it.is_resident() || it.removals.hides_all_at(self.0.snapshot))
+    }
+
     /// This shard's share of the corpus statistics.
     pub fn statistics(&self, query: &TextQuery) -> Result<Statistics> {
         let mut sum = Statistics { documents: 0, tokens: 0, holding: vec![0; query.terms.len()] };

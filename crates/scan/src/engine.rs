@@ -9,6 +9,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::job::{Job, Next};
 use crate::pool::Pools;
+use crate::shards::Shards;
 
 /// Without threads, a search lets time pass before this many of its turns, so that simulated
 /// messages can reach it while it scans.
@@ -74,12 +75,23 @@ impl Engine {
         query: ShardQuery,
         advisor: Arc<dyn Advisor>,
     ) -> Result<ShardHits> {
+        Ok(self.search_together(vec![view], query, advisor).await?.swap_remove(0))
+    }
+
+    /// Like [`Self::search`], for the best `query.limit` of all the shards together. Each shard's
+    /// answer has its own hits and count, and the floor of them all.
+    pub async fn search_together(
+        &self,
+        views: Vec<View>,
+        query: ShardQuery,
+        advisor: Arc<dyn Advisor>,
+    ) -> Result<Vec<ShardHits>> {
         let Ok(place) = self.places.clone().try_acquire_owned() else {
             let message = format!("{} searches are scanning on this node", self.settings.max_searches);
             return Err(Error::new(ErrorCode::Overloaded, message));
         };
         let (reply, answer) = oneshot::channel();
-        let job = Job::new(view, query, advisor, self.settings, place, reply);
+        let job = Job::new(Shards::new(views), query, advisor, self.settings, place, reply);
         match &self.pool {
             Some(pool) => pool.submit(job),
             None => run_inline(job).await,

@@ -1,4 +1,4 @@
-//! One search of one shard, shared by the threads that work on it.
+//! One search of some of a node's shards, shared by the threads that work on it.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tideline_index::{SegmentView, View};
+use tideline_index::SegmentView;
 use tideline_model::{Advisor, Error, ErrorCode, RankKey, Ranking, Result, ShardHits, ShardQuery};
 use tideline_postings::Scorer;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -14,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use crate::collector::Collector;
 use crate::plan::{Plan, Slice};
 use crate::rescore::Backlog;
+use crate::shards::Shards;
 use crate::sweep::sweep;
 use crate::top::{Found, Top};
 use crate::{Settings, listing, text};
@@ -37,36 +38,38 @@ pub enum Next {
 
 pub struct Job {
     pub query: ShardQuery,
-    pub view: View,
+    pub shards: Shards,
     pub settings: Settings,
     pub backlog: Mutex<Backlog>,
     advisor: Arc<dyn Advisor>,
     /// Held here and not by the caller, since a job that was given up still waits in the queue.
     place: OwnedSemaphorePermit,
-    reply: oneshot::Sender<Result<ShardHits>>,
+    reply: oneshot::Sender<Result<Vec<ShardHits>>>,
     plan: OnceLock<Plan>,
     next_slice: AtomicUsize,
     /// Of the documents that pass the filter.
     scanned: AtomicU64,
-    matches: AtomicU64,
+    /// For each shard.
+    matches: Vec<AtomicU64>,
     top: Mutex<Top>,
     failure: OnceLock<Error>,
 }
 
 impl Job {
     pub fn new(
-        view: View,
+        shards: Shards,
         query: ShardQuery,
         advisor: Arc<dyn Advisor>,
         settings: Settings,
         place: OwnedSemaphorePermit,
-        reply: oneshot::Sender<Result<ShardHits>>,
+        reply: oneshot::Sender<Result<Vec<ShardHits>>>,
     ) -> Self {
         Self {
             backlog: Mutex::new(Backlog::new(query.limit)),
             top: Mutex::new(Top::new(query.limit)),
+            matches: shards.views.iter().map(|_| AtomicU64::new(0)).collect(),
             query,
-            view,
+            shards,
             advisor,
             settings,
             place,
@@ -74,7 +77,6 @@ impl Job {
             plan: OnceLock::new(),
             next_slice: AtomicUsize::new(0),
             scanned: AtomicU64::new(0),
-            matches: AtomicU64::new(0),
             failure: OnceLock::new(),
         }
     }
@@ -98,7 +100,7 @@ impl Job {
     }
 
     pub fn segments(&self) -> &[SegmentView] {
-        self.view.segments().expect("the plan was made from them")
+        self.shards.segments().expect("the plan was made from them")
     }
 
     pub fn abandon(&self) {
@@ -107,14 +109,20 @@ impl Job {
 
     /// Sends the answer, once every turn has ended.
     pub fn finish(self) {
-        let answer = self.check_wanted().and_then(|()| self.view.segments()).map(|segments| {
+        let answer = self.check_wanted().and_then(|()| self.shards.segments()).map(|segments| {
             let is_whole = self.scanned.load(Relaxed) == self.plan.get().map_or(0, |plan| plan.documents);
             assert!(
                 is_whole && self.backlog.lock().is_settled(),
                 "a job ends only when all its work is done"
             );
             let (hits, floor) = self.top.into_inner().finish(self.advisor.cutoff(), segments);
-            ShardHits { hits, floor, count: self.query.count.then_some(self.matches.into_inner()) }
+            let counts = self.matches.into_iter().map(|it| self.query.count.then_some(it.into_inner()));
+            let mut answers: Vec<_> =
+                counts.map(|count| ShardHits { hits: Vec::new(), floor: floor.clone(), count }).collect();
+            for found in hits {
+                answers[self.shards.owner(found.segment)].hits.push(found.key(segments));
+            }
+            answers
         });
         drop(self.place);
         _ = self.reply.send(answer);
@@ -148,7 +156,7 @@ impl Job {
     }
 
     pub fn count_scanned(&self, slice: &Slice, matches: u64) {
-        self.matches.fetch_add(matches, Relaxed);
+        self.matches[self.shards.owner(slice.segment)].fetch_add(matches, Relaxed);
         self.scanned.fetch_add(slice.documents.into(), Relaxed);
     }
 
@@ -212,7 +220,7 @@ impl Job {
             (is_hurried && self.query.filter.is_some()).then(|| Instant::now() + MAX_LIGHT_PLANNING);
         let is_late = || deadline.is_some_and(|deadline| Instant::now() > deadline);
         let must_stop = || self.check_wanted().is_err() || is_late();
-        match Plan::new(&self.view, &self.query, self.settings.slice_rows, &must_stop) {
+        match Plan::new(&self.shards, &self.query, self.settings.slice_rows, &must_stop) {
             Err(error) if error.code == ErrorCode::Incomplete && is_late() => Ok(None),
             plan => plan.map(Some),
         }

@@ -16,6 +16,7 @@ mod listing;
 mod plan;
 mod pool;
 mod rescore;
+mod shards;
 mod shortlist;
 mod sum;
 mod sweep;

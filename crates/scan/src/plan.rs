@@ -5,6 +5,8 @@ use tideline_model::score::Bm25;
 use tideline_model::{Error, ErrorCode, Ranking, Result, ShardQuery, TextQuery};
 use tideline_postings::DocSet;
 
+use crate::shards::Shards;
+
 /// Text is mostly skipped, so a slice of it can be longer for the same time.
 const TEXT_SLICE_FACTOR: u32 = 8;
 /// 2^32 over the golden ratio. Its multiples fill a circle as evenly as any can.
@@ -47,19 +49,19 @@ impl Stop {
 impl Plan {
     /// Gives up as `incomplete` once it `must_stop`.
     pub fn new(
-        view: &View,
+        shards: &Shards,
         query: &ShardQuery,
         slice_rows: u32,
         must_stop: &dyn Fn() -> bool,
     ) -> Result<Self> {
-        check_shape(view, query)?;
+        shards.views.iter().try_for_each(|view| check_shape(view, query))?;
         let span = match query.ranking {
             Ranking::Listing => u32::MAX,
             Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
             Ranking::Vector(_) | Ranking::Sum { .. } => slice_rows,
         };
         let mut slices = Vec::new();
-        for (segment, reader) in (0..).zip(view.segments()?) {
+        for (segment, reader) in (0..).zip(shards.segments()?) {
             if must_stop() {
                 return Err(Error::new(ErrorCode::Incomplete, "the search was cancelled"));
             }

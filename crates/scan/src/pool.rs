@@ -147,13 +147,15 @@ impl Pool {
     }
 
     fn board(&self, job: Arc<Job>) {
-        let (shard, stops) = (job.view.shard_identity(), job.plan().slices.len());
+        let stops = job.plan().slices.len();
         let mut queue = self.queue.lock();
-        if !queue.circuits.contains_key(&shard) {
-            queue.tickets.push_back(Ticket::Circuit(shard));
-        }
-        let circuit = queue.circuits.entry(shard).or_default();
+        let Queue { tickets, circuits, .. } = &mut *queue;
         for (place, slice) in job.plan().slices.iter().enumerate() {
+            let shard = job.shards.views[job.shards.owner(slice.segment)].shard_identity();
+            let circuit = circuits.entry(shard).or_insert_with(|| {
+                tickets.push_back(Ticket::Circuit(shard));
+                Circuit::default()
+            });
             circuit.wait_at(slice.stop, (job.clone(), place));
         }
         // Still under the lock, so that this is not the last hold on the job.

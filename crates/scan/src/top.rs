@@ -28,7 +28,7 @@ impl Found {
         (self.score, segments[self.segment as usize].id(self.ordinal))
     }
 
-    fn key(self, segments: &[SegmentView]) -> RankKey {
+    pub fn key(self, segments: &[SegmentView]) -> RankKey {
         RankKey { score: self.score, id: self.place(segments).1.into() }
     }
 
@@ -65,14 +65,13 @@ impl Top {
         mut self,
         advice: Option<RankKey>,
         segments: &[SegmentView],
-    ) -> (Vec<RankKey>, Option<RankKey>) {
+    ) -> (Vec<Found>, Option<RankKey>) {
         self.trim(segments);
         if let Some(cutoff) = self.cutoff(advice) {
             self.found.retain(|found| reaches(&cutoff, found.score, || found.place(segments).1));
         }
         self.found.sort_unstable_by(|a, b| a.compare(*b, segments));
-        let hits = self.found.iter().map(|found| found.key(segments)).collect();
-        (hits, higher(self.last_kept, self.highest_advice))
+        (self.found, higher(self.last_kept, self.highest_advice))
     }
 
     /// Makes the cutoff as high as what was found allows.

@@ -140,6 +140,11 @@ impl Segment {
         Ok(resident.readers.insert(readers).clone())
     }
 
+    /// A lock that is held for more than a moment is held by a view that is reading the file.
+    pub fn is_resident(&self) -> bool {
+        self.resident.try_lock().is_some_and(|resident| resident.readers.is_some())
+    }
+
     /// From the map, since a merge may have removed the file's name.
     fn copy_history(&self) -> Result<Arc<Readers>> {
         let file = self.file.as_ref().expect("a segment without a file stays resident");
