@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tideline_model::Snapshot;
+use tideline_model::{Result, Snapshot};
 use tideline_postings::{DocSet, Postings};
 
 use crate::segment::{Rows, Segment};
@@ -124,10 +124,10 @@ impl Removals {
     ///
     /// A rare term's postings are simply counted. A common term's count is remembered with the length
     /// of the log that it was for, and next time only the removals in between are looked up.
-    pub fn holding(&self, postings: &Postings, visible: &Visible, term: &str, common: u32) -> u32 {
+    pub fn holding(&self, postings: &Postings, visible: &Visible, term: &str, common: u32) -> Result<u32> {
         let all = postings.holding(term);
         if all == 0 || visible.documents == postings.documents() {
-            return all;
+            return Ok(all);
         }
         let Some(seen) = visible.removals.filter(|_| all >= common) else {
             return postings.holding_in(term, &visible.set);
@@ -140,18 +140,18 @@ impl Removals {
             (known_at, known, is_few.then(|| between.iter().map(|removal| removal.1).collect::<Vec<_>>()))
         };
         let holding = match between {
-            None => postings.holding_in(term, &visible.set),
+            None => postings.holding_in(term, &visible.set)?,
             Some(ordinals) if ordinals.is_empty() => known,
             Some(mut ordinals) => {
                 ordinals.sort_unstable();
-                let held = postings.holding_among(term, &ordinals);
+                let held = postings.holding_among(term, &ordinals)?;
                 if seen > known_at { known - held } else { known + held }
             }
         };
         if seen > known_at {
             self.0.lock().holding.insert(term.into(), (seen, holding));
         }
-        holding
+        Ok(holding)
     }
 }
 

@@ -13,9 +13,9 @@
 //! | data | held | checked |
 //! |---|---|---|
 //! | manifest, ids, numbers, attribute columns | on the heap | as it is read, at open |
-//! | postings and codes of a segment with live documents | on the heap | as it is read, at open |
-//! | postings and codes of a segment with none | on the heap while old snapshots use them | as it is read |
-//! | f32 vectors, stored text, positions | mapped | each row or block, on each read |
+//! | codes, terms and long lists of a segment with live documents | on the heap | as it is read, at open |
+//! | those of a segment with none | on the heap while old snapshots use them | as it is read |
+//! | f32 vectors, stored text, short lists, positions | mapped | each row or page, on each read |
 //! | every byte of every file | | by [`Shard::scrub`] and by [`Import`], past the page cache |
 //!
 //! What is checked is always a copy, never the map. So damage to a file cannot change an answer,

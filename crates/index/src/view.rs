@@ -113,7 +113,8 @@ impl View {
             sum.tokens += visible.tokens;
             for (sum, term) in sum.holding.iter_mut().zip(&query.terms) {
                 let common = self.0.common_term_documents;
-                *sum += u64::from(segment.removals.holding(&readers.postings, visible, &term.term, common));
+                *sum +=
+                    u64::from(segment.removals.holding(&readers.postings, visible, &term.term, common)?);
             }
         }
         Ok(sum)

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use tideline_model::analyzer;
 
-use crate::list::Draft;
+use crate::list_writer::Draft;
 use crate::postings::Writer;
 
 /// The index of the texts, whose ordinals are their places. A document without text is `""`.

@@ -12,7 +12,6 @@ use crate::{DocSet, Scored};
 const MOST_BLOCKS_BOUNDED_SINGLY: usize = 8;
 
 pub struct Cursor<'a> {
-    list: List<'a>,
     block: Block<'a>,
     formula: Formula<'a>,
     window: Range<u32>,
@@ -24,18 +23,19 @@ pub struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     pub fn new(list: List<'a>, formula: Formula<'a>) -> Self {
-        Self { list, block: Block::new(list), formula, window: 0..0, blocks: 0..0, bound: 0 }
+        Self { block: Block::new(list), formula, window: 0..0, blocks: 0..0, bound: 0 }
     }
 
     pub fn postings(&self) -> usize {
-        self.list.postings()
+        self.block.list.postings()
     }
 
     /// Moves to a window that is not empty. False if the term surely does not occur in it.
-    pub fn enter(&mut self, window: Range<u32>) -> bool {
-        let first = self.list.find_block(window.start, self.blocks.end.saturating_sub(1));
-        let blocks = first..self.list.blocks().min(self.list.find_block(window.end - 1, first) + 1);
-        if blocks != self.blocks {
+    pub fn enter(&mut self, window: Range<u32>, batch: &mut Batch) -> bool {
+        let first = self.block.list.find_block(window.start, self.blocks.end.saturating_sub(1));
+        let blocks =
+            first..self.block.list.blocks().min(self.block.list.find_block(window.end - 1, first) + 1);
+        if blocks != self.blocks && self.block.list.has_frontiers() {
             self.bound = self.bound_of(blocks.clone());
         }
         (self.window, self.blocks) = (window, blocks);
@@ -44,7 +44,14 @@ impl<'a> Cursor<'a> {
         }
         // A rare term's block spans many windows, and most of them hold none of its postings.
         self.block.load(first);
-        self.block.rank(self.window.start) < self.block.rank(self.window.end)
+        let part = self.block.rank(self.window.start)..self.block.rank(self.window.end);
+        if !part.is_empty() && !self.block.list.has_frontiers() {
+            let (ordinals, frequencies) = self.block.postings();
+            let units =
+                self.formula.units(&ordinals[part.clone()], &frequencies[part.clone()], &mut batch.parts);
+            self.bound = units.max().unwrap_or(0);
+        }
+        !part.is_empty()
     }
 
     fn bound_of(&self, blocks: Range<usize>) -> u64 {
@@ -53,14 +60,16 @@ impl<'a> Cursor<'a> {
         } else {
             let groups = blocks.start / BLOCKS_PER_GROUP..blocks.end.div_ceil(BLOCKS_PER_GROUP);
             groups
-                .map(|group| self.list.group_frontier(group).bound(self.formula.bm25, self.formula.term))
+                .map(|group| {
+                    self.block.list.group_frontier(group).bound(self.formula.bm25, self.formula.term)
+                })
                 .max()
         };
         bound.unwrap_or(0)
     }
 
     fn block_bound(&self, block: usize) -> u64 {
-        self.list.block_frontier(block).bound(self.formula.bm25, self.formula.term)
+        self.block.list.block_frontier(block).bound(self.formula.bm25, self.formula.term)
     }
 
     /// Visits the window's allowed postings with their units, but skips blocks bounded below `least`.
@@ -97,12 +106,12 @@ impl<'a> Cursor<'a> {
     pub fn add_to(&mut self, mut candidates: &mut [Scored], batch: &mut Batch) {
         let mut index = self.blocks.start;
         while let Some(first) = candidates.first() {
-            index = self.list.find_block(first.ordinal, index);
-            if index == self.list.blocks() {
+            index = self.block.list.find_block(first.ordinal, index);
+            if index == self.block.list.blocks() {
                 return;
             }
             self.block.load(index);
-            let last = self.list.last_ordinal(index);
+            let last = self.block.list.last_ordinal(index);
             let (mut passed, mut held) = (0, 0);
             for candidate in candidates.iter().take_while(|candidate| candidate.ordinal <= last) {
                 let rank = self.block.rank(candidate.ordinal);

@@ -1,77 +1,147 @@
-//! The terms in byte order, each with the offset of its list. Integers are little-endian.
+//! The terms in byte order, each with the place of its list. Integers are little-endian.
 //!
 //! ```text
-//! u64 marks | the marks: the u64 offset of every 16th record | records
-//! record    varint size of the term | the term | varint offset of its list
+//! u64 marks | for each mark its head | for each mark its offsets | records
+//! head      a mark is every 16th record: the first 8 bytes of its term, filled up with zeros
+//! offsets   as u64: of that record, of its list, and of its positions
+//! record    the term's size | the term | its postings | its list's size | its positions' size; varints
 //! ```
 //!
 //! An `fst` is smaller, but building one was much of the cost of every write and merge:
 //! see `journal/block-max-skipping.md`.
+
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use tideline_model::{Error, Result};
 
 use crate::packing::{put_varint, take, take_varint};
 
-const MARK_BYTES: usize = 8;
+const HEAD_BYTES: usize = 8;
+const OFFSETS_BYTES: usize = 24;
 const TERMS_PER_MARK: usize = 16;
+
+/// Where a term's postings are, within the sections of lists and of positions.
+#[derive(Clone, Default)]
+pub struct Entry {
+    pub postings: usize,
+    pub list: Range<usize>,
+    pub positions: Range<usize>,
+}
+
+/// Sorts as the term does, since no token holds a zero byte, and seldom needs to look at it.
+pub type SortKey<'a> = (u64, Option<&'a [u8]>);
+
+#[inline]
+pub fn sort_key(term: &[u8]) -> SortKey<'_> {
+    match term.split_first_chunk::<HEAD_BYTES>() {
+        Some((head, rest)) => (u64::from_be_bytes(*head), Some(rest)),
+        None => (term.iter().rev().fold(0, |head, &byte| head >> 8 | u64::from(byte) << 56), None),
+    }
+}
 
 #[derive(Default)]
 pub struct DictionaryWriter {
     terms: usize,
-    marks: Vec<[u8; MARK_BYTES]>,
+    heads: Vec<u8>,
+    offsets: Vec<u8>,
     records: Vec<u8>,
 }
 
 impl DictionaryWriter {
-    /// Terms come in ascending order.
-    pub fn add(&mut self, term: &[u8], list: usize) {
+    /// Terms come in ascending order, and each one's bytes follow the last one's.
+    pub fn add(&mut self, term: &[u8], entry: &Entry) {
         if self.terms.is_multiple_of(TERMS_PER_MARK) {
-            self.marks.push((self.records.len() as u64).to_le_bytes());
+            self.heads.extend(sort_key(term).0.to_be_bytes());
+            for offset in [self.records.len(), entry.list.start, entry.positions.start] {
+                self.offsets.extend((offset as u64).to_le_bytes());
+            }
         }
         self.terms += 1;
         put_varint(&mut self.records, term.len() as u64);
         self.records.extend(term);
-        put_varint(&mut self.records, list as u64);
+        for size in [entry.postings, entry.list.len(), entry.positions.len()] {
+            put_varint(&mut self.records, size as u64);
+        }
     }
 
     pub fn finish(self) -> Vec<u8> {
-        [&(self.marks.len() as u64).to_le_bytes(), self.marks.as_flattened(), &self.records].concat()
+        let marks = self.terms.div_ceil(TERMS_PER_MARK) as u64;
+        [&marks.to_le_bytes()[..], &self.heads, &self.offsets, &self.records].concat()
     }
 }
 
-#[derive(Clone)]
 pub struct Dictionary {
-    marks: Bytes,
+    heads: Bytes,
+    offsets: Bytes,
     records: Bytes,
 }
 
 impl Dictionary {
     pub fn open(mut bytes: Bytes) -> Result<Self> {
-        let marks = bytes.try_get_u64_le().ok().filter(|&marks| marks <= (bytes.len() / MARK_BYTES) as u64);
+        let marks = bytes.try_get_u64_le().ok();
+        let marks = marks.filter(|&marks| marks <= (bytes.len() / (HEAD_BYTES + OFFSETS_BYTES)) as u64);
         let marks = marks.ok_or_else(|| Error::corrupt("postings: the dictionary does not fit its bytes"))?;
-        Ok(Self { marks: bytes.split_to(marks as usize * MARK_BYTES), records: bytes })
+        let [heads, offsets] = [HEAD_BYTES, OFFSETS_BYTES].map(|size| bytes.split_to(marks as usize * size));
+        Ok(Self { heads, offsets, records: bytes })
     }
 
-    /// The offset of the term's list.
-    pub fn get(&self, term: &[u8]) -> Option<usize> {
-        self.starting_with(term).next().filter(|(found, _)| *found == term).map(|(_, list)| list)
+    pub fn get(&self, term: &[u8]) -> Option<Entry> {
+        // Up to and with the next mark's record, which may be the term's.
+        let mut near = self.records_before(term).take(TERMS_PER_MARK + 1);
+        near.find(|(found, _)| *found == term).map(|(_, entry)| entry)
     }
 
-    /// Terms and the offsets of their lists, ascending.
-    pub fn starting_with<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a [u8], usize)> {
-        let marks: &[[u8; MARK_BYTES]] = self.marks.as_chunks().0;
-        let at = |mark: &[u8; MARK_BYTES]| &self.records[u64::from_le_bytes(*mark) as usize..];
-        let before = marks.partition_point(|mark| take_record(&mut at(mark)).0 < prefix);
-        let mut bytes = marks[..before].last().map_or(&self.records[..], at);
-        std::iter::from_fn(move || (!bytes.is_empty()).then(|| take_record(&mut bytes)))
-            .skip_while(move |(term, _)| *term < prefix)
-            .take_while(move |(term, _)| prefix.is_empty() || term.starts_with(prefix))
+    /// Ascending.
+    pub fn starting_with<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a [u8], Entry)> {
+        let rest = self.records_before(prefix).skip_while(move |(term, _)| *term < prefix);
+        rest.take_while(move |(term, _)| term.starts_with(prefix))
+    }
+
+    /// Ascending.
+    pub fn all(&self) -> Records<'_> {
+        Records { bytes: &self.records, list: 0, positions: 0 }
+    }
+
+    /// From the last mark whose term is less than `term`.
+    fn records_before(&self, term: &[u8]) -> Records<'_> {
+        let (heads, wanted) = (self.heads.as_chunks().0, sort_key(term).0);
+        let mut low = heads.partition_point(|&head| u64::from_be_bytes(head) < wanted);
+        if heads.get(low) == Some(&wanted.to_be_bytes()) {
+            let alike = heads[low..].partition_point(|&head| u64::from_be_bytes(head) == wanted);
+            let is_less =
+                |offsets: &_| self.records_at(offsets).next().is_some_and(|(found, _)| found < term);
+            low += self.offsets.as_chunks().0[low..low + alike].partition_point(is_less);
+        }
+        self.offsets.as_chunks().0[..low].last().map_or(self.all(), |offsets| self.records_at(offsets))
+    }
+
+    fn records_at(&self, offsets: &[u8; OFFSETS_BYTES]) -> Records<'_> {
+        let mut offsets = &offsets[..];
+        let [record, list, positions] = std::array::from_fn(|_| offsets.get_u64_le() as usize);
+        Records { bytes: &self.records[record..], list, positions }
     }
 }
 
-#[inline]
-fn take_record<'a>(bytes: &mut &'a [u8]) -> (&'a [u8], usize) {
-    let size = take_varint(bytes) as usize;
-    (take(bytes, size), take_varint(bytes) as usize)
+pub struct Records<'a> {
+    bytes: &'a [u8],
+    list: usize,
+    positions: usize,
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = (&'a [u8], Entry);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.bytes.is_empty() {
+            return None;
+        }
+        let size = take_varint(&mut self.bytes) as usize;
+        let term = take(&mut self.bytes, size);
+        let (postings, list, positions) = (take_varint(&mut self.bytes) as usize, self.list, self.positions);
+        self.list += take_varint(&mut self.bytes) as usize;
+        self.positions += take_varint(&mut self.bytes) as usize;
+        Some((term, Entry { postings, list: list..self.list, positions: positions..self.positions }))
+    }
 }

@@ -12,13 +12,33 @@ use tideline_model::score::Bm25;
 
 use crate::packing::{put_varint, take, take_varint};
 
+const USUAL_FREQUENCIES: usize = 32;
+
 /// Pairs of (frequency, length), ascending in both.
 #[derive(Default)]
 pub struct FrontierBuilder(Vec<(u16, u16)>);
 
 impl FrontierBuilder {
-    #[inline]
-    pub fn add(&mut self, frequency: u32, length: u32) {
+    /// Of the postings with one frequency only the shortest can count, and finding it needs no branch.
+    pub fn add_block(&mut self, ordinals: &[u32], frequencies: &[u32], lengths: &[u32]) {
+        let mut shortest = [u32::MAX; USUAL_FREQUENCIES];
+        for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
+            let length = lengths[ordinal as usize];
+            match shortest.get_mut(frequency as usize) {
+                Some(shortest) => *shortest = length.min(*shortest),
+                None => self.add(frequency, length),
+            }
+        }
+        let mut least = u32::MAX;
+        for (frequency, &length) in shortest.iter().enumerate().rev() {
+            if length < least {
+                least = length;
+                self.add(frequency as u32, length);
+            }
+        }
+    }
+
+    fn add(&mut self, frequency: u32, length: u32) {
         let narrow = |value| u16::try_from(value).unwrap_or(u16::MAX);
         let (frequency, length) = (narrow(frequency), narrow(length));
         let pairs = &mut self.0;

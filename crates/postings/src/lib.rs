@@ -10,11 +10,12 @@ mod dictionary;
 mod doc_set;
 mod frontier;
 mod list;
+mod list_writer;
 mod matching;
 mod max_score;
 mod merge;
 mod packing;
-mod positions;
+mod pages;
 mod postings;
 #[cfg(test)]
 mod tests;

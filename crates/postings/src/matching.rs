@@ -141,21 +141,40 @@ impl Matcher<'_> {
 
     fn places_in(&self, pattern: &Pattern, documents: &DocSet) -> Result<Vec<Place>> {
         let mut places = Vec::new();
-        self.for_each_list(pattern, |list| push_places(&mut places, list, documents))?;
+        self.for_each_list(pattern, |list| self.push_places(&mut places, list, documents))?;
         places.sort_unstable();
         Ok(places)
+    }
+
+    fn push_places(&self, places: &mut Vec<Place>, list: List, documents: &DocSet) -> Result<()> {
+        // The least place at which the next occurrence can be.
+        let mut next: Place = 0;
+        let mut push = |ordinal, gaps: &[u32]| {
+            next = next.max(Place::from(ordinal) << 32);
+            places.extend(gaps.iter().map(|&gap| {
+                next += Place::from(gap) + 1;
+                next - 1
+            }));
+        };
+        let (mut block, is_wanted) = (Block::new(list), |ordinal| documents.contains(ordinal));
+        while block.load_next_of(documents) {
+            if block.ordinals().iter().copied().any(is_wanted) {
+                block.for_each_gaps(&self.postings.positions_of(&block)?, is_wanted, &mut push);
+            }
+        }
+        Ok(())
     }
 
     fn for_each_list(&self, pattern: &Pattern, mut visit: impl FnMut(List) -> Result<()>) -> Result<()> {
         self.stop_if_cancelled()?;
         match pattern {
-            Pattern::Term(term) => self.postings.list(term).into_iter().try_for_each(visit)?,
+            Pattern::Term(term) => self.postings.list(term)?.into_iter().try_for_each(visit)?,
             Pattern::Wildcard(wildcard) => {
                 let prefix = wildcard.split(['*', '?']).next().unwrap_or_default();
-                for (term, offset) in self.postings.dictionary.starting_with(prefix.as_bytes()) {
+                for (term, entry) in self.postings.dictionary.starting_with(prefix.as_bytes()) {
                     self.stop_if_cancelled()?;
                     if std::str::from_utf8(term).is_ok_and(|term| pattern.matches(term)) {
-                        visit(self.postings.list_at(offset))?;
+                        visit(self.postings.list_of(&entry)?)?;
                     }
                 }
             }
@@ -177,25 +196,6 @@ fn no_positions() -> Error {
 
 fn union(parts: &[Match], evaluate: impl Fn(&Match) -> Result<DocSet>) -> Result<DocSet> {
     parts.iter().try_fold(DocSet::default(), |set, part| Ok(set.or(&evaluate(part)?)))
-}
-
-fn push_places(places: &mut Vec<Place>, list: List, documents: &DocSet) -> Result<()> {
-    // The least place at which the next occurrence can be.
-    let mut next: Place = 0;
-    let mut block = Block::new(list);
-    list.blocks_of(documents).try_for_each(|index| {
-        block.load(index);
-        block.for_each_gaps(
-            |ordinal| documents.contains(ordinal),
-            |ordinal, gaps| {
-                next = next.max(Place::from(ordinal) << 32);
-                places.extend(gaps.iter().map(|&gap| {
-                    next += Place::from(gap) + 1;
-                    next - 1
-                }));
-            },
-        )
-    })
 }
 
 fn keep_those_after(places: &mut Vec<Place>, ends: &[Place], distance: u32) {

@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use tideline_model::score::{self, Bm25};
-use tideline_model::{Score, TextQuery};
+use tideline_model::{Result, Score, TextQuery};
 
 use crate::cursor::{Batch, Cursor, Formula};
 use crate::doc_set::ones;
@@ -54,18 +54,20 @@ pub struct Scorer<'a> {
 }
 
 impl<'a> Scorer<'a> {
-    pub fn new(postings: &'a Postings, query: &TextQuery, bm25: &'a Bm25) -> Self {
-        let cursors = query.terms.iter().enumerate().filter_map(|(term, text)| {
-            Some(Cursor::new(postings.list(&text.term)?, Formula { bm25, term, lengths: postings.lengths() }))
-        });
-        Self {
-            cursors: cursors.collect(),
+    pub fn new(postings: &'a Postings, query: &TextQuery, bm25: &'a Bm25) -> Result<Self> {
+        let mut cursors = Vec::with_capacity(query.terms.len());
+        for (term, text) in query.terms.iter().enumerate() {
+            let formula = Formula { bm25, term, lengths: postings.lengths() };
+            cursors.extend(postings.list(&text.term)?.map(|list| Cursor::new(list, formula)));
+        }
+        Ok(Self {
+            cursors,
             optional: Vec::new(),
             essential: Vec::new(),
             sums: Sums::default(),
             batch: Box::default(),
             candidates: Vec::new(),
-        }
+        })
     }
 
     /// Exactly the allowed documents of the window that match with at least `least` units,
@@ -94,7 +96,8 @@ impl<'a> Scorer<'a> {
     fn split_terms(&mut self, window: Range<u32>, least: u64) -> u64 {
         let cursors = &mut self.cursors;
         self.essential.clear();
-        self.essential.extend((0..cursors.len()).filter(|&term| cursors[term].enter(window.clone())));
+        self.essential
+            .extend((0..cursors.len()).filter(|&term| cursors[term].enter(window.clone(), &mut self.batch)));
         self.essential.sort_unstable_by(|&a, &b| {
             let weigh = |a: usize, b: usize| u128::from(cursors[a].bound) * cursors[b].postings() as u128;
             weigh(a, b).cmp(&weigh(b, a))

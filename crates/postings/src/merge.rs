@@ -1,13 +1,17 @@
 //! Merges indexes term by term, without analysing any text again.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::borrow::Cow;
 
 use tideline_model::Result;
 
 use crate::Postings;
-use crate::list::{Block, Draft, List};
+use crate::dictionary::{Entry, Records, SortKey, sort_key};
+use crate::list::List;
+use crate::list_writer::Draft;
 use crate::postings::Writer;
+
+/// To sort a posting by comparing costs about as much as a pass over this many words of a bitset.
+const WORDS_PER_COMPARED_POSTING: usize = 8;
 
 /// In place of a new ordinal: the document is left out of the merged index.
 pub const DROPPED: u32 = u32::MAX;
@@ -15,19 +19,19 @@ pub const DROPPED: u32 = u32::MAX;
 /// Each input comes with the new ordinal of each of its documents. Together those are `0..n` in
 /// any order. The result is, byte for byte, what [`build`](crate::build) gives for the same texts.
 pub fn merge(inputs: &[(&Postings, &[u32])]) -> Result<Vec<u8>> {
-    let mut writer = Writer::new(merged_lengths(inputs));
-    let mut terms: Vec<_> = inputs.iter().map(|(input, _)| input.dictionary.starting_with(b"")).collect();
-    let mut next_term = |input: usize| terms[input].next().map(|(term, list)| Reverse((term, input, list)));
-    let mut heads: BinaryHeap<_> = (0..inputs.len()).filter_map(&mut next_term).collect();
-    let (mut gathered, mut draft) = (Gathered::default(), Draft::default());
-    while let Some(Reverse((term, input, list))) = heads.pop() {
-        let (postings, new_ordinals) = inputs[input];
-        gathered.add(postings.list_at(list), new_ordinals)?;
-        heads.extend(next_term(input));
-        if heads.peek().is_none_or(|Reverse((next, ..))| *next != term) {
-            gathered.drain_into(&mut draft);
-            writer.add(term, &draft);
+    let lengths = merged_lengths(inputs);
+    let (mut sorter, mut writer) = (Sorter::new(lengths.len()), Writer::new(lengths));
+    let mut inputs: Vec<Input> =
+        inputs.iter().map(|&(it, new)| Input::new(it, new)).collect::<Result<_>>()?;
+    let (mut gathered, mut sorted) = (Draft::default(), Draft::default());
+    while let Some(key) = inputs.iter().filter_map(|input| Some(input.head.as_ref()?.key)).min() {
+        gathered.clear();
+        let term = inputs.iter_mut().filter_map(|input| input.take_if(key, &mut gathered)).last();
+        let is_ready = gathered.ordinals.is_sorted() && gathered.ordinals.last() != Some(&DROPPED);
+        if !is_ready {
+            sorter.sort(&gathered, &mut sorted);
         }
+        writer.add(term.expect("an input has the key"), if is_ready { &gathered } else { &sorted });
     }
     Ok(writer.finish())
 }
@@ -44,48 +48,118 @@ fn merged_lengths(inputs: &[(&Postings, &[u32])]) -> Vec<u32> {
     lengths.into_iter().map(|length| length.expect("no two documents get one ordinal")).collect()
 }
 
-/// One term's surviving postings, input after input.
-#[derive(Default)]
-struct Gathered {
-    postings: Vec<Posting>,
-    gaps: Vec<u32>,
+struct Input<'a> {
+    lists: Cow<'a, [u8]>,
+    positions: Cow<'a, [u8]>,
+    new_ordinals: &'a [u32],
+    head: Option<Head<'a>>,
+    rest: Records<'a>,
 }
 
-struct Posting {
-    ordinal: u32,
-    frequency: u32,
-    first_gap: usize,
+struct Head<'a> {
+    key: SortKey<'a>,
+    term: &'a [u8],
+    entry: Entry,
 }
 
-impl Gathered {
-    fn add(&mut self, list: List, new_ordinals: &[u32]) -> Result<()> {
-        let mut block = Block::new(list);
-        for index in 0..list.blocks() {
-            block.load(index);
-            let mut first_gap = self.gaps.len();
-            let (ordinals, frequencies) = block.postings();
-            for (&old, &frequency) in ordinals.iter().zip(frequencies) {
-                let ordinal = new_ordinals[old as usize];
-                if ordinal != DROPPED {
-                    self.postings.push(Posting { ordinal, frequency, first_gap });
-                    first_gap += frequency as usize;
-                }
-            }
-            let is_kept = |old| new_ordinals[old as usize] != DROPPED;
-            block.for_each_gaps(is_kept, |_, gaps| self.gaps.extend(gaps))?;
-        }
-        Ok(())
+impl<'a> Input<'a> {
+    fn new(postings: &'a Postings, new_ordinals: &'a [u32]) -> Result<Self> {
+        let [lists, positions] = postings.all_lists_and_positions()?;
+        let mut input = Self { lists, positions, new_ordinals, head: None, rest: postings.dictionary.all() };
+        input.advance();
+        Ok(input)
     }
 
-    fn drain_into(&mut self, draft: &mut Draft) {
-        // The stable sort finds each input's ascending run and only merges them.
-        self.postings.sort_by_key(|posting| posting.ordinal);
-        draft.clear();
-        for posting in self.postings.drain(..) {
-            draft.ordinals.push(posting.ordinal);
-            draft.frequencies.push(posting.frequency);
-            draft.gaps.extend(&self.gaps[posting.first_gap..][..posting.frequency as usize]);
-        }
-        self.gaps.clear();
+    #[inline]
+    fn advance(&mut self) {
+        self.head = self.rest.next().map(|(term, entry)| Head { key: sort_key(term), term, entry });
     }
+
+    /// If the next term has this key, appends its postings under their new ordinals, and returns it.
+    #[inline]
+    fn take_if(&mut self, key: SortKey, gathered: &mut Draft) -> Option<&'a [u8]> {
+        let Head { term, entry, .. } = self.head.as_ref().filter(|head| head.key == key)?;
+        let (term, start) = (*term, gathered.ordinals.len());
+        List::new(entry, Cow::Borrowed(&self.lists[entry.list.start..]))
+            .unpack_into(&self.positions, gathered);
+        gathered.ordinals[start..]
+            .iter_mut()
+            .for_each(|ordinal| *ordinal = self.new_ordinals[*ordinal as usize]);
+        self.advance();
+        Some(term)
+    }
+}
+
+/// Puts one term's postings in the order of their ordinals, and leaves out the dropped.
+struct Sorter {
+    /// An ordinal in the high half, and in the low half the posting's place before sorting.
+    order: Vec<u64>,
+    first_gaps: Vec<usize>,
+    /// A bit for each ordinal, and how many are set before each word. All clear between terms.
+    words: Vec<u64>,
+    ranks: Vec<u32>,
+}
+
+impl Sorter {
+    fn new(documents: usize) -> Self {
+        Self {
+            order: Vec::new(),
+            first_gaps: Vec::new(),
+            words: vec![0; documents.div_ceil(64)],
+            ranks: Vec::new(),
+        }
+    }
+
+    fn sort(&mut self, from: &Draft, to: &mut Draft) {
+        let kept = from.ordinals.iter().zip(0..).filter(|(ordinal, _)| **ordinal != DROPPED);
+        let kept = kept.map(|(&ordinal, place)| u64::from(ordinal) << 32 | place);
+        self.order.clear();
+        if from.ordinals.len() * WORDS_PER_COMPARED_POSTING < self.words.len() {
+            self.order.extend(kept);
+            self.order.sort_unstable();
+        } else {
+            self.order_by_rank(kept);
+        }
+        let mut end = 0;
+        self.first_gaps.clear();
+        self.first_gaps.extend(from.frequencies.iter().map(|&frequency| {
+            end += frequency as usize;
+            end - frequency as usize
+        }));
+        to.clear();
+        to.ordinals.extend(self.order.iter().map(|&key| (key >> 32) as u32));
+        to.frequencies.extend(self.order.iter().map(|&key| from.frequencies[key as u32 as usize]));
+        for (&key, &frequency) in self.order.iter().zip(&to.frequencies) {
+            append_few(&mut to.gaps, &from.gaps[self.first_gaps[key as u32 as usize]..], frequency as usize);
+        }
+    }
+
+    /// Ordinals are distinct, so a posting's place is the number of bits that are set before its own.
+    fn order_by_rank(&mut self, keys: impl Iterator<Item = u64> + Clone) {
+        let locate = |key: u64| ((key >> 32) as usize / 64, 1u64 << ((key >> 32) % 64));
+        keys.clone().map(locate).for_each(|(word, bit)| self.words[word] |= bit);
+        let mut count = 0;
+        self.ranks.clear();
+        self.ranks.extend(self.words.iter().map(|word| {
+            count += word.count_ones();
+            count - word.count_ones()
+        }));
+        self.order.resize(count as usize, 0);
+        for key in keys {
+            let (word, bit) = locate(key);
+            self.order[(self.ranks[word] + (self.words[word] & (bit - 1)).count_ones()) as usize] = key;
+        }
+        self.words.fill(0);
+    }
+}
+
+/// Appends the first `count` values. Copying a fixed number and cutting back saves a call and a branch.
+#[inline]
+fn append_few(out: &mut Vec<u32>, values: &[u32], count: usize) {
+    let end = out.len() + count;
+    match values.first_chunk::<8>().filter(|few| count <= few.len()) {
+        Some(few) => out.extend_from_slice(few),
+        None => out.extend_from_slice(&values[..count]),
+    }
+    out.truncate(end);
 }

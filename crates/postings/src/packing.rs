@@ -1,10 +1,11 @@
-//! Runs of integers. A full chunk of 128 is a byte for the bit width, then the values packed by
-//! `BitPacker4x`. A shorter chunk, which can only be a run's last, is LEB128 varints.
+//! Runs of integers, in chunks of 128. A chunk is a byte for the bit width, then the packed values: a
+//! full one as `BitPacker4x` lays them out, and a run's shorter last one end to end, low bits first.
 
 use bitpacking::{BitPacker, BitPacker4x};
 
 pub const CHUNK: usize = BitPacker4x::BLOCK_LEN;
 
+#[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
@@ -33,51 +34,115 @@ pub fn take<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
     taken
 }
 
+#[inline]
 pub fn put_run(out: &mut Vec<u8>, values: &[u32]) {
-    let packer = BitPacker4x::new();
     let (chunks, rest) = values.as_chunks::<CHUNK>();
-    for chunk in chunks {
-        let width = packer.num_bits(chunk);
-        packer.compress(chunk, reserve_chunk(out, width), width);
+    chunks.iter().for_each(|chunk| put_full(out, chunk));
+    if !rest.is_empty() {
+        put_short(out, rest.iter().copied());
     }
-    rest.iter().for_each(|&value| put_varint(out, value.into()));
 }
 
 /// Fills `values`, which is one chunk long at most.
+#[inline]
 pub fn take_chunk(bytes: &mut &[u8], values: &mut [u32]) {
     if values.len() == CHUNK {
         let (width, packed) = take_packed(bytes);
         BitPacker4x::new().decompress(packed, values, width);
     } else {
-        values.fill_with(|| take_varint(bytes) as u32);
+        take_short(bytes, values, |value| value);
     }
 }
 
-/// One chunk of strictly ascending values, as the gaps between them.
-pub fn put_ascending(out: &mut Vec<u8>, mut previous: Option<u32>, values: &[u32]) {
+/// One chunk of values that are at least 1, each less 1.
+#[inline]
+pub fn put_positive(out: &mut Vec<u8>, values: &[u32]) {
+    match <&[u32; CHUNK]>::try_from(values) {
+        Ok(chunk) => put_full(out, &chunk.map(|value| value - 1)),
+        Err(_) => put_short(out, values.iter().map(|value| value - 1)),
+    }
+}
+
+#[inline]
+pub fn take_positive(bytes: &mut &[u8], values: &mut [u32]) {
+    if values.len() == CHUNK {
+        take_chunk(bytes, values);
+        values.iter_mut().for_each(|value| *value += 1);
+    } else {
+        take_short(bytes, values, |value| value + 1);
+    }
+}
+
+/// One chunk of strictly ascending values, as the gaps between them, less 1.
+#[inline]
+pub fn put_ascending(out: &mut Vec<u8>, previous: Option<u32>, values: &[u32]) {
     if values.len() == CHUNK {
         let packer = BitPacker4x::new();
         let width = packer.num_bits_strictly_sorted(previous, values);
         packer.compress_strictly_sorted(previous, values, reserve_chunk(out, width), width);
     } else {
-        for &value in values {
-            put_varint(out, (value - successor(previous)).into());
-            previous = Some(value);
-        }
+        let mut next = successor(previous);
+        put_short(out, values.iter().map(move |&value| value - std::mem::replace(&mut next, value + 1)));
     }
 }
 
-pub fn take_ascending(bytes: &mut &[u8], mut previous: Option<u32>, values: &mut [u32]) {
+#[inline]
+pub fn take_ascending(bytes: &mut &[u8], previous: Option<u32>, values: &mut [u32]) {
     if values.len() == CHUNK {
         let (width, packed) = take_packed(bytes);
         BitPacker4x::new().decompress_strictly_sorted(previous, packed, values, width);
     } else {
-        values.fill_with(|| *previous.insert(successor(previous) + take_varint(bytes) as u32));
+        let mut next = successor(previous);
+        take_short(bytes, values, |gap| {
+            next += gap + 1;
+            next - 1
+        });
     }
 }
 
 fn successor(previous: Option<u32>) -> u32 {
     previous.map_or(0, |previous| previous + 1)
+}
+
+fn put_full(out: &mut Vec<u8>, chunk: &[u32; CHUNK]) {
+    let packer = BitPacker4x::new();
+    let width = packer.num_bits(chunk);
+    packer.compress(chunk, reserve_chunk(out, width), width);
+}
+
+/// Each step writes a whole word and keeps its finished bytes, so that no branch depends on a value.
+#[inline]
+fn put_short(out: &mut Vec<u8>, values: impl Iterator<Item = u32> + Clone) {
+    let width = u32::BITS - values.clone().fold(0, |all, value| all | value).leading_zeros();
+    let (mut word, mut bits) = (u64::from(width), u8::BITS);
+    for value in values {
+        word |= u64::from(value) << bits;
+        bits += width;
+        put_low_bytes(out, word, bits / 8);
+        (word, bits) = (word >> (bits / 8 * 8), bits % 8);
+    }
+    put_low_bytes(out, word, bits.div_ceil(8));
+}
+
+#[inline]
+fn put_low_bytes(out: &mut Vec<u8>, word: u64, count: u32) {
+    let end = out.len() + count as usize;
+    out.extend_from_slice(&word.to_le_bytes());
+    out.truncate(end);
+}
+
+#[inline]
+fn take_short(bytes: &mut &[u8], values: &mut [u32], mut restore: impl FnMut(u32) -> u32) {
+    let width = usize::from(take(bytes, 1)[0]);
+    for (index, value) in values.iter_mut().enumerate() {
+        let rest = &bytes[index * width / 8..];
+        let word = match rest.first_chunk() {
+            Some(word) => u64::from_le_bytes(*word),
+            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        *value = restore((word >> (index * width % 8) & ((1 << width) - 1)) as u32);
+    }
+    take(bytes, (values.len() * width).div_ceil(8));
 }
 
 fn reserve_chunk(out: &mut Vec<u8>, width: u8) -> &mut [u8] {

@@ -1,26 +1,35 @@
 //! The index's bytes as a whole. Integers are little-endian, and nothing needs alignment.
 //!
 //! ```text
-//! header      "TLP1" | u64 tokens in all | the size of each of the four sections, as u64
+//! header      "TLP2" | u64 tokens in all | the size of each of the four sections, as u64
 //! lengths     for each document, its tokens as u32
 //! dictionary  see `dictionary`
 //! lists       see `list`
-//! positions   see `positions`
+//! positions   see `list`
 //! ```
 //!
-//! Whoever stores these bytes verifies them before opening. Opening checks only the frame.
+//! Whoever stores these bytes keeps their checksum.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use tideline_model::{Error, Result, TextQuery};
 
 use crate::DocSet;
-use crate::dictionary::{Dictionary, DictionaryWriter};
+use crate::dictionary::{Dictionary, DictionaryWriter, Entry};
 use crate::doc_set::Marks;
-use crate::list::{Block, Draft, List, ListWriter};
+use crate::list::{Block, List};
+use crate::list_writer::{Draft, ListWriter};
+use crate::pages::Pages;
 
-const MAGIC: &[u8] = b"TLP1";
+const MAGIC: &[u8] = b"TLP2";
 const SECTIONS: usize = 4;
 const HEADER_BYTES: usize = MAGIC.len() + 8 + 8 * SECTIONS;
+/// A shorter list stays in the map: to copy and check it costs less than to score it. Most of the
+/// bytes of lists are in such ones.
+const RESIDENT_LIST_BYTES: usize = 4096;
 
 pub(crate) struct Writer {
     lengths: Vec<u32>,
@@ -36,8 +45,7 @@ impl Writer {
     /// Terms come in ascending order. One without postings is left out.
     pub fn add(&mut self, term: &[u8], draft: &Draft) {
         if !draft.ordinals.is_empty() {
-            self.dictionary.add(term, self.lists.lists.len());
-            self.lists.write(draft, &self.lengths);
+            self.dictionary.add(term, &self.lists.write(draft, &self.lengths));
         }
     }
 
@@ -56,41 +64,50 @@ impl Writer {
 }
 
 /// One segment's inverted index, read in place. Documents are ordinals from 0.
-#[derive(Clone)]
 pub struct Postings {
     tokens: u64,
     lengths: Bytes,
     pub(crate) dictionary: Dictionary,
-    lists: Bytes,
-    positions: Bytes,
+    pages: Pages,
+    lists: Range<usize>,
+    positions: Range<usize>,
+    /// Copies of the long lists, by their offsets, if the pages are mapped.
+    resident: BTreeMap<usize, Bytes>,
 }
 
 impl Postings {
     /// Opens what [`build`](crate::build) or [`merge`](crate::merge) returned, in constant time.
     pub fn open(bytes: Bytes) -> Result<Self> {
-        Self::open_with(bytes, |section| section)
+        Self::open_pages(Pages::on_heap(bytes))
     }
 
-    /// Like [`Self::open`], but copies all but the positions, which have checksums of their own. So
-    /// if `bytes` maps a file, later damage to it gives `corrupt_data` or no effect.
-    pub fn open_copying(bytes: Bytes) -> Result<Self> {
-        Self::open_with(bytes, |section| Bytes::copy_from_slice(&section))
-    }
-
-    fn open_with(mut bytes: Bytes, keep: impl Fn(Bytes) -> Bytes) -> Result<Self> {
-        if bytes.len() < HEADER_BYTES || !bytes.starts_with(MAGIC) {
-            return Err(Error::corrupt("postings: no header of a known version"));
+    /// For bytes that map a file, and their CRC-32. Later damage to the file gives `corrupt_data` or
+    /// has no effect: lengths, terms and long lists are copied, and the rest is checked on each read.
+    pub fn open_mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
+        let mut postings = Self::open_pages(Pages::mapped(bytes, checksum)?)?;
+        for (_, Entry { list, .. }) in postings.dictionary.all() {
+            if list.len() >= RESIDENT_LIST_BYTES {
+                postings.resident.insert(list.start, postings.pages.keep(part_of(&postings.lists, list))?);
+            }
         }
-        let mut header = bytes.split_to(HEADER_BYTES).split_off(MAGIC.len());
-        let tokens = header.get_u64_le();
-        let sizes: [u64; SECTIONS] = std::array::from_fn(|_| header.get_u64_le());
-        let total = sizes.iter().try_fold(0u64, |sum, &size| sum.checked_add(size));
-        if total != Some(bytes.len() as u64) || !sizes[0].is_multiple_of(4) {
+        Ok(postings)
+    }
+
+    fn open_pages(pages: Pages) -> Result<Self> {
+        let header = pages.read(0..HEADER_BYTES.min(pages.len()))?;
+        let header = header.strip_prefix(MAGIC).filter(|_| header.len() == HEADER_BYTES);
+        let mut header = header.ok_or_else(|| Error::corrupt("postings: no header of a known version"))?;
+        let (tokens, mut end) = (header.get_u64_le(), HEADER_BYTES);
+        let [lengths, dictionary, lists, positions] = std::array::from_fn(|_| {
+            let start = end;
+            end = end.saturating_add(header.get_u64_le() as usize);
+            start..end
+        });
+        if end != pages.len() || !lengths.len().is_multiple_of(4) {
             return Err(Error::corrupt("postings: the sections do not fit their bytes"));
         }
-        let [lengths, dictionary, lists, positions] = sizes.map(|size| bytes.split_to(size as usize));
-        let [lengths, dictionary, lists] = [lengths, dictionary, lists].map(keep);
-        Ok(Self { tokens, lengths, dictionary: Dictionary::open(dictionary)?, lists, positions })
+        let (lengths, dictionary) = (pages.keep(lengths)?, Dictionary::open(pages.keep(dictionary)?)?);
+        Ok(Self { tokens, lengths, dictionary, pages, lists, positions, resident: BTreeMap::new() })
     }
 
     pub fn documents(&self) -> u32 {
@@ -110,41 +127,42 @@ impl Postings {
 
     /// How many documents hold the term.
     pub fn holding(&self, term: &str) -> u32 {
-        self.list(term).map_or(0, |list| list.postings() as u32)
+        self.dictionary.get(term.as_bytes()).map_or(0, |entry| entry.postings as u32)
     }
 
     /// How many members of `set` hold the term.
-    pub fn holding_in(&self, term: &str, set: &DocSet) -> u32 {
-        let Some(list) = self.list(term) else { return 0 };
+    pub fn holding_in(&self, term: &str, set: &DocSet) -> Result<u32> {
+        let Some(list) = self.list(term)? else { return Ok(0) };
         let mut count = 0;
         list.for_each_block(set, |ordinals| {
             count += ordinals.iter().filter(|&&ordinal| set.contains(ordinal)).count() as u32;
         });
-        count
+        Ok(count)
     }
 
     /// How many of the ordinals hold the term. For a few, ascending, it beats [`Self::holding_in`].
-    pub fn holding_among(&self, term: &str, ordinals: &[u32]) -> u32 {
-        let Some(list) = self.list(term) else { return 0 };
-        let mut block = Block::new(list);
+    pub fn holding_among(&self, term: &str, ordinals: &[u32]) -> Result<u32> {
+        let Some(mut block) = self.list(term)?.map(Block::new) else { return Ok(0) };
         let mut index = 0;
         let held = ordinals.iter().filter(|&&ordinal| {
-            index = list.find_block(ordinal, index);
-            index < list.blocks() && {
+            index = block.list.find_block(ordinal, index);
+            index < block.list.blocks() && {
                 block.load(index);
                 block.ordinals().get(block.rank(ordinal)) == Some(&ordinal)
             }
         });
-        held.count() as u32
+        Ok(held.count() as u32)
     }
 
     /// The members of `within` that the query matches: those that hold any of its terms.
-    pub fn holding_any(&self, query: &TextQuery, within: &DocSet) -> DocSet {
+    pub fn holding_any(&self, query: &TextQuery, within: &DocSet) -> Result<DocSet> {
         let mut marks = Marks::new(within.bounds());
-        for list in query.terms.iter().filter_map(|term| self.list(&term.term)) {
-            list.for_each_block(within, |ordinals| marks.set_all(ordinals));
+        for term in &query.terms {
+            if let Some(list) = self.list(&term.term)? {
+                list.for_each_block(within, |ordinals| marks.set_all(ordinals));
+            }
         }
-        marks.into_set().and(within)
+        Ok(marks.into_set().and(within))
     }
 
     #[inline]
@@ -152,13 +170,29 @@ impl Postings {
         Lengths(self.lengths.as_chunks().0)
     }
 
-    pub(crate) fn list(&self, term: &str) -> Option<List<'_>> {
-        self.dictionary.get(term.as_bytes()).map(|offset| self.list_at(offset))
+    pub(crate) fn list(&self, term: &str) -> Result<Option<List<'_>>> {
+        self.dictionary.get(term.as_bytes()).map(|entry| self.list_of(&entry)).transpose()
     }
 
-    pub(crate) fn list_at(&self, offset: usize) -> List<'_> {
-        List::new(&self.lists[offset..], &self.positions)
+    pub(crate) fn list_of(&self, entry: &Entry) -> Result<List<'_>> {
+        let bytes = match self.pages.is_mapped() && entry.list.len() >= RESIDENT_LIST_BYTES {
+            true => Cow::Borrowed(&self.resident[&entry.list.start][..]),
+            false => self.pages.read(part_of(&self.lists, entry.list.clone()))?,
+        };
+        Ok(List::new(entry, bytes))
     }
+
+    pub(crate) fn positions_of(&self, block: &Block) -> Result<Cow<'_, [u8]>> {
+        self.pages.read(part_of(&self.positions, block.positions()))
+    }
+
+    pub(crate) fn all_lists_and_positions(&self) -> Result<[Cow<'_, [u8]>; 2]> {
+        Ok([self.pages.read(self.lists.clone())?, self.pages.read(self.positions.clone())?])
+    }
+}
+
+fn part_of(section: &Range<usize>, part: Range<usize>) -> Range<usize> {
+    section.start + part.start..section.start + part.end
 }
 
 #[derive(Clone, Copy)]

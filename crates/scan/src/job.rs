@@ -238,9 +238,9 @@ impl Job {
         let matches = match self.query.ranking.text() {
             None => listing::scan(segment, slice, &mut collector),
             Some(text) => {
-                text::scan(Scorer::new(segment.postings(), text, &self.plan().bm25), slice, &mut collector)?;
-                let count = || segment.postings().holding_any(text, &slice.passing).len();
-                if self.query.count { count().into() } else { 0 }
+                text::scan(Scorer::new(segment.postings(), text, &self.plan().bm25)?, slice, &mut collector)?;
+                let count = || segment.postings().holding_any(text, &slice.passing);
+                if self.query.count { count()?.len().into() } else { 0 }
             }
         };
         collector.refresh()?;

@@ -98,12 +98,12 @@ impl<'a> Rider<'a> {
         let mut matches = self.wanted.iter().map(|word| word.count_ones()).sum();
         if let Ranking::Sum { text, weights, .. } = &self.job.query.ranking {
             let postings = self.segment.postings();
-            let scorer = Scorer::new(postings, text, &self.job.plan().bm25);
+            let scorer = Scorer::new(postings, text, &self.job.plan().bm25)?;
             sum::scan(scorer, *weights, &uppers, &self, &mut shortlist);
             if self.job.query.count {
                 let word = |word: u32| self.wanted[(word - self.base / 64) as usize];
                 let with_vector = DocSet::from_words(self.slice.passing.bounds(), word);
-                matches = postings.holding_any(text, &self.slice.passing).or(&with_vector).len();
+                matches = postings.holding_any(text, &self.slice.passing)?.or(&with_vector).len();
             }
         }
         let needs_turn = self.job.shortlist(self.slice, matches.into(), shortlist)?;

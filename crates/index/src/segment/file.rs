@@ -16,6 +16,7 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use tideline_host::{Disk, File};
 use tideline_model::{Digest, Error, Result};
+use tideline_postings::Postings;
 
 use super::{Body, Rows, Segment};
 use crate::folder::{Folder, SegmentFile, unreadable, unwritable, verify};
@@ -174,8 +175,8 @@ impl Mapped {
         self.whole.slice(self.sections[section as usize].0.clone())
     }
 
-    pub(super) fn checked(&self, section: Section) -> Result<Bytes> {
-        self.check(section, self.unchecked(section))
+    pub(super) fn postings(&self) -> Result<Postings> {
+        Postings::open_mapped(self.unchecked(Section::Postings), self.sections[Section::Postings as usize].1)
     }
 
     /// A checked copy on the heap. It is read, not mapped, so that a bad sector is just an error.

@@ -108,12 +108,7 @@ impl Segment {
     /// Copies what scans read to the heap, where later damage to the file cannot reach it.
     pub fn make_resident(&self, disk: &dyn Disk, path: &str) -> Result<()> {
         let Some(file) = self.file.as_ref().filter(|_| !self.removals.is_history()) else { return Ok(()) };
-        let copy = || {
-            let postings = Postings::open_copying(file.checked(Section::Postings)?)?;
-            // Sound before the copy and after it, so the copy is sound.
-            file.checked(Section::Postings)?;
-            Readers::new(&self.rows, postings, file.copy(disk, path, Section::Codes)?)
-        };
+        let copy = || Readers::new(&self.rows, file.postings()?, file.copy(disk, path, Section::Codes)?);
         self.resident.lock().readers = Some(copy().map_err(|error| error.within(path))?);
         Ok(())
     }
@@ -148,8 +143,8 @@ impl Segment {
     /// From the map, since a merge may have removed the file's name.
     fn copy_history(&self) -> Result<Arc<Readers>> {
         let file = self.file.as_ref().expect("a segment without a file stays resident");
-        let copy = |section| file.copy_mapped(section).map_err(|error| self.blame(error));
-        Readers::new(&self.rows, Postings::open(copy(Section::Postings)?)?, copy(Section::Codes)?)
+        let copy = || Readers::new(&self.rows, file.postings()?, file.copy_mapped(Section::Codes)?);
+        copy().map_err(|error| self.blame(error))
     }
 
     /// Every change to `id` here, oldest first.

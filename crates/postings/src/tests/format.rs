@@ -1,10 +1,13 @@
+use std::os::unix::fs::FileExt;
+
 use proptest::prelude::ProptestConfig;
 use proptest::proptest;
 use rand::Rng;
 use rand::seq::SliceRandom;
+use tideline_host::{Disk, RealDisk};
 use tideline_model::{Digest, ErrorCode, Match, Pattern, TextQuery};
 
-use super::{Corpus, WORDS, random_set, seeded};
+use super::{Corpus, WORDS, random_set, random_text, seeded};
 use crate::{DROPPED, DocSet, Postings, build, merge};
 
 proptest! {
@@ -22,11 +25,11 @@ proptest! {
         for term in WORDS.into_iter().chain(["", "aa", "z"]) {
             let holders = DocSet::from_fn(corpus.all(), |ordinal| corpus.frequency(ordinal, term) > 0);
             assert_eq!(postings.holding(term), holders.len());
-            assert_eq!(postings.holding_in(term, &set), holders.and(&set).len());
-            assert_eq!(postings.holding_among(term, &Vec::from_iter(set.iter())), holders.and(&set).len());
+            assert_eq!(postings.holding_in(term, &set).unwrap(), holders.and(&set).len());
+            assert_eq!(postings.holding_among(term, &Vec::from_iter(set.iter())).unwrap(), holders.and(&set).len());
         }
         let holds_any = |&ordinal: &u32| corpus.frequency(ordinal, "ab") + corpus.frequency(ordinal, "d") > 0;
-        assert_eq!(postings.holding_any(&TextQuery::new("ab d z"), &set), set.iter().filter(holds_any).collect());
+        assert_eq!(postings.holding_any(&TextQuery::new("ab d z"), &set).unwrap(), set.iter().filter(holds_any).collect());
     }
 
     #[test]
@@ -52,7 +55,7 @@ fn long_terms_with_one_beginning_stay_apart() {
     let postings = Corpus::of(terms.clone()).postings;
     for (ordinal, term) in (0..).zip(terms) {
         let holders = postings.holding_any(&TextQuery::new(&term), &DocSet::range(0..postings.documents()));
-        assert_eq!(Vec::from_iter(holders.iter()), [ordinal]);
+        assert_eq!(Vec::from_iter(holders.unwrap().iter()), [ordinal]);
     }
 }
 
@@ -65,12 +68,12 @@ fn sample() -> Vec<u8> {
 fn the_format_is_frozen() {
     assert_eq!(
         Digest::of(&sample()).to_string(),
-        "b79f8cb5ae61e3968c68a4697ce75309b4426732b250c99b8cc4959c219d48fa"
+        "337c6e665af9b583a961404b5bbe4152d83801716ef3f11c078852170f136b61"
     );
 }
 
 #[test]
-fn opening_damaged_bytes_never_panics() {
+fn damaged_bytes_do_not_open() {
     let bytes = sample();
     for at in 0..bytes.len() {
         let truncated = Postings::open(bytes[..at].to_vec().into());
@@ -78,23 +81,35 @@ fn opening_damaged_bytes_never_panics() {
         for bit in 0..8 {
             let mut flipped = bytes.clone();
             flipped[at] ^= 1 << bit;
-            let _ = Postings::open_copying(flipped.into());
+            let opened = Postings::open_mapped(flipped.into(), crc32fast::hash(&bytes));
+            assert_eq!(opened.err().map(|error| error.code), Some(ErrorCode::CorruptData));
         }
     }
 }
 
+/// Through a real map, where a change to the file shows at once.
 #[test]
-fn damaged_positions_are_named_and_never_change_an_answer() {
-    let bytes = sample();
-    let positions_size = u64::from_le_bytes(bytes[36..44].try_into().unwrap()) as usize;
-    let every_position = Match::Phrase(vec![Pattern::Wildcard("*".into()); 2]);
-    for at in bytes.len() - positions_size..bytes.len() {
-        let mut flipped = bytes.clone();
-        flipped[at] ^= 1 << (at % 8);
-        let postings = Postings::open_copying(flipped.into()).unwrap();
-        let matched = postings.matching(&every_position, &DocSet::range(0..300), &|| false);
-        assert_eq!(matched.unwrap_err().code, ErrorCode::CorruptData);
-        let merged = merge(&[(&postings, &Vec::from_iter(0..300))]);
-        assert_eq!(merged.unwrap_err().code, ErrorCode::CorruptData);
+fn later_damage_is_named_and_never_changes_an_answer() {
+    let mut rng = seeded(1);
+    let texts: Vec<String> = (0..9_000).map(|_| random_text(&mut rng)).collect();
+    let (bytes, folder) = (build(texts.iter().map(String::as_str)), tempfile::tempdir().unwrap());
+    std::fs::write(folder.path().join("postings"), &bytes).unwrap();
+    let map = RealDisk::open(folder.path().into()).unwrap().map("postings").unwrap();
+    let postings = Postings::open_mapped(map, crc32fast::hash(&bytes)).unwrap();
+    let (all, same_order) = (DocSet::range(0..9_000), Vec::from_iter(0..9_000));
+    let phrase = |word: &str| Match::Phrase(vec![Pattern::Term(word.into()), Pattern::Term("ab".into())]);
+    let answers = || WORDS.map(|word| postings.matching(&phrase(word), &all, &|| false));
+    let (sound, mut refusals) = (answers().map(Result::unwrap), 0);
+    let file = std::fs::OpenOptions::new().write(true).open(folder.path().join("postings")).unwrap();
+    for at in (0..bytes.len()).step_by(997) {
+        file.write_all_at(&[bytes[at] ^ 1 << (at % 8)], at as u64).unwrap();
+        for (answer, sound) in answers().into_iter().zip(&sound) {
+            refusals += usize::from(answer.is_err());
+            assert!(answer.map_or_else(|error| error.code == ErrorCode::CorruptData, |set| set == *sound));
+        }
+        let merged = merge(&[(&postings, &same_order)]);
+        assert!(merged.map_or_else(|error| error.code == ErrorCode::CorruptData, |merged| merged == bytes));
+        file.write_all_at(&bytes[at..=at], at as u64).unwrap();
     }
+    assert!(refusals > 0);
 }

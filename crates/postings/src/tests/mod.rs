@@ -26,7 +26,13 @@ impl Corpus {
     fn of(texts: Vec<String>) -> Self {
         let bytes = crate::build(texts.iter().map(String::as_str));
         let tokens = texts.iter().map(|text| analyzer::tokens(text)).collect();
-        Self { texts, tokens, postings: Postings::open(bytes.into()).unwrap() }
+        let (checksum, is_mapped) = (crc32fast::hash(&bytes), bytes.len().is_multiple_of(2));
+        let postings = if is_mapped {
+            Postings::open_mapped(bytes.into(), checksum)
+        } else {
+            Postings::open(bytes.into())
+        };
+        Self { texts, tokens, postings: postings.unwrap() }
     }
 
     /// Each word is half as common as the one before, so lists range from many groups to one posting.

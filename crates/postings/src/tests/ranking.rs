@@ -7,7 +7,7 @@ use tideline_model::score::{self, Bm25};
 use tideline_model::{Score, Statistics, TextQuery};
 
 use super::{Corpus, WORDS, random_set, seeded};
-use crate::list::{BLOCKS_PER_GROUP, Block};
+use crate::list::{BLOCK, BLOCKS_PER_GROUP, Block, List};
 use crate::{DocSet, Scored, Scorer, WINDOW, least_units};
 
 /// Under statistics that have nothing to do with the segment's own.
@@ -35,20 +35,21 @@ fn score_everything(corpus: &Corpus, query: &TextQuery, bm25: &Bm25) -> Vec<Scor
 /// Each frontier's bound is the best score under it: never less, and, with nothing capped, no more.
 fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64, &u64) -> bool) {
     for (term, text) in query.terms.iter().enumerate() {
-        let Some(list) = corpus.postings.list(&text.term) else { continue };
+        let Some(list) = corpus.postings.list(&text.term).unwrap().filter(List::has_frontiers) else {
+            continue;
+        };
         let mut block = Block::new(list);
         let mut best_of_blocks = Vec::new();
-        for index in 0..list.blocks() {
+        for index in 0..block.list.blocks() {
             block.load(index);
             let units = block.ordinals().iter().map(|&ordinal| {
                 bm25.units(term, corpus.frequency(ordinal, &text.term), corpus.postings.length(ordinal))
             });
             best_of_blocks.push(units.max().unwrap());
-            assert!(holds(&list.block_frontier(index).bound(bm25, term), &best_of_blocks[index]));
+            assert!(holds(&block.list.block_frontier(index).bound(bm25, term), &best_of_blocks[index]));
         }
-        for (group, best) in best_of_blocks.chunks(BLOCKS_PER_GROUP).enumerate().filter(|_| list.blocks() > 1)
-        {
-            assert!(holds(&list.group_frontier(group).bound(bm25, term), best.iter().max().unwrap()));
+        for (group, best) in best_of_blocks.chunks(BLOCKS_PER_GROUP).enumerate() {
+            assert!(holds(&block.list.group_frontier(group).bound(bm25, term), best.iter().max().unwrap()));
         }
     }
 }
@@ -61,7 +62,7 @@ fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25:
     if rng.random() {
         starts.shuffle(rng);
     }
-    let mut scorer = Scorer::new(&corpus.postings, query, bm25);
+    let mut scorer = Scorer::new(&corpus.postings, query, bm25).unwrap();
     for window in starts.into_iter().map(|start| start..start + size) {
         let inside = allowed.within(window.clone());
         let matches = Vec::from_iter(everything.iter().copied().filter(|hit| inside.contains(hit.ordinal)));
@@ -117,7 +118,10 @@ fn thresholds_beyond_every_score_are_harmless() {
 fn frequencies_and_lengths_beyond_sixteen_bits_are_still_bounded() {
     let rng = &mut seeded(1);
     for (frequency, padding) in [(65_535, 0), (65_536, 0), (200_000, 0), (1, 65_535), (70_000, 70_000)] {
-        let corpus = Corpus::of(vec!["a ".repeat(frequency) + &"b ".repeat(padding)]);
+        // Only a list of more than one block has frontiers. The long text is alone in the last.
+        let mut texts = vec!["a b".to_owned(); BLOCK];
+        texts.push("a ".repeat(frequency) + &"b ".repeat(padding));
+        let corpus = Corpus::of(texts);
         for _ in 0..20 {
             let (query, bm25) = random_query(rng);
             check_bounds(&corpus, &query, &bm25, u64::ge);
@@ -131,6 +135,6 @@ fn a_match_worth_no_units_is_still_a_match() {
     let (corpus, query) = (Corpus::of(vec!["a b".into(), "c".into()]), TextQuery::new("a b"));
     let everywhere = Statistics { documents: 1 << 33, tokens: 1 << 33, holding: vec![1 << 33; 2] };
     let bm25 = Bm25::new(&query, &everywhere);
-    let mut scorer = Scorer::new(&corpus.postings, &query, &bm25);
+    let mut scorer = Scorer::new(&corpus.postings, &query, &bm25).unwrap();
     assert_eq!(scorer.reaching(&DocSet::range(0..2), 0..2, 0), [Scored { ordinal: 0, units: 0 }]);
 }

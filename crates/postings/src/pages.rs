@@ -1,0 +1,70 @@
+//! Bytes that may lie in a mapped file, where they can decay at any time after they were verified.
+//!
+//! The pass that verifies them also notes a CRC-32 for each small page, on the heap. From then on a
+//! read copies the pages that it needs and checks the copy.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tideline_model::{Error, Result};
+
+/// Most reads are of a few dozen bytes. The checksums take 1/128 of what they cover.
+const PAGE_BYTES: usize = 512;
+
+pub struct Pages {
+    bytes: Bytes,
+    /// `None` if the bytes are on the heap.
+    checksums: Option<Box<[u32]>>,
+}
+
+impl Pages {
+    pub fn on_heap(bytes: Bytes) -> Self {
+        Self { bytes, checksums: None }
+    }
+
+    /// `checksum` is the CRC-32 that all the bytes should have.
+    pub fn mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
+        let (mut whole, mut copy) = (crc32fast::Hasher::new(), Vec::new());
+        let mut checksums = Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES));
+        for piece in bytes.chunks(32 * PAGE_BYTES) {
+            piece.clone_into(&mut copy);
+            whole.update(&copy);
+            checksums.extend(copy.chunks(PAGE_BYTES).map(crc32fast::hash));
+        }
+        if whole.finalize() != checksum {
+            return Err(Error::corrupt("postings: checksum mismatch"));
+        }
+        Ok(Self { bytes, checksums: Some(checksums.into()) })
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn is_mapped(&self) -> bool {
+        self.checksums.is_some()
+    }
+
+    pub fn read(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>> {
+        let Some(checksums) = &self.checksums else { return Ok(Cow::Borrowed(&self.bytes[range])) };
+        let first_page = range.start / PAGE_BYTES;
+        let start = first_page * PAGE_BYTES;
+        let mut copy = self.bytes[start..range.end.next_multiple_of(PAGE_BYTES).min(self.len())].to_vec();
+        if !copy.chunks(PAGE_BYTES).zip(&checksums[first_page..]).all(|(it, &sum)| crc32fast::hash(it) == sum)
+        {
+            return Err(Error::corrupt(format!("postings: checksum mismatch in bytes {range:?}")));
+        }
+        copy.truncate(range.end - start);
+        copy.drain(..range.start - start);
+        Ok(Cow::Owned(copy))
+    }
+
+    /// Like [`Self::read`], for bytes that are to stay on the heap.
+    pub fn keep(&self, range: Range<usize>) -> Result<Bytes> {
+        Ok(match self.read(range.clone())? {
+            Cow::Borrowed(_) => self.bytes.slice(range),
+            Cow::Owned(copy) => copy.into_boxed_slice().into(),
+        })
+    }
+}
