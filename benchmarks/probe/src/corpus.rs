@@ -1,0 +1,57 @@
+//! The corpus in the forms that other measurements need.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tideline_bench::Target;
+use tideline_client::Client;
+use tideline_corpus::{Corpus, Kind, Mix};
+use tideline_model::{Document, Query, Ranking};
+
+use crate::COLLECTION;
+
+/// A prime, so that multiplying by it visits every document in a scattered order.
+const SCATTER: u64 = 15_485_863;
+const QUERIES: u64 = 1_024;
+const DOCUMENTS_AT_ONCE: u64 = 16_384;
+
+pub async fn rewrite(corpus: Corpus, url: &str) -> Result<Value> {
+    let (target, count) =
+        (Target::new(vec![Client::new(url)?], COLLECTION).await?, corpus.settings().documents);
+    let time = tideline_bench::load(&target, 0..count, move |n| corpus.document(n * SCATTER % count)).await?;
+    Ok(json!({ "seconds": time.as_secs_f64() }))
+}
+
+pub fn raw_bytes(corpus: &Corpus) -> Value {
+    let bytes = |document: Document| document.text.len() + 4 * document.vector.map_or(0, |it| it.len());
+    json!({ "bytes": in_batches(corpus).flatten().map(bytes).sum::<usize>() })
+}
+
+pub fn save_vectors(corpus: &Corpus, documents: &Path, queries: &Path) -> Result<Value> {
+    let mut file = File::create(documents)?;
+    for batch in in_batches(corpus) {
+        file.write_all(&to_bytes(batch.into_iter().filter_map(|document| document.vector)))?;
+    }
+    let mix = Mix { kinds: vec![(Kind::Vector, 1)], ..Mix::default() };
+    let vectors = (0..QUERIES).filter_map(|number| match corpus.search(&mix, number).1.query {
+        Query::Ranked(Ranking::Vector(vector)) => Some(vector),
+        _ => None,
+    });
+    std::fs::write(queries, to_bytes(vectors))?;
+    Ok(json!({}))
+}
+
+pub fn in_batches(corpus: &Corpus) -> impl Iterator<Item = Vec<Document>> {
+    let count = corpus.settings().documents;
+    let batches =
+        (0..count).step_by(DOCUMENTS_AT_ONCE as usize).map(move |n| n..count.min(n + DOCUMENTS_AT_ONCE));
+    batches.map(|batch| batch.into_par_iter().map(|number| corpus.document(number)).collect())
+}
+
+fn to_bytes(vectors: impl Iterator<Item = Vec<f32>>) -> Vec<u8> {
+    vectors.flatten().flat_map(f32::to_ne_bytes).collect()
+}

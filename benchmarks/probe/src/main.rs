@@ -1,0 +1,64 @@
+//! Each subcommand takes one measurement, or makes its input, and prints a JSON object.
+
+mod ceiling;
+mod corpus;
+mod searches;
+mod text;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use tideline_corpus::{Corpus, Settings, Shape};
+
+/// The program's own, so that searches in this process cost what they do there.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// What `tideline bench` calls its collection.
+const COLLECTION: &str = "bench";
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = Settings::default().documents)]
+    documents: u64,
+    #[arg(long, default_value = "plain")]
+    shape: Shape,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Keep a node busy with one class of search
+    Search(searches::Arguments),
+    /// Write every document again, in a scattered order
+    Rewrite { url: String },
+    /// The bytes of the corpus's texts and vectors
+    RawBytes,
+    /// Save the corpus's vectors, and some queries, as raw f32
+    Vectors { documents: PathBuf, queries: PathBuf },
+    /// Index the corpus's texts with tantivy
+    Tantivy { folder: PathBuf },
+    /// Time keyword searches on a shard's folder and on that index, in this process
+    Text { shard: PathBuf, tantivy: PathBuf },
+    /// The most that this core can get from an exact 8-bit scan
+    Ceiling,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let Arguments { documents, shape, command } = Arguments::parse();
+    let corpus = Corpus::new(Settings { documents, shape, ..Settings::default() });
+    let figures = match command {
+        Command::Search(arguments) => searches::keep_busy(corpus, arguments).await?,
+        Command::Rewrite { url } => corpus::rewrite(corpus, &url).await?,
+        Command::RawBytes => corpus::raw_bytes(&corpus),
+        Command::Vectors { documents, queries } => corpus::save_vectors(&corpus, &documents, &queries)?,
+        Command::Tantivy { folder } => text::index_with_tantivy(&corpus, &folder)?,
+        Command::Text { shard, tantivy } => text::compare(&corpus, shard, &tantivy).await?,
+        Command::Ceiling => ceiling::measure(documents as usize)?,
+    };
+    println!("{figures}");
+    Ok(())
+}
