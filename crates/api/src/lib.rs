@@ -12,8 +12,10 @@ mod error;
 mod filter;
 mod history;
 mod json;
+mod key;
 mod receipt;
 mod search;
+mod secret;
 #[cfg(test)]
 mod tests;
 mod vector;
@@ -28,8 +30,10 @@ pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody};
 pub use history::{ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgeRequest, RestoreRequest, Seal};
 pub use json::{UniqueMap, check_label, nearest, parse};
+pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
+pub use secret::Secret;
 pub use vector::Vector;
 
 pub const MAX_BODY_BYTES: usize = 64 << 20;

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Search, Snapshot, TextQuery, Weights,
+    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Search, Snapshot, TextQuery, Wall, Weights,
 };
 use utoipa::ToSchema;
 
@@ -144,6 +144,16 @@ impl SearchRequest {
         let copy = self.clone();
         let vector = copy.vector.map(|vector| Vector::Packed(vector.into()));
         Self { vector, timeout_ms: None, profile: false, request_id: None, ..copy }
+    }
+
+    /// The same search, of only what `wall` admits.
+    pub fn within(mut self, wall: &Wall) -> Self {
+        let forced = FilterBody::from(wall.filter());
+        self.filter = Some(match self.filter {
+            Some(asked) => FilterBody::And(vec![asked, forced]),
+            None => forced,
+        });
+        self
     }
 
     /// The search, not yet admitted, and how to run it.

@@ -7,11 +7,14 @@ mod custody;
 
 use std::time::Duration;
 
-use reqwest::{Method, RequestBuilder, StatusCode, Url};
+use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
-pub use tideline_api::{ClusterBody, CollectionBody, CollectionSettings, Receipt, SearchOptions};
+pub use tideline_api::{
+    ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, Receipt, SearchOptions, Secret,
+};
 use tideline_api::{
-    CollectionList, DocumentBody, Done, ErrorBody, SearchRequest, SearchResponse, WriteRequest, WriteResponse,
+    CollectionList, DocumentBody, Done, ErrorBody, KeyList, NewKey, SearchRequest, SearchResponse,
+    WriteRequest, WriteResponse,
 };
 use tideline_model::{Answer, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
@@ -59,6 +62,7 @@ impl From<reqwest::Error> for Failure {
 pub struct Client {
     http: reqwest::Client,
     node: Url,
+    key: Option<Secret>,
     patience: Duration,
 }
 
@@ -68,7 +72,25 @@ impl Client {
         let node = Url::parse(url).ok().filter(Url::has_host);
         let node =
             node.ok_or_else(|| Failure::NotSent(format!("{url} is not a URL like http://host:port")))?;
-        Ok(Self { http: reqwest::Client::builder().no_proxy().build()?, node, patience: DEFAULT_PATIENCE })
+        Ok(Self {
+            http: reqwest::Client::builder().no_proxy().build()?,
+            node,
+            key: None,
+            patience: DEFAULT_PATIENCE,
+        })
+    }
+
+    pub fn with_key(self, key: Secret) -> Self {
+        Self { key: Some(key), ..self }
+    }
+
+    /// For HTTPS, trusts the authorities in `pem` in place of the public ones.
+    pub fn trusting(self, pem: &[u8]) -> Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false);
+        let http = Certificate::from_pem_bundle(pem)?
+            .into_iter()
+            .fold(http, |http, ca| http.add_root_certificate(ca));
+        Ok(Self { http: http.build()?, ..self })
     }
 
     /// How long to wait for a whole answer before giving up with [`Failure::NoAnswer`].
@@ -121,8 +143,21 @@ impl Client {
     }
 
     pub async fn document(&self, collection: &str, id: &DocId, at: Option<Snapshot>) -> Result<Document> {
-        let request = self.request(Method::GET, &["v1", "collections", collection, "documents", id.as_str()]);
-        Ok(read::<DocumentBody>(request.query(&[("snapshot", at)])).await?.into())
+        let request = self.request(Method::GET, &["v1", "collections", collection, "documents"]);
+        Ok(read::<DocumentBody>(request.query(&[("id", id)]).query(&[("snapshot", at)])).await?.into())
+    }
+
+    /// After a failure the key may exist with a secret that no one has: revoke it, and take a new name.
+    pub async fn create_key(&self, name: &str, settings: &KeySettings) -> Result<Secret> {
+        Ok(read::<NewKey>(self.request(Method::PUT, &["v1", "keys", name]).json(settings)).await?.secret)
+    }
+
+    pub async fn keys(&self) -> Result<Vec<KeyBody>> {
+        Ok(read::<KeyList>(self.request(Method::GET, &["v1", "keys"])).await?.keys)
+    }
+
+    pub async fn revoke_key(&self, name: &str) -> Result<()> {
+        perform(self.request(Method::DELETE, &["v1", "keys", name])).await
     }
 
     pub async fn cluster(&self) -> Result<ClusterBody> {
@@ -140,6 +175,11 @@ impl Client {
         perform(self.request(Method::DELETE, &["v1", "cluster", "nodes", node])).await
     }
 
+    /// Lets this very node, a voter, go on from the best log of a bare majority. It may lose writes.
+    pub async fn force_recovery(&self) -> Result<()> {
+        perform(self.request(Method::POST, &["v1", "cluster", "force-recovery"])).await
+    }
+
     /// Succeeds once the node has caught up.
     pub async fn ready(&self) -> Result<()> {
         perform(self.request(Method::GET, &["readyz"])).await
@@ -153,7 +193,8 @@ impl Client {
     fn request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
         let mut url = self.node.clone();
         url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(segments);
-        self.http.request(method, url).timeout(self.patience)
+        let request = self.http.request(method, url).timeout(self.patience);
+        self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()))
     }
 }
 

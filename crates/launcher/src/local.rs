@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use tideline_client::Client;
 use tokio::time::{Instant, sleep};
 
-use crate::ClusterFolder;
 use crate::folder::{ANYONE_READS, replace};
 use crate::ports::Reservation;
+use crate::{ClusterFolder, Security};
 
 const READY_WITHIN: Duration = Duration::from_secs(120);
 /// A node that has not drained by then is killed.
@@ -58,9 +58,17 @@ impl LocalCluster {
     /// Starts the cluster in `folder`, founding one if there is none and adding nodes until there
     /// are `nodes`. Returns once all are ready and `cluster.json` is written. `program` is `tideline`.
     pub async fn start(program: &Path, folder: &Path, nodes: usize) -> Result<Self> {
+        Self::start_with(program, folder, nodes, Security::Loopback).await
+    }
+
+    /// `security` matters only to a cluster that is founded now. Its clients have the root key.
+    pub async fn start_with(program: &Path, folder: &Path, nodes: usize, security: Security) -> Result<Self> {
         raise_open_file_limit();
-        let (folder, reservations) =
-            if ClusterFolder::exists(folder) { reopen(folder, nodes)? } else { found(folder, nodes)? };
+        let (folder, reservations) = if ClusterFolder::exists(folder) {
+            reopen(folder, nodes)?
+        } else {
+            found(folder, nodes, security)?
+        };
         let program = std::path::absolute(program)?;
         let mut cluster = Self { program, folder, nodes: Vec::new(), processes: Vec::new() };
         cluster.withdraw_listing();
@@ -186,7 +194,7 @@ impl LocalCluster {
     fn launch(&mut self, ports: Reservation) -> Result<()> {
         let index = self.nodes.len();
         let (file, config) = (&self.folder.nodes()[index], self.folder.config_path(index));
-        self.processes.push(Process { child: None, client: Client::new(&file.node.url)?, _ports: ports });
+        self.processes.push(Process { child: None, client: self.folder.client(index)?, _ports: ports });
         self.nodes.push(LocalNode {
             name: file.node.name.clone(),
             url: file.node.url.clone(),
@@ -233,10 +241,10 @@ impl LocalNode {
     }
 }
 
-fn found(path: &Path, nodes: usize) -> Result<(ClusterFolder, Vec<Reservation>)> {
+fn found(path: &Path, nodes: usize, security: Security) -> Result<(ClusterFolder, Vec<Reservation>)> {
     let reservations = (0..nodes).map(|_| Reservation::any()).collect::<Result<Vec<_>>>()?;
     let sites: Vec<_> = reservations.iter().map(|ports| ports.site(nodes)).collect();
-    Ok((ClusterFolder::found(path, &sites)?, reservations))
+    Ok((ClusterFolder::found(path, &sites, security)?, reservations))
 }
 
 fn reopen(path: &Path, nodes: usize) -> Result<(ClusterFolder, Vec<Reservation>)> {

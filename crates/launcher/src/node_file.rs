@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 use tideline_wire::tls::Credentials;
 
+use crate::Access;
+
 /// A node's `node.toml`. Relative paths in it start from its own folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,6 +26,8 @@ pub struct NodeFile {
     pub peer_listen: String,
     /// For searching. One for each core if left out.
     pub threads: Option<NonZeroUsize>,
+    #[serde(default)]
+    pub access: Access,
     pub node: Member,
     /// The first voters, the same on every node. They found the cluster; others join through them.
     pub seeds: Vec<Seed>,
@@ -57,6 +61,7 @@ impl NodeFile {
         for path in [data, marks, authority, certificate, key] {
             *path = folder.join(&path);
         }
+        file.access.start_paths_from(folder);
         Ok(file)
     }
 

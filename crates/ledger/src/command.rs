@@ -1,8 +1,10 @@
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, ShardId, Snapshot};
+use tideline_model::{CollectionId, Digest, DocId, Error, ErrorCode, NodeId, ShardId, Snapshot};
 use tideline_signature::PublicKey;
 
-use crate::{Backlog, CollectionSpec, Incarnation, NodeSpec, Origin, Restore, ShardKey};
+use crate::{ApiKey, Backlog, CollectionSpec, Incarnation, NodeSpec, Origin, Restore, ShardKey};
 
 /// A record of the log. Fields that quote the ledger make a late duplicate harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,6 +79,9 @@ pub enum Command {
     RotateSigners {
         seen: Snapshot,
     },
+    CreateKey(Arc<ApiKey>),
+    /// By its name. Fine if it is revoked already.
+    RevokeKey(String),
 }
 
 /// A write whose parts are stored.
@@ -91,6 +96,8 @@ pub struct Commit {
     /// One for each shard that the write touches, in the shards' order.
     pub parts: Vec<PartCopies>,
     pub purges: bool,
+    /// The snapshot at which its ids were found fit to change. Refused if one may have changed since.
+    pub checked_at: Option<Snapshot>,
 }
 
 /// One shard's share of a write, and who has it on disk.
@@ -102,7 +109,23 @@ pub struct PartCopies {
     pub bytes: u64,
     /// [`Digest::of_set`] of its changes, which extends the shard's chain.
     pub changes: Digest,
+    pub ids: IdBits,
     pub holders: Vec<(NodeId, Incarnation)>,
+}
+
+/// A set of ids, as one hashed bit for each. Sets that share no bit share no id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IdBits([u8; 16]);
+
+impl IdBits {
+    pub fn of<'a>(ids: impl IntoIterator<Item = &'a DocId>) -> Self {
+        let bit = |id: &DocId| 1 << (Digest::of(id.as_str().as_bytes()).0[31] % 128);
+        Self(ids.into_iter().fold(0u128, |bits, id| bits | bit(id)).to_le_bytes())
+    }
+
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        u128::from_le_bytes(self.0) & u128::from_le_bytes(other.0) != 0
+    }
 }
 
 /// A replica's checkpoint holds every write to its shard numbered up to `durable`, and its files
@@ -147,6 +170,8 @@ pub enum Refusal {
     Expired,
     #[error("the cluster changed while the request was under way")]
     Outdated,
+    #[error("other writes to shard {0} kept overtaking this one")]
+    Overtaken(ShardId),
     /// Planning the command again from a newer ledger would not help.
     #[error(transparent)]
     Other(#[from] Error),
@@ -157,7 +182,9 @@ impl From<Refusal> for Error {
         let message = refusal.to_string();
         match refusal {
             Refusal::TooFewCopies(shard) => Error::new(ErrorCode::ShardUnavailable, message).at([shard]),
-            Refusal::Expired | Refusal::Outdated => Error::new(ErrorCode::Overloaded, message),
+            Refusal::Expired | Refusal::Outdated | Refusal::Overtaken(_) => {
+                Error::new(ErrorCode::Overloaded, message)
+            }
             Refusal::Other(error) => error,
         }
     }

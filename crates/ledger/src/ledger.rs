@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_signature::PublicKey;
 
+use crate::access::ApiKeys;
 use crate::{Collection, Incarnation, Node, Shard, ShardKey, Signer};
 
 /// The cluster's state at one position of the log. A clone shares all that doesn't change later.
@@ -25,6 +26,7 @@ pub struct Ledger {
     /// Every key that has signed receipts here.
     pub(crate) signers: Arc<BTreeMap<PublicKey, Signer>>,
     pub(crate) rotated_at: Snapshot,
+    pub(crate) api_keys: Arc<ApiKeys>,
 }
 
 impl Ledger {

@@ -7,6 +7,7 @@
 //!
 //! `docs/safety/writes.md` argues why these rules lose no write.
 
+mod access;
 mod collection;
 mod command;
 mod custody;
@@ -18,8 +19,9 @@ mod repair;
 mod rules;
 mod shard;
 
+pub use access::ApiKey;
 pub use collection::{Collection, CollectionSpec};
-pub use command::{Command, Commit, Key, Outcome, PartCopies, Progress, Refusal};
+pub use command::{Command, Commit, IdBits, Key, Outcome, PartCopies, Progress, Refusal};
 pub use custody::{Origin, Restore, Signer};
 pub use keys::{Keys, TICK_INTERVAL};
 pub use ledger::Ledger;

@@ -45,6 +45,8 @@ impl Ledger {
             }
             Command::AddSigner { key, node } => self.add_signer(at, *key, *node),
             Command::RotateSigners { seen } => Ok(self.rotate_signers(at, *seen)),
+            Command::CreateKey(key) => self.create_key(at, key),
+            Command::RevokeKey(name) => self.revoke_key(at, name),
         }?;
         self.position = self.position.max(effective);
         Ok(effective)
@@ -192,10 +194,15 @@ impl Ledger {
         if !commit.parts.is_sorted_by(|a, b| a.shard < b.shard) {
             return Err(Error::invalid("a commit's parts must be in the order of their shards").into());
         }
-        commit.parts.iter().try_for_each(|part| self.check_part(collection, part))
+        commit.parts.iter().try_for_each(|part| self.check_part(collection, part, commit.checked_at))
     }
 
-    fn check_part(&self, collection: &Collection, part: &PartCopies) -> Result<(), Refusal> {
+    fn check_part(
+        &self,
+        collection: &Collection,
+        part: &PartCopies,
+        checked_at: Option<Snapshot>,
+    ) -> Result<(), Refusal> {
         let shard = collection.shard(part.shard).ok_or_else(|| Error::invalid("no such shard"))?;
         let has_copy = |replica: &Replica| {
             self.incarnation(replica.node).is_some_and(|now| part.holders.contains(&(replica.node, now)))
@@ -206,6 +213,9 @@ impl Ledger {
         if shard.pending.len() >= Shard::MAX_PENDING {
             let message = format!("the replicas of shard {} of {} lag", part.shard, collection.name);
             return Err(Error::new(ErrorCode::Overloaded, message).at([part.shard]).into());
+        }
+        if checked_at.is_some_and(|since| shard.may_have_changed(part.ids, since)) {
+            return Err(Refusal::Overtaken(part.shard));
         }
         Ok(())
     }

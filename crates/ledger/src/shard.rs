@@ -4,7 +4,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
 
-use crate::PartCopies;
+use crate::{IdBits, PartCopies};
 
 /// A shard of a particular collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -68,6 +68,7 @@ pub struct Pending {
     /// The hash of the part's bytes.
     pub part: Digest,
     pub bytes: u64,
+    pub ids: IdBits,
 }
 
 /// The size of a run of parts.
@@ -120,6 +121,11 @@ impl Shard {
         self.pending.range(self.pending.partition_point(|pending| pending.link.number <= number)..)
     }
 
+    /// Writes that have left the queue are forgotten, so they may have touched anything.
+    pub(crate) fn may_have_changed(&self, ids: IdBits, since: Snapshot) -> bool {
+        self.trimmed.number > since || self.pending_after(since).any(|pending| pending.ids.overlaps(ids))
+    }
+
     pub fn backlog_after(&self, number: Snapshot) -> Backlog {
         let add = |sum: Backlog, bytes| Backlog { writes: sum.writes + 1, bytes: sum.bytes + bytes };
         self.pending_after(number).map(|pending| pending.bytes).fold(Backlog::default(), add)
@@ -146,7 +152,13 @@ impl Shard {
     }
 
     pub(crate) fn append(&mut self, link: Link, collection_chain: Digest, part: &PartCopies, purges: bool) {
-        self.pending.push_back(Pending { link, collection_chain, part: part.name, bytes: part.bytes });
+        self.pending.push_back(Pending {
+            link,
+            collection_chain,
+            part: part.name,
+            bytes: part.bytes,
+            ids: part.ids,
+        });
         if purges {
             self.last_purge = link.number;
         }

@@ -68,9 +68,24 @@ impl Story {
     fn commit_on(&self, nodes: &[u32]) -> Commit {
         let holders = nodes.iter().map(|&id| (NodeId(id), self.ledger.incarnation(NodeId(id)).unwrap()));
         let (digest, holders) = (Digest::of(&self.length.to_le_bytes()), holders.collect());
-        let parts = vec![PartCopies { shard: ShardId(0), name: digest, bytes: 10, changes: digest, holders }];
+        let parts = vec![PartCopies {
+            shard: ShardId(0),
+            name: digest,
+            bytes: 10,
+            changes: digest,
+            ids: Default::default(),
+            holders,
+        }];
         let (key, expires) = (Key::drawn(self.length.into()), Snapshot(self.ledger.position().0 + 3));
-        Commit { collection: self.key().collection, key, digest, expires, parts, purges: false }
+        Commit {
+            collection: self.key().collection,
+            key,
+            digest,
+            expires,
+            parts,
+            purges: false,
+            checked_at: None,
+        }
     }
 
     fn commit(&mut self, commit: &Commit) -> Outcome {

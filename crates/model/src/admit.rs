@@ -86,9 +86,13 @@ impl Schema {
             within_limits("after.id: its length in bytes", after.id.as_str().len(), 1, DocId::MAX_BYTES)?;
         }
         if let Some(filter) = &search.filter {
-            self.check_filter(filter, 1, &mut 0).map_err(|error| Error::invalid(format!("filter{error}")))?;
+            self.admit_filter(filter)?;
         }
         Ok(search)
+    }
+
+    pub(crate) fn admit_filter(&self, filter: &Filter) -> Result<()> {
+        self.check_filter(filter, 1, &mut 0).map_err(|error| Error::invalid(format!("filter{error}")))
     }
 
     fn admit_content(&self, document: &mut Document) -> Result<()> {

@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use crate::Value;
 
 /// Which documents a search may return. A filter never changes a score.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Filter {
     /// The attribute is present and is one of the values. `eq` is this with one value.
     In {
@@ -25,7 +25,7 @@ pub enum Filter {
 }
 
 /// A Boolean search of the text, with its words already analyzed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Match {
     /// One or more tokens at consecutive positions.
     Phrase(Vec<Pattern>),
@@ -43,7 +43,7 @@ pub enum Match {
 }
 
 /// What one token must be.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Pattern {
     Term(String),
     /// `*` stands for any run of characters, the empty one too, and `?` for exactly one.

@@ -3,6 +3,7 @@
 
 mod custody;
 mod notary;
+mod walled;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use bytes::Bytes;
 pub use notary::Notary;
 use tideline_consensus::Log;
 use tideline_host::{Disk, Host};
-use tideline_ledger::{Collection, CollectionSpec, Command, NodeSpec};
+use tideline_ledger::{ApiKey, Collection, CollectionSpec, Command, NodeSpec};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
@@ -103,6 +104,14 @@ impl Node {
     /// Refused until the node holds no replica.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
         self.commit(Command::RemoveNode(self.node_named(name).await?)).await.map(drop)
+    }
+
+    pub async fn create_key(&self, key: Arc<ApiKey>) -> Result<()> {
+        self.commit(Command::CreateKey(key)).await.map(drop)
+    }
+
+    pub async fn revoke_key(&self, name: &str) -> Result<()> {
+        self.commit(Command::RevokeKey(name.to_owned())).await.map(drop)
     }
 
     async fn node_named(&self, name: &str) -> Result<NodeId> {

@@ -45,6 +45,7 @@ use parts::{PartStore, PreparedCache};
 use replica::Replica;
 pub use replica::{Phase, ReplicaStatus};
 pub use settings::Settings;
+pub use write::Check;
 
 /// One node's share of replication.
 pub struct Replication {

@@ -49,7 +49,7 @@ impl Replication {
         let _loan = self.coordinating.lend(split.parts.iter().map(|(part, _)| part.size()).sum())?;
         let command =
             |commit| Command::Restore(Restore { commit, after, head, shard_heads: shard_heads.clone() });
-        self.store_and_commit(id, &split, Key::drawn(salt), command).await.map(drop)
+        self.store_and_commit(id, &split, Key::drawn(salt), command, None).await.map(drop)
     }
 }
 
@@ -88,7 +88,7 @@ impl Run {
     /// heads in place of the digests that it would extend its chains with.
     fn split(self, collection: &Collection, salt: u128) -> (Split, Link, Vec<Link>) {
         let part = |(shard, (head, shares)): (ShardId, (Link, Vec<Share>))| {
-            ((Part::new(collection, shard, salt, &shares), Digest::default()), head)
+            ((Part::new(collection, shard, salt, &shares), Default::default()), head)
         };
         let (parts, shard_heads) = self.shards.into_iter().map(part).unzip();
         (Split { digest: Digest::default(), purges: self.purges, parts }, self.head, shard_heads)

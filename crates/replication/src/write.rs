@@ -1,10 +1,12 @@
 //! The coordinator's side of a write: split, store, commit.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use tideline_ledger::{Collection, Command, Commit, Incarnation, Key, Ledger, PartCopies, Refusal};
+use tideline_ledger::{Collection, Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Write};
 use tokio::sync::oneshot;
 
@@ -16,6 +18,11 @@ use crate::tally::Tally;
 
 /// How often a write is stored afresh because a node restarted, a replica moved or its parts expired.
 const MAX_ROUNDS: usize = 4;
+/// How often a checked write is checked afresh because another write came in between.
+const MAX_CHECKS: u64 = 16;
+
+/// Finds that a write may change what its ids hold now, and returns the snapshot that it looked at.
+pub type Check<'a> = dyn Fn() -> BoxFuture<'a, Result<Snapshot>> + Sync + 'a;
 
 impl Replication {
     /// Admits a client's write against the collection's schema, commits it and returns its number.
@@ -24,6 +31,17 @@ impl Replication {
         collection: &str,
         write: Write,
         key: Option<&str>,
+    ) -> Result<Snapshot> {
+        self.write_if(collection, write, key, None).await
+    }
+
+    /// As [`Self::write`], but no write to the same ids comes between a passed `check` and the commit.
+    pub async fn write_if(
+        self: &Arc<Self>,
+        collection: &str,
+        write: Write,
+        key: Option<&str>,
+        check: Option<&Check<'_>>,
     ) -> Result<Snapshot> {
         // Fresh, or the write could be judged by the schema of a collection that has been replaced.
         let collection = self.log.fresh().await?.collection(collection)?.clone();
@@ -34,10 +52,15 @@ impl Replication {
         let split = self.host.blocking(split).await?;
         let _loan = self.coordinating.lend(split.parts.iter().map(|(part, _)| part.size()).sum())?;
         let Some(key) = key.map(|key| Key::chosen(id, key)) else {
-            return self.store_and_commit(id, &split, Key::drawn(salt), Command::Commit).await;
+            return self.store_and_commit(id, &split, Key::drawn(salt), Command::Commit, check).await;
         };
-        match self.store_and_commit(id, &split, key, Command::Commit).await {
-            Err(error) if matches!(error.code, ErrorCode::ShardUnavailable | ErrorCode::DiskFull) => {
+        match self.store_and_commit(id, &split, key, Command::Commit, check).await {
+            Err(error)
+                if matches!(
+                    error.code,
+                    ErrorCode::ShardUnavailable | ErrorCode::DiskFull | ErrorCode::Forbidden
+                ) =>
+            {
                 self.recall(id, &split, key).await.unwrap_or(Err(error))
             }
             outcome => outcome,
@@ -54,21 +77,49 @@ impl Replication {
         split: &Split,
         key: Key,
         command: impl Fn(Commit) -> Command,
+        check: Option<&Check<'_>>,
     ) -> Result<Snapshot> {
         let mut round = 1;
         loop {
             let commit = self.store(&self.log.ledger(), id, split, key).await?;
-            match self.log.commit(command(commit)).await? {
+            match self.commit_if(commit, &command, check).await? {
                 Err(Refusal::TooFewCopies(_) | Refusal::Expired) if round < MAX_ROUNDS => round += 1,
                 outcome => return Ok(outcome?),
             }
         }
     }
 
+    /// The parts are stored already, so the time in which a rival can overtake is short.
+    async fn commit_if(
+        &self,
+        commit: Commit,
+        command: impl Fn(Commit) -> Command,
+        check: Option<&Check<'_>>,
+    ) -> Result<Outcome> {
+        let Some(check) = check else { return self.log.commit(command(commit)).await };
+        let mut checks = 1;
+        loop {
+            let checked = Commit { checked_at: Some(check().await?), ..commit.clone() };
+            match self.log.commit(command(checked)).await? {
+                Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
+                outcome => return Ok(outcome),
+            }
+            tokio::time::sleep(Duration::from_millis(self.host.random() % (checks * checks))).await;
+        }
+    }
+
     /// What the log says of a key that it knows. The commit that asks has expired, so it can't take effect.
     async fn recall(&self, collection: CollectionId, split: &Split, key: Key) -> Option<Result<Snapshot>> {
         let Split { digest, purges, .. } = *split;
-        let commit = Commit { collection, key, digest, expires: Snapshot(0), parts: Vec::new(), purges };
+        let commit = Commit {
+            collection,
+            key,
+            digest,
+            expires: Snapshot(0),
+            parts: Vec::new(),
+            purges,
+            checked_at: None,
+        };
         match self.log.commit(Command::Commit(commit)).await {
             Ok(Err(Refusal::Expired)) => None,
             Ok(outcome) => Some(outcome.map_err(Error::from)),
@@ -105,9 +156,9 @@ impl Replication {
             let (node, reply) = replies.next().await.and_then(|reply| reply.ok()).ok_or_else(stopping)?;
             tally.record(node, reply)?;
         }
-        let parts = split.parts.iter().map(|(part, changes)| {
+        let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {
             let (shard, name, bytes) = (part.shard.shard, part.name, part.size());
-            PartCopies { shard, name, bytes, changes: *changes, holders: tally.holders(shard) }
+            PartCopies { shard, name, bytes, changes, ids, holders: tally.holders(shard) }
         });
         Ok(Commit {
             collection: id,
@@ -116,6 +167,7 @@ impl Replication {
             expires,
             parts: parts.collect(),
             purges: split.purges,
+            checked_at: None,
         })
     }
 

@@ -24,6 +24,11 @@ impl Coordinator<'_> {
         Ok((self.snapshot, documents.remove(&id)))
     }
 
+    pub async fn attributes(&self, ids: &[DocId]) -> Result<(Snapshot, Vec<Document>)> {
+        let documents = self.fetch(ids.iter(), Include { attributes: true, ..Include::default() }).await?;
+        Ok((self.snapshot, documents.into_values().collect()))
+    }
+
     /// The winners, with what the search includes.
     pub async fn hits(&self, keys: Vec<RankKey>, search: Search) -> Result<Vec<Hit>> {
         let hit = |key, document| Hit { key, document, highlights: Vec::new() };

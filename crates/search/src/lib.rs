@@ -154,6 +154,13 @@ impl Searcher {
             .map_err(|error| past::overtaken(error, snapshot))
     }
 
+    /// Those of the documents that exist now, with attributes only, and the snapshot that was read.
+    pub async fn attributes(&self, collection: &str, ids: &[DocId]) -> Result<(Snapshot, Vec<Document>)> {
+        let trace = Trace::default();
+        let work = async { Coordinator::begin(self, &trace, collection, None).await?.attributes(ids).await };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
     /// Cancels the searches sent to any node under `request_id`. Returns whether one was found.
     pub async fn cancel(&self, request_id: &str) -> bool {
         requests::cancel_everywhere(&self.network, &self.log.ledger(), request_id).await

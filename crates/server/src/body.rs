@@ -60,7 +60,7 @@ impl Budget {
     pub async fn read<T: Send + 'static>(
         &self,
         body: Body,
-        parse: fn(&[u8]) -> Result<T>,
+        parse: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
     ) -> Result<(T, Share)> {
         let (bytes, share) = self.receive(body).await?;
         // The share goes along, since parsing goes on even if the client hangs up.
@@ -73,7 +73,7 @@ impl Budget {
         let late = |_| Error::invalid(format!("body: not all here after {} s", RECEIVE_WITHIN.as_secs()));
         let received = timeout(RECEIVE_WITHIN, self.collect(&mut chunks)).await.map_err(late)?;
         if received.is_err() {
-            timeout(DISCARD_WITHIN, async { while let Some(Ok(_)) = chunks.next().await {} }).await.ok();
+            discard(&mut chunks).await;
         }
         received
     }
@@ -96,6 +96,10 @@ impl Budget {
         let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many request bodies");
         self.free.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
     }
+}
+
+pub async fn discard(chunks: &mut BodyDataStream) {
+    timeout(DISCARD_WITHIN, async { while let Some(Ok(_)) = chunks.next().await {} }).await.ok();
 }
 
 /// Runs `work` on about `bytes` of JSON, off the async threads unless it is small.

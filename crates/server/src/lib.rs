@@ -1,33 +1,38 @@
-//! A node's HTTP port. Handlers turn JSON into calls on the [`Node`] and back; they decide nothing.
+//! A node's HTTP port. The `gate` lets a request in, and a handler turns its JSON into calls on the
+//! [`Node`] and back.
 
+mod audit;
 mod body;
 mod extract;
+mod gate;
 mod metrics;
 mod observe;
+mod port;
 mod reply;
 mod routes;
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::serve::ListenerExt;
+use tideline_model::Digest;
 use tideline_node::Node;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use crate::audit::Audit;
 use crate::body::Budget;
 use crate::metrics::Metrics;
+pub use crate::port::Port;
 
-/// Connections that may wait to be accepted. Beyond it, a client loses a second to a resent SYN.
-const BACKLOG: u32 = 4096;
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 
 /// What all handlers share.
 struct App {
     name: String,
     node: Arc<Node>,
+    root_key_hash: Option<Digest>,
+    monitor_key_hash: Option<Digest>,
+    audit: Option<Audit>,
     metrics: Metrics,
     /// Apart from the others, so that a bulk load can't crowd searches out.
     write_bodies: Budget,
@@ -36,34 +41,38 @@ struct App {
     writes: TaskTracker,
 }
 
-pub async fn bind(address: &str) -> io::Result<TcpListener> {
-    let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
+/// The HTTP port, and who may come in.
+pub struct Door {
+    pub port: Port,
+    /// With it, every request needs a key.
+    pub root_key_hash: Option<Digest>,
+    pub monitor_key_hash: Option<Digest>,
+    pub audit: Option<Audit>,
 }
 
 /// Answers until `stop` ends. Then it closes the port and lets running requests finish, for a while.
-pub async fn serve(listener: TcpListener, name: String, node: Arc<Node>, stop: impl Future<Output = ()>) {
-    let (write_bodies, other_bodies) = (Budget::for_writes(), Budget::for_searches_and_settings());
-    let writes = TaskTracker::new();
-    let app = App { name, node, metrics: Metrics::new(), write_bodies, other_bodies, writes: writes.clone() };
-    let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
-    let stopping = CancellationToken::new();
-    let server = axum::serve(listener, routes::router(Arc::new(app)));
-    let server =
-        tokio::spawn(server.with_graceful_shutdown(stopping.clone().cancelled_owned()).into_future());
-
-    stop.await;
+pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<Output = ()>) {
+    let Door { port, root_key_hash, monitor_key_hash, audit } = door;
+    let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
+    let app = App {
+        name,
+        node,
+        root_key_hash,
+        monitor_key_hash,
+        audit,
+        metrics: Metrics::new(),
+        write_bodies: Budget::for_writes(),
+        other_bodies: Budget::for_searches_and_settings(),
+        writes: tasks.clone(),
+    };
+    tokio::select! {
+        never = port.serve(routes::router(Arc::new(app)), &tasks, &stopping) => never,
+        () = stop => drop(port),
+    }
     tracing::info!("stopping once the running requests have ended");
     stopping.cancel();
-    writes.close();
-    let drained = async {
-        body::joined(server).await.expect("axum retries a failed accept");
-        writes.wait().await;
-    };
-    if tokio::time::timeout(DRAIN_WITHIN, drained).await.is_err() {
+    tasks.close();
+    if tokio::time::timeout(DRAIN_WITHIN, tasks.wait()).await.is_err() {
         tracing::warn!("some requests did not end within {DRAIN_WITHIN:?}");
     }
 }

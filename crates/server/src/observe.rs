@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderName, HeaderValue, Method};
+use axum::http::{HeaderName, Method};
 use axum::middleware::Next;
 use axum::response::Response;
+use tideline_api::Secret;
 use tideline_model::{Error, ErrorCode};
 use tokio::time::Instant;
 use tracing::Instrument;
@@ -16,14 +17,18 @@ use crate::metrics::code_name;
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;
 
-pub async fn observe(State(app): State<Arc<App>>, request: Request, next: Next) -> Response {
+#[derive(Clone)]
+pub struct RequestId(pub String);
+
+pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Next) -> Response {
     let (began, id) = (Instant::now(), request_id(&request));
     let route = request.extensions().get::<MatchedPath>().cloned();
     // Labels come only from closed sets: a client must not be able to grow the metrics.
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     let known = [Method::GET, Method::PUT, Method::POST, Method::DELETE];
     let method = known.iter().find(|&method| method == request.method()).map_or("other", Method::as_str);
-    let span = tracing::info_span!("request", id = id.to_str().ok(), method, route);
+    let span = tracing::info_span!("request", id, method, route);
+    request.extensions_mut().insert(RequestId(id.clone()));
 
     let in_flight = app.metrics.begin_request();
     let mut response = next.run(request).instrument(span.clone()).await;
@@ -32,26 +37,26 @@ pub async fn observe(State(app): State<Arc<App>>, request: Request, next: Next) 
     let error = response.extensions().get::<Error>();
     app.metrics.end_request(method, route, began.elapsed(), error.map(|error| error.code));
     span.in_scope(|| log(route, began, error));
-    response.headers_mut().insert(REQUEST_ID, id);
+    response.headers_mut().insert(REQUEST_ID, id.try_into().expect("it came from a header, or is hex"));
     response
 }
 
 /// The client's, if it sent a usable one.
-fn request_id(request: &Request) -> HeaderValue {
+fn request_id(request: &Request) -> String {
     let sent = request.headers().get(REQUEST_ID);
-    let usable = sent.filter(|id| id.len() <= MAX_REQUEST_ID_BYTES && id.to_str().is_ok());
-    let drawn = || format!("{:016x}", rand::random::<u64>()).try_into().expect("hex digits fit a header");
-    usable.cloned().unwrap_or_else(drawn)
+    let usable = sent.and_then(|id| id.to_str().ok()).filter(|id| id.len() <= MAX_REQUEST_ID_BYTES);
+    usable.map_or_else(|| format!("{:016x}", rand::random::<u64>()), Secret::redact)
 }
 
 fn log(route: &str, began: Instant, error: Option<&Error>) {
     let ms = began.elapsed().as_millis() as u64;
     let Some(Error { code, message, .. }) = error else { return tracing::debug!(ms, "served") };
     let name = code_name(*code);
-    if !route.starts_with("/v1/") {
+    // Strangers must not be able to fill the disk.
+    if !route.starts_with("/v1/") || *code == ErrorCode::Unauthorized {
         tracing::debug!(ms, code = name, "refused");
     } else if code.is_retryable() || *code == ErrorCode::CorruptData {
-        tracing::warn!(ms, code = name, cause = message, "refused");
+        tracing::warn!(ms, code = name, cause = Secret::redact(message), "refused");
     } else {
         // Its message may quote a document or a search, and those don't belong in a log.
         tracing::info!(ms, code = name, "refused");

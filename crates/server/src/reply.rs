@@ -4,7 +4,9 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tideline_api::ErrorBody;
-use tideline_model::{Error, ErrorCode};
+use tideline_model::{Error, ErrorCode, Snapshot};
+
+use crate::audit::Touched;
 
 pub type Reply = Result<Response, Refusal>;
 
@@ -13,6 +15,12 @@ const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 pub fn json(body: &impl Serialize) -> Response {
     let bytes = serde_json::to_vec(body).expect("responses have only strings for keys");
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], bytes).into_response()
+}
+
+/// Tells the audit log which snapshot was read or written.
+pub fn at(collection: String, snapshot: Snapshot, mut response: Response) -> Response {
+    response.extensions_mut().insert(Touched { collection, snapshot });
+    response
 }
 
 #[derive(Debug)]
@@ -31,6 +39,9 @@ impl IntoResponse for Refusal {
         *response.status_mut() = status_of(error.code);
         if error.code.is_retryable() {
             response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
+        }
+        if error.code == ErrorCode::Unauthorized {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         // For the log and the metrics.
         response.extensions_mut().insert(error);

@@ -12,6 +12,8 @@ use tideline_launcher::LocalCluster;
 
 use crate::process::stop_signal;
 
+use crate::via::Login;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -28,6 +30,8 @@ struct ClusterArguments {
     /// Nodes to send requests to, with commas between. Without it, a local cluster is started
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["nodes", "data"])]
     url: Vec<String>,
+    #[command(flatten)]
+    login: Login,
     /// The size of the local cluster
     #[arg(long, default_value = "3")]
     nodes: NonZeroUsize,
@@ -112,9 +116,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn connect_and_measure(arguments: Arguments) -> Result<()> {
-    let ClusterArguments { url, nodes, data, .. } = &arguments.cluster;
+    let ClusterArguments { url, login, nodes, data, .. } = &arguments.cluster;
     if !url.is_empty() {
-        let doors = url.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
+        let doors = url.iter().map(|url| login.client(url)).collect::<Result<_, _>>()?;
         return measure(doors, arguments).await;
     }
     let scratch = tempfile::tempdir()?;

@@ -4,10 +4,13 @@ mod bench;
 mod chaos;
 mod cluster;
 mod demo;
+mod door;
+mod key;
 mod node;
 mod process;
 mod serve;
 mod tuning;
+mod via;
 
 use std::process::ExitCode;
 
@@ -40,6 +43,9 @@ enum Command {
     /// Start, set up, change or inspect a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Make, list and revoke API keys
+    #[command(subcommand)]
+    Key(key::Command),
     /// Measure searches a second per core, and check the answers
     Bench(Box<bench::Arguments>),
     /// Check the promises while nodes fail
@@ -55,6 +61,7 @@ fn main() -> ExitCode {
         Command::Serve(arguments) => serve::run(arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
+        Command::Key(command) => block_on(None, key::run(command)),
         Command::Bench(arguments) => block_on(None, bench::run(*arguments)),
         Command::Chaos(command) => block_on(None, chaos::run(command)),
     };

@@ -3,12 +3,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tideline_host::{Host, RealDisk};
-use tideline_launcher::{Member, NodeFile};
+use tideline_launcher::{Access, Member, NodeFile};
 use tideline_ledger::NodeSpec;
 use tideline_node::{Config, Node};
 use tideline_scan::Engine;
 use tideline_wire::TlsNetwork;
 
+use crate::door;
 use crate::process::{block_on, stop_signal};
 use crate::tuning::Tuning;
 
@@ -22,24 +23,26 @@ pub struct Arguments {
     listen: Option<String>,
     #[command(flatten)]
     tuning: Tuning,
+    #[command(flatten)]
+    access: Access,
 }
 
-pub fn run(Arguments { config, listen, mut tuning }: Arguments) -> Result<()> {
+pub fn run(Arguments { config, listen, mut tuning, access }: Arguments) -> Result<()> {
     let mut file = NodeFile::load(&config)?;
     file.listen = listen.unwrap_or(file.listen);
+    file.access = access.or(file.access);
     tuning.threads = tuning.threads.or(file.threads);
-    block_on(Some(tuning.threads()), start(file, tuning))
+    block_on(Some(tuning.threads()), start(file, config.parent().unwrap_or(Path::new("")), tuning))
 }
 
-async fn start(file: NodeFile, tuning: Tuning) -> Result<()> {
+async fn start(file: NodeFile, home: &Path, tuning: Tuning) -> Result<()> {
     let stop = stop_signal()?;
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
     let host = Host::real(&file.data).with_context(|| cant_open(&file.data))?;
     let marks = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
-    let cant_listen = |address: &str| format!("can't listen on {address}");
-    let listener = tideline_server::bind(&file.listen).await.with_context(|| cant_listen(&file.listen))?;
+    let door = door::open(&file.listen, file.access.clone(), home).await?;
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;
-    let network = network.with_context(|| cant_listen(&file.peer_listen))?;
+    let network = network.with_context(|| format!("can't listen on {}", file.peer_listen))?;
 
     let Member { id, name, url, peer_address, machine, zone } = file.node;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), name, url, data = %file.data.display(), "starting");
@@ -53,6 +56,6 @@ async fn start(file: NodeFile, tuning: Tuning) -> Result<()> {
     };
     let node = Node::start(host, network.clone(), config);
     network.serve(node.clone())?;
-    tideline_server::serve(listener, name, node, stop).await;
+    tideline_server::serve(door, name, node, stop).await;
     Ok(())
 }

@@ -4,12 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tideline_host::Host;
+use tideline_launcher::Access;
 use tideline_ledger::NodeSpec;
 use tideline_model::NodeId;
 use tideline_node::{Config, Node};
 use tideline_scan::Engine;
 use tideline_wire::LocalHub;
 
+use crate::door;
 use crate::process::{block_on, stop_signal};
 use crate::tuning::Tuning;
 
@@ -22,14 +24,15 @@ pub struct Arguments {
     listen: String,
     #[command(flatten)]
     tuning: Tuning,
+    #[command(flatten)]
+    access: Access,
 }
 
-pub fn run(Arguments { data, listen, tuning }: Arguments) -> Result<()> {
+pub fn run(Arguments { data, listen, tuning, access }: Arguments) -> Result<()> {
     block_on(Some(tuning.threads()), async {
         let stop = stop_signal()?;
-        let listener =
-            tideline_server::bind(&listen).await.with_context(|| format!("can't listen on {listen}"))?;
-        let (id, name, url) = (NodeId(1), "n1".to_owned(), format!("http://{}", listener.local_addr()?));
+        let door = door::open(&listen, access, &data).await?;
+        let (id, name, url) = (NodeId(1), "n1".to_owned(), door.port.url()?);
         let host = Host::real(&data).with_context(|| format!("can't open {}", data.display()))?;
         let config = Config {
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
@@ -44,7 +47,7 @@ pub fn run(Arguments { data, listen, tuning }: Arguments) -> Result<()> {
         network.serve(node.clone());
         println!("Tideline {} at {url}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
         println!("Next: curl -X PUT {url}/v1/collections/cases");
-        tideline_server::serve(listener, name, node, stop).await;
+        tideline_server::serve(door, name, node, stop).await;
         Ok(())
     })
 }

@@ -40,13 +40,26 @@ impl Authority {
     }
 
     pub fn issue(&self, node: NodeId) -> io::Result<Credentials> {
+        self.sign(
+            name_of(node),
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth],
+        )
+    }
+
+    /// For the HTTP port at a host's name or address. No node takes it for a peer's.
+    pub fn issue_for_https(&self, host: &str) -> io::Result<Credentials> {
+        self.sign(host.to_owned(), vec![ExtendedKeyUsagePurpose::ServerAuth])
+    }
+
+    fn sign(&self, name: String, purposes: Vec<ExtendedKeyUsagePurpose>) -> io::Result<Credentials> {
         let sign = || {
             let issuer = Issuer::from_ca_cert_pem(&self.certificate, KeyPair::from_pem(&self.key)?)?;
             let key = KeyPair::generate()?;
-            let mut params = CertificateParams::new([name_of(node)])?;
-            params.distinguished_name.push(DnType::CommonName, name_of(node));
-            params.extended_key_usages =
-                vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+            let mut params = CertificateParams::new([name.clone()])?;
+            params.distinguished_name.push(DnType::CommonName, name);
+            params.extended_key_usages = purposes;
+            // Strict verifiers, such as Python's, require it.
+            params.use_authority_key_identifier_extension = true;
             let certificate = params.signed_by(&key, &issuer)?.pem();
             Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
         };

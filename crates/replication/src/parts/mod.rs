@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_index::Prepared;
-use tideline_ledger::{Collection, Link, ShardKey};
+use tideline_ledger::{Collection, IdBits, Link, ShardKey};
 use tideline_model::{Change, Digest, Error, Result, ShardId, Write};
 use tideline_wire::{decode, encode};
 
@@ -44,8 +44,8 @@ pub(crate) type Indexed = Vec<(Option<Link>, Prepared)>;
 pub(crate) struct Split {
     pub digest: Digest,
     pub purges: bool,
-    /// In the shards' order, each with the digest of its changes.
-    pub parts: Vec<(Part, Digest)>,
+    /// In the shards' order, each with the digest of its changes and their ids.
+    pub parts: Vec<(Part, (Digest, IdBits))>,
 }
 
 impl Split {
@@ -54,8 +54,9 @@ impl Split {
         for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
             all_digests.extend(&digests);
+            let ids = IdBits::of(changes.iter().map(Change::id));
             let part = Part::new(collection, shard, salt, &[Share { restores: None, changes }]);
-            parts.push((part, Digest::of_set(digests)));
+            parts.push((part, (Digest::of_set(digests), ids)));
         }
         Self { digest: Digest::of_set(all_digests), purges, parts }
     }

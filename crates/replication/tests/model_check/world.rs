@@ -243,7 +243,14 @@ impl World {
             _ => {}
         }
         let (digest, key, before) = (name(write), Key::drawn(write.into()), self.ledger.clone());
-        let parts = vec![PartCopies { shard: SHARD.shard, name: digest, bytes: 1, changes: digest, holders }];
+        let parts = vec![PartCopies {
+            shard: SHARD.shard,
+            name: digest,
+            bytes: 1,
+            changes: digest,
+            ids: Default::default(),
+            holders,
+        }];
         self.log(Command::Commit(Commit {
             collection: SHARD.collection,
             key,
@@ -251,6 +258,7 @@ impl World {
             expires,
             parts,
             purges: false,
+            checked_at: None,
         }));
         (self.ledger.position() > before.position()).then_some(())?;
         self.committed.push((self.ledger.position(), write));

@@ -1,22 +1,26 @@
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{CollectionBody, CollectionList, CollectionSettings, Done, parse};
+use tideline_api::{CollectionBody, CollectionList, CollectionSettings, Done, Secret, parse};
 use tideline_ledger::{Collection, CollectionSpec};
 use tideline_model::{Error, Result};
 
 use super::Shared;
 use crate::App;
 use crate::extract::Path;
+use crate::gate::Caller;
 use crate::reply::{Reply, json};
 
 const MAX_NAME_BYTES: usize = 128;
 
-/// List the collections
+/// List the key's collections
 #[utoipa::path(get, path = "/v1/collections", responses((status = 200, body = CollectionList)))]
-pub async fn list(State(app): Shared) -> Reply {
-    let collections =
-        app.node.collections().await?.iter().map(|collection| described(&app, collection)).collect();
-    Ok(json(&CollectionList { collections }))
+pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> Reply {
+    let mut collections = app.node.collections().await?;
+    collections.retain(|collection| caller.grant().names(&collection.name));
+    Ok(json(&CollectionList {
+        collections: collections.iter().map(|each| described_to(&caller, &app, each)).collect(),
+    }))
 }
 
 /// Create a collection
@@ -24,9 +28,15 @@ pub async fn list(State(app): Shared) -> Reply {
 /// Fine if it exists with these settings, and a conflict if with others.
 #[utoipa::path(put, path = "/v1/collections/{name}", params(("name" = String, Path)),
     request_body = CollectionSettings, responses((status = 200, body = CollectionBody)))]
-pub async fn create(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+pub async fn create(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
     let read = |json: &[u8]| if json.is_empty() { Ok(CollectionSettings::default()) } else { parse(json) };
     let (settings, _share) = app.other_bodies.read(body, read).await?;
+    caller.confirm(&app).await?;
     check_name(&name)?;
     let (shards, replicas) = (settings.shards, settings.replicas);
     let spec = CollectionSpec { name, schema: settings.into_schema(), shards, replicas };
@@ -36,8 +46,12 @@ pub async fn create(State(app): Shared, Path(name): Path<String>, body: Body) ->
 /// Describe a collection
 #[utoipa::path(get, path = "/v1/collections/{name}", params(("name" = String, Path)),
     responses((status = 200, body = CollectionBody)))]
-pub async fn describe(State(app): Shared, Path(name): Path<String>) -> Reply {
-    Ok(json(&described(&app, &*app.node.collection(&name).await?)))
+pub async fn describe(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Reply {
+    Ok(json(&described_to(&caller, &app, &*app.node.collection(&name).await?)))
 }
 
 /// Drop a collection with all its snapshots
@@ -50,12 +64,21 @@ pub async fn remove(State(app): Shared, Path(name): Path<String>) -> Reply {
 
 /// A name must pass unescaped through URLs, shells and metric labels.
 pub fn check_name(name: &str) -> Result<()> {
+    if Secret::redact(name) != name {
+        return Err(Error::invalid("name: this is a key's secret, and names are stored in the clear"));
+    }
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
     if name.len() <= MAX_NAME_BYTES && name.bytes().all(is_plain) && !name.starts_with('.') {
         return Ok(());
     }
     let rule = "ASCII letters, digits, `_`, `-` and `.`, not starting with `.`";
     Err(Error::invalid(format!("name: must be at most {MAX_NAME_BYTES} {rule}")))
+}
+
+/// A hold's label may name a matter on the other side of a filter.
+fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
+    let body = described(app, collection);
+    if caller.wall().is_some() { CollectionBody { holds: Default::default(), ..body } } else { body }
 }
 
 pub fn described(app: &App, collection: &Collection) -> CollectionBody {

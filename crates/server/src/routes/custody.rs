@@ -1,10 +1,12 @@
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, PurgeRequest, WriteResponse, check_label, parse};
 
 use super::Shared;
 use crate::extract::Path;
-use crate::reply::{Reply, json};
+use crate::gate::Caller;
+use crate::reply::{Reply, at, json};
 
 /// Purge documents
 ///
@@ -12,10 +14,16 @@ use crate::reply::{Reply, json};
 /// no request can read them; the collection's `erasing` names the nodes that may still store them.
 #[utoipa::path(post, path = "/v1/collections/{name}/purge", params(("name" = String, Path)),
     request_body = PurgeRequest, responses((status = 200, body = WriteResponse)))]
-pub async fn purge(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+pub async fn purge(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
     let (request, _share) = app.write_bodies.read(body, parse::<PurgeRequest>).await?;
+    caller.confirm(&app).await?;
     let snapshot = app.node.purge(&name, request.ids.into_iter().collect()).await?;
-    Ok(json(&WriteResponse { snapshot }))
+    Ok(at(name, snapshot, json(&WriteResponse { snapshot })))
 }
 
 /// Place a legal hold

@@ -1,3 +1,4 @@
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
@@ -7,25 +8,36 @@ use tracing::Instrument;
 use utoipa::IntoParams;
 
 use super::Shared;
+use crate::App;
 use crate::body::{joined, sized};
 use crate::extract::{Path, Query};
-use crate::reply::{Reply, json};
+use crate::gate::Caller;
+use crate::reply::{Reply, at, json};
 
 /// Write documents
 ///
 /// Atomic, and durable on a majority of each shard's replicas before it is acknowledged.
 #[utoipa::path(post, path = "/v1/collections/{name}/write", params(("name" = String, Path)),
     request_body = WriteRequest, responses((status = 200, body = WriteResponse)))]
-pub async fn write(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+pub async fn write(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
     let ((write, key), share) =
         app.write_bodies.read(body, |json| parse::<WriteRequest>(json)?.into_parts()).await?;
-    let node = app.node.clone();
+    caller.confirm(&app).await?;
+    let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
         let _share = share;
-        node.replication.write(&name, write, key.as_deref()).await
+        match caller.wall() {
+            Some(wall) => node.write_within(wall, &name, write, key.as_deref()).await,
+            None => node.replication.write(&name, write, key.as_deref()).await,
+        }
     };
     let snapshot = joined(app.writes.spawn(task.in_current_span())).await?;
-    Ok(json(&WriteResponse { snapshot }))
+    Ok(at(collection, snapshot, json(&WriteResponse { snapshot })))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -41,12 +53,46 @@ pub struct At {
     params(("name" = String, Path), ("id" = String, Path), At), responses((status = 200, body = DocumentBody)))]
 pub async fn read(
     State(app): Shared,
+    Extension(caller): Extension<Caller>,
     Path((name, id)): Path<(String, DocId)>,
-    Query(at): Query<At>,
+    Query(At { snapshot }): Query<At>,
 ) -> Reply {
-    let (snapshot, document) =
-        app.node.searcher.document(&name, id.clone(), at.snapshot.map(Snapshot)).await?;
+    fetch(&app, &caller, &name, id, snapshot).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct IdAt {
+    #[param(value_type = String)]
+    id: DocId,
+    /// The newest if left out.
+    snapshot: Option<u64>,
+}
+
+/// Read a document with any id
+///
+/// Most clients can't put `.` or `..` in a path, escaped or not.
+#[utoipa::path(get, path = "/v1/collections/{name}/documents", params(("name" = String, Path), IdAt),
+    responses((status = 200, body = DocumentBody)))]
+pub async fn read_by_query(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Query(IdAt { id, snapshot }): Query<IdAt>,
+) -> Reply {
+    fetch(&app, &caller, &name, id, snapshot).await
+}
+
+/// A document outside the caller's filter is absent, in the same words as one that is.
+async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> Reply {
+    let (snapshot, document) = app.node.searcher.document(name, id.clone(), snapshot.map(Snapshot)).await?;
+    let document = document.filter(|document| caller.wall().is_none_or(|wall| wall.admits(document)));
     let absent = || format!("{name} has no document {:?} at snapshot {snapshot}", id.as_str());
     let document = document.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
-    Ok(sized(document.text.len(), || json(&DocumentBody::new(document, Vector::Numbers))).await)
+    Ok(at(
+        name.to_owned(),
+        snapshot,
+        sized(document.text.len(), || json(&DocumentBody::new(document, Vector::Numbers))).await,
+    ))
 }

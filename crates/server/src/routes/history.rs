@@ -1,5 +1,6 @@
 use std::time::SystemTime;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
@@ -15,6 +16,7 @@ use super::Shared;
 use super::collections::{check_name, described};
 use crate::body::joined;
 use crate::extract::{Path, Query};
+use crate::gate::Caller;
 use crate::reply::{Reply, json};
 
 /// A restore moves the whole cluster's numbers above the archive's, and they must stay exact in JSON.
@@ -75,8 +77,14 @@ pub async fn read(State(app): Shared, Path(name): Path<String>, Query(stretch): 
 /// Or resume one: the reply's `snapshot` says how far it got.
 #[utoipa::path(put, path = "/v1/collections/{name}/restore", params(("name" = String, Path)),
     request_body = BeginRestore, responses((status = 200, body = CollectionBody)))]
-pub async fn begin_restore(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+pub async fn begin_restore(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
     let (BeginRestore { seal, shards, replicas }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
     check_name(&name)?;
     if seal.collection != name {
         return Err(Error::invalid(format!(
@@ -95,12 +103,18 @@ pub async fn begin_restore(State(app): Shared, Path(name): Path<String>, body: B
 /// Those that are there already are skipped. The collection opens once it has the seal's hash chain.
 #[utoipa::path(post, path = "/v1/collections/{name}/restore", params(("name" = String, Path)),
     request_body = RestoreRequest, responses((status = 200, body = Done)))]
-pub async fn restore(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+pub async fn restore(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
     let read = |json: &[u8]| {
         let RestoreRequest { writes, chain } = parse(json)?;
         Ok((writes.into_iter().map(ArchivedWrite::into_parts).collect::<Result<_>>()?, chain.parse()?))
     };
     let ((writes, chain), _share) = app.write_bodies.allowing(MAX_RESTORE_BYTES).read(body, read).await?;
+    caller.confirm(&app).await?;
     app.node.replication.restore(&name, writes, chain).await?;
     Ok(json(&Done {}))
 }

@@ -7,6 +7,7 @@ mod custody;
 mod documents;
 mod health;
 mod history;
+mod keys;
 mod rerun;
 mod search;
 
@@ -17,12 +18,14 @@ use axum::routing::get;
 use axum::{Router, middleware};
 use tideline_api::{Bounds, ErrorBody, nearest};
 use tideline_model::{Error, ErrorCode};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::App;
+use crate::gate::guard;
 use crate::observe::observe;
 use crate::reply::{Refusal, json};
 
@@ -39,6 +42,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(collections::create, collections::describe, collections::remove))
         .routes(routes!(documents::write))
         .routes(routes!(documents::read))
+        .routes(routes!(documents::read_by_query))
         .routes(routes!(search::search))
         .routes(routes!(search::cancel))
         .routes(routes!(rerun::rerun))
@@ -49,6 +53,9 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(history::seal))
         .routes(routes!(history::read))
         .routes(routes!(history::begin_restore, history::restore))
+        .routes(routes!(keys::whoami))
+        .routes(routes!(keys::list))
+        .routes(routes!(keys::create, keys::revoke))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::replicas))
         .routes(routes!(cluster::drain, cluster::stop_draining))
@@ -59,10 +66,12 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(health::metrics))
         .split_for_parts();
     describe_errors(&mut description);
+    describe_keys(&mut description);
     let patterns: Arc<[String]> = description.paths.paths.keys().cloned().collect();
     let description = Arc::new(description);
     router
         .route("/openapi.json", get(move || async move { json(&description) }))
+        .route_layer(middleware::from_fn_with_state(app.clone(), guard))
         .merge(console::router())
         .method_not_allowed_fallback(|method, uri| async move { wrong_method(method, uri) })
         .fallback(move |uri| async move { unknown_route(uri, &patterns) })
@@ -80,6 +89,14 @@ fn describe_errors(description: &mut openapi::OpenApi) {
             operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
         }
     }
+}
+
+/// The empty requirement stands for a node that needs no key.
+fn describe_keys(description: &mut openapi::OpenApi) {
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("key", bearer);
+    description.security =
+        Some(vec![SecurityRequirement::new("key", [""; 0]), SecurityRequirement::default()]);
 }
 
 /// Not a 405: every status that a client can get belongs to one of the API's error codes.

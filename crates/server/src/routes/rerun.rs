@@ -1,24 +1,26 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, Receipt, RerunRequest, SearchResponse, SignerBody, SignerList, parse};
-use tideline_model::{Answer, Error, ErrorCode, Result, Search};
+use tideline_model::{Answer, Error, ErrorCode, Result, Role, Search};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
 
 use super::Shared;
 use super::search::json_bytes;
 use crate::body::sized;
-use crate::reply::{Reply, json};
+use crate::gate::Caller;
+use crate::reply::{Reply, at, json};
 
 /// Rerun a search
 ///
 /// The same hits, order and score bits as the receipt was issued for, or an error.
 #[utoipa::path(post, path = "/v1/rerun", request_body = RerunRequest,
     responses((status = 200, body = SearchResponse)))]
-pub async fn rerun(State(app): Shared, body: Body) -> Reply {
+pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, body: Body) -> Reply {
     let read = |json: &[u8]| {
         let request = parse::<RerunRequest>(json)?;
         Ok((request.receipt.check()?, request.receipt.search()?, request))
@@ -26,13 +28,25 @@ pub async fn rerun(State(app): Shared, body: Body) -> Reply {
     let ((signer, search, RerunRequest { receipt, timeout_ms }), _share) =
         app.other_bodies.read(body, read).await?;
     let ledger = app.node.log.fresh().await?;
+    caller.is_valid_in(&ledger)?;
+    caller.may(Role::Read, &receipt.collection, &ledger)?;
+    if caller.wall().is_some_and(|wall| !wall.binds(&search)) {
+        return Err(
+            Error::new(ErrorCode::Forbidden, "the receipt was not issued under this key's filter").into()
+        );
+    }
     if !ledger.honours(ledger.collection(&receipt.collection)?, &signer) {
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
     }
     let timeout = timeout_ms.map_or(Options::default().timeout, |ms| Duration::from_millis(ms.into()));
     let include = search.include;
     let answer = answer_again(&app.node, &receipt, search, Options { timeout, request_id: None }).await?;
-    Ok(sized(json_bytes(&answer), move || json(&SearchResponse::new(answer, receipt, include, false))).await)
+    let (name, snapshot, bytes) = (receipt.collection.clone(), receipt.snapshot, json_bytes(&answer));
+    Ok(at(
+        name,
+        snapshot,
+        sized(bytes, move || json(&SearchResponse::new(answer, receipt, include, false))).await,
+    ))
 }
 
 /// Whichever way the answer is found, it leaves only if it is the one in the receipt.

@@ -1,5 +1,6 @@
 use std::time::SystemTime;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, Receipt, SearchRequest, SearchResponse, parse};
@@ -9,7 +10,8 @@ use tideline_search::Options;
 use super::Shared;
 use crate::body::sized;
 use crate::extract::Path;
-use crate::reply::{Reply, json};
+use crate::gate::Caller;
+use crate::reply::{Reply, at, json};
 
 /// Search
 ///
@@ -17,29 +19,49 @@ use crate::reply::{Reply, json};
 /// stops the work on every shard.
 #[utoipa::path(post, path = "/v1/collections/{name}/search", params(("name" = String, Path)),
     request_body = SearchRequest, responses((status = 200, body = SearchResponse)))]
-pub async fn search(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+pub async fn search(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
     let asked_at = SystemTime::now();
-    let read =
-        |json: &[u8]| parse::<SearchRequest>(json).and_then(|it| Ok((it.essentials(), it.into_parts()?)));
+    let asker = caller.clone();
+    let read = move |json: &[u8]| {
+        let request = asker.wall().into_iter().fold(parse(json)?, SearchRequest::within);
+        Ok((request.essentials(), request.into_parts()?))
+    };
     let ((request, (search, asked)), _share) = app.other_bodies.read(body, read).await?;
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
-    let (include, options) = (search.include, Options { timeout, request_id: asked.request_id });
+    let request_id = asked.request_id.map(|id| caller.scoped(&id));
+    let (include, options) = (search.include, Options { timeout, request_id });
     let answer = app.node.searcher.search(&name, search, options).await?;
     let (key, bytes) = (app.node.notary.key().await?, json_bytes(&answer));
     let reply = move || {
-        let receipt = Receipt::new(&name, &request, &answer, asked_at).signed(&key);
-        json(&SearchResponse::new(answer, receipt, include, asked.profile))
+        let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
+        receipt.asked_by = caller.name().map(str::to_owned);
+        // They would tell whether any word at all occurs on the other side.
+        receipt.statistics.take_if(|_| caller.wall().is_some());
+        at(
+            name,
+            answer.snapshot,
+            json(&SearchResponse::new(answer, receipt.signed(&key), include, asked.profile)),
+        )
     };
     Ok(sized(bytes, reply).await)
 }
 
 /// Cancel a search
 ///
-/// It may be running on any node, and ends as `incomplete`.
+/// It may be running on any node, and ends as `incomplete`. Only the key that sent it can cancel it.
 #[utoipa::path(delete, path = "/v1/searches/{request_id}", params(("request_id" = String, Path)),
     responses((status = 200, body = Done)))]
-pub async fn cancel(State(app): Shared, Path(request_id): Path<String>) -> Reply {
-    if app.node.searcher.cancel(&request_id).await {
+pub async fn cancel(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(request_id): Path<String>,
+) -> Reply {
+    if app.node.searcher.cancel(&caller.scoped(&request_id)).await {
         return Ok(json(&Done {}));
     }
     let message = format!("no node that can be reached is running a search named {request_id:?}");

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
-use super::Via;
+use crate::via::Via;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -21,6 +21,15 @@ pub struct Drain {
 pub struct Remove {
     /// The node's name
     node: String,
+    #[command(flatten)]
+    via: Via,
+}
+
+#[derive(clap::Args)]
+pub struct ForceRecovery {
+    /// Say that you know: writes that only the lost logs held are gone for good
+    #[arg(long)]
+    accept_data_loss: bool,
     #[command(flatten)]
     via: Via,
 }
@@ -48,5 +57,21 @@ pub async fn drain(Drain { node, cancel, via }: Drain) -> Result<()> {
 pub async fn remove(Remove { node, via }: Remove) -> Result<()> {
     via.client()?.remove_node(&node).await?;
     println!("{node} is removed; stop its process");
+    Ok(())
+}
+
+pub async fn force_recovery(ForceRecovery { accept_data_loss, via }: ForceRecovery) -> Result<()> {
+    let client = via.client()?;
+    let status = client.cluster().await?;
+    let reason =
+        status.waiting_for.with_context(|| format!("{} is ready, and needs no force", status.node))?;
+    ensure!(
+        accept_data_loss,
+        "{} is waiting for {reason}. If the missing voters can come back, start them instead; if not, add --accept-data-loss",
+        status.node
+    );
+    client.force_recovery().await?;
+    println!("{} may go on without them. Do the same for each voter that is left", status.node);
+    println!("Then restart every other node that ran through the outage");
     Ok(())
 }

@@ -4,20 +4,21 @@ mod status;
 pub mod up;
 
 use anyhow::Result;
-use tideline_client::Client;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run node processes on this machine until SIGINT or SIGTERM
     Up(up::Arguments),
     /// Write the configurations and certificates for a list of hosts
-    Init(setup::Arguments),
+    Init(setup::Init),
     /// Write the configurations and certificates for more hosts
     Add(setup::Arguments),
     /// Move a node's replicas to other nodes, and wait until they have moved
     Drain(membership::Drain),
     /// Take a drained node out of the cluster for good
     Remove(membership::Remove),
+    /// Let a voter go on although too many others lost their logs. It may lose acknowledged writes
+    ForceRecovery(membership::ForceRecovery),
     /// Show nodes and shards
     Status(status::Arguments),
 }
@@ -29,19 +30,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Add(arguments) => setup::add(arguments),
         Command::Drain(arguments) => membership::drain(arguments).await,
         Command::Remove(arguments) => membership::remove(arguments).await,
+        Command::ForceRecovery(arguments) => membership::force_recovery(arguments).await,
         Command::Status(arguments) => status::run(arguments).await,
-    }
-}
-
-#[derive(clap::Args)]
-struct Via {
-    /// Any node of the cluster
-    #[arg(long, env = "TIDELINE_URL", default_value = "http://127.0.0.1:7700")]
-    url: String,
-}
-
-impl Via {
-    fn client(&self) -> Result<Client> {
-        Ok(Client::new(&self.url)?)
     }
 }

@@ -1,7 +1,7 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tideline_launcher::{ClusterFolder, Site};
+use tideline_launcher::{ClusterFolder, Security, Site};
 
 const DEFAULT_PORT: u16 = 7700;
 
@@ -15,8 +15,21 @@ pub struct Arguments {
     hosts: Vec<Site>,
 }
 
-pub fn init(Arguments { folder, hosts }: Arguments) -> Result<()> {
-    explain(&ClusterFolder::found(&folder, &hosts)?, 0);
+#[derive(clap::Args)]
+pub struct Init {
+    #[command(flatten)]
+    arguments: Arguments,
+    /// No API keys and no HTTPS: whoever reaches a node may do anything
+    #[arg(long)]
+    insecure: bool,
+}
+
+pub fn init(Init { arguments: Arguments { folder, hosts }, insecure }: Init) -> Result<()> {
+    let security = if insecure { Security::Insecure } else { Security::KeysAndTls };
+    explain(&ClusterFolder::found(&folder, &hosts, security)?, 0);
+    if !insecure {
+        explain_keys(&folder);
+    }
     Ok(())
 }
 
@@ -28,6 +41,12 @@ pub fn add(Arguments { folder, hosts }: Arguments) -> Result<()> {
     }
     explain(&folder, first);
     Ok(())
+}
+
+pub fn explain_keys(folder: &Path) {
+    let folder = folder.display();
+    println!("Requests need a key. For the one that may do anything:");
+    println!("  export TIDELINE_KEY=$(cat {folder}/root.key) TIDELINE_CA={folder}/authority.pem");
 }
 
 fn explain(folder: &ClusterFolder, first: usize) {

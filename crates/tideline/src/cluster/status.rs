@@ -1,7 +1,7 @@
 use anyhow::Result;
 use tideline_client::ClusterBody;
 
-use super::Via;
+use crate::via::Via;
 
 #[derive(clap::Args)]
 pub struct Arguments {

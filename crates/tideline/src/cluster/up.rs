@@ -2,8 +2,8 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
 
-use anyhow::Result;
-use tideline_launcher::LocalCluster;
+use anyhow::{Result, ensure};
+use tideline_launcher::{LocalCluster, Security};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::process::stop_signal;
@@ -16,17 +16,26 @@ pub struct Arguments {
     /// The folder for every node's configuration, log and data
     #[arg(long, env = "TIDELINE_DATA", default_value = "tideline-cluster")]
     data: PathBuf,
+    /// Found the cluster with API keys and HTTPS
+    #[arg(long)]
+    secure: bool,
 }
 
-pub async fn run(Arguments { nodes, data }: Arguments) -> Result<()> {
+pub async fn run(Arguments { nodes, data, secure }: Arguments) -> Result<()> {
+    let security = if secure { Security::KeysAndTls } else { Security::Loopback };
     let (mut stop, program) = (pin!(stop_signal()?), std::env::current_exe()?);
     let cluster = tokio::select! {
-        cluster = LocalCluster::start(&program, &data, nodes.get()) => cluster?,
+        cluster = LocalCluster::start_with(&program, &data, nodes.get(), security) => cluster?,
         () = &mut stop => return Ok(()),
     };
     println!("Tideline {}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
     for node in cluster.nodes() {
         println!("  {}  {}  pid {}", node.name, node.url, node.pid);
+    }
+    if cluster.nodes()[0].url.starts_with("https:") {
+        super::setup::explain_keys(&data);
+    } else {
+        ensure!(!secure, "the cluster in {} was founded without keys", data.display());
     }
     println!("Next: tideline cluster status --url {}", cluster.nodes()[0].url);
     supervise(cluster, stop).await

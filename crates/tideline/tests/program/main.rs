@@ -1,5 +1,6 @@
 //! The built program, seen from outside: real processes, sockets and disks.
 
+mod access;
 mod answers;
 mod bad_input;
 mod commands;

@@ -1,0 +1,70 @@
+//! API keys. A key never changes, except that it can be revoked, and its name is never used again.
+//! So a late duplicate can't revive one, and a name in the audit log means one grant for good.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Error, ErrorCode, Grant, Snapshot};
+
+use crate::{Ledger, Outcome};
+
+/// Every node holds them all. Revoked keys count, though only their names are kept.
+const MAX_KEYS: usize = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ApiKey {
+    pub name: String,
+    /// Of the secret, which is stored nowhere. It has 256 random bits, so no slow hash is needed.
+    pub hash: Digest,
+    pub grant: Grant,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct ApiKeys {
+    valid: BTreeMap<Digest, Arc<ApiKey>>,
+    /// The revoked too.
+    names: BTreeMap<Arc<str>, Digest>,
+}
+
+impl Ledger {
+    /// `None` for a revoked key as for an unknown one.
+    pub fn api_key(&self, hash: Digest) -> Option<&Arc<ApiKey>> {
+        self.api_keys.valid.get(&hash)
+    }
+
+    /// Those that are valid, in the order of their names.
+    pub fn api_keys(&self) -> impl Iterator<Item = &Arc<ApiKey>> {
+        self.api_keys.names.values().filter_map(|&hash| self.api_key(hash))
+    }
+
+    pub fn has_had_api_keys(&self) -> bool {
+        !self.api_keys.names.is_empty()
+    }
+
+    pub(crate) fn create_key(&mut self, at: Snapshot, key: &Arc<ApiKey>) -> Outcome {
+        let conflict = |message: String| Err(Error::new(ErrorCode::Conflict, message).into());
+        match self.api_keys.names.get(&*key.name) {
+            Some(&hash) if hash == key.hash => return Ok(self.position),
+            Some(_) => return conflict(format!("there is or was a key named {}", key.name)),
+            None if self.api_keys.names.len() >= MAX_KEYS => {
+                return conflict(format!("a cluster can make only {MAX_KEYS} keys"));
+            }
+            None => {}
+        }
+        let keys = Arc::make_mut(&mut self.api_keys);
+        keys.names.insert(key.name.as_str().into(), key.hash);
+        keys.valid.insert(key.hash, key.clone());
+        Ok(at)
+    }
+
+    pub(crate) fn revoke_key(&mut self, at: Snapshot, name: &str) -> Outcome {
+        let absent = || Error::new(ErrorCode::NotFound, format!("there is no key named {name}"));
+        let &hash = self.api_keys.names.get(name).ok_or_else(absent)?;
+        if self.api_key(hash).is_none() {
+            return Ok(self.position);
+        }
+        Arc::make_mut(&mut self.api_keys).valid.remove(&hash);
+        Ok(at)
+    }
+}

@@ -1,0 +1,101 @@
+//! What an API key may do. `docs/access.md` says it for users.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Document, Error, ErrorCode, Filter, Result, Schema, Search, Value};
+
+/// Each may do all that the ones before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Read,
+    Write,
+    Admin,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    pub role: Role,
+    /// `None` for all, those of the future too.
+    pub collections: Option<BTreeSet<String>>,
+    pub wall: Option<Wall>,
+}
+
+impl Grant {
+    pub const EVERYTHING: Self = Self { role: Role::Admin, collections: None, wall: None };
+
+    pub fn names(&self, collection: &str) -> bool {
+        self.collections.as_ref().is_none_or(|names| names.contains(collection))
+    }
+
+    /// Whether no document is hidden from it.
+    pub fn sees_everything(&self) -> bool {
+        self.collections.is_none() && self.wall.is_none()
+    }
+}
+
+/// A key's forced filter. It tests attributes only, so a document can be judged without an index.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Wall(Filter);
+
+impl Wall {
+    pub fn new(filter: Filter) -> Result<Self> {
+        if has_match(&filter) {
+            return Err(Error::invalid("filter: a key's filter may test attributes only, not `match`"));
+        }
+        Ok(Self(filter))
+    }
+
+    pub fn filter(&self) -> &Filter {
+        &self.0
+    }
+
+    /// Under `not`, an attribute that a collection lacks would let every document through.
+    pub fn check_against(&self, schema: &Schema) -> Result<()> {
+        schema.admit_filter(&self.0).map_err(|error| {
+            Error::new(ErrorCode::Forbidden, format!("this key's filter doesn't fit the collection: {error}"))
+        })
+    }
+
+    pub fn admits(&self, document: &Document) -> bool {
+        passes(&self.0, document)
+    }
+
+    /// Whether the search's filter is this one, or an `and` with this among its parts.
+    pub fn binds(&self, search: &Search) -> bool {
+        let is_bound = |filter: &Filter| {
+            *filter == self.0 || matches!(filter, Filter::And(parts) if parts.contains(&self.0))
+        };
+        search.filter.as_ref().is_some_and(is_bound)
+    }
+
+    /// The same for equal walls.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&postcard::to_stdvec(self).expect("plain data"))
+    }
+}
+
+fn has_match(filter: &Filter) -> bool {
+    match filter {
+        Filter::In { .. } | Filter::Range { .. } => false,
+        Filter::And(parts) | Filter::Or(parts) => parts.iter().any(has_match),
+        Filter::Not(part) => has_match(part),
+        Filter::Match(_) => true,
+    }
+}
+
+fn passes(filter: &Filter, document: &Document) -> bool {
+    let value_of = |attribute| document.attributes.get(attribute);
+    match filter {
+        Filter::In { attribute, values } => value_of(attribute).is_some_and(|value| values.contains(value)),
+        Filter::Range { attribute, min, max } => {
+            matches!(value_of(attribute), Some(Value::Integer(value)) if (min..=max).contains(&value))
+        }
+        Filter::And(parts) => parts.iter().all(|part| passes(part, document)),
+        Filter::Or(parts) => parts.iter().any(|part| passes(part, document)),
+        Filter::Not(part) => !passes(part, document),
+        Filter::Match(_) => unreachable!("a wall holds no match"),
+    }
+}

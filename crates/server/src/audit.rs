@@ -1,0 +1,164 @@
+//! The audit log: a line of JSON for each request that came with a valid key.
+//!
+//! Lines go to `audit-000001.jsonl`, `audit-000002.jsonl` and so on. Only the newest file is ever
+//! written, and none is deleted. A line is in the file before its request goes on, so it outlives
+//! the process, and is synced about a second later.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use serde::Serialize;
+use tideline_api::Secret;
+use tideline_model::Snapshot;
+use tokio::sync::{mpsc, oneshot};
+
+const FILE_BYTES: u64 = 64 << 20;
+const SYNC_AFTER: Duration = Duration::from_secs(1);
+/// Further requests wait for a place.
+const WAITING_LINES: usize = 1024;
+/// Room for the longest collection name and the longest id, escaped.
+const MAX_PATH_CHARS: usize = 1024;
+
+/// What is known of a request before it runs. It holds no part of the body.
+#[derive(Clone, Default, Serialize)]
+pub struct Entry {
+    pub key: Option<String>,
+    pub from: Option<SocketAddr>,
+    pub request: String,
+    pub method: String,
+    pub path: String,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Touched {
+    pub collection: String,
+    pub snapshot: Snapshot,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "stage", rename_all = "snake_case")]
+pub enum Stage {
+    Begun,
+    Ended {
+        status: u16,
+        #[serde(flatten)]
+        touched: Option<Touched>,
+    },
+}
+
+#[derive(Serialize)]
+struct Line {
+    time: String,
+    #[serde(flatten)]
+    entry: Entry,
+    #[serde(flatten)]
+    stage: Stage,
+}
+
+type Written = Result<(), io::ErrorKind>;
+
+pub struct Audit(mpsc::Sender<(Vec<u8>, oneshot::Sender<Written>)>);
+
+impl Audit {
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        let (sender, mut waiting) = mpsc::channel::<(Vec<u8>, oneshot::Sender<Written>)>(WAITING_LINES);
+        let (mut files, runtime) = (Files::new(folder, FILE_BYTES), tokio::runtime::Handle::current());
+        std::thread::Builder::new().name("audit".into()).spawn(move || {
+            let (_runtime, mut batch) = (runtime.enter(), Vec::new());
+            while waiting.blocking_recv_many(&mut batch, WAITING_LINES) > 0 {
+                let (lines, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+                let written = files.append(&lines.concat()).map_err(|fault| fault.kind());
+                senders.into_iter().for_each(|sender| _ = sender.send(written));
+            }
+        })?;
+        Ok(Self(sender))
+    }
+
+    pub async fn append(&self, entry: &Entry, stage: Stage) -> Written {
+        let time =
+            humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH)).to_string();
+        let path = Secret::redact(&entry.path).chars().take(MAX_PATH_CHARS).collect();
+        let line = Line { time, entry: Entry { path, ..entry.clone() }, stage };
+        let mut line = serde_json::to_vec(&line).expect("plain data");
+        line.push(b'\n');
+        let (sender, written) = oneshot::channel();
+        self.0.send((line, sender)).await.ok();
+        written.await.unwrap_or(Err(io::ErrorKind::BrokenPipe))
+    }
+}
+
+struct Files {
+    folder: PathBuf,
+    file_bytes: u64,
+    /// With the bytes that it holds. `None` after a failure, which may have left half a line.
+    newest: Option<(Arc<Open>, u64)>,
+}
+
+struct Open {
+    file: File,
+    sync_is_due: AtomicBool,
+}
+
+impl Files {
+    fn new(folder: &Path, file_bytes: u64) -> Self {
+        Self { folder: folder.to_owned(), file_bytes, newest: None }
+    }
+
+    fn append(&mut self, lines: &[u8]) -> io::Result<()> {
+        let (open, bytes) = match self.newest.take().filter(|&(_, bytes)| bytes < self.file_bytes) {
+            Some(newest) => newest,
+            None => (Arc::new(Open { file: self.empty_file()?, sync_is_due: false.into() }), 0),
+        };
+        (&open.file).write_all(lines)?;
+        if !open.sync_is_due.swap(true, Ordering::SeqCst) {
+            tokio::spawn(sync_soon(open.clone()));
+        }
+        self.newest = Some((open, bytes + lines.len() as u64));
+        Ok(())
+    }
+
+    /// The newest if it is empty, so that a full disk doesn't breed files, or else the next.
+    fn empty_file(&self) -> io::Result<File> {
+        let number_of = |entry: fs::DirEntry| {
+            entry.file_name().to_str()?.strip_prefix("audit-")?.strip_suffix(".jsonl")?.parse::<u64>().ok()
+        };
+        let newest = fs::read_dir(&self.folder)?.flatten().filter_map(number_of).max().unwrap_or(1);
+        let path = |number: u64| self.folder.join(format!("audit-{number:06}.jsonl"));
+        let is_used = fs::metadata(path(newest)).is_ok_and(|file| file.len() > 0);
+        let file = File::options().append(true).create(true).open(path(newest + u64::from(is_used)))?;
+        File::open(&self.folder)?.sync_all()?;
+        Ok(file)
+    }
+}
+
+/// Apart from the writer, so that no request waits for the disk.
+async fn sync_soon(open: Arc<Open>) {
+    tokio::time::sleep(SYNC_AFTER).await;
+    open.sync_is_due.store(false, Ordering::SeqCst);
+    if let Ok(Err(fault)) = tokio::task::spawn_blocking(move || open.file.sync_data()).await {
+        tracing::error!(%fault, "can't sync the audit log");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_file_and_a_restart_each_begin_a_new_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut files = Files::new(folder.path(), 4);
+        for line in ["a\n", "b\n", "c\n"] {
+            files.append(line.as_bytes()).unwrap();
+        }
+        Files::new(folder.path(), 4).append(b"d\n").unwrap();
+        let read = |number| fs::read_to_string(folder.path().join(format!("audit-00000{number}.jsonl")));
+        assert_eq!([1, 2, 3].map(|number| read(number).unwrap()), ["a\nb\n", "c\n", "d\n"]);
+    }
+}

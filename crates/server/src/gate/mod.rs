@@ -1,0 +1,139 @@
+//! The gate before every route: who is asking, whether they may, and the record that they did.
+//!
+//! A revoked key must fail on every node at once, so it is checked against a fresh ledger. A search
+//! takes one of those for its snapshot anyway. So it alone is let in on the word of the local
+//! ledger, and checked again on its way out, when that ledger is as new as the search's own read.
+
+mod caller;
+mod needs;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::RequestExt;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::http::Method;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use tideline_model::{Error, ErrorCode, Result};
+
+pub use caller::Caller;
+use needs::{Need, SEARCH, need_of};
+
+use crate::App;
+use crate::audit::{Entry, Stage};
+use crate::body::discard;
+use crate::observe::RequestId;
+use crate::reply::Refusal;
+
+/// One request by someone who is known.
+struct Visit<'a> {
+    app: &'a App,
+    caller: Caller,
+    need: Need,
+    /// Empty if the path names none.
+    collection: String,
+    is_search: bool,
+    may_change: bool,
+    entry: Entry,
+}
+
+pub async fn guard(
+    State(app): State<Arc<App>>,
+    route: MatchedPath,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
+    let (need, is_search) = (need_of(method.as_str(), route.as_str()), route.as_str() == SEARCH);
+    let may_change = method != Method::GET && !is_search;
+    if need == Need::Nothing {
+        return next.run(request).await;
+    }
+    let caller = match Caller::identify(&app, request.headers()).await {
+        Ok(caller) => caller,
+        Err(error) => return refuse(request, error).await,
+    };
+    let (collection, entry) = (collection_in(&mut request).await, entry_for(&request, &caller));
+    request.extensions_mut().insert(caller.clone());
+    let visit = Visit { app: &app, caller, need, collection, is_search, may_change, entry };
+    let response = match visit.enter().await {
+        Ok(()) => visit.leave(next.run(request).await),
+        Err(error) => refuse(request, error).await,
+    };
+    visit.record_end(response).await
+}
+
+impl Visit<'_> {
+    async fn enter(&self) -> Result<()> {
+        if !self.is_search {
+            self.caller.confirm(self.app).await?;
+        }
+        self.caller.meets(self.need, &self.collection, &self.app.node.log.ledger())?;
+        // Recorded first, so that neither a crash nor a hang-up leaves a change with no trace.
+        if self.may_change { self.record(Stage::Begun).await } else { Ok(()) }
+    }
+
+    fn leave(&self, response: Response) -> Response {
+        if !self.is_search {
+            return response;
+        }
+        let ledger = self.app.node.log.ledger();
+        match self
+            .caller
+            .is_valid_in(&ledger)
+            .and_then(|()| self.caller.meets(self.need, &self.collection, &ledger))
+        {
+            Ok(()) => response,
+            Err(error) => Refusal::from(error).into_response(),
+        }
+    }
+
+    async fn record_end(&self, response: Response) -> Response {
+        let (status, touched) = (response.status(), response.extensions().get().cloned());
+        match self.record(Stage::Ended { status: status.as_u16(), touched }).await {
+            // Nothing is shown that was not recorded. A change has its first line, and can't be undone.
+            Err(error) if status.is_success() && !self.may_change => Refusal::from(error).into_response(),
+            _ => response,
+        }
+    }
+
+    /// A full disk must not hide the cluster's state, nor lock out the one who can mend it.
+    async fn record(&self, stage: Stage) -> Result<()> {
+        let Some(audit) = self.app.audit.as_ref().filter(|_| self.need != Need::Overview) else {
+            return Ok(());
+        };
+        match (audit.append(&self.entry, stage).await, &self.caller) {
+            (Ok(()), _) => Ok(()),
+            (Err(_), Caller::Root) => {
+                tracing::warn!("the root key was used, and the audit log could not record it");
+                Ok(())
+            }
+            (Err(fault), _) => {
+                Err(Error::new(ErrorCode::DiskFull, format!("this node can't write its audit log: {fault}")))
+            }
+        }
+    }
+}
+
+/// Decoded as the handler will decode it.
+async fn collection_in(request: &mut Request) -> String {
+    let Ok(parameters) = request.extract_parts::<RawPathParams>().await else { return String::new() };
+    parameters.iter().find(|&(key, _)| key == "name").map(|(_, name)| name.to_owned()).unwrap_or_default()
+}
+
+fn entry_for(request: &Request, caller: &Caller) -> Entry {
+    let (uri, extensions) = (request.uri(), request.extensions());
+    Entry {
+        key: caller.name().map(str::to_owned),
+        from: extensions.get::<SocketAddr>().copied(),
+        request: extensions.get::<RequestId>().map(|id| id.0.clone()).unwrap_or_default(),
+        method: request.method().to_string(),
+        path: uri.path_and_query().map_or(uri.path(), |whole| whole.as_str()).to_owned(),
+    }
+}
+
+async fn refuse(request: Request, error: Error) -> Response {
+    discard(&mut request.into_body().into_data_stream()).await;
+    Refusal::from(error).into_response()
+}

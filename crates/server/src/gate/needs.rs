@@ -1,0 +1,41 @@
+//! What each route asks of a key.
+
+use tideline_model::Role;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Need {
+    Nothing,
+    /// The handler shows or touches only what is the caller's own.
+    AnyKey,
+    /// It tells of every collection, or of the work done for every key.
+    Overview,
+    /// This role, in the collection that the path names.
+    Collection(Role),
+    /// An admin of all collections.
+    ClusterAdmin,
+}
+
+/// The one route that reads the log itself before it does anything, and changes nothing.
+pub const SEARCH: &str = "/v1/collections/{name}/search";
+
+/// A route that is not listed is for the cluster's admins, so forgetting one opens nothing.
+pub fn need_of(method: &str, route: &str) -> Need {
+    match (method, route) {
+        ("GET", "/livez" | "/readyz" | "/openapi.json") => Need::Nothing,
+        ("GET", "/v1/whoami" | "/v1/collections") | ("DELETE", "/v1/searches/{request_id}") => Need::AnyKey,
+        ("GET", "/v1/signers") | ("POST", "/v1/rerun") => Need::AnyKey,
+        ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/metrics") => Need::Overview,
+        ("POST", SEARCH)
+        | ("GET", "/v1/collections/{name}")
+        | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {
+            Need::Collection(Role::Read)
+        }
+        ("POST", "/v1/collections/{name}/write") => Need::Collection(Role::Write),
+        ("PUT" | "DELETE", "/v1/collections/{name}" | "/v1/collections/{name}/holds/{label}")
+        | ("POST", "/v1/collections/{name}/purge")
+        | ("GET", "/v1/collections/{name}/seal" | "/v1/collections/{name}/history") => {
+            Need::Collection(Role::Admin)
+        }
+        _ => Need::ClusterAdmin,
+    }
+}

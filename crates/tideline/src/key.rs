@@ -1,0 +1,58 @@
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tideline_api::{KeySettings, parse};
+use tideline_launcher::write_new_secret;
+
+use crate::via::Via;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a key and print its secret, which is shown this once
+    Create(Create),
+    /// Print each key that is not revoked, as a line of JSON
+    List(Via),
+    /// Make a key fail on every node, for good
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Write a secret to a new file and print its hash, for --root-key-hash or --monitor-key-hash
+    Root { file: PathBuf },
+}
+
+#[derive(clap::Args)]
+pub struct Create {
+    /// Who it is for. The audit log and receipts show this, and it can't be used again
+    name: String,
+    #[arg(long, value_parser = ["read", "write", "admin"])]
+    role: String,
+    /// With commas between [default: all, those of the future too]
+    #[arg(long, value_delimiter = ',')]
+    collections: Option<Vec<String>>,
+    /// The only documents that it may see or change, such as '{"in": {"matter": ["m1", "m2"]}}'
+    #[arg(long)]
+    filter: Option<String>,
+    #[command(flatten)]
+    via: Via,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create(Create { name, role, collections, filter, via }) => {
+            let settings = json!({"role": role, "collections": collections}).to_string();
+            let filter = filter.map(|filter| parse(filter.as_bytes())).transpose().context("--filter")?;
+            let settings = KeySettings { filter, ..parse(settings.as_bytes())? };
+            println!("{}", via.client()?.create_key(&name, &settings).await?.expose());
+        }
+        Command::List(via) => via.client()?.keys().await?.iter().for_each(|key| println!("{}", json!(key))),
+        Command::Revoke { name, via } => {
+            via.client()?.revoke_key(&name).await?;
+            println!("{name} is revoked");
+        }
+        Command::Root { file } => println!("{}", write_new_secret(&file)?.hash()),
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! Keys, walls, the audit log and TLS, on clusters that were founded with them.
+
+mod audit;
+mod commands;
+mod peers;
+mod revocation;
+mod table;
+mod wall;
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tideline_launcher::{LocalCluster, Security};
+
+use crate::support::{PROGRAM, Raw, eventually};
+
+/// Its collections `cases` and `other` each hold `a` in matter m1 and `b` in matter m2.
+struct Guarded {
+    cluster: LocalCluster,
+    folder: TempDir,
+    http: reqwest::Client,
+    root: String,
+    monitor: String,
+}
+
+impl Guarded {
+    async fn start(nodes: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let cluster =
+            LocalCluster::start_with(Path::new(PROGRAM), folder.path(), nodes, Security::KeysAndTls);
+        let cluster = cluster.await.unwrap();
+        let read = |name| fs::read_to_string(folder.path().join(name)).unwrap().trim().to_owned();
+        let authority = reqwest::Certificate::from_pem(read("authority.pem").as_bytes()).unwrap();
+        let http = reqwest::Client::builder().no_proxy().add_root_certificate(authority).build().unwrap();
+        let guarded = Self { root: read("root.key"), monitor: read("monitor.key"), cluster, folder, http };
+        for name in ["cases", "other"] {
+            let (root, path) = (&guarded.root, format!("/v1/collections/{name}"));
+            guarded.ok(root, &format!("PUT {path}"), json!({"attributes": {"matter": "keyword"}})).await;
+            let write = json!({"upsert": [document("a", "m1"), document("b", "m2")]});
+            guarded.ok(root, &format!("POST {path}/write"), write).await;
+        }
+        guarded
+    }
+
+    /// `request` is a method and a path. An empty `key` sends none.
+    async fn send_to(&self, node: usize, key: &str, request: &str, body: &Value) -> Raw {
+        let (method, path) = request.split_once(' ').unwrap();
+        let url = format!("{}{path}", self.cluster.nodes()[node].url);
+        let request = self.http.request(method.parse().unwrap(), url).json(body);
+        let request = if key.is_empty() { request } else { request.bearer_auth(key) };
+        let response = request.send().await.unwrap();
+        let (status, headers) = (response.status().as_u16(), response.headers().clone());
+        Raw { status, headers, body: response.json().await.unwrap_or_default() }
+    }
+
+    /// To the first node, until the answer is not one of bad luck.
+    async fn send(&self, key: &str, request: &str, body: Value) -> Raw {
+        let settled = || async {
+            Some(self.send_to(0, key, request, &body).await)
+                .filter(|raw| raw.body["error"]["retryable"] != true)
+        };
+        eventually(request, settled).await
+    }
+
+    async fn ok(&self, key: &str, request: &str, body: Value) -> Value {
+        let Raw { status, body, .. } = self.send(key, request, body).await;
+        assert_eq!(status, 200, "{request}: {body}");
+        body
+    }
+
+    async fn key(&self, name: &str, settings: Value) -> String {
+        let made = self.ok(&self.root, &format!("PUT /v1/keys/{name}"), settings).await;
+        made["secret"].as_str().unwrap().to_owned()
+    }
+
+    /// A key named after the one matter that it may read and write.
+    async fn key_for(&self, matter: &str) -> String {
+        self.key(matter, json!({"role": "write", "filter": {"eq": {"matter": matter}}})).await
+    }
+}
+
+const SEARCH: &str = "POST /v1/collections/cases/search";
+const WRITE: &str = "POST /v1/collections/cases/write";
+
+fn document(id: &str, matter: &str) -> Value {
+    json!({"id": id, "text": format!("privileged memo on {matter}"), "attributes": {"matter": matter}})
+}

@@ -1,0 +1,139 @@
+//! Every route against every kind of key.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+
+use super::Guarded;
+
+/// The table's columns. The `cases` keys are for that collection alone, and the `m1` keys for that
+/// matter alone.
+const KEYS: [&str; 15] = [
+    "none",
+    "unknown",
+    "revoked",
+    "monitor",
+    "root",
+    "read",
+    "write",
+    "admin",
+    "read-cases",
+    "write-cases",
+    "admin-cases",
+    "read-m1",
+    "write-m1",
+    "admin-other",
+    "read-unfit",
+];
+
+/// For each key: `y` is let in, `1` gets 401 and `3` gets 403. `{name}` is `cases`.
+#[rustfmt::skip]
+const TABLE: &[(&str, &str)] = &[
+    // Invalid, configured, all collections, cases, m1, other, and a filter that doesn't fit.
+    ("yyy yy yyy yyy yy y y", "GET /livez"),
+    ("yyy yy yyy yyy yy y y", "GET /readyz"),
+    ("111 yy yyy 333 33 3 3", "GET /metrics"),
+    ("111 yy yyy 333 33 3 3", "GET /v1/cluster"),
+    ("111 yy yyy 333 33 3 3", "GET /v1/cluster/replicas"),
+    ("111 3y 33y 333 33 3 3", "PUT /v1/cluster/nodes/{node}/drain"),
+    ("111 3y 33y 333 33 3 3", "DELETE /v1/cluster/nodes/{node}/drain"),
+    ("111 3y 33y 333 33 3 3", "DELETE /v1/cluster/nodes/{node}"),
+    ("111 3y 33y 333 33 3 3", "POST /v1/cluster/force-recovery"),
+    ("111 yy yyy yyy yy y y", "GET /v1/whoami"),
+    ("111 3y 33y 333 33 3 3", "GET /v1/keys"),
+    ("111 3y 33y 333 33 3 3", "PUT /v1/keys/{key}"),
+    ("111 3y 33y 333 33 3 3", "DELETE /v1/keys/{key}"),
+    ("111 yy yyy yyy yy y y", "GET /v1/collections"),
+    ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}"),
+    ("111 3y 33y 33y 33 3 3", "PUT /v1/collections/{name}"),
+    ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents"),
+    ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents/{id}"),
+    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/search"),
+    ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/write"),
+    ("111 yy yyy yyy yy y y", "DELETE /v1/searches/{request_id}"),
+    // Whose receipts a key may rerun is tested in `wall`.
+    ("111 yy yyy yyy yy y y", "POST /v1/rerun"),
+    ("111 yy yyy yyy yy y y", "GET /v1/signers"),
+    ("111 3y 33y 333 33 3 3", "POST /v1/signers/rotate"),
+    ("111 3y 33y 33y 33 3 3", "POST /v1/collections/{name}/purge"),
+    ("111 3y 33y 33y 33 3 3", "PUT /v1/collections/{name}/holds/{label}"),
+    ("111 3y 33y 33y 33 3 3", "DELETE /v1/collections/{name}/holds/{label}"),
+    ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/seal"),
+    ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/history"),
+    ("111 3y 33y 333 33 3 3", "PUT /v1/collections/{name}/restore"),
+    ("111 3y 33y 333 33 3 3", "POST /v1/collections/{name}/restore"),
+    // Last, since the others need the collection.
+    ("111 3y 33y 33y 33 3 3", "DELETE /v1/collections/{name}"),
+];
+
+async fn secret_of(guarded: &Guarded, key: &str) -> String {
+    let (role, scope) = key.split_once('-').unwrap_or((key, ""));
+    let settings = match (role, scope) {
+        ("none", _) => return String::new(),
+        ("unknown", _) => return tideline_client::Secret::generate().expose().to_owned(),
+        ("monitor", _) => return guarded.monitor.clone(),
+        ("root", _) => return guarded.root.clone(),
+        ("revoked", _) => json!({"role": "admin"}),
+        (_, "") => json!({"role": role}),
+        (_, "m1") => json!({"role": role, "filter": {"eq": {"matter": "m1"}}}),
+        (_, "unfit") => json!({"role": role, "filter": {"not": {"eq": {"mater": "m2"}}}}),
+        (_, collection) => json!({"role": role, "collections": [collection]}),
+    };
+    guarded.key(key, settings).await
+}
+
+fn routes_in(description: &Value) -> BTreeSet<String> {
+    let paths = description["paths"].as_object().unwrap().iter();
+    let routes = paths.flat_map(|(path, methods)| {
+        methods.as_object().unwrap().keys().map(move |method| format!("{} {path}", method.to_uppercase()))
+    });
+    routes.collect()
+}
+
+#[tokio::test]
+async fn every_route_answers_every_kind_of_key_as_the_table_says() {
+    let guarded = Guarded::start(3).await;
+    let routes = routes_in(&guarded.ok("", "GET /openapi.json", json!({})).await);
+    let rows: BTreeSet<String> = TABLE.iter().map(|(_, route)| route.to_string()).collect();
+    assert_eq!(routes.symmetric_difference(&rows).collect::<Vec<_>>(), [""; 0], "each route needs a row");
+
+    let mut secrets = Vec::new();
+    for key in KEYS {
+        secrets.push(secret_of(&guarded, key).await);
+    }
+    guarded.ok(&guarded.root, "DELETE /v1/keys/revoked", json!({})).await;
+
+    for (expected, route) in TABLE {
+        let request = route.replace("{name}", "cases").replace("{id}", "a").replace(['{', '}'], "");
+        let mut found = String::new();
+        for secret in &secrets {
+            found.push(match guarded.send(secret, &request, json!({})).await.status {
+                401 => '1',
+                403 => '3',
+                _ => 'y',
+            });
+        }
+        assert_eq!(found, expected.replace(' ', ""), "{route}");
+    }
+}
+
+#[tokio::test]
+async fn another_spelling_of_a_route_is_no_way_round() {
+    let guarded = Guarded::start(1).await;
+    let key = guarded.key("k", json!({"role": "admin", "collections": ["cases"]})).await;
+    for request in [
+        "HEAD /v1/collections/other",
+        "GET /v1/collections/%6fther",
+        "GET /v1/collections/cases%2F..%2Fother",
+        "GET /v1/collections/%ff",
+    ] {
+        assert_eq!(guarded.send(&key, request, json!({})).await.status, 403, "{request}");
+    }
+    let beyond = |name| guarded.send(&key, name, json!({}));
+    assert_eq!(
+        beyond("GET /v1/collections/other").await.body,
+        beyond("GET /v1/collections/absent").await.body
+    );
+    let listed = guarded.ok(&key, "GET /v1/collections", json!({})).await;
+    assert_eq!(listed["collections"].as_array().unwrap().len(), 1);
+}
