@@ -1,0 +1,145 @@
+//! A small honest record passes, and each lie planted in it is caught under its own name.
+
+use serde_json::{Value, json};
+use tideline_chaos::Breach::{self, *};
+use tideline_chaos::record::{Entry, Exchange, Reply, Writer};
+
+/// Each step's name, request, status and reply. A document's vector is its score.
+fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
+    let upserts = |key, documents: &[(&str, f32)]| {
+        let upsert = Vec::from_iter(documents.iter().map(|(id, x)| json!({"id": id, "vector": [x]})));
+        json!({"write": {"collection": "c", "body": {"upsert": upsert, "idempotency_key": key}}})
+    };
+    let (first, second) = (upserts("first", &[("a", 1.0)]), upserts("second", &[("b", 2.0), ("c", 3.0)]));
+    let search = |body| json!({"search": {"collection": "c", "body": body}});
+    let fetch = json!({"fetch": {"collection": "c", "id": "a"}});
+    let create = json!({"create": {"collection": "c", "settings": {"dimensions": 1, "metric": "dot"}}});
+    let all = [("c", 3.0), ("b", 2.0), ("a", 1.0)];
+    let listed = ["a", "b", "c", "d"].map(|id| (id, 0.0));
+    vec![
+        ("create", create, 200, json!({})),
+        ("first", first.clone(), 200, json!({"snapshot": 5})),
+        ("fetch", fetch, 200, json!({"id": "a", "vector": [1.0]})),
+        ("refused", upserts("refused", &[("x", 9.0)]), 503, error("no_quorum")),
+        ("in doubt", second.clone(), 503, error("outcome_unknown")),
+        ("search", search(json!({"vector": [1], "request_id": "r"})), 200, answer(7, &all)),
+        ("cancel", json!({"cancel": {"request_id": "r"}}), 404, error("not_found")),
+        ("old", search(json!({"vector": [1], "snapshot": 5})), 200, answer(5, &all[2..])),
+        ("hasty", search(json!({"timeout_ms": 1})), 504, error("incomplete")),
+        ("ready", json!("ready"), 200, json!({})),
+        ("settled", second, 200, json!({"snapshot": 7})),
+        ("repeated", first, 200, json!({"snapshot": 5})),
+        ("last", upserts("last", &[("d", 0.0)]), 200, json!({"snapshot": 9})),
+        ("audit", search(json!({"k": 100_000})), 200, answer(9, &listed)),
+    ]
+}
+
+fn answer(snapshot: u64, hits: &[(&str, f32)]) -> Value {
+    let hit = |&(id, score): &(&str, f32)| {
+        let bits = format!("{:08x}", score.to_bits());
+        json!({"id": id, "score": f64::from(score), "score_bits": bits})
+    };
+    json!({"snapshot": snapshot, "hits": Vec::from_iter(hits.iter().map(hit))})
+}
+
+fn error(code: &str) -> Value {
+    let retryable = !["not_found", "corrupt_data"].contains(&code);
+    json!({"error": {"code": code, "message": "why", "retryable": retryable}})
+}
+
+/// What the checker finds once the step `tampered` has got this reply instead.
+fn breaches(tampered: &str, status: u16, body: Value) -> Vec<Breach> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut record = Writer::create(file.path()).unwrap();
+    record.append(&Entry::Began { urls: vec!["http://one".into()], collections: vec!["c".into()] }).unwrap();
+    for (sent_us, (step, request, honest_status, honest_body)) in (0..).step_by(2).zip(honest_story()) {
+        if step == "ready" {
+            record.append(&Entry::Healed { at_us: sent_us }).unwrap();
+        }
+        let (status, body) = if step == tampered { (status, &body) } else { (honest_status, &honest_body) };
+        let reply = Reply::Answered { status, has_retry_after: status > 500, body: body.to_string() };
+        let request = serde_json::from_value(request).unwrap();
+        let exchange = Exchange { node: 0, sent_us, ended_us: sent_us + 1, request, deserves: None, reply };
+        record.append(&Entry::Exchange(Box::new(exchange))).unwrap();
+    }
+    record.finish().unwrap();
+    tideline_chaos::check(file.path()).unwrap().breaches.into_keys().collect()
+}
+
+#[test]
+fn the_honest_record_passes() {
+    assert_eq!(breaches("no step", 200, json!({})), []);
+}
+
+#[test]
+fn a_write_in_doubt_may_be_seen_or_not() {
+    assert_eq!(breaches("search", 200, answer(5, &[("a", 1.0)])), []);
+}
+
+#[test]
+fn a_lost_write() {
+    let without_a = ["b", "c", "d"].map(|id| (id, 0.0));
+    assert_eq!(breaches("audit", 200, answer(9, &without_a)), [LostWrite]);
+}
+
+#[test]
+fn a_stale_read() {
+    assert_eq!(breaches("search", 200, answer(4, &[])), [StaleRead]);
+    assert_eq!(breaches("fetch", 404, error("not_found")), [StaleRead]);
+}
+
+#[test]
+fn a_short_result() {
+    assert_eq!(breaches("search", 200, answer(7, &[("c", 3.0), ("b", 2.0)])), [ShortAnswer]);
+}
+
+#[test]
+fn a_wrong_bit() {
+    let wrong = 1f32.next_up();
+    assert_eq!(breaches("search", 200, answer(7, &[("c", 3.0), ("b", 2.0), ("a", wrong)])), [WrongAnswer]);
+    assert_eq!(breaches("old", 200, answer(5, &[("a", wrong)])), [WrongAnswer]);
+    assert_eq!(breaches("fetch", 200, json!({"id": "a", "vector": [wrong]})), [WrongAnswer]);
+}
+
+#[test]
+fn half_a_write() {
+    assert_eq!(breaches("search", 200, answer(5, &[("b", 2.0), ("a", 1.0)])), [WrongAnswer]);
+}
+
+#[test]
+fn a_refused_write_that_took_effect() {
+    let with_x = ["a", "b", "c", "d", "x"].map(|id| (id, 0.0));
+    assert_eq!(breaches("audit", 200, answer(9, &with_x)), [WrongAnswer]);
+}
+
+#[test]
+fn a_number_that_falls() {
+    assert!(breaches("last", 200, json!({"snapshot": 6})).contains(&WrongNumber));
+}
+
+#[test]
+fn a_key_with_two_numbers() {
+    assert_eq!(breaches("repeated", 200, json!({"snapshot": 8})), [RepeatedWrite]);
+}
+
+#[test]
+fn an_answer_to_a_cancelled_search() {
+    assert_eq!(breaches("cancel", 200, json!({})), [IgnoredCancel]);
+}
+
+#[test]
+fn bad_refusals() {
+    let mut with_hits = error("incomplete");
+    with_hits["hits"] = json!([]);
+    assert_eq!(breaches("hasty", 504, with_hits), [BadRefusal]);
+    assert_eq!(breaches("hasty", 503, error("incomplete")), [BadRefusal]);
+    assert_eq!(breaches("hasty", 500, error("corrupt_data")), [BadRefusal]);
+}
+
+#[test]
+fn a_cluster_that_stays_down() {
+    for step in ["ready", "audit"] {
+        assert_eq!(breaches(step, 503, error("no_quorum")), [NoRecovery]);
+    }
+    assert!(breaches("settled", 503, error("no_quorum")).contains(&NoRecovery));
+}

@@ -1,0 +1,23 @@
+//! Short runs of `tideline chaos` on real processes.
+
+use std::process::Command;
+
+fn survives(nodes: &str, seed: &str, small_thresholds: bool) {
+    let output = Command::new(env!("CARGO_BIN_EXE_tideline"))
+        .args(["chaos", "run", "--nodes", nodes, "--seed", seed, "--seconds", "20", "--rate", "60"])
+        .env("TIDELINE_SMALL_THRESHOLDS", small_thresholds.to_string())
+        .output()
+        .unwrap();
+    let said = [output.stdout, output.stderr].concat();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&said));
+}
+
+#[test]
+fn three_nodes_keep_the_promises() {
+    survives("3", "1", false);
+}
+
+#[test]
+fn five_nodes_that_compact_and_merge_all_the_time_keep_the_promises() {
+    survives("5", "2", true);
+}
