@@ -25,3 +25,6 @@ Every bug that a test, the simulation or a model found, and how.
   no snapshot: see [the search protocol](search-protocol.md).
 - **Damage could change an answer about an old snapshot** (reading our own list of gaps). A segment with
   nothing live was checked and then read through its map: see [checksums](checksums.md).
+- **A cancelled search was answered** (`tideline chaos`, 5 times in seeds 8 and 9). A cancellation that came
+  during the search's last step was acknowledged, and the search returned its whole answer anyway. The
+  coordinator now leaves the table of running searches first, and only then looks whether it was cancelled.

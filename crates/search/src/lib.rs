@@ -198,7 +198,7 @@ impl Searcher {
         let cause = tokio::select! {
             biased;
             () = ticket.cancelled() => "was cancelled",
-            result = work => return result,
+            result = work => if ticket.end() { "was cancelled" } else { return result },
             () = tokio::time::sleep(options.timeout) => "ran past its deadline",
         };
         Err(incomplete(cause, trace.abandoned()))

@@ -77,6 +77,14 @@ impl Ticket<'_> {
     pub async fn cancelled(&self) {
         self.token.cancelled().await;
     }
+
+    /// Gives up the place, and says whether the request was cancelled. It looks only once the place is
+    /// gone, so it knows of every cancellation that was told "found".
+    pub fn end(self) -> bool {
+        let token = self.token.clone();
+        drop(self);
+        token.is_cancelled()
+    }
 }
 
 impl Drop for Ticket<'_> {
