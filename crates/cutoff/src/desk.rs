@@ -11,14 +11,15 @@ use crate::{Ask, AttemptId, Order, Reply};
 /// coordinator that died, or whose `Cancel` was lost or overtook its `Ask`.
 const LEASE_TICKS: u32 = 3 * RENEWAL_TICKS;
 
-/// One shard's work in one attempt. Dropping it must stop the work.
+/// The work of one attempt. Dropping it must stop the work.
 pub trait Job {
     fn advise(&mut self, cutoff: &RankKey);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Lease<J> {
-    jobs: BTreeMap<ShardId, J>,
+    job: J,
+    shards: Vec<ShardId>,
     quiet_ticks: u32,
 }
 
@@ -35,31 +36,30 @@ impl<J: Job> Desk<J> {
         Self { leases: BTreeMap::new(), max_attempts }
     }
 
-    /// Carries out an order and returns the replies. `start` begins the jobs of a new request.
+    /// Carries out an order and returns the replies. `start` begins the job of a new request.
     pub fn obey(
         &mut self,
         from: NodeId,
         attempt: AttemptId,
         order: Order,
-        start: impl FnOnce(Ask) -> BTreeMap<ShardId, J>,
+        start: impl FnOnce(Ask) -> Option<J>,
     ) -> Vec<Reply> {
         let is_full = self.leases.len() >= self.max_attempts;
-        let lease = self.leases.get_mut(&(from, attempt));
-        let jobs = lease.map(|lease| {
-            lease.quiet_ticks = 0;
-            &mut lease.jobs
-        });
-        match (order, jobs) {
+        let mut lease = self.leases.get_mut(&(from, attempt));
+        lease.iter_mut().for_each(|lease| lease.quiet_ticks = 0);
+        match (order, lease) {
             (Order::Ask(ask), None) if is_full => {
                 let error = Error::new(ErrorCode::Overloaded, "too many searches are running on the node");
                 return ask.parts.iter().map(|part| Reply::Refused(part.shard, error.clone())).collect();
             }
             (Order::Ask(ask), None) => {
-                self.leases.insert((from, attempt), Lease { jobs: start(ask), quiet_ticks: 0 });
+                let shards = ask.parts.iter().map(|part| part.shard).collect();
+                self.leases
+                    .extend(start(ask).map(|job| ((from, attempt), Lease { job, shards, quiet_ticks: 0 })));
             }
-            (Order::Cutoff(cutoff), Some(jobs)) => jobs.values_mut().for_each(|job| job.advise(&cutoff)),
-            (Order::Probe, jobs) => {
-                return vec![Reply::Running(jobs.iter().flat_map(|jobs| jobs.keys().copied()).collect())];
+            (Order::Cutoff(cutoff), Some(lease)) => lease.job.advise(&cutoff),
+            (Order::Probe, lease) => {
+                return vec![Reply::Running(lease.map(|it| it.shards.clone()).unwrap_or_default())];
             }
             (Order::Cancel, _) => drop(self.leases.remove(&(from, attempt))),
             (Order::Ask(_), Some(_)) | (Order::Cutoff(_), None) => {}
@@ -67,13 +67,9 @@ impl<J: Job> Desk<J> {
         Vec::new()
     }
 
-    /// Call after the shard's last frame was sent, or a probe could report it lost.
-    pub fn finish(&mut self, from: NodeId, attempt: AttemptId, shard: ShardId) {
-        let Some(lease) = self.leases.get_mut(&(from, attempt)) else { return };
-        lease.jobs.remove(&shard);
-        if lease.jobs.is_empty() {
-            self.leases.remove(&(from, attempt));
-        }
+    /// Call after the attempt's last frame was sent, or a probe could report it lost.
+    pub fn finish(&mut self, from: NodeId, attempt: AttemptId) {
+        self.leases.remove(&(from, attempt));
     }
 
     pub fn tick(&mut self) {
@@ -89,6 +85,6 @@ impl<J: Job> Desk<J> {
 
     /// For a driver that runs the jobs itself, step by step.
     pub fn jobs(&mut self) -> impl Iterator<Item = &mut J> {
-        self.leases.values_mut().flat_map(|lease| lease.jobs.values_mut())
+        self.leases.values_mut().map(|lease| &mut lease.job)
     }
 }

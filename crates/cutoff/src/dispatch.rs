@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Profile, RankKey, Result, ShardId, Snapshot};
+use tideline_model::{
+    CollectionId, Error, ErrorCode, NodeId, Profile, RankKey, Result, Rise, ShardId, Snapshot,
+};
 
 use crate::replicas::{Replicas, exhausted};
 use crate::{Ask, AttemptId, Fault, Order, Part, Pruning, Reply, RoundId};
@@ -36,6 +38,11 @@ pub trait Round {
     fn advance(&mut self) -> Option<Result<Self::Output>>;
 
     fn add_costs_to(&self, profile: &mut Profile);
+
+    /// The cutoff, if it has risen since the last call. The caller knows the time.
+    fn take_rise(&mut self) -> Option<Rise> {
+        None
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -167,7 +174,7 @@ impl Dispatch {
         let is_latest =
             |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.asked == Some((from, id.number)));
         match &reply {
-            Reply::Hits(shard, ..) if is_latest(shard) => return Some(reply),
+            Reply::Progress(shard, _) | Reply::Hits(shard, ..) if is_latest(shard) => return Some(reply),
             Reply::Ended(shard, ..) | Reply::Answer(shard, _) if is_latest(shard) => {
                 self.close(id.number, *shard);
                 return Some(reply);
@@ -208,10 +215,6 @@ impl Dispatch {
 
     pub(crate) fn is_answered(&self) -> bool {
         self.attempts.is_empty() && self.unasked.is_empty()
-    }
-
-    pub(crate) fn open_attempts(&self) -> usize {
-        self.attempts.len()
     }
 
     /// Sends `cutoff` to every node that is scanning, and with any later request.

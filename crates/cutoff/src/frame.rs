@@ -4,9 +4,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Include, RankKey, ShardId, ShardQuery, Snapshot, Statistics,
+    CollectionId, Digest, DocId, Error, Include, RankKey, Score, ShardId, ShardQuery, Snapshot, Statistics,
     TextQuery,
 };
+
+use crate::Policy;
 
 /// Never used twice, not even by a coordinator that restarts with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,6 +57,9 @@ pub enum Task {
     /// Answered with the shard's [`Statistics`].
     Statistics(TextQuery),
     Scan(ShardQuery),
+    /// For a node that is asked for every shard: it scores with the sum of their shares, in place of
+    /// the query's statistics.
+    ScanWhole(ShardQuery),
     /// Answered with an `Option<Document>` for each of the first one or more of the part's ids.
     Fetch(Include),
     /// Answered with the number of the shard's last write and the collection's hash chain after it.
@@ -76,8 +81,8 @@ pub struct Part {
 /// What a scan may withhold.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Pruning {
-    /// It follows cutoffs, and keeps the coordinator told of its best `reports` hits.
-    Advised { cutoff: Option<RankKey>, reports: u32 },
+    /// It follows cutoffs, and keeps only its quota for its part of the collection's `shards`.
+    Advised { cutoff: Option<RankKey>, shards: u32, policy: Policy },
     /// It follows this cutoff alone. The coordinator holds k hits at or before it.
     Proven(Option<RankKey>),
 }
@@ -85,7 +90,9 @@ pub enum Pruning {
 /// From a node that was asked.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
-    /// Exact candidates, in no order.
+    /// For all shards of the attempt, under the name of the first. It is only ever used for advice.
+    Progress(ShardId, Progress),
+    /// Exact candidates, if they are too many for the ending's frame.
     Hits(ShardId, Vec<RankKey>, Basis),
     /// The last page of hits travels with the ending, so a short scan is one frame.
     Ended(ShardId, Vec<RankKey>, Ending),
@@ -94,6 +101,20 @@ pub enum Reply {
     Refused(ShardId, Error),
     /// The shards of this attempt that have yet to send their last frame.
     Running(Vec<ShardId>),
+}
+
+/// How far a node's scan has got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Progress {
+    pub shards: u32,
+    /// Of [`Self::STEPS`].
+    pub steps: u8,
+    /// The best so far.
+    pub scores: Vec<Score>,
+}
+
+impl Progress {
+    pub const STEPS: u8 = 32;
 }
 
 /// What a score depends on besides the query.
@@ -117,8 +138,6 @@ pub struct Ending {
     pub hits: u32,
     /// All matches, if they were asked for.
     pub count: Option<u64>,
-    /// The least that the shard would have sent with no cutoff. Only for the profile.
-    pub hits_without_cutoff: u32,
 }
 
 impl Basis {

@@ -1,18 +1,22 @@
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
-use tideline_model::{DocId, RankKey, score};
+use tideline_model::{RankKey, score};
 
 /// Reciprocal rank fusion of two proven lists, each best first: all of their documents, best first.
 pub fn fuse(constant: u32, text: Vec<RankKey>, vector: Vec<RankKey>) -> Vec<RankKey> {
-    let mut ranks = BTreeMap::<DocId, [Option<u32>; 2]>::new();
-    for (side, list) in [text, vector].into_iter().enumerate() {
-        for (rank, key) in (1..).zip(list) {
-            ranks.entry(key.id).or_default()[side] = Some(rank);
+    let mut text_ranks: HashMap<&str, u32> = text.iter().map(|key| key.id.as_str()).zip(1..).collect();
+    let mut vector_ranks = vec![None; text.len()];
+    let mut fused = Vec::with_capacity(text.len() + vector.len());
+    for (key, rank) in vector.into_iter().zip(1..) {
+        match text_ranks.remove(key.id.as_str()) {
+            Some(text_rank) => vector_ranks[text_rank as usize - 1] = Some(rank),
+            None => fused.push(RankKey { score: score::rrf(constant, None, Some(rank)), id: key.id }),
         }
     }
-    let key =
-        |(id, [text, vector]): (DocId, [_; 2])| RankKey { score: score::rrf(constant, text, vector), id };
-    let mut fused: Vec<RankKey> = ranks.into_iter().map(key).collect();
-    fused.sort_unstable();
+    for ((key, rank), vector_rank) in text.into_iter().zip(1..).zip(vector_ranks) {
+        fused.push(RankKey { score: score::rrf(constant, Some(rank), vector_rank), id: key.id });
+    }
+    // This sort finds the runs that are in order already.
+    fused.sort();
     fused
 }

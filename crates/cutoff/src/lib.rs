@@ -6,34 +6,39 @@
 //! ```text
 //! coordinator                               node
 //!   Ask (all of the node's shards) ------->   Desk: which attempts are running
-//!   <-------------------------------- Hits    ShardScan: a few of its best so far
+//!   <---------------------------- Progress    NodeScan: a long scan's best scores so far
 //!   Cutoff (the k-th best so far) -------->
 //!   Probe, if the node is quiet ---------->
 //!   <----------------------------- Running
-//!   <------------------------- Hits, Ended    the other hits, and a floor
+//!   <------------------------- Hits, Ended    its quota of hits, and a floor
 //!   prove(), then serve or ask again
 //! ```
 //!
 //! [`Dispatch`] gets every shard answered by some replica. [`Gather`] and [`Ranker`] are rounds
-//! built on it. Only [`prove`] and the floor that [`ShardScan`] ends with decide what is served;
+//! built on it. Only [`prove`] and the floor that [`NodeScan`] ends with decide what is served;
 //! a mistake anywhere else costs time. `docs/safety/searches.md` has the argument.
 
 mod desk;
 mod dispatch;
+mod forecast;
 mod frame;
 mod fusion;
 mod gather;
+mod node_scan;
+mod policy;
 mod proof;
+mod quota;
 mod ranker;
 mod replicas;
-mod shard_scan;
 
 pub use desk::{Desk, Job};
 pub use dispatch::{Dispatch, Plan, Round, TICK, Target};
-pub use frame::{Ask, AttemptId, Basis, Ending, Frame, Order, Part, Pruning, Reply, RoundId, Task};
+pub use frame::{Ask, AttemptId, Basis, Ending, Frame, Order, Part, Progress, Pruning, Reply, RoundId, Task};
 pub use fusion::fuse;
 pub use gather::Gather;
+pub use node_scan::NodeScan;
+pub use policy::Policy;
 pub use proof::{Doubt, Testimony, prove};
+pub use quota::quota;
 pub use ranker::{Goal, Ranked, Ranker};
 pub use replicas::{Fault, name_shards};
-pub use shard_scan::ShardScan;

@@ -67,21 +67,21 @@ impl Testimony {
         self.ending.as_ref().filter(|ending| ending.attempt == self.attempt && is_on_basis)
     }
 
-    /// Only hits up to the floor are counted. One beyond it, sent before the floor was known or by
-    /// a second run of a repeated request, must not stand in for one that was lost.
+    /// Only hits up to the floor are counted. One beyond it, sent by a second run of a repeated
+    /// request, must not stand in for one that was lost.
     pub(crate) fn lacks_hits(&self) -> bool {
         self.ending
             .as_ref()
             .is_some_and(|ending| self.hits_through(ending.floor.as_ref()).count() < ending.hits as usize)
     }
 
-    pub(crate) fn hits_through(&self, last: Option<&RankKey>) -> impl Iterator<Item = &RankKey> + use<'_> {
+    fn hits_through(&self, last: Option<&RankKey>) -> impl Iterator<Item = &RankKey> + use<'_> {
         last.map_or_else(|| self.hits.range::<RankKey, _>(..), |last| self.hits.range(..=last))
     }
 }
 
 /// The best `k` of `keys`, in no order.
-pub(crate) fn best<'a>(k: usize, keys: impl Iterator<Item = &'a RankKey>) -> Vec<&'a RankKey> {
+fn best<'a>(k: usize, keys: impl Iterator<Item = &'a RankKey>) -> Vec<&'a RankKey> {
     let mut keys: Vec<&RankKey> = keys.collect();
     if keys.len() > k {
         keys.select_nth_unstable(k);

@@ -1,29 +1,31 @@
-//! The coordinator's end of a scan: it holds the only ranked list, tells the shards its k-th best
-//! so far, and asks again until the proof holds.
+//! The coordinator's end of a scan: it holds the only ranked list, passes cutoffs on, and asks again
+//! until the proof holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::{NodeId, Profile, RankKey, Result, ShardId, Snapshot, Statistics};
+use tideline_model::{NodeId, Profile, RankKey, Result, Rise, Score, ShardId, Side, Snapshot, Statistics};
 
-use crate::proof::best;
-use crate::{AttemptId, Basis, Dispatch, Doubt, Plan, Pruning, Reply, Round, Testimony, prove};
+use crate::forecast::Forecast;
+use crate::{
+    AttemptId, Basis, Dispatch, Doubt, Ending, Plan, Policy, Pruning, Reply, Round, Testimony, prove,
+};
 
 /// How long hits that their ending overtook are waited for before their shard is asked again.
 const OVERTAKEN_TICKS: u32 = 2;
-/// A cutoff costs a frame for each node, so it waits for one new hit for every few nodes.
-const NODES_A_NEW_HIT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Goal {
     pub k: u32,
-    /// What the shards are told to score with.
-    pub sums: Statistics,
+    /// What the shards are told to score with. `None`: one node is to work that out.
+    pub sums: Option<Statistics>,
+    pub side: Side,
+    pub policy: Policy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Ranked {
     /// `count` is there if every shard counted.
-    Proven { hits: Vec<RankKey>, count: Option<u64> },
+    Proven { hits: Vec<RankKey>, count: Option<u64>, sums: Statistics },
     /// No repair can help: the search must sum its statistics anew.
     WrongStatistics,
 }
@@ -34,9 +36,8 @@ pub struct Ranker {
     goal: Goal,
     snapshot: Snapshot,
     testimonies: BTreeMap<ShardId, Testimony>,
-    cutoff: Option<RankKey>,
-    /// Hits that beat the cutoff since it was set.
-    new_hits: usize,
+    forecast: Forecast,
+    risen_to: Option<Score>,
     /// Since the last shard ended.
     waited_ticks: u32,
     hits_received: u64,
@@ -45,19 +46,14 @@ pub struct Ranker {
 
 impl Ranker {
     pub fn new(plan: Plan, goal: Goal) -> Self {
-        let pruning = match plan.targets.len() as u32 {
-            // A lone shard's own k-th best is all that there is to know.
-            0 | 1 => Pruning::Proven(None),
-            // Ids are hashed to shards, so the k-th best is nearly always among this many of each.
-            shards => Pruning::Advised { cutoff: None, reports: goal.k.div_ceil(shards) * 3 / 2 + 1 },
-        };
+        let shards = plan.targets.len() as u32;
         Self {
-            goal,
+            forecast: Forecast::new(goal.k, shards, goal.policy),
             snapshot: plan.snapshot,
             testimonies: plan.targets.iter().map(|it| (it.part.shard, Testimony::default())).collect(),
-            dispatch: Dispatch::new(plan, pruning),
-            cutoff: None,
-            new_hits: 0,
+            dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards, policy: goal.policy }),
+            goal,
+            risen_to: None,
             waited_ticks: 0,
             hits_received: 0,
             repairs: 0,
@@ -77,47 +73,43 @@ impl Ranker {
         }
         testimony.bases.insert(basis);
         self.hits_received += hits.len() as u64;
-        for hit in hits {
-            let beats_cutoff = self.cutoff.as_ref().is_none_or(|cutoff| hit < *cutoff);
-            self.new_hits += usize::from(testimony.hits.insert(hit) && beats_cutoff);
-        }
+        // A page is in order, so this takes linear time.
+        testimony.hits.append(&mut BTreeSet::from_iter(hits));
         testimony
     }
 
-    /// Each cutoff stands on half as many hits again as the last, so there are few of them.
-    fn advise(&mut self) {
-        let k = self.goal.k as usize;
-        if self.new_hits <= (k / 2).max(self.dispatch.open_attempts() / NODES_A_NEW_HIT) {
-            return;
-        }
-        if self.cutoff.is_none() && self.new_hits < k {
-            return;
-        }
-        let hits = self.testimonies.values().flat_map(|it| it.hits_through(self.cutoff.as_ref()));
-        let top = best(k, hits);
-        self.new_hits = 0;
-        if let Some(&kth) = top.iter().max().filter(|_| top.len() == k) {
-            self.cutoff = Some(kth.clone());
-            self.dispatch.advise(kth.clone());
-        }
+    fn endings(&self) -> impl Iterator<Item = Option<&Ending>> {
+        self.testimonies.values().map(|testimony| testimony.ending.as_ref())
+    }
+
+    /// If no statistics were sent, the proof holds every score to those that the shares add up to.
+    fn sums(&self) -> Statistics {
+        self.goal.sums.clone().unwrap_or_else(|| {
+            let mut sums = Statistics::default();
+            self.endings().flatten().for_each(|ending| sums.add(&ending.share));
+            sums
+        })
     }
 
     fn conclude(&mut self) -> Option<Ranked> {
         if self.waited_ticks < OVERTAKEN_TICKS && self.testimonies.values().any(Testimony::lacks_hits) {
             return None;
         }
-        match prove(self.goal.k as usize, self.snapshot, &self.goal.sums, &self.testimonies) {
-            Ok(hits) => Some(Ranked::Proven {
-                hits: hits.into_iter().cloned().collect(),
-                count: self.testimonies.values().map(|it| it.ending.as_ref()?.count).sum(),
-            }),
-            Err(Doubt::Statistics) => Some(Ranked::WrongStatistics),
-            Err(Doubt::Shards { shards, cutoff }) => {
+        let (k, sums) = (self.goal.k as usize, self.sums());
+        match prove(k, self.snapshot, &sums, &self.testimonies) {
+            Ok(hits) => {
+                self.risen_to = hits.last().filter(|_| hits.len() == k).map(|kth| kth.score);
+                let count = self.endings().map(|ending| ending?.count).sum();
+                Some(Ranked::Proven { hits: hits.into_iter().cloned().collect(), count, sums })
+            }
+            Err(Doubt::Shards { shards, cutoff }) if self.goal.sums.is_some() => {
                 self.repairs += shards.len() as u32;
                 self.waited_ticks = 0;
                 self.dispatch.repair(&shards, cutoff);
                 None
             }
+            // A node that is asked again for only some shards could not work the statistics out.
+            Err(Doubt::Statistics | Doubt::Shards { .. }) => Some(Ranked::WrongStatistics),
         }
     }
 }
@@ -131,6 +123,7 @@ impl Round for Ranker {
 
     fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
         match self.dispatch.receive(from, attempt, reply) {
+            Some(Reply::Progress(shard, report)) => self.forecast.hear(shard, report),
             Some(Reply::Hits(shard, hits, basis)) => {
                 self.record(shard, attempt, hits, basis);
             }
@@ -148,7 +141,10 @@ impl Round for Ranker {
 
     fn advance(&mut self) -> Option<Result<Ranked>> {
         if !self.dispatch.is_answered() {
-            self.advise();
+            if let Some(cutoff) = self.forecast.next_cutoff() {
+                self.risen_to = Some(cutoff.score);
+                self.dispatch.advise(cutoff);
+            }
         } else if let Some(ranked) = self.conclude() {
             return Some(Ok(ranked));
         }
@@ -156,10 +152,18 @@ impl Round for Ranker {
     }
 
     fn add_costs_to(&self, profile: &mut Profile) {
-        let endings = self.testimonies.values().filter_map(|testimony| testimony.ending.as_ref());
-        profile.hits_without_cutoff += endings.map(|it| u64::from(it.hits_without_cutoff)).sum::<u64>();
+        let unaided = self.endings().map(|ending| Some(ending?.count?.min(self.goal.k.into())));
+        if let Some(unaided) = unaided.sum::<Option<u64>>() {
+            *profile.hits_without_cutoff.get_or_insert(0) += unaided;
+        }
         profile.hits_received += self.hits_received;
         profile.repairs += self.repairs;
         profile.failovers += self.dispatch.failovers;
+    }
+
+    fn take_rise(&mut self) -> Option<Rise> {
+        // JSON has no infinity.
+        let score = self.risen_to.take().map(Score::value).filter(|score| score.is_finite())?;
+        Some(Rise { ms: 0.0, score, hits_received: self.hits_received, side: self.goal.side })
     }
 }

@@ -26,7 +26,9 @@ pub use filter::{Filter, Match, Pattern};
 pub use grant::{Grant, Role, Wall};
 pub use highlight::highlights;
 pub use ids::{CollectionId, DocId, NodeId, ShardId, Snapshot};
-pub use query::{Answer, Hit, Include, Profile, Query, QueryTerm, Ranking, Rrf, Search, TextQuery, Weights};
+pub use query::{
+    Answer, Hit, Include, Profile, Query, QueryTerm, Ranking, Rise, Rrf, Search, Side, TextQuery, Weights,
+};
 pub use rank::{RankKey, Score};
 pub use scan::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
 pub use schema::{AttributeKind, Metric, Schema};

@@ -88,6 +88,15 @@ impl TextQuery {
 }
 
 impl Ranking {
+    pub fn side(&self) -> Side {
+        match self {
+            Ranking::Listing => Side::Listing,
+            Ranking::Text(_) => Side::Text,
+            Ranking::Vector(_) => Side::Vector,
+            Ranking::Sum { .. } => Side::Sum,
+        }
+    }
+
     pub fn text(&self) -> Option<&TextQuery> {
         match self {
             Ranking::Text(text) | Ranking::Sum { text, .. } => Some(text),
@@ -147,12 +156,34 @@ pub struct Hit {
 pub struct Profile {
     pub shards: u32,
     pub hits_received: u64,
-    /// What the shards would have sent without a cutoff, as far as they know it.
-    pub hits_without_cutoff: u64,
+    /// What would have come if each shard had sent its best k. Shards know that only if they count
+    /// their matches, so it is there only for a first page with `count`.
+    pub hits_without_cutoff: Option<u64>,
     pub bytes_received: u64,
     pub cutoffs_sent: u64,
     /// Shards asked again because the proof failed.
     pub repairs: u32,
     /// Shards asked of another replica.
     pub failovers: u32,
+    /// Each cutoff that the coordinator came to, and last the k-th hit's score.
+    pub cutoffs: Vec<Rise>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rise {
+    /// Since the search began.
+    pub ms: f32,
+    pub score: f32,
+    pub hits_received: u64,
+    pub side: Side,
+}
+
+/// The kind of a [`Ranking`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Side {
+    Listing,
+    Text,
+    Vector,
+    Sum,
 }

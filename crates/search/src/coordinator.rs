@@ -16,8 +16,12 @@ use crate::Searcher;
 use crate::past::Salvage;
 use crate::rounds::Trace;
 
-/// Statistics are a function of the snapshot, so only a bug or damage makes them fail twice.
-const STATISTICS_TRIES: u32 = 3;
+/// The first try may leave the statistics to one node. After that they are summed here, and as they
+/// are a function of the snapshot, only a bug or damage makes them fail.
+const STATISTICS_TRIES: u32 = 4;
+
+/// Fusing no more takes a fraction of a millisecond.
+const QUICK_FUSION_HITS: usize = 2048;
 
 pub(crate) struct Coordinator<'a> {
     pub searcher: &'a Searcher,
@@ -61,6 +65,10 @@ impl<'a> Coordinator<'a> {
         let search = self.collection.schema.admit_search(search)?;
         let (chain, Winners { keys, count, statistics }) =
             futures::try_join!(self.chain(), self.winners(&search))?;
+        if search.after.is_some() {
+            // Counts take no notice of `after`.
+            self.trace.profile().hits_without_cutoff = None;
+        }
         let hits = self.hits(keys, search).await?;
         Ok(Answer { snapshot: self.snapshot, chain, hits, count, statistics, ..Answer::default() })
     }
@@ -70,7 +78,7 @@ impl<'a> Coordinator<'a> {
             Query::Rrf(rrf) => self.fused(rrf, search).await,
             Query::Ranked(ranking) => {
                 let query = shard_query(ranking.clone(), search.k, search);
-                self.ranked(ShardQuery { after: search.after.clone(), count: search.count, ..query }).await
+                self.ranked(ShardQuery { after: search.after.clone(), ..query }).await
             }
         }
     }
@@ -81,7 +89,9 @@ impl<'a> Coordinator<'a> {
         let text = side(Ranking::Text(rrf.text.clone()));
         let (text, vector) = futures::try_join!(text, side(Ranking::Vector(rrf.vector.clone())))?;
         let constant = rrf.constant;
-        let mut keys = self.searcher.host.blocking(move || fuse(constant, text.keys, vector.keys)).await;
+        let is_quick = text.keys.len() + vector.keys.len() <= QUICK_FUSION_HITS;
+        let fusion = move || fuse(constant, text.keys, vector.keys);
+        let mut keys = if is_quick { fusion() } else { self.searcher.host.blocking(fusion).await };
         let count = search.count.then_some(keys.len() as u64);
         keys.retain(|key| search.after.as_ref().is_none_or(|after| key > after));
         keys.truncate(search.k as usize);
@@ -92,16 +102,11 @@ impl<'a> Coordinator<'a> {
         if let Some(salvage) = self.salvage {
             return self.salvaged(query, salvage).await;
         }
-        for _ in 0..STATISTICS_TRIES {
-            let statistics = match query.ranking.text() {
-                Some(text) => Some(self.statistics(text).await?),
-                None => None,
-            };
-            let goal = Goal { k: query.limit, sums: statistics.clone().unwrap_or_default() };
-            let task = Task::Scan(ShardQuery { statistics: goal.sums.clone(), ..query.clone() });
-            let ranker = Ranker::new(self.plan(&task, self.every_shard()), goal);
-            match self.searcher.rounds.run(self.trace, ranker).await? {
-                Ranked::Proven { hits, count } => return Ok(Winners { keys: hits, count, statistics }),
+        for tries in 0..STATISTICS_TRIES {
+            match self.rank(&query, tries == 0).await? {
+                Ranked::Proven { hits, count, sums } => {
+                    return Ok(Winners { keys: hits, count, statistics: query.ranking.text().map(|_| sums) });
+                }
                 Ranked::WrongStatistics => self.trace.profile().repairs += self.collection.shard_count(),
             }
         }
@@ -110,6 +115,27 @@ impl<'a> Coordinator<'a> {
             ErrorCode::Incomplete,
             "the shards' statistics did not add up, so the search was cut off",
         ))
+    }
+
+    /// A node that scans every shard needs no round of statistics first.
+    async fn rank(&self, query: &ShardQuery, is_first_try: bool) -> Result<Ranked> {
+        let mut targets = self.targets(self.every_shard());
+        let sums = match query.ranking.text() {
+            None => Some(Statistics::default()),
+            Some(_) if is_first_try && is_for_one_node(&targets) => None,
+            Some(text) => {
+                let sums = self.statistics(text).await?;
+                // The round may have shown some replicas to be down.
+                targets = self.targets(self.every_shard());
+                Some(sums)
+            }
+        };
+        let task = match sums.clone() {
+            Some(statistics) => Task::Scan(ShardQuery { statistics, ..query.clone() }),
+            None => Task::ScanWhole(query.clone()),
+        };
+        let goal = Goal { k: query.limit, sums, side: query.ranking.side(), policy: self.searcher.policy };
+        self.searcher.rounds.run(self.trace, Ranker::new(self.plan(&task, targets), goal)).await
     }
 
     async fn statistics(&self, text: &TextQuery) -> Result<Statistics> {
@@ -125,7 +151,8 @@ impl<'a> Coordinator<'a> {
         task: &Task,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
     ) -> Result<BTreeMap<ShardId, T>> {
-        let answers = self.searcher.rounds.run(self.trace, Gather::new(self.plan(task, shards))).await?;
+        let answers =
+            self.searcher.rounds.run(self.trace, Gather::new(self.plan(task, self.targets(shards)))).await?;
         let garbled = |shard| {
             Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
                 .at([shard])
@@ -140,7 +167,7 @@ impl<'a> Coordinator<'a> {
         (0..self.collection.shard_count()).map(|shard| (ShardId(shard), Vec::new()))
     }
 
-    fn plan(&self, task: &Task, shards: impl Iterator<Item = (ShardId, Vec<DocId>)>) -> Plan {
+    fn targets(&self, shards: impl Iterator<Item = (ShardId, Vec<DocId>)>) -> Vec<Target> {
         let target = |(shard, ids)| {
             let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
             let mut replicas: Vec<_> = placed.replicas.iter().map(|replica| replica.node).collect();
@@ -149,14 +176,21 @@ impl<'a> Coordinator<'a> {
             Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
         };
         let mut targets: Vec<Target> = shards.map(target).collect();
-        let rounds = &self.searcher.rounds;
-        rounds.prefer_replicas(&mut targets);
-        let (collection, snapshot) = (self.collection.id, self.snapshot);
-        Plan { round: rounds.new_id(), collection, snapshot, task: encode(task), targets }
+        self.searcher.rounds.prefer_replicas(&mut targets);
+        targets
     }
+
+    fn plan(&self, task: &Task, targets: Vec<Target>) -> Plan {
+        let (collection, snapshot) = (self.collection.id, self.snapshot);
+        Plan { round: self.searcher.rounds.new_id(), collection, snapshot, task: encode(task), targets }
+    }
+}
+
+fn is_for_one_node(targets: &[Target]) -> bool {
+    targets.windows(2).all(|pair| pair[0].replicas.first() == pair[1].replicas.first())
 }
 
 fn shard_query(ranking: Ranking, limit: u32, search: &Search) -> ShardQuery {
     let (statistics, filter) = (Statistics::default(), search.filter.clone());
-    ShardQuery { ranking, statistics, filter, after: None, limit, count: false }
+    ShardQuery { ranking, statistics, filter, after: None, limit, count: search.count }
 }

@@ -7,6 +7,7 @@
 mod coordinator;
 mod counters;
 mod fetch;
+mod line;
 mod past;
 mod peers;
 mod requests;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_consensus::Log;
-use tideline_cutoff::{Frame, name_shards};
+use tideline_cutoff::{Frame, Policy, name_shards};
 use tideline_host::Host;
 use tideline_model::{Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot};
 use tideline_replication::Replication;
@@ -41,18 +42,37 @@ pub struct Settings {
     pub max_attempts: usize,
     /// A shard's answer to a fetch ends with the document that takes it past this size.
     pub fetch_bytes: usize,
+    /// The most hits in a frame.
+    pub page_hits: usize,
+    /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
+    pub reporting_rows: u64,
+    pub policy: Policy,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { max_searches: 1024, max_attempts: 8192, fetch_bytes: 256 << 10 }
+        Self {
+            max_searches: 1024,
+            max_attempts: 8192,
+            fetch_bytes: 256 << 10,
+            page_hits: 1024,
+            reporting_rows: 1 << 18,
+            policy: Policy::default(),
+        }
     }
 }
 
 impl Settings {
     /// Limits that a few small searches reach.
     pub fn small() -> Self {
-        Self { max_searches: 16, max_attempts: 32, fetch_bytes: 256 }
+        Self {
+            max_searches: 16,
+            max_attempts: 32,
+            fetch_bytes: 256,
+            page_hits: 4,
+            reporting_rows: 0,
+            policy: Policy::default(),
+        }
     }
 }
 
@@ -78,6 +98,7 @@ pub struct Searcher {
     rounds: Rounds,
     worker: Arc<Worker>,
     tally: Tally,
+    policy: Policy,
 }
 
 impl Searcher {
@@ -97,6 +118,7 @@ impl Searcher {
             network,
             log,
             tally: Tally::default(),
+            policy: settings.policy,
         })
     }
 

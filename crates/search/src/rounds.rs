@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
 use tideline_cutoff::{AttemptId, Fault, Frame, Order, Reply, Round, RoundId, TICK, Target};
-use tideline_model::{NodeId, Profile, Result, ShardId};
+use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
 use tideline_wire::{Network, encode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -34,8 +34,8 @@ pub(crate) struct Rounds {
 }
 
 /// What a search's rounds leave behind, also when they are dropped halfway.
-#[derive(Default)]
 pub(crate) struct Trace {
+    began: Instant,
     profile: Mutex<Profile>,
     abandoned: Mutex<BTreeSet<ShardId>>,
 }
@@ -126,6 +126,10 @@ impl<R: Round> Running<'_, R> {
     }
 
     fn flush(&mut self) {
+        if let Some(rise) = self.round.take_rise() {
+            let ms = self.trace.began.elapsed().as_secs_f32() * 1000.0;
+            self.trace.profile().cutoffs.push(Rise { ms, ..rise });
+        }
         for (node, fault) in self.round.dispatch().take_faults() {
             tracing::debug!(%node, ?fault, "a replica gave no answer");
             self.rounds.peers.blame(node, &fault);
@@ -149,6 +153,12 @@ impl<R: Round> Drop for Running<'_, R> {
         dispatch.cancel();
         self.flush();
         self.round.add_costs_to(&mut self.trace.profile());
+    }
+}
+
+impl Default for Trace {
+    fn default() -> Self {
+        Self { began: Instant::now(), profile: Mutex::default(), abandoned: Mutex::default() }
     }
 }
 

@@ -1,17 +1,17 @@
-//! Works on this node's shards for any coordinator.
+//! Works on this node's shards for any coordinator. An attempt is one task and one scan, however
+//! many shards it is for.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tideline_cutoff::{Ask, AttemptId, Basis, Desk, Frame, Job, Order, Part, Reply, ShardScan, TICK, Task};
+use tideline_cutoff::{Ask, AttemptId, Basis, Desk, Frame, Job, NodeScan, Order, Part, Reply, TICK, Task};
 use tideline_host::Host;
 use tideline_index::View;
 use tideline_ledger::ShardKey;
-use tideline_model::{
-    Advisor, ErrorCode, NodeId, RankKey, Result, Score, ShardId, ShardQuery, Snapshot, Statistics,
-};
+use tideline_model::{Error, ErrorCode, NodeId, RankKey, Result, ShardQuery, Statistics, TextQuery};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
 use tideline_wire::{Network, decode, encode};
@@ -19,34 +19,23 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
+use crate::line::{Advice, Line};
 use crate::{Settings, fetch, past};
+
+/// Statistics of no more rows and terms than this take less time than a change of threads.
+const QUICK_ROWS: u64 = 1 << 18;
+const QUICK_TERMS: usize = 32;
 
 pub(crate) struct Worker {
     host: Host,
     network: Arc<dyn Network>,
     replication: Arc<Replication>,
     engine: Engine,
-    fetch_bytes: usize,
+    settings: Settings,
     runtime: Handle,
     desk: Mutex<Desk<Started>>,
     has_work: Notify,
     running: AtomicUsize,
-}
-
-/// One shard's work for one attempt, and its line to the coordinator.
-struct Line {
-    network: Arc<dyn Network>,
-    coordinator: NodeId,
-    attempt: AttemptId,
-    key: ShardKey,
-    scan: Mutex<ShardScan>,
-    cancelled: AtomicBool,
-}
-
-/// The engine's view of a line.
-struct Advice {
-    line: Arc<Line>,
-    basis: Basis,
 }
 
 /// What the desk holds of a job. Dropping it stops the job.
@@ -55,8 +44,19 @@ struct Started {
     task: AbortHandle,
 }
 
-/// Takes a job off the desk however its task ends. One left there would be reported as running.
-struct Shift<'a>(&'a Worker, &'a Line);
+/// An attempt at work. However its task ends, it leaves the desk, or it would be reported as running.
+struct Shift {
+    worker: Arc<Worker>,
+    line: Arc<Line>,
+    ask: Ask,
+}
+
+/// A shard that is ready to be scanned, with its share of the statistics.
+struct Member {
+    key: ShardKey,
+    view: View,
+    share: Statistics,
+}
 
 impl Worker {
     pub fn start(
@@ -71,7 +71,7 @@ impl Worker {
             network,
             replication,
             engine,
-            fetch_bytes: settings.fetch_bytes,
+            settings: settings.clone(),
             runtime: Handle::current(),
             desk: Mutex::new(Desk::new(settings.max_attempts)),
             has_work: Notify::new(),
@@ -81,13 +81,17 @@ impl Worker {
         worker
     }
 
+    /// How many shards are at work.
     pub fn running(&self) -> usize {
         self.running.load(Ordering::Relaxed)
     }
 
     pub fn obey(self: &Arc<Self>, from: NodeId, attempt: AttemptId, order: Order) {
-        let replies = self.desk.lock().obey(from, attempt, order, |ask| self.start_jobs(from, attempt, ask));
-        send(&*self.network, from, attempt, replies);
+        // A request's vector is decoded before the lock is taken.
+        let task = if let Order::Ask(ask) = &order { decode(&ask.task) } else { None };
+        let start = |ask| Some(self.start_job(from, attempt, ask, task?));
+        let replies = self.desk.lock().obey(from, attempt, order, start);
+        replies.into_iter().for_each(|reply| self.network.send(from, encode(&Frame::Reply(attempt, reply))));
     }
 
     async fn expire_leases(self: Arc<Self>) {
@@ -100,99 +104,136 @@ impl Worker {
         }
     }
 
-    fn start_jobs(
-        self: &Arc<Self>,
-        coordinator: NodeId,
-        attempt: AttemptId,
-        ask: Ask,
-    ) -> BTreeMap<ShardId, Started> {
+    fn start_job(self: &Arc<Self>, coordinator: NodeId, attempt: AttemptId, ask: Ask, task: Task) -> Started {
         self.has_work.notify_one();
-        let Some(task) = decode::<Task>(&ask.task).map(Arc::new) else { return BTreeMap::new() };
-        let limit = if let Task::Scan(query) = &*task { query.limit } else { 0 };
-        let start = |part: Part| {
-            let shard = part.shard;
-            let line = Arc::new(Line {
-                network: self.network.clone(),
-                coordinator,
-                attempt,
-                key: ShardKey { collection: ask.collection, shard },
-                scan: Mutex::new(ShardScan::new(attempt, shard, limit, ask.pruning.clone())),
-                cancelled: AtomicBool::new(false),
-            });
-            let job = self.clone().run(line.clone(), task.clone(), part, ask.snapshot);
-            (shard, Started { line, task: self.runtime.spawn(job).abort_handle() })
-        };
-        ask.parts.into_iter().map(start).collect()
+        let k = if let Task::Scan(query) | Task::ScanWhole(query) = &task { query.limit } else { 0 };
+        let scan = NodeScan::new(attempt, &ask, k);
+        let line = Arc::new(Line::new(self.network.clone(), coordinator, attempt, scan));
+        let (worker, its_line) = (self.clone(), line.clone());
+        let job = async move { Shift::begin(worker, its_line, ask).run(task).await };
+        Started { line, task: self.runtime.spawn(job).abort_handle() }
     }
 
-    async fn run(self: Arc<Self>, line: Arc<Line>, task: Arc<Task>, part: Part, at: Snapshot) {
-        let _shift = Shift::begin(&self, &line);
-        let replies = self.work(&line, task, part, at).await.unwrap_or_else(|error| {
-            if error.code == ErrorCode::CorruptData {
-                tracing::warn!(%error, "a search found {} damaged", line.key);
-                self.replication.report_damage(line.key);
+    async fn statistics(&self, view: &View, text: &TextQuery) -> Result<Statistics> {
+        if text.terms.len() <= QUICK_TERMS && view.rows() <= QUICK_ROWS && view.is_in_memory() {
+            return view.statistics(text);
+        }
+        let (view, text) = (view.clone(), text.clone());
+        self.host.blocking(move || view.statistics(&text)).await
+    }
+}
+
+impl Shift {
+    fn begin(worker: Arc<Worker>, line: Arc<Line>, ask: Ask) -> Self {
+        worker.running.fetch_add(ask.parts.len(), Ordering::Relaxed);
+        Self { worker, line, ask }
+    }
+
+    async fn run(&self, task: Task) {
+        match task {
+            Task::Scan(query) => self.scan(self.members(&query).await, query).await,
+            Task::ScanWhole(mut query) => {
+                let members = self.members(&query).await;
+                members.iter().for_each(|member| query.statistics.add(&member.share));
+                self.scan(members, query).await;
             }
-            vec![Reply::Refused(line.key.shard, error)]
-        });
-        line.send(replies);
+            task => {
+                let answer = async |part: &Part| match self.answer(part, &task).await {
+                    Ok(answer) => self.line.send(Reply::Answer(part.shard, answer)),
+                    Err(error) => self.refuse(self.key(part), error),
+                };
+                join_all(self.ask.parts.iter().map(answer)).await;
+            }
+        }
     }
 
-    async fn work(&self, line: &Arc<Line>, task: Arc<Task>, part: Part, at: Snapshot) -> Result<Vec<Reply>> {
-        let view = self.replication.view(line.key, part.needs, at).await?;
-        let answer = match Arc::unwrap_or_clone(task) {
-            Task::Scan(query) => return self.scan(line, view, query).await,
-            Task::Statistics(text) => encode(&self.host.blocking(move || view.statistics(&text)).await?),
+    async fn answer(&self, part: &Part, task: &Task) -> Result<Bytes> {
+        let (worker, view) = (&self.worker, self.view(part).await?);
+        Ok(match task {
+            Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
             Task::Chain => encode(&view.chain()),
-            Task::Salvage(query) => encode(&past::scan_remains(&self.host, &self.engine, view, query).await?),
-            Task::Fetch(include) => {
-                let bytes = self.fetch_bytes;
-                encode(&self.host.blocking(move || fetch::page(&view, &part.ids, include, bytes)).await?)
+            Task::Salvage(query) => {
+                encode(&past::scan_remains(&worker.host, &worker.engine, view, query.clone()).await?)
             }
+            &Task::Fetch(include) => {
+                let (ids, bytes) = (part.ids.clone(), worker.settings.fetch_bytes);
+                encode(&worker.host.blocking(move || fetch::page(&view, &ids, include, bytes)).await?)
+            }
+            Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
+        })
+    }
+
+    /// The shards that can be scanned. The others are refused at once.
+    async fn members(&self, query: &ShardQuery) -> Vec<Member> {
+        let ready = async |part: &Part| {
+            let view = self.view(part).await?;
+            let share = match query.ranking.text() {
+                Some(text) => self.worker.statistics(&view, text).await?,
+                None => Statistics::default(),
+            };
+            Ok(Member { key: self.key(part), view, share })
         };
-        Ok(vec![Reply::Answer(line.key.shard, answer)])
+        let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();
+        join_all(self.ask.parts.iter().map(member)).await.into_iter().flatten().collect()
+    }
+
+    async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
+        query.limit = self.line.scan.lock().limit();
+        match self.scan_together(&members, &query).await {
+            Ok(()) => {}
+            // The error doesn't say whose the damage is, and the others must not be blamed for it.
+            Err(error) if error.code == ErrorCode::CorruptData && members.len() > 1 => {
+                for member in members {
+                    let key = member.key;
+                    self.scan_together(&[member], &query)
+                        .await
+                        .unwrap_or_else(|error| self.refuse(key, error));
+                }
+            }
+            Err(error) => members.iter().for_each(|member| self.refuse(member.key, error.clone())),
+        }
     }
 
     /// The basis and the share are read off what is really scanned, not echoed from the request.
-    async fn scan(&self, line: &Arc<Line>, view: View, query: ShardQuery) -> Result<Vec<Reply>> {
-        let basis = Basis::new(view.snapshot(), &query.statistics);
-        let share = match query.ranking.text().map(|text| (view.clone(), text.clone())) {
-            Some((view, text)) => self.host.blocking(move || view.statistics(&text)).await?,
-            None => Statistics::default(),
-        };
-        let result = self.engine.search(view, query, Arc::new(Advice { line: line.clone(), basis })).await?;
-        Ok(line.scan.lock().end(result, basis, share))
-    }
-}
-
-impl Line {
-    fn is_cancelled(&self) -> bool {
-        self.cancelled.load(Ordering::Acquire)
-    }
-
-    fn send(&self, replies: Vec<Reply>) {
-        // A cancelled scan may have stopped short, so nothing that it found may leave the node.
-        if !self.is_cancelled() {
-            send(&*self.network, self.coordinator, self.attempt, replies);
+    async fn scan_together(&self, members: &[Member], query: &ShardQuery) -> Result<()> {
+        let Worker { engine, settings, .. } = &*self.worker;
+        let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
+        let reports = views.iter().map(View::rows).sum::<u64>() >= settings.reporting_rows;
+        let advice = Arc::new(Advice { line: self.line.clone(), reports });
+        let results = engine.search_together(views, query.clone(), advice).await?;
+        for (Member { key, view, share }, result) in members.iter().zip(results) {
+            let basis = Basis::new(view.snapshot(), &query.statistics);
+            let replies =
+                self.line.scan.lock().end(key.shard, result, basis, share.clone(), settings.page_hits);
+            replies.into_iter().for_each(|reply| self.line.send(reply));
         }
+        Ok(())
+    }
+
+    async fn view(&self, part: &Part) -> Result<View> {
+        self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot).await
+    }
+
+    fn key(&self, part: &Part) -> ShardKey {
+        ShardKey { collection: self.ask.collection, shard: part.shard }
+    }
+
+    fn refuse(&self, key: ShardKey, error: Error) {
+        if error.code == ErrorCode::CorruptData {
+            tracing::warn!(%error, "a search found {key} damaged");
+            self.worker.replication.report_damage(key);
+        }
+        self.line.send(Reply::Refused(key.shard, error));
     }
 }
 
-fn send(network: &dyn Network, to: NodeId, attempt: AttemptId, replies: Vec<Reply>) {
-    replies.into_iter().for_each(|reply| network.send(to, encode(&Frame::Reply(attempt, reply))));
-}
-
-impl Advisor for Advice {
-    fn cutoff(&self) -> Option<RankKey> {
-        self.line.scan.lock().cutoff().cloned()
-    }
-
-    fn report(&self, found: &mut dyn Iterator<Item = (Score, &str)>, done: f32) {
-        let replies = self.line.scan.lock().report(found, done, self.basis);
-        self.line.send(replies);
-    }
-
-    fn is_cancelled(&self) -> bool {
-        self.line.is_cancelled()
+impl Drop for Shift {
+    fn drop(&mut self) {
+        let Self { worker, line, ask } = self;
+        if !line.is_cancelled() {
+            worker.desk.lock().finish(line.coordinator, line.attempt);
+        }
+        worker.running.fetch_sub(ask.parts.len(), Ordering::Relaxed);
     }
 }
 
@@ -204,24 +245,7 @@ impl Job for Started {
 
 impl Drop for Started {
     fn drop(&mut self) {
-        self.line.cancelled.store(true, Ordering::Release);
+        self.line.cancel();
         self.task.abort();
-    }
-}
-
-impl<'a> Shift<'a> {
-    fn begin(worker: &'a Worker, line: &'a Line) -> Self {
-        worker.running.fetch_add(1, Ordering::Relaxed);
-        Self(worker, line)
-    }
-}
-
-impl Drop for Shift<'_> {
-    fn drop(&mut self) {
-        let Self(worker, line) = self;
-        if !line.is_cancelled() {
-            worker.desk.lock().finish(line.coordinator, line.attempt, line.key.shard);
-        }
-        worker.running.fetch_sub(1, Ordering::Relaxed);
     }
 }

@@ -101,7 +101,8 @@ fn searches() -> Result<[(String, Search); 3]> {
 }
 
 async fn show_search(client: &Client, mut search: Search, reference: &History) -> Result<()> {
-    search.include.text = true;
+    // Only shards that count their matches know what they would have sent without a cutoff.
+    (search.include.text, search.count) = (true, true);
     let options = SearchOptions { profile: true, ..SearchOptions::default() };
     let Answer { hits, snapshot, profile, .. } = client.search(COLLECTION, &search, &options).await?;
     for hit in hits.iter().take(HITS_SHOWN) {
@@ -114,7 +115,7 @@ async fn show_search(client: &Client, mut search: Search, reference: &History) -
         "  ✓ all {} hits equal one machine's brute force: same documents, order and score bits",
         hits.len()
     );
-    let (sent, unaided) = (profile.hits_received, profile.hits_without_cutoff);
+    let (sent, unaided) = (profile.hits_received, profile.hits_without_cutoff.unwrap_or(0));
     println!("  ✓ shards sent {sent} candidates; the cutoff saved {}", unaided.saturating_sub(sent));
     Ok(())
 }

@@ -35,7 +35,14 @@ fn corpus(dice: &mut ChaCha8Rng) -> Corpus {
     let shards = shards.collect();
     let nodes = dice.random_range(1..=4);
     let k = *[1, 2, 10, size, 10 * size].choose(dice).unwrap();
-    Corpus { shards, nodes, replicas: dice.random_range(1..=nodes.min(3)), k }
+    Corpus {
+        shards,
+        nodes,
+        replicas: dice.random_range(1..=nodes.min(3)),
+        k,
+        page: size as usize / 3,
+        is_gathered: dice.random_ratio(1, 4),
+    }
 }
 
 fn forged(corpus: &Corpus, dice: &mut ChaCha8Rng) -> RankKey {
@@ -89,7 +96,8 @@ fn run(mut world: World, evils: Evils, strangers: &[Packet], dice: &mut ChaCha8R
 fn strangers(like: &Corpus, dice: &mut ChaCha8Rng) -> Vec<Packet> {
     let other = Arc::new(Corpus { nodes: like.nodes, replicas: like.replicas, ..corpus(dice) });
     let round = if dice.random() { RoundId { life: 6, ..ROUND } } else { RoundId { number: 2, ..ROUND } };
-    let (_, mut frames) = run(World::new(other.clone(), round, other.sums()), Evils::default(), &[], dice);
+    let (_, mut frames) =
+        run(World::new(other.clone(), round, Some(other.sums())), Evils::default(), &[], dice);
     frames.retain(|(_, frame)| !matches!(frame, Frame::Order(_, Order::Ask(_))));
     frames
 }
@@ -101,7 +109,7 @@ fn search_under(evils: Evils) -> (u64, u32) {
         let dice = &mut ChaCha8Rng::seed_from_u64(seed);
         let corpus = Arc::new(corpus(dice));
         let strangers = strangers(&corpus, dice);
-        let (world, _) = run(World::new(corpus.clone(), ROUND, corpus.sums()), evils, &strangers, dice);
+        let (world, _) = run(World::new(corpus.clone(), ROUND, Some(corpus.sums())), evils, &strangers, dice);
         repairs += world.profile().repairs;
         match world.outcome.unwrap() {
             Ok(ranked) => {

@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use tideline_cutoff::{AttemptId, Basis, Ending, Frame, Order, Ranked, Reply, RoundId};
+use tideline_cutoff::{AttemptId, Basis, Ending, Frame, Order, Pruning, Ranked, Reply, RoundId};
 use tideline_model::{NodeId, ShardId, Snapshot, Statistics};
 
 use crate::world::{Corpus, Packet, ROUND, SNAPSHOT, World, key};
@@ -39,6 +39,8 @@ enum Fault {
     Lose(usize),
     Repeat(usize),
     Forge(NodeId, f32),
+    /// A request's quota is one hit, as if the hash had put all winners on that node.
+    Stint(usize),
     /// An ending from the coordinator's earlier life, with the same attempt number.
     Stranger,
     Restart(NodeId),
@@ -66,17 +68,27 @@ impl Protocol {
     /// The two best tie on their score, and the second of them comes last in its scan.
     fn new(k: u32, faults: u32, without: Option<Rule>) -> Self {
         let shards = vec![vec![key(3.0, "a"), key(1.0, "d")], vec![key(2.0, "c"), key(3.0, "b")]];
-        Self { corpus: Arc::new(Corpus { shards, nodes: 2, replicas: 2, k }), faults, without }
+        Self {
+            corpus: Arc::new(Corpus { shards, nodes: 2, replicas: 2, k, page: 1, is_gathered: false }),
+            faults,
+            without,
+        }
+    }
+
+    /// One node is asked for both shards, with the statistics or without.
+    fn gathered(self) -> Self {
+        Self { corpus: Arc::new(Corpus { is_gathered: true, ..(*self.corpus).clone() }), ..self }
     }
 
     fn deliver(&self, world: &mut World, (node, mut frame): Packet) {
+        let sums = world.sums.clone().unwrap_or(self.corpus.sums());
         if let (Some(rule), Frame::Reply(attempt, Reply::Ended(shard, _, ending))) =
             (self.without, &mut frame)
         {
             match rule {
                 Rule::Attempt => (attempt.round, ending.attempt.round) = (ROUND, ROUND),
                 Rule::AllHits => ending.hits = 0,
-                Rule::Shares if shard.0 == 0 => ending.share = world.sums.clone(),
+                Rule::Shares if shard.0 == 0 => ending.share = sums.clone(),
                 Rule::Shares => ending.share = Statistics::default(),
                 Rule::Floor => ending.floor = None,
                 Rule::Snapshot | Rule::Digest => {}
@@ -85,7 +97,7 @@ impl Protocol {
         if let Frame::Reply(_, Reply::Hits(.., basis) | Reply::Ended(.., Ending { basis, .. })) = &mut frame {
             match self.without {
                 Some(Rule::Snapshot) => basis.snapshot = SNAPSHOT,
-                Some(Rule::Digest) => basis.digest = Basis::new(SNAPSHOT, &world.sums).digest,
+                Some(Rule::Digest) => basis.digest = Basis::new(SNAPSHOT, &sums).digest,
                 _ => {}
             }
         }
@@ -97,12 +109,18 @@ impl Protocol {
             Fault::Lose(nth) => drop(world.in_flight.remove(nth)),
             Fault::Repeat(nth) => self.deliver(world, world.in_flight[nth].clone()),
             Fault::Forge(node, score) => {
-                let attempt = world.scans(node).first()?.name.0;
+                let attempt = world.scans(node).first()?.attempt;
                 world.deliver((node, Frame::Order(attempt, Order::Cutoff(key(score, "a")))));
+            }
+            Fault::Stint(nth) => {
+                let Frame::Order(_, Order::Ask(ask)) = &mut world.in_flight[nth].1 else { return None };
+                let Pruning::Advised { shards, .. } = &mut ask.pruning else { return None };
+                *shards = u32::MAX;
             }
             Fault::Stranger => {
                 let attempt = AttemptId { round: RoundId { life: 6, ..ROUND }, number: 0 };
-                let (basis, count) = (Basis::new(SNAPSHOT, &world.sums), Some(2));
+                let (basis, count) =
+                    (Basis::new(SNAPSHOT, &world.sums.clone().unwrap_or(self.corpus.sums())), Some(2));
                 let share = Statistics { documents: 2, ..Statistics::default() };
                 let ending = Ending { attempt, basis, share, hits: 1, count, ..Ending::default() };
                 let reply = Reply::Ended(ShardId(0), vec![key(9.0, "z")], ending);
@@ -112,7 +130,7 @@ impl Protocol {
             Fault::Stall => (0..2).for_each(|_| world.tick()),
             Fault::OldSnapshot(node) | Fault::OtherSums(node) => {
                 let scan = world.scans(node).into_iter().find(|scan| scan.position == 0)?;
-                scan.candidates[0].score = key(0.5, "").score;
+                scan.candidates[0].0.score = key(0.5, "").score;
                 match fault {
                     Fault::OldSnapshot(_) => scan.basis.snapshot = Snapshot(4),
                     _ => scan.basis.digest = Default::default(),
@@ -131,7 +149,10 @@ impl Model for Protocol {
         let start =
             |sums, faults_left| State { world: World::new(self.corpus.clone(), ROUND, sums), faults_left };
         let one_share_twice = Statistics { documents: 6, ..Statistics::default() };
-        vec![start(self.corpus.sums(), self.faults), start(one_share_twice, self.faults - 1)]
+        let mut states =
+            vec![start(Some(self.corpus.sums()), self.faults), start(Some(one_share_twice), self.faults - 1)];
+        states.extend(self.corpus.is_gathered.then(|| start(None, self.faults)));
+        states
     }
 
     fn actions(&self, State { world, faults_left }: &State, actions: &mut Vec<Action>) {
@@ -148,7 +169,7 @@ impl Model for Protocol {
         }
         if *faults_left > 0 {
             use Fault::*;
-            let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth)]);
+            let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth), Stint(nth)]);
             let of_node =
                 |it| [Forge(it, 3.0), Forge(it, f32::INFINITY), Restart(it), OldSnapshot(it), OtherSums(it)];
             let faults = of_frames.chain(NODES.into_iter().flat_map(of_node)).chain([Stranger, Stall]);
@@ -190,10 +211,10 @@ impl Model for Protocol {
     }
 }
 
-fn check(k: u32, faults: u32) {
+fn check(protocol: Protocol) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
-    let checker = Protocol::new(k, faults, None).checker().threads(threads).spawn_dfs().join();
-    println!("k = {k}: {} states", checker.unique_state_count());
+    let checker = protocol.checker().threads(threads).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
@@ -205,18 +226,23 @@ fn assert_needed(rule: Rule, k: u32) {
 
 #[test]
 fn no_fault_changes_an_answer() {
-    check(2, 1);
+    check(Protocol::new(2, 1, None));
+}
+
+#[test]
+fn no_fault_changes_the_answer_of_shards_that_are_scanned_together() {
+    check(Protocol::new(2, 1, None).gathered());
 }
 
 #[test]
 #[ignore = "takes most of a CPU hour"]
 fn no_two_faults_change_an_answer() {
-    check(2, 2);
+    check(Protocol::new(2, 2, None));
 }
 
 #[test]
 fn no_fault_shortens_an_answer_of_fewer_than_k_hits() {
-    check(5, 1);
+    check(Protocol::new(5, 1, None));
 }
 
 #[test]

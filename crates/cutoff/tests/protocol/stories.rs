@@ -9,8 +9,8 @@ use crate::world::{COORDINATOR, Corpus, Packet, ROUND, SNAPSHOT, Scan, World, ke
 fn world(shards: u32, nodes: u32, replicas: u32, k: u32) -> World {
     let document = |shard: u32, n: u32| key((n * 37 % 64 * shards + shard) as f32, &format!("{shard}-{n}"));
     let shards = (0..shards).map(|shard| (0..64).map(|n| document(shard, n)).collect()).collect();
-    let corpus = Arc::new(Corpus { shards, nodes, replicas, k });
-    World::new(corpus.clone(), ROUND, corpus.sums())
+    let corpus = Arc::new(Corpus { shards, nodes, replicas, k, page: 1024, is_gathered: false });
+    World::new(corpus.clone(), ROUND, Some(corpus.sums()))
 }
 
 /// Delivers in order until nothing is in flight, but for what `channel` swallows.
@@ -127,7 +127,8 @@ fn one_repair_is_enough_however_many_cutoffs_are_forged() {
 fn a_hit_from_a_second_run_on_another_snapshot_is_not_served() {
     let mut world = world(2, 2, 1, 3);
     let Some((node, Frame::Order(attempt, _))) = world.in_flight.first().cloned() else { unreachable!() };
-    let stale = Reply::Hits(ShardId(0), vec![key(999.0, "deleted")], Basis::new(Snapshot(4), &world.sums));
+    let stale =
+        Reply::Hits(ShardId(0), vec![key(999.0, "deleted")], Basis::new(Snapshot(4), &world.corpus.sums()));
     world.deliver((node, Frame::Reply(attempt, stale)));
     finish(&mut world, 64, Some);
     assert_served(&world);

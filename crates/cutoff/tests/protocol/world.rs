@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tideline_cutoff::{
-    AttemptId, Basis, Desk, Frame, Goal, Job, Order, Part, Plan, Ranked, Ranker, Reply, Round, RoundId,
-    ShardScan, Target,
+    AttemptId, Basis, Desk, Frame, Goal, Job, NodeScan, Order, Part, Plan, Ranked, Ranker, Reply, Round,
+    RoundId, Target,
 };
 use tideline_model::{
-    CollectionId, NodeId, Profile, RankKey, Result, Score, ShardHits, ShardId, Snapshot, Statistics,
+    CollectionId, NodeId, Profile, RankKey, Result, Score, ShardHits, ShardId, Side, Snapshot, Statistics,
 };
 
 pub const COORDINATOR: NodeId = NodeId(100);
@@ -27,6 +27,10 @@ pub struct Corpus {
     pub nodes: u32,
     pub replicas: u32,
     pub k: u32,
+    /// The most hits in a frame.
+    pub page: usize,
+    /// Whether every shard's first replica is on one node.
+    pub is_gathered: bool,
 }
 
 impl Corpus {
@@ -36,7 +40,7 @@ impl Corpus {
         let count = Some(hits.len() as u64);
         hits.sort();
         hits.truncate(self.k as usize);
-        Ranked::Proven { hits, count }
+        Ranked::Proven { hits, count, sums: self.sums() }
     }
 
     pub fn sums(&self) -> Statistics {
@@ -44,15 +48,18 @@ impl Corpus {
     }
 }
 
-/// One shard's scan. Like the real one, it may withhold whatever ranks after the cutoff.
+/// A node's scan of the shards of one attempt. Like the real one, it may withhold whatever ranks
+/// after the cutoff.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Scan {
-    pub end: ShardScan,
+    pub attempt: AttemptId,
+    pub end: NodeScan,
     pub basis: Basis,
-    pub candidates: Vec<RankKey>,
+    shards: Vec<ShardId>,
+    pub candidates: Vec<(RankKey, ShardId)>,
     pub position: usize,
-    result: ShardHits,
-    pub name: (AttemptId, ShardId),
+    found: Vec<(RankKey, ShardId)>,
+    floor: Option<RankKey>,
 }
 
 impl Job for Scan {
@@ -62,34 +69,34 @@ impl Job for Scan {
 }
 
 impl Scan {
-    fn step(&mut self, documents: usize, k: usize) -> Vec<Reply> {
+    fn step(&mut self, documents: usize, page: usize) -> Vec<Reply> {
         let (all, from) = (self.candidates.len(), self.position);
         self.position = all.min(from + documents);
         let cutoff = self.end.cutoff().cloned();
         let mut found = self.candidates[from..self.position].to_vec();
-        found.retain(|key| cutoff.as_ref().is_none_or(|cutoff| key <= cutoff));
+        found.retain(|(key, _)| cutoff.as_ref().is_none_or(|cutoff| key <= cutoff));
         if found.len() < self.position - from {
-            self.result.floor = self.result.floor.take().into_iter().chain(cutoff).min();
+            self.floor = self.floor.take().into_iter().chain(cutoff).min();
         }
         let done = self.position as f32 / all as f32;
-        let mut replies =
-            self.end.report(found.iter().map(|key| (key.score, key.id.as_str())), done, self.basis);
-        self.result.hits.extend(found);
-        if self.position == all {
-            let ShardHits { mut hits, mut floor, .. } = std::mem::take(&mut self.result);
-            hits.sort();
-            if hits.len() > k {
-                hits.truncate(k);
-                floor = floor.into_iter().chain(hits.last().cloned()).min();
-            }
-            let share = Statistics { documents: all as u64, ..Statistics::default() };
-            replies.extend(self.end.end(
-                ShardHits { hits, floor, count: Some(all as u64) },
-                self.basis,
-                share,
-            ));
+        let report = self.end.report(found.iter().map(|(key, _)| key.score), done);
+        self.found.extend(found);
+        report.into_iter().chain(if self.position == all { self.finish(page) } else { Vec::new() }).collect()
+    }
+
+    fn finish(&mut self, page: usize) -> Vec<Reply> {
+        self.found.sort();
+        if self.found.len() > self.end.limit() as usize {
+            self.found.truncate(self.end.limit() as usize);
+            self.floor = self.floor.take().into_iter().chain(self.found.last().map(|it| it.0.clone())).min();
         }
-        replies
+        let end = |&shard: &ShardId| {
+            let hits = self.found.iter().filter(|it| it.1 == shard).map(|it| it.0.clone()).collect();
+            let documents = self.candidates.iter().filter(|it| it.1 == shard).count() as u64;
+            let result = ShardHits { hits, floor: self.floor.clone(), count: Some(documents) };
+            self.end.end(shard, result, self.basis, Statistics { documents, ..Statistics::default() }, page)
+        };
+        self.shards.iter().flat_map(end).collect()
     }
 }
 
@@ -99,8 +106,8 @@ pub type Packet = (NodeId, Frame);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     pub corpus: Arc<Corpus>,
-    /// What the statistics round came to.
-    pub sums: Statistics,
+    /// What the statistics round came to. Without one, each node sums the shares that it was asked for.
+    pub sums: Option<Statistics>,
     pub ranker: Ranker,
     pub desks: BTreeMap<NodeId, Desk<Scan>>,
     pub in_flight: Vec<Packet>,
@@ -108,15 +115,22 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(corpus: Arc<Corpus>, round: RoundId, sums: Statistics) -> Self {
+    pub fn new(corpus: Arc<Corpus>, round: RoundId, sums: Option<Statistics>) -> Self {
         let target = |shard| Target {
             part: Part { shard: ShardId(shard), ..Part::default() },
-            replicas: (0..corpus.replicas).map(|replica| NodeId((shard + replica) % corpus.nodes)).collect(),
+            replicas: (0..corpus.replicas)
+                .map(|replica| {
+                    NodeId((if corpus.is_gathered { replica } else { shard + replica }) % corpus.nodes)
+                })
+                .collect(),
         };
         let targets = (0..corpus.shards.len() as u32).map(target).collect();
         let (collection, task) = (CollectionId(1), Default::default());
         let plan = Plan { round, collection, snapshot: SNAPSHOT, task, targets };
-        let ranker = Ranker::new(plan, Goal { k: corpus.k, sums: sums.clone() });
+        let ranker = Ranker::new(
+            plan,
+            Goal { k: corpus.k, sums: sums.clone(), side: Side::Text, policy: Default::default() },
+        );
         let desks = (0..corpus.nodes).map(|node| (NodeId(node), Desk::new(64))).collect();
         let mut world = Self { corpus, sums, ranker, desks, in_flight: Vec::new(), outcome: None };
         world.advance();
@@ -140,12 +154,12 @@ impl World {
 
     /// Lets the node's `nth` scan go through some more documents.
     pub fn scan(&mut self, node: NodeId, nth: usize, documents: usize) {
-        let k = self.corpus.k as usize;
+        let page = self.corpus.page;
         let Some(scan) = self.scans(node).into_iter().nth(nth) else { return };
-        let replies = scan.step(documents, k);
-        let (attempt, shard) = scan.name;
+        let replies = scan.step(documents, page);
+        let attempt = scan.attempt;
         if scan.position == scan.candidates.len() {
-            self.desks.get_mut(&node).unwrap().finish(COORDINATOR, attempt, shard);
+            self.desks.get_mut(&node).unwrap().finish(COORDINATOR, attempt);
         }
         self.reply(node, attempt, replies);
     }
@@ -186,19 +200,25 @@ impl World {
 
     fn obey(&mut self, node: NodeId, attempt: AttemptId, order: Order) {
         let Self { corpus, sums, desks, .. } = self;
-        // As with BM25, other statistics make other scores.
-        let skew = sums.documents as f32 - corpus.sums().documents as f32;
-        let scored = |it: &RankKey| key(it.score.value() + skew, it.id.as_str());
         let replies = desks.get_mut(&node).unwrap().obey(COORDINATOR, attempt, order, |ask| {
-            let scan = |shard: ShardId| Scan {
-                end: ShardScan::new(attempt, shard, corpus.k, ask.pruning.clone()),
-                basis: Basis::new(ask.snapshot, sums),
-                candidates: corpus.shards[shard.0 as usize].iter().map(scored).collect(),
+            let shards: Vec<ShardId> = ask.parts.iter().map(|part| part.shard).collect();
+            let of_shard =
+                |&shard: &ShardId| corpus.shards[shard.0 as usize].iter().map(move |it| (it, shard));
+            let documents = shards.iter().flat_map(of_shard).count() as u64;
+            let sums = sums.clone().unwrap_or(Statistics { documents, ..Statistics::default() });
+            // As with BM25, other statistics make other scores.
+            let skew = sums.documents as f32 - corpus.sums().documents as f32;
+            let scored = |(it, shard): (&RankKey, _)| (key(it.score.value() + skew, it.id.as_str()), shard);
+            Some(Scan {
+                attempt,
+                end: NodeScan::new(attempt, &ask, corpus.k),
+                basis: Basis::new(ask.snapshot, &sums),
+                candidates: shards.iter().flat_map(of_shard).map(scored).collect(),
+                shards,
                 position: 0,
-                result: ShardHits::default(),
-                name: (attempt, shard),
-            };
-            ask.parts.iter().map(|part| (part.shard, scan(part.shard))).collect()
+                found: Vec::new(),
+                floor: None,
+            })
         });
         self.reply(node, attempt, replies);
     }

@@ -1,0 +1,62 @@
+//! One attempt's line to its coordinator: cutoffs come in, and reports and answers go out.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tideline_cutoff::{AttemptId, Frame, NodeScan, Reply};
+use tideline_model::{Advisor, NodeId, RankKey, Score};
+use tideline_wire::{Network, encode};
+
+pub(crate) struct Line {
+    network: Arc<dyn Network>,
+    pub coordinator: NodeId,
+    pub attempt: AttemptId,
+    pub scan: Mutex<NodeScan>,
+    cancelled: AtomicBool,
+}
+
+/// The engine's view of a line.
+pub(crate) struct Advice {
+    pub line: Arc<Line>,
+    /// Whether the scan is long enough for a cutoff to repay the frames that it takes.
+    pub reports: bool,
+}
+
+impl Line {
+    pub fn new(network: Arc<dyn Network>, coordinator: NodeId, attempt: AttemptId, scan: NodeScan) -> Self {
+        Self { network, coordinator, attempt, scan: Mutex::new(scan), cancelled: AtomicBool::new(false) }
+    }
+
+    pub fn cancel(&self) {
+        self.cancelled.store(true, Ordering::Release);
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancelled.load(Ordering::Acquire)
+    }
+
+    pub fn send(&self, reply: Reply) {
+        // A cancelled scan may have stopped short, so nothing that it found may leave the node.
+        if !self.is_cancelled() {
+            self.network.send(self.coordinator, encode(&Frame::Reply(self.attempt, reply)));
+        }
+    }
+}
+
+impl Advisor for Advice {
+    fn cutoff(&self) -> Option<RankKey> {
+        self.line.scan.lock().cutoff().cloned()
+    }
+
+    fn report(&self, found: &mut dyn Iterator<Item = (Score, &str)>, done: f32) {
+        if self.reports {
+            let report = self.line.scan.lock().report(found.map(|(score, _)| score), done);
+            report.into_iter().for_each(|reply| self.line.send(reply));
+        }
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.line.is_cancelled()
+    }
+}
