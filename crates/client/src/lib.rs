@@ -1,9 +1,10 @@
-//! Talks to one node over HTTP. It never retries: whether and where to is the caller's choice.
+//! Talks to one node over HTTP. It never retries: [`Failover`] does, for callers that want it.
 //!
 //! Writes and searches are sent as their author made them. The node admits them, so a vector that
 //! was already scaled for `cosine` would be scaled twice.
 
 mod custody;
+mod failover;
 
 use std::time::Duration;
 
@@ -13,10 +14,12 @@ pub use tideline_api::{
     ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, Receipt, SearchOptions, Secret,
 };
 use tideline_api::{
-    CollectionList, DocumentBody, Done, ErrorBody, KeyList, NewKey, SearchRequest, SearchResponse,
-    WriteRequest, WriteResponse,
+    CollectionList, DocumentBody, Done, ErrorBody, KeyList, NewKey, ReplicasBody, SearchRequest,
+    SearchResponse, WriteRequest, WriteResponse,
 };
 use tideline_model::{Answer, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
+
+pub use crate::failover::Failover;
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -162,6 +165,10 @@ impl Client {
 
     pub async fn cluster(&self) -> Result<ClusterBody> {
         read(self.request(Method::GET, &["v1", "cluster"])).await
+    }
+
+    pub async fn replicas(&self) -> Result<ReplicasBody> {
+        read(self.request(Method::GET, &["v1", "cluster", "replicas"])).await
     }
 
     /// Starts or stops moving the node's replicas to others.

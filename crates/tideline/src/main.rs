@@ -3,18 +3,21 @@
 mod bench;
 mod chaos;
 mod cluster;
+mod data;
 mod demo;
 mod door;
 mod key;
 mod node;
 mod process;
 mod serve;
+mod table;
 mod tuning;
 mod via;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::process::{LogFormat, block_on};
 
@@ -40,6 +43,10 @@ enum Command {
     Serve(serve::Arguments),
     /// Run one node of a cluster
     Node(node::Arguments),
+    #[command(flatten)]
+    Data(Box<data::Command>),
+    /// Show nodes, shards, and replicas that don't serve
+    Status(cluster::status::Arguments),
     /// Start, set up, change or inspect a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -51,6 +58,8 @@ enum Command {
     /// Check the promises while nodes fail
     #[command(subcommand)]
     Chaos(chaos::Command),
+    /// Print a script that completes these commands in your shell
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
@@ -60,16 +69,29 @@ fn main() -> ExitCode {
         Command::Demo(arguments) => block_on(None, demo::run(arguments)),
         Command::Serve(arguments) => serve::run(arguments),
         Command::Node(arguments) => node::run(arguments),
+        Command::Data(command) => block_on(None, data::run(*command)),
+        Command::Status(arguments) => block_on(None, cluster::status::run(arguments)),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
         Command::Key(command) => block_on(None, key::run(command)),
         Command::Bench(arguments) => block_on(None, bench::run(*arguments)),
         Command::Chaos(command) => block_on(None, chaos::run(command)),
+        Command::Completions { shell } => print_completions(shell),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
+        // The reader of the output has seen enough, as `head` does.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+            ExitCode::FAILURE
+        }
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
     }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "tideline", &mut script);
+    Ok(io::stdout().write_all(&script)?)
 }

@@ -1,13 +1,17 @@
 //! The flags by which every client command reaches a cluster.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tideline_client::{Client, Secret};
+use tideline_client::{Client, Failover, Secret};
+
+/// A node gives a search 30 seconds, so one that is silent for longer has failed.
+const NODE_PATIENCE: Duration = Duration::from_secs(40);
 
 #[derive(clap::Args)]
 pub struct Via {
-    /// Any node of the cluster
+    /// Any node of the cluster, or several with commas between, to fail over
     #[arg(long, env = "TIDELINE_URL", default_value = "http://127.0.0.1:7700")]
     pub url: String,
     #[command(flatten)]
@@ -15,8 +19,14 @@ pub struct Via {
 }
 
 impl Via {
+    /// Of the first node, for a request that must not be repeated.
     pub fn client(&self) -> Result<Client> {
-        self.login.client(&self.url)
+        self.login.client(self.url.split(',').next().unwrap_or_default())
+    }
+
+    pub fn failover(&self) -> Result<Failover> {
+        let client = |url| Ok(self.login.client(url)?.with_patience(NODE_PATIENCE));
+        Ok(Failover::new(self.url.split(',').map(client).collect::<Result<_>>()?))
     }
 }
 

@@ -1,6 +1,6 @@
 mod membership;
 mod setup;
-mod status;
+pub mod status;
 pub mod up;
 
 use anyhow::Result;
@@ -19,7 +19,7 @@ pub enum Command {
     Remove(membership::Remove),
     /// Let a voter go on although too many others lost their logs. It may lose acknowledged writes
     ForceRecovery(membership::ForceRecovery),
-    /// Show nodes and shards
+    /// The same as `tideline status`
     Status(status::Arguments),
 }
 

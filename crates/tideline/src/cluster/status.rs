@@ -1,6 +1,7 @@
 use anyhow::Result;
-use tideline_client::ClusterBody;
+use tideline_api::{ClusterBody, LocalReplica, ReplicaState, ReplicasBody};
 
+use crate::table::{print_json, print_table};
 use crate::via::Via;
 
 #[derive(clap::Args)]
@@ -13,17 +14,27 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { json, via }: Arguments) -> Result<()> {
-    let cluster = via.client()?.cluster().await?;
+    let nodes = via.failover()?;
+    let cluster = nodes.insist(|node| async move { node.cluster().await }).await?;
     if json {
-        println!("{}", serde_json::to_string_pretty(&cluster)?);
-        return Ok(());
+        return Ok(print_json(&cluster)?);
     }
+    let replicas = nodes.insist(|node| async move { node.replicas().await }).await?;
     println!("As {} knows it, at log position {}", cluster.node, cluster.position);
     if let Some(reason) = &cluster.waiting_for {
         println!("{} is not ready: {reason}", cluster.node);
     }
-    print_table(["NODE", "URL", "ZONE", "ROLE", "STATE", "REPLICAS"], node_rows(&cluster));
-    print_table(["COLLECTION", "SHARD", "LAST WRITE", "REPLICAS", "MOVING"], shard_rows(&cluster));
+    println!();
+    print_table(["NODE", "URL", "ZONE", "ROLE", "STATE", "REPLICAS"], node_rows(&cluster))?;
+    if !cluster.shards.is_empty() {
+        println!();
+        print_table(["COLLECTION", "SHARD", "LAST WRITE", "REPLICAS", "MOVING"], shard_rows(&cluster))?;
+    }
+    let troubles: Vec<_> = trouble_rows(&replicas).collect();
+    if !troubles.is_empty() {
+        println!();
+        print_table(["COLLECTION", "SHARD", "ON", "NOT SERVING"], troubles)?;
+    }
     Ok(())
 }
 
@@ -52,12 +63,20 @@ fn shard_rows(cluster: &ClusterBody) -> impl Iterator<Item = [String; 5]> {
     })
 }
 
-fn print_table<const N: usize>(heading: [&str; N], rows: impl Iterator<Item = [String; N]>) {
-    let rows: Vec<_> = std::iter::once(heading.map(str::to_owned)).chain(rows).collect();
-    let widths: [usize; N] = std::array::from_fn(|i| rows.iter().map(|row| row[i].len()).max().unwrap_or(0));
-    println!();
-    for row in rows {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-        println!("{}", cells.collect::<String>().trim_end());
-    }
+fn trouble_rows(replicas: &ReplicasBody) -> impl Iterator<Item = [String; 4]> {
+    let row = |node: &String, replica: &LocalReplica| {
+        let why = match &replica.state {
+            ReplicaState::Serving => return None,
+            ReplicaState::Rejoining => format!("rejoining, with {} writes to replay", replica.lag_writes),
+            ReplicaState::Copying { from, copied_bytes, total_bytes } => {
+                format!("copying from {from}: {copied_bytes} of {total_bytes} bytes")
+            }
+            ReplicaState::Lost { cause } => format!("lost: {cause}"),
+        };
+        Some([replica.collection.clone(), replica.shard.to_string(), node.clone(), why])
+    };
+    replicas
+        .nodes
+        .iter()
+        .flat_map(move |(node, its)| its.iter().filter_map(move |replica| row(node, replica)))
 }

@@ -1,0 +1,84 @@
+//! Rows of Parquet, as the JSON that says the same. Ignored columns are never read.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::reader::RowIter;
+use parquet::record::{Field, Row};
+use parquet::schema::types::Type;
+use serde_json::{Number, Value};
+
+use super::{Record, Records};
+
+pub struct Rows {
+    rows: RowIter<'static>,
+    number: u64,
+    total: u64,
+}
+
+impl Rows {
+    pub fn open(path: &Path, ignored: &[String]) -> Result<Self> {
+        let file = SerializedFileReader::new(File::open(path)?)?;
+        let (schema, total) = {
+            let about = file.metadata().file_metadata();
+            (about.schema(), about.num_rows().try_into()?)
+        };
+        let wanted =
+            schema.get_fields().iter().filter(|column| !ignored.iter().any(|it| it == column.name()));
+        let wanted =
+            Type::group_type_builder(schema.name()).with_fields(wanted.cloned().collect()).build()?;
+        Ok(Self { rows: RowIter::from_file_into(Box::new(file)).project(Some(wanted))?, number: 0, total })
+    }
+}
+
+impl Records for Rows {
+    fn next_record(&mut self) -> Result<Option<Record>> {
+        self.number += 1;
+        self.rows.next().map(|row| columns(&row?)).transpose()
+    }
+
+    fn count(&mut self) -> Result<u64> {
+        Ok(self.total.saturating_sub(self.number))
+    }
+
+    fn place(&self) -> String {
+        format!("row {}", self.number)
+    }
+
+    fn share_read(&self) -> f64 {
+        (self.number as f64 / self.total.max(1) as f64).min(1.0)
+    }
+}
+
+fn columns<T: FromIterator<(String, Value)>>(row: &Row) -> Result<T> {
+    let column =
+        |(name, field): (&String, _)| Ok((name.clone(), value(field).with_context(|| name.clone())?));
+    row.get_column_iter().map(column).collect()
+}
+
+fn value(field: &Field) -> Result<Value> {
+    let finite =
+        |x: f64| Number::from_f64(x).map(Value::Number).with_context(|| format!("{x} is not finite"));
+    Ok(match field {
+        Field::Null => Value::Null,
+        Field::Bool(flag) => (*flag).into(),
+        Field::Byte(number) => (*number).into(),
+        Field::Short(number) => (*number).into(),
+        Field::Int(number) => (*number).into(),
+        Field::Long(number) => (*number).into(),
+        Field::UByte(number) => (*number).into(),
+        Field::UShort(number) => (*number).into(),
+        Field::UInt(number) => (*number).into(),
+        Field::ULong(number) => (*number).into(),
+        Field::Float16(x) => finite(x.to_f64())?,
+        Field::Float(x) => finite((*x).into())?,
+        Field::Double(x) => finite(*x)?,
+        Field::Str(text) => text.clone().into(),
+        Field::Group(row) => Value::Object(columns(row)?),
+        Field::ListInternal(list) => Value::Array(list.elements().iter().map(value).collect::<Result<_>>()?),
+        // A date could be days, seconds or YYYYMMDD, and a wrong guess would break filters quietly.
+        _ => bail!("its type has no counterpart here; make it an integer or a string, or --ignore it"),
+    })
+}

@@ -1,0 +1,59 @@
+//! RFC 4180 in UTF-8, for spreadsheets: with a byte order mark, and with no cell that is a formula.
+
+use std::borrow::Cow;
+use std::io::Write;
+
+use anyhow::Result;
+use csv::{QuoteStyle, Terminator, WriterBuilder};
+
+use super::Cell;
+
+/// The fullwidth ones start a formula in East Asian editions. The apostrophe is here so that
+/// taking one leading apostrophe off any cell always gives back the original.
+const DEFUSED: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
+
+pub struct SafeCsv<W: Write>(csv::Writer<W>);
+
+impl<W: Write> SafeCsv<W> {
+    pub fn new(mut output: W, heading: &[impl AsRef<str>]) -> Result<Self> {
+        output.write_all("\u{feff}".as_bytes())?;
+        let mut builder = WriterBuilder::new();
+        let mut csv = Self(
+            builder.quote_style(QuoteStyle::NonNumeric).terminator(Terminator::CRLF).from_writer(output),
+        );
+        csv.row(heading)?;
+        Ok(csv)
+    }
+
+    /// Treats each cell as text, which leaves numbers as they are unless they are negative.
+    pub fn row(&mut self, cells: &[impl AsRef<str>]) -> Result<()> {
+        self.cells(&cells.iter().map(|cell| Cell::Text(cell.as_ref())).collect::<Vec<_>>())
+    }
+
+    pub(super) fn cells(&mut self, cells: &[Cell]) -> Result<()> {
+        for cell in cells {
+            let text = match *cell {
+                Cell::Empty => "".into(),
+                Cell::Text(text) => defused(text),
+                Cell::Integer(number) => number.to_string().into(),
+                Cell::Boolean(flag) => flag.to_string().into(),
+                Cell::Score(score) => score.to_string().into(),
+            };
+            self.0.write_field(text.as_bytes())?;
+        }
+        Ok(self.0.write_record(None::<&[u8]>)?)
+    }
+
+    pub fn finish(self) -> Result<W> {
+        Ok(self.0.into_inner().map_err(|fault| fault.into_error())?)
+    }
+}
+
+/// Some spreadsheets skip blanks and control characters before they look for a formula.
+fn defused(text: &str) -> Cow<'_, str> {
+    let is_skipped = |c: char| c.is_whitespace() || c.is_control() || c == '\u{feff}';
+    match text.trim_start_matches(is_skipped).starts_with(DEFUSED) {
+        true => format!("'{text}").into(),
+        false => text.into(),
+    }
+}

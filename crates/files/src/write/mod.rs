@@ -1,0 +1,106 @@
+mod csv;
+mod parquet;
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+pub use csv::SafeCsv;
+use tideline_api::{Attribute, HitBody};
+use tideline_model::AttributeKind;
+
+use crate::Format;
+
+const FIXED_COLUMNS: [&str; 4] = ["rank", "id", "score", "text"];
+
+/// What a table has after `rank`, `id` and `score`.
+#[derive(Clone, Debug)]
+pub struct Columns {
+    pub attributes: Vec<(String, AttributeKind)>,
+    pub text: bool,
+}
+
+/// A ranking on its way into a file, page by page.
+pub struct Writer {
+    table: Table,
+    columns: Columns,
+    rows: u64,
+}
+
+enum Table {
+    Csv(Box<SafeCsv<File>>),
+    Jsonl(BufWriter<File>),
+    Parquet(Box<parquet::Table>),
+}
+
+/// One value of a table. Only `Text` can come from a document's author.
+#[derive(Clone, Copy)]
+enum Cell<'a> {
+    Empty,
+    Text(&'a str),
+    Integer(i64),
+    Boolean(bool),
+    Score(f64),
+}
+
+impl Writer {
+    /// Writes to `file` in the format that `name` ends in.
+    pub fn new(file: File, name: &Path, columns: Columns) -> Result<Self> {
+        let table = match Format::of(name).with_context(|| name.display().to_string())? {
+            Format::Csv => Table::Csv(Box::new(SafeCsv::new(file, &columns.names())?)),
+            Format::Jsonl => Table::Jsonl(BufWriter::new(file)),
+            Format::Parquet => Table::Parquet(Box::new(parquet::Table::new(file, &columns)?)),
+        };
+        Ok(Self { table, columns, rows: 0 })
+    }
+
+    pub fn append(&mut self, hits: &[HitBody]) -> Result<()> {
+        let mut rows = hits.iter().zip(self.rows + 1..).map(|(hit, rank)| self.columns.cells(rank, hit));
+        match &mut self.table {
+            Table::Csv(csv) => rows.try_for_each(|row| csv.cells(&row))?,
+            Table::Parquet(table) => table.append(&rows.collect::<Vec<_>>())?,
+            Table::Jsonl(file) => hits.iter().try_for_each(|hit| {
+                serde_json::to_writer(&mut *file, hit)?;
+                file.write_all(b"\n")
+            })?,
+        }
+        self.rows += hits.len() as u64;
+        Ok(())
+    }
+
+    /// Returns once all of it is on the disk.
+    pub fn finish(self) -> Result<()> {
+        let file = match self.table {
+            Table::Csv(csv) => csv.finish()?,
+            Table::Jsonl(file) => file.into_inner()?,
+            Table::Parquet(table) => table.finish()?,
+        };
+        Ok(file.sync_all()?)
+    }
+}
+
+impl Columns {
+    fn names(&self) -> Vec<String> {
+        let [rank, id, score, text] = FIXED_COLUMNS.map(str::to_owned);
+        let attributes = self.attributes.iter().map(|(name, _)| {
+            let clashes = FIXED_COLUMNS.contains(&name.as_str()) || name.starts_with("attributes.");
+            if clashes { format!("attributes.{name}") } else { name.clone() }
+        });
+        [rank, id, score].into_iter().chain(attributes).chain(self.text.then_some(text)).collect()
+    }
+
+    fn cells<'a>(&self, rank: u64, hit: &'a HitBody) -> Vec<Cell<'a>> {
+        let attributes = self.attributes.iter().map(|(name, _)| {
+            match hit.attributes.as_ref().and_then(|attributes| attributes.get(name)) {
+                None => Cell::Empty,
+                Some(Attribute::Keyword(word)) => Cell::Text(word),
+                Some(Attribute::Integer(number)) => Cell::Integer(*number),
+                Some(Attribute::Boolean(flag)) => Cell::Boolean(*flag),
+            }
+        });
+        let text = self.text.then(|| hit.text.as_deref().map_or(Cell::Empty, Cell::Text));
+        let first = [Cell::Integer(rank as i64), Cell::Text(hit.id.as_str()), Cell::Score(hit.score)];
+        first.into_iter().chain(attributes).chain(text).collect()
+    }
+}

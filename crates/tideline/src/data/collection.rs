@@ -1,0 +1,124 @@
+use anyhow::{Context, Result, ensure};
+use serde::de::{DeserializeOwned, IntoDeserializer, value};
+use tideline_client::{CollectionBody, CollectionSettings};
+use tideline_model::{AttributeKind, Metric, Schema};
+
+use crate::table::{print_json, print_table};
+use crate::via::Via;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make one. None of its settings can change later
+    Create(Create),
+    /// List them all
+    List(Output),
+    /// Show one's settings and its last snapshot
+    Show {
+        name: String,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Delete one, with all its snapshots
+    Drop {
+        name: String,
+        /// Say that you know: its receipts can't be rerun afterwards
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        via: Via,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Create {
+    name: String,
+    /// Of its vectors. Leave it out for a collection without them
+    #[arg(long)]
+    dimensions: Option<u32>,
+    /// `cosine` or `dot`
+    #[arg(long, default_value = "cosine", value_parser = spelled::<Metric>)]
+    metric: Metric,
+    /// Something to filter by. KIND is `keyword`, `integer` or `boolean`
+    #[arg(long = "attribute", value_name = "NAME:KIND", value_delimiter = ',', value_parser = attribute)]
+    attributes: Vec<(String, AttributeKind)>,
+    /// The attribute that most searches filter on. It changes speed only
+    #[arg(long, value_name = "ATTRIBUTE")]
+    cluster_by: Option<String>,
+    /// One a node, but 4 to 32, if left out
+    #[arg(long)]
+    shards: Option<u32>,
+    /// 3, or as many as there are nodes, if left out
+    #[arg(long)]
+    replicas: Option<u32>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+pub struct Output {
+    /// Print JSON, not a table
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    via: Via,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create(arguments) => create(arguments).await,
+        Command::List(Output { json, via }) => {
+            let all = via.failover()?.insist(|node| async move { node.collections().await }).await?;
+            Ok(if json { print_json(&all) } else { print_rows(&all) }?)
+        }
+        Command::Show { name, output } => {
+            let (name, nodes) = (&name, output.via.failover()?);
+            output.print(nodes.insist(|node| async move { node.collection(name).await }).await?)
+        }
+        Command::Drop { name, yes, via } => {
+            ensure!(yes, "this deletes every snapshot of {name} for good; add --yes if you mean it");
+            via.client()?.drop_collection(&name).await?;
+            println!("{name} is dropped");
+            Ok(())
+        }
+    }
+}
+
+async fn create(arguments: Create) -> Result<()> {
+    let Create { name, dimensions, metric, attributes, cluster_by, shards, replicas, output } = arguments;
+    let schema = Schema { dimensions, metric, attributes: attributes.iter().cloned().collect(), cluster_by };
+    ensure!(schema.attributes.len() == attributes.len(), "--attribute: a name is given twice");
+    let (name, settings) = (&name, &CollectionSettings::new(schema, shards, replicas));
+    let create = |node: tideline_client::Client| async move { node.create_collection(name, settings).await };
+    output.print(output.via.failover()?.insist(create).await?)
+}
+
+impl Output {
+    fn print(&self, collection: CollectionBody) -> Result<()> {
+        Ok(if self.json { print_json(&collection) } else { print_rows(&[collection]) }?)
+    }
+}
+
+fn print_rows(collections: &[CollectionBody]) -> std::io::Result<()> {
+    let row = |it: &CollectionBody| {
+        let word = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
+        let vectors = it.dimensions.map_or("none".to_owned(), |size| format!("{size} {}", word(&it.metric)));
+        let attributes = it.attributes.iter().map(|(name, kind)| format!("{name}:{}", word(kind)));
+        let [shards, replicas] = [it.shards, it.replicas].map(|number| number.to_string());
+        let attributes = attributes.collect::<Vec<_>>().join(",");
+        [it.name.clone(), vectors, shards, replicas, it.snapshot.to_string(), attributes]
+    };
+    print_table(
+        ["NAME", "VECTORS", "SHARDS", "REPLICAS", "SNAPSHOT", "ATTRIBUTES"],
+        collections.iter().map(row),
+    )
+}
+
+fn attribute(text: &str) -> Result<(String, AttributeKind)> {
+    let (name, kind) = text.rsplit_once(':').context("expected NAME:KIND, such as custodian:keyword")?;
+    Ok((name.to_owned(), spelled(kind)?))
+}
+
+/// As the API spells it.
+fn spelled<T: DeserializeOwned>(word: &str) -> Result<T, value::Error> {
+    T::deserialize(word.into_deserializer())
+}

@@ -1,0 +1,139 @@
+//! A ranking, page by page. The file gets its name only once it holds as many hits as were counted.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tempfile::NamedTempFile;
+use tideline_api::{After, Fusion, Included, RrfBody, SearchRequest, SearchResponse};
+use tideline_files::{Columns, Writer};
+use tideline_model::ErrorCode;
+
+use super::Remote;
+use super::query::Query;
+use crate::table::{print_json, progress_bar};
+use crate::via::Via;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    collection: String,
+    #[command(flatten)]
+    query: Query,
+    /// Ends in .csv, .jsonl or .parquet. The receipts go to FILE.receipts.jsonl
+    #[arg(short, long, value_name = "FILE")]
+    output: PathBuf,
+    /// Leave out the documents' text
+    #[arg(long)]
+    no_text: bool,
+    /// Only the best N
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    limit: Option<u64>,
+    /// Hits to ask for at a time
+    #[arg(long, value_name = "N", default_value_t = 10_000)]
+    page_size: u32,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    via: Via,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { collection, query, output, no_text, limit, page_size, json, via } = arguments;
+    let remote = Remote::open(&via, &collection).await?;
+    let columns =
+        Columns { attributes: remote.schema.attributes.clone().into_iter().collect(), text: !no_text };
+    let include = [Included::Attributes].into_iter().chain((!no_text).then_some(Included::Text)).collect();
+    let request = SearchRequest { include, ..query.request(&remote).await? };
+    let pages = Pages { page_size: page_size.min(largest_k(&request)), remote, request };
+
+    let receipts_path = output.with_added_extension("receipts.jsonl");
+    let (draft, mut receipts) = (draft_of(&output)?, draft_of(&receipts_path)?);
+    let mut writer = Writer::new(draft.reopen()?, &output, columns)?;
+    let keep = |page: &SearchResponse| {
+        writer.append(&page.hits)?;
+        Ok(writeln!(receipts, "{}", serde_json::to_string(&page.receipt)?)?)
+    };
+    let Summary { snapshot, count, hits } = tokio::select! {
+        summary = pages.read(limit.unwrap_or(u64::MAX), keep) => summary?,
+        () = crate::process::stop_signal()? => anyhow::bail!("interrupted; nothing was exported"),
+    };
+    writer.finish()?;
+    receipts.as_file().sync_all()?;
+    receipts.persist(&receipts_path)?;
+    draft.persist(&output)?;
+
+    if json {
+        let summary = json!({"snapshot": snapshot, "count": count, "hits": hits, "receipts": receipts_path});
+        return Ok(print_json(&summary)?);
+    }
+    println!("Exported {hits} of {count} matches at snapshot {snapshot} to {}", output.display());
+    println!("The receipts are in {}", receipts_path.display());
+    Ok(())
+}
+
+/// Only its owner can read it, and it is deleted unless it is persisted.
+fn draft_of(path: &Path) -> Result<NamedTempFile> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let draft = NamedTempFile::with_suffix_in(".partial", folder);
+    draft.with_context(|| format!("can't write {}", path.display()))
+}
+
+/// Under RRF, `k` may not exceed the window, and a wider window would be another ranking.
+fn largest_k(request: &SearchRequest) -> u32 {
+    match request.fusion.unwrap_or(Fusion::Rrf(RrfBody::default())) {
+        Fusion::Rrf(rrf) if request.text.is_some() && request.vector.is_some() => rrf.window,
+        _ => u32::MAX,
+    }
+}
+
+struct Pages {
+    remote: Remote,
+    request: SearchRequest,
+    page_size: u32,
+}
+
+struct Summary {
+    snapshot: u64,
+    count: u64,
+    hits: u64,
+}
+
+impl Pages {
+    async fn read(
+        mut self,
+        limit: u64,
+        mut keep: impl FnMut(&SearchResponse) -> Result<()>,
+    ) -> Result<Summary> {
+        let mut page = self.next(limit).await?;
+        let (snapshot, count) = (page.snapshot, page.count.context("the answer has no count")?);
+        (self.request.snapshot, self.request.count) = (Some(snapshot), false);
+        let (wanted, mut hits) = (count.min(limit), 0);
+        let bar = progress_bar(wanted);
+        loop {
+            keep(&page)?;
+            hits += page.hits.len() as u64;
+            bar.set_position(hits);
+            bar.set_message(format!("{hits} hits"));
+            let Some(last) = page.hits.pop().filter(|_| hits < wanted) else { break };
+            self.request.after = Some(After { score_bits: last.score_bits, id: last.id });
+            page = self.next(limit - hits).await?;
+        }
+        bar.finish_and_clear();
+        ensure!(hits == wanted, "the pages hold {hits} hits, but snapshot {snapshot} has {wanted}");
+        Ok(Summary { snapshot: snapshot.0, count, hits })
+    }
+
+    async fn next(&mut self, most: u64) -> Result<SearchResponse> {
+        loop {
+            self.request.k = Some(most.min(self.page_size.into()) as u32);
+            match self.remote.search(&self.request).await {
+                Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && self.page_size > 1 => {
+                    self.page_size /= 2
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+}

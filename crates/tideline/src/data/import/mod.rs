@@ -1,0 +1,151 @@
+//! Reads files into batches, keeps a few writes in flight, and notes how far it has come.
+
+mod batches;
+mod progress;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tideline_files::Fields;
+use tideline_model::{DocId, Snapshot};
+use tokio::task::JoinHandle;
+
+use self::batches::{Batch, Batches, Mark};
+use self::progress::Progress;
+use super::Remote;
+use crate::table::print_json;
+use crate::via::Via;
+
+const WRITES_IN_FLIGHT: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    collection: String,
+    /// .jsonl or .parquet. Of two records with one id, the later counts
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// A .npy matrix with one row for each record. Give it once for each file
+    #[arg(long, value_name = "FILE")]
+    vectors: Vec<PathBuf>,
+    #[arg(long, value_name = "NAME", default_value = "id")]
+    id_field: String,
+    #[arg(long, value_name = "NAME", default_value = "text")]
+    text_field: String,
+    #[arg(long, value_name = "NAME", default_value = "vector")]
+    vector_field: String,
+    /// Fields to leave out. Any other that is not an attribute is an error
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    ignore: Vec<String>,
+    /// The most documents in one write
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    batch_size: u32,
+    /// Where to note how far it has come. FILE.COLLECTION.progress in this folder if left out
+    #[arg(long, value_name = "FILE")]
+    progress: Option<PathBuf>,
+    /// Only check that every record fits the collection
+    #[arg(long)]
+    check: bool,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    via: Via,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let remote = Arc::new(Remote::open(&arguments.via, &arguments.collection).await?);
+    let mut batches = arguments.batches(&remote)?;
+    let (mut skipped, mut snapshot) = (0, None);
+    if arguments.check {
+        while batches.next()?.is_some() {}
+    } else {
+        let progress = Progress::resume(arguments.progress_path(), &remote, &mut batches).await?;
+        skipped = batches.mark().records;
+        let mut import = Import { remote, progress, in_flight: VecDeque::new() };
+        import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;
+        snapshot = import.progress.finish()?;
+    }
+    let records = batches.finish().records;
+    match snapshot {
+        _ if arguments.json => {
+            print_json(&json!({"records": records, "skipped": skipped, "snapshot": snapshot}))?
+        }
+        Some(snapshot) => println!("Imported {records} records; snapshot {snapshot} shows them all"),
+        None => println!("Read {records} good records, and wrote nothing"),
+    }
+    Ok(())
+}
+
+impl Arguments {
+    fn batches(&self, remote: &Remote) -> Result<Batches> {
+        let (files, vectors) = (&self.files, &self.vectors);
+        ensure!(vectors.is_empty() || vectors.len() == files.len(), "give --vectors once for each file");
+        let sources =
+            files.iter().enumerate().map(|(index, file)| (file.clone(), vectors.get(index).cloned()));
+        let [id, text, vector] = [&self.id_field, &self.text_field, &self.vector_field].map(String::clone);
+        let fields = Fields { id, text, vector, ignored: self.ignore.clone() };
+        Ok(Batches::new(sources.collect(), fields, remote.schema.clone(), self.batch_size as usize))
+    }
+
+    /// Not beside the file, since evidence is often mounted read-only.
+    fn progress_path(&self) -> PathBuf {
+        let first = self.files[0].file_name().unwrap_or_default().display();
+        self.progress.clone().unwrap_or_else(|| format!("{first}.{}.progress", self.collection).into())
+    }
+}
+
+struct Import {
+    remote: Arc<Remote>,
+    progress: Progress,
+    /// Oldest first.
+    in_flight: VecDeque<Sent>,
+}
+
+struct Sent {
+    ids: BTreeSet<DocId>,
+    end: Mark,
+    outcome: JoinHandle<tideline_client::Result<Snapshot>>,
+}
+
+impl Import {
+    /// Reading blocks this thread, which is not one of those that run the writes.
+    async fn send_all(&mut self, batches: &mut Batches) -> Result<()> {
+        let outcome = loop {
+            match batches.next() {
+                Ok(Some(batch)) => self.send(batch).await?,
+                end_or_bad_record => break end_or_bad_record.map(drop),
+            }
+        };
+        while !self.in_flight.is_empty() {
+            self.settle_oldest().await?;
+        }
+        outcome
+    }
+
+    async fn send(&mut self, Batch { write, end }: Batch) -> Result<()> {
+        let ids: BTreeSet<DocId> = write.changes.iter().map(|change| change.id().clone()).collect();
+        // Writes in flight commit in any order, so two of them must not name the same document.
+        while self.in_flight.len() == WRITES_IN_FLIGHT
+            || self.in_flight.iter().any(|it| !it.ids.is_disjoint(&ids))
+        {
+            self.settle_oldest().await?;
+        }
+        let (remote, key) = (self.remote.clone(), self.progress.key_of(&write, end)?);
+        let outcome = tokio::spawn(async move {
+            let (name, write, key) = (&remote.name, &write, &key);
+            remote.nodes.insist(|node| async move { node.write(name, write, Some(key)).await }).await
+        });
+        self.in_flight.push_back(Sent { ids, end, outcome });
+        Ok(())
+    }
+
+    async fn settle_oldest(&mut self) -> Result<()> {
+        let Sent { mut ids, end, outcome } = self.in_flight.pop_front().expect("a write is in flight");
+        let snapshot =
+            outcome.await?.with_context(|| format!("the write that ends at record {}", end.records))?;
+        self.progress.advance(end, ids.pop_first().expect("no batch is empty"), snapshot)
+    }
+}

@@ -1,0 +1,108 @@
+//! The progress file: one JSON object, replaced after each acknowledged write and deleted at the end.
+//!
+//! It is never ahead of the cluster, and may be a few writes behind. Those are sent again under the
+//! keys that they had before, so they take effect once.
+
+use std::io::{ErrorKind, Write as _};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tideline_model::{DocId, Snapshot, Write};
+
+use super::batches::{Batches, Mark};
+use crate::data::Remote;
+
+pub struct Progress {
+    path: PathBuf,
+    note: Note,
+    is_saved: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    /// Part of every key, so that a later import of the same file is not taken for a retry.
+    run: u64,
+    done: Mark,
+    /// A document, and the highest snapshot so far. Another collection of this name won't have both.
+    witness: Option<(DocId, Snapshot)>,
+}
+
+impl Progress {
+    /// Moves `batches` past what an earlier run has imported.
+    pub async fn resume(path: PathBuf, remote: &Remote, batches: &mut Batches) -> Result<Self> {
+        let cant_resume = || format!("can't resume; delete {} to import it all again", path.display());
+        let note = match std::fs::read(&path) {
+            Err(fault) if fault.kind() == ErrorKind::NotFound => {
+                let note = Note { run: rand::random(), done: Mark::default(), witness: None };
+                return Ok(Self { path, note, is_saved: false });
+            }
+            bytes => serde_json::from_slice::<Note>(&bytes?).with_context(cant_resume)?,
+        };
+        note.check(remote, batches).await.with_context(cant_resume)?;
+        Ok(Self { path, note, is_saved: true })
+    }
+
+    /// The run is on the disk before any key that is made from it leaves this process.
+    pub fn key_of(&mut self, write: &Write, end: Mark) -> Result<String> {
+        if !self.is_saved {
+            self.save()?;
+        }
+        Ok(format!("import-{:016x}-{}-{}", self.note.run, write.changes.len(), end.digest))
+    }
+
+    pub fn advance(&mut self, done: Mark, id: DocId, snapshot: Snapshot) -> Result<()> {
+        let highest = self.snapshot().map_or(snapshot, |earlier| earlier.max(snapshot));
+        (self.note.done, self.note.witness) = (done, Some((id, highest)));
+        self.save()
+    }
+
+    pub fn explain(&self) {
+        if self.is_saved {
+            eprintln!("{} records are in. The same command goes on from there.", self.note.done.records);
+        }
+    }
+
+    /// A snapshot that shows every record, unless there were none.
+    pub fn finish(self) -> Result<Option<Snapshot>> {
+        if self.is_saved {
+            std::fs::remove_file(&self.path)?;
+        }
+        Ok(self.snapshot())
+    }
+
+    fn snapshot(&self) -> Option<Snapshot> {
+        self.note.witness.as_ref().map(|&(_, snapshot)| snapshot)
+    }
+
+    fn save(&mut self) -> Result<()> {
+        let draft = self.path.with_added_extension("new");
+        let save = || {
+            let mut file = std::fs::File::create(&draft)?;
+            file.write_all(&serde_json::to_vec(&self.note)?)?;
+            file.sync_all()?;
+            std::fs::rename(&draft, &self.path)
+        };
+        save().with_context(|| {
+            format!("can't write {}; --progress names another place", self.path.display())
+        })?;
+        self.is_saved = true;
+        Ok(())
+    }
+}
+
+impl Note {
+    async fn check(&self, remote: &Remote, batches: &mut Batches) -> Result<()> {
+        let Some((id, snapshot)) = &self.witness else { return Ok(()) };
+        let read = |node: tideline_client::Client| async move {
+            node.document(&remote.name, id, Some(*snapshot)).await
+        };
+        if let Err(failure) = remote.nodes.insist(read).await {
+            bail!("{} doesn't show what the last run wrote: {failure}", remote.name);
+        }
+        eprintln!("Resuming after record {}", self.done.records);
+        batches.skip_to(self.done.records)?;
+        ensure!(batches.mark() == self.done, "the first {} records have changed", self.done.records);
+        Ok(())
+    }
+}

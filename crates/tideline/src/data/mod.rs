@@ -1,0 +1,60 @@
+//! The commands that put documents in and get results out.
+
+mod collection;
+mod export;
+mod import;
+mod query;
+mod search;
+mod terms;
+
+use anyhow::Result;
+use tideline_api::{SearchRequest, SearchResponse};
+use tideline_client::{CollectionBody, Failover};
+use tideline_model::Schema;
+
+use crate::via::Via;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create, list, show and drop collections
+    #[command(subcommand)]
+    Collection(collection::Command),
+    /// Load documents from JSONL or Parquet. Run it again to resume
+    Import(import::Arguments),
+    /// Show the best matches
+    Search(search::Arguments),
+    /// Write every match to a CSV, JSONL or Parquet file, from one snapshot
+    Export(export::Arguments),
+    /// Report the exact hits and unique hits of each of a list of search terms
+    Terms(terms::Arguments),
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Collection(command) => collection::run(command).await,
+        Command::Import(arguments) => import::run(arguments).await,
+        Command::Search(arguments) => search::run(arguments).await,
+        Command::Export(arguments) => export::run(arguments).await,
+        Command::Terms(arguments) => terms::run(arguments).await,
+    }
+}
+
+/// A collection, and the nodes to reach it by.
+struct Remote {
+    nodes: Failover,
+    name: String,
+    schema: Schema,
+}
+
+impl Remote {
+    async fn open(via: &Via, name: &str) -> Result<Self> {
+        let nodes = via.failover()?;
+        let CollectionBody { name, dimensions, metric, attributes, cluster_by, .. } =
+            nodes.insist(|node| async move { node.collection(name).await }).await?;
+        Ok(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by } })
+    }
+
+    async fn search(&self, request: &SearchRequest) -> tideline_client::Result<SearchResponse> {
+        self.nodes.insist(|node| async move { node.search_with_receipt(&self.name, request).await }).await
+    }
+}

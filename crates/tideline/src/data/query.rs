@@ -1,0 +1,115 @@
+//! The flags that say which documents to find, and in which order.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use serde::de::DeserializeOwned;
+use tideline_api::{Attribute, Bounds, FilterBody, Fusion, SearchRequest, UniqueMap, Vector, nearest};
+use tideline_model::{AttributeKind, DocId, Schema, Snapshot};
+
+use super::Remote;
+
+/// Longer ones first, so that `>=` is not read as `>`.
+const OPERATORS: [&str; 6] = ["!=", ">=", "<=", "=", ">", "<"];
+
+/// A document must meet all of these.
+#[derive(clap::Args)]
+pub struct Scope {
+    /// A Boolean search, such as '"price fixing" AND (bid W/5 rig*)'
+    #[arg(long = "match", value_name = "EXPRESSION")]
+    expression: Option<String>,
+    /// Such as custodian=lay or 'date>=20010101'. The operators are = != < <= > >=
+    #[arg(long = "where", value_name = "CONDITION")]
+    conditions: Vec<String>,
+    /// Any filter, as the API takes it
+    #[arg(long, value_name = "JSON", value_parser = json::<FilterBody>)]
+    filter: Option<FilterBody>,
+    /// Search the collection as it was then
+    #[arg(long)]
+    snapshot: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct Query {
+    /// Rank by these words
+    text: Option<String>,
+    /// Rank by the vector in this file, a JSON array
+    #[arg(long, value_name = "FILE")]
+    vector: Option<PathBuf>,
+    /// Rank by this document's vector
+    #[arg(long, value_name = "ID", conflicts_with = "vector")]
+    like: Option<String>,
+    /// How to join words and a vector, such as '{"sum": {"text": 1, "vector": 5}}'. RRF if left out
+    #[arg(long, value_name = "JSON", value_parser = json::<Fusion>)]
+    fusion: Option<Fusion>,
+    #[command(flatten)]
+    scope: Scope,
+}
+
+impl Scope {
+    /// A listing of what is in scope, with its count.
+    pub fn request(self, schema: &Schema) -> Result<SearchRequest> {
+        let parse = |text: &String| condition(text, schema).with_context(|| format!("--where {text}"));
+        let mut parts = self.conditions.iter().map(parse).collect::<Result<Vec<_>>>()?;
+        parts.extend(self.filter.into_iter().chain(self.expression.map(FilterBody::Match)));
+        let filter = if parts.len() > 1 { Some(FilterBody::And(parts)) } else { parts.pop() };
+        Ok(SearchRequest { filter, snapshot: self.snapshot.map(Snapshot), count: true, ..Default::default() })
+    }
+}
+
+impl Query {
+    pub(super) async fn request(self, remote: &Remote) -> Result<SearchRequest> {
+        let mut request = self.scope.request(&remote.schema)?;
+        if let Some(path) = &self.vector {
+            let read = || json(&std::fs::read_to_string(path)?);
+            request.vector = Some(read().with_context(|| path.display().to_string())?);
+        }
+        if let Some(id) = self.like {
+            let (id, at) = (&DocId::from(id), request.snapshot);
+            let like = remote.nodes.insist(|node| async move { node.document(&remote.name, id, at).await });
+            let vector = like.await?.vector.with_context(|| format!("{id} has no vector"))?;
+            request.vector = Some(Vector::Packed(vector));
+        }
+        Ok(SearchRequest { text: self.text, fusion: self.fusion, ..request })
+    }
+}
+
+fn json<T: DeserializeOwned>(text: &str) -> Result<T> {
+    Ok(tideline_api::parse(text.as_bytes())?)
+}
+
+fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
+    let (name, rest) = text.split_at(text.find(['!', '=', '<', '>']).unwrap_or(text.len()));
+    let operator = OPERATORS.into_iter().find(|operator| rest.starts_with(operator));
+    let operator = operator.context("expected NAME=VALUE, or one of != < <= > >=")?;
+    let (name, value) = (name.trim(), rest[operator.len()..].trim());
+    let value = attribute(name, value, schema)?;
+    let mut bounds = Bounds::default();
+    match (operator, &value) {
+        ("=", _) => return Ok(FilterBody::Eq(entry(name, value))),
+        ("!=", _) => return Ok(FilterBody::Not(Box::new(FilterBody::Eq(entry(name, value))))),
+        (">=", &Attribute::Integer(number)) => bounds.gte = Some(number),
+        ("<=", &Attribute::Integer(number)) => bounds.lte = Some(number),
+        (">", &Attribute::Integer(number)) => bounds.gt = Some(number),
+        ("<", &Attribute::Integer(number)) => bounds.lt = Some(number),
+        _ => bail!("only integers have an order"),
+    }
+    Ok(FilterBody::Range(entry(name, bounds)))
+}
+
+fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attribute> {
+    Ok(match schema.attributes.get(name) {
+        Some(AttributeKind::Keyword) => Attribute::Keyword(value.to_owned()),
+        Some(AttributeKind::Integer) => Attribute::Integer(value.parse().context("expected an integer")?),
+        Some(AttributeKind::Boolean) => Attribute::Boolean(value.parse()?),
+        None => match nearest(name, schema.attributes.keys().map(String::as_str)) {
+            Some(guess) => bail!("there is no attribute `{name}`; did you mean `{guess}`?"),
+            None => bail!("there is no attribute `{name}`"),
+        },
+    })
+}
+
+fn entry<V>(name: &str, value: V) -> UniqueMap<V> {
+    UniqueMap(BTreeMap::from([(name.to_owned(), value)]))
+}
