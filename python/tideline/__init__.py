@@ -1,0 +1,55 @@
+"""A client of Tideline. `docs/python.md` shows how to use it."""
+
+from .client import Client
+from .collection import Collection, Query
+from .errors import (
+    Conflict,
+    CorruptData,
+    DiskFull,
+    Error,
+    Forbidden,
+    Incomplete,
+    InvalidRequest,
+    NoAnswer,
+    NoQuorum,
+    NotFound,
+    NotSent,
+    OutcomeUnknown,
+    Overloaded,
+    ShardRejoining,
+    ShardUnavailable,
+    SnapshotPurged,
+    TooLarge,
+    Unauthorized,
+)
+from .results import Answer, Document, Highlight, Hit, Ranking, Receipt
+
+__all__ = [
+    "Answer",
+    "Client",
+    "Collection",
+    "Conflict",
+    "CorruptData",
+    "DiskFull",
+    "Document",
+    "Error",
+    "Forbidden",
+    "Highlight",
+    "Hit",
+    "Incomplete",
+    "InvalidRequest",
+    "NoAnswer",
+    "NoQuorum",
+    "NotFound",
+    "NotSent",
+    "OutcomeUnknown",
+    "Overloaded",
+    "Query",
+    "Ranking",
+    "Receipt",
+    "ShardRejoining",
+    "ShardUnavailable",
+    "SnapshotPurged",
+    "TooLarge",
+    "Unauthorized",
+]

@@ -1,0 +1,88 @@
+"""From what Python programs hold to what a write takes."""
+
+import base64
+import sys
+from collections.abc import Iterable, Iterator, Mapping, Sized
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+ROWS_AT_A_TIME = 1024
+#: Well under the 64 MiB of a body, even if JSON spells each character with six bytes.
+BATCH_BYTES = 4 << 20
+LARGEST_EXACT_FLOAT = 2**53
+
+
+def packed(vector: ArrayLike) -> str:
+    components = np.asarray(vector, dtype="<f4")
+    if components.ndim != 1:
+        raise ValueError(f"a vector has one axis, but this has the shape {components.shape}")
+    return base64.b64encode(components.tobytes()).decode()
+
+
+def document_body(record: Mapping[str, Any]) -> dict[str, Any]:
+    """Fields other than `id`, `text` and `vector` are attributes, as are those within `attributes`."""
+    fields = _present(record)
+    if "id" not in fields:
+        raise ValueError(f"a document has no `id`, only {list(fields)}")
+    body = {name: fields.pop(name) for name in ("id", "text", "vector") if name in fields}
+    if isinstance(body["id"], int | np.integer):
+        body["id"] = str(body["id"])
+    if "vector" in body:
+        body["vector"] = packed(body["vector"])
+    nested = _present(fields.pop("attributes")) if isinstance(fields.get("attributes"), Mapping) else {}
+    if twice := fields.keys() & nested.keys():
+        raise ValueError(f"document {body['id']!r} gives {sorted(twice)} twice")
+    return body | {"attributes": {name: _whole(value) for name, value in (fields | nested).items()}}
+
+
+def records(documents: Any, vectors: ArrayLike | None) -> Iterator[Mapping[str, Any]]:
+    if vectors is None:
+        return _rows(documents)
+    matrix = np.asarray(vectors)
+    if not isinstance(documents, Sized):
+        raise TypeError("with `vectors`, documents need a length, so that a mismatch shows before any write")
+    if len(documents) != len(matrix):
+        raise ValueError(f"there are {len(documents)} documents, but {len(matrix)} vectors")
+    return ({**row, "vector": vector} for row, vector in zip(_rows(documents), matrix, strict=True))
+
+
+def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[str, Any]]]:
+    """A write may name an id only once, so within a batch the later record replaces the earlier."""
+    batch: dict[str, dict[str, Any]] = {}
+    size = 0
+    for body in map(document_body, rows):
+        batch[body["id"]] = body
+        size += len(body.get("text", "")) + len(body.get("vector", "")) + len(str(body["attributes"]))
+        if len(batch) >= most or size >= BATCH_BYTES:
+            yield list(batch.values())
+            batch, size = {}, 0
+    if batch:
+        yield list(batch.values())
+
+
+def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
+    if hasattr(documents, "iloc"):
+        for start in range(0, len(documents), ROWS_AT_A_TIME):
+            yield from documents.iloc[start : start + ROWS_AT_A_TIME].to_dict("records")
+    elif hasattr(documents, "to_batches"):
+        for batch in documents.to_batches(ROWS_AT_A_TIME):
+            yield from batch.to_pylist()
+    else:
+        yield from documents
+
+
+def _present(record: Mapping[str, Any]) -> dict[str, Any]:
+    pandas_gap = getattr(sys.modules.get("pandas"), "NA", None)
+    return {
+        name: value
+        for name, value in record.items()
+        if not (value is None or value is pandas_gap or (isinstance(value, float) and value != value))
+    }
+
+
+def _whole(value: Any) -> Any:
+    """pandas turns a column of integers into floats if it has a gap."""
+    is_whole = isinstance(value, float) and value.is_integer() and abs(value) < LARGEST_EXACT_FLOAT
+    return int(value) if is_whole else value

@@ -1,0 +1,120 @@
+"""Sends a request to one node after another, for as long as that is safe and may help."""
+
+import json
+import random
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any
+from urllib.parse import quote
+
+import httpx
+import numpy as np
+
+from .errors import BY_CODE, Error, Incomplete, NoAnswer, NotSent, OutcomeUnknown
+
+CONNECT_TIMEOUT_S = 3.0
+FIRST_PAUSE_S = 0.05
+LONGEST_PAUSE_S = 2.0
+#: After these, a change may or may not have been made.
+IN_DOUBT = (NoAnswer, OutcomeUnknown)
+
+
+class Transport:
+    def __init__(
+        self, urls: Sequence[str], key: str | None, ca: str | None, timeout_s: float, retry_for_s: float
+    ) -> None:
+        self._urls = [url.strip().rstrip("/") for url in urls]
+        if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
+            raise ValueError(f"expected URLs such as http://host:7700, not {urls}")
+        self._current = random.randrange(len(self._urls))
+        self._has_connected = False
+        self._timeout_s = timeout_s
+        self._retry_for_s = retry_for_s
+        headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
+        trust = ssl.create_default_context(cafile=ca)
+        self._http = httpx.Client(headers=headers, verify=trust, trust_env=False)
+
+    def close(self) -> None:
+        self._http.close()
+
+    def read(self, method: str, path: str, body: Mapping[str, Any] | None = None) -> Any:
+        """A search that its caller can cancel, or has given a deadline, is meant to end when it does."""
+        may_be_stopped = body is not None and ("request_id" in body or "timeout_ms" in body)
+        return self._insist(method, path, body, (Incomplete,) if may_be_stopped else (), [])
+
+    def change(self, method: str, path: str, body: Mapping[str, Any] | None, *, repeatable: bool) -> Any:
+        """If any try is in doubt, so is the whole, whatever the last one said."""
+        failures: list[Error] = []
+        try:
+            return self._insist(method, path, body, () if repeatable else IN_DOUBT, failures)
+        except Error as last:
+            if not any(isinstance(failure, IN_DOUBT) for failure in failures):
+                raise
+            doubt = OutcomeUnknown(f"it may have taken effect; the last try said: {last}", last.shards)
+            doubt.idempotency_key = (body or {}).get("idempotency_key")
+            raise doubt from last
+
+    def _insist(
+        self,
+        method: str,
+        path: str,
+        body: Mapping[str, Any] | None,
+        final: tuple[type[Error], ...],
+        failures: list[Error],
+    ) -> Any:
+        content = None if body is None else json.dumps(body, default=_plain, allow_nan=False).encode()
+        timeout_s = self._timeout_s + (body or {}).get("timeout_ms", 0) / 1000
+        deadline, pause_s = time.monotonic() + self._retry_for_s, FIRST_PAUSE_S
+        while True:
+            node = self._current
+            try:
+                return self._send(method, self._urls[node] + path, content, timeout_s)
+            except Error as failure:
+                failures.append(failure)
+                if not failure.retryable or isinstance(failure, final):
+                    raise
+                self._current = (node + 1) % len(self._urls)
+                if len(failures) % len(self._urls) != 0:
+                    continue
+                # Nodes that were never there are more likely a wrong address than an outage.
+                if not self._has_connected or time.monotonic() >= deadline:
+                    raise
+            time.sleep(random.uniform(pause_s / 2, pause_s))
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+
+    def _send(self, method: str, url: str, content: bytes | None, timeout_s: float) -> Any:
+        timeout = httpx.Timeout(timeout_s, connect=CONNECT_TIMEOUT_S)
+        try:
+            response = self._http.request(method, url, content=content, timeout=timeout)
+        except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as fault:
+            raise NotSent(f"can't reach {url}: {fault}") from fault
+        except httpx.RequestError as fault:
+            self._has_connected = True
+            raise NoAnswer(f"no answer from {url}: {fault!r}") from fault
+        self._has_connected = True
+        try:
+            answer = response.json()
+            if response.status_code == 200:
+                return answer
+            error = answer["error"]
+            raise BY_CODE.get(error["code"], Error)(error["message"], error.get("shards", ()))
+        except (ValueError, LookupError, TypeError) as fault:
+            raise NoAnswer(f"status {response.status_code} from {url}, but not from a node") from fault
+
+
+def path_of(*segments: str) -> str:
+    """Dots are escaped too, or the id `..` would be read as a step up."""
+    return "/v1/" + "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
+
+
+def given(**fields: Any) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"{value!r} is not a string, an integer or a boolean")

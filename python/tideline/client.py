@@ -1,0 +1,87 @@
+"""The way in: a cluster, and its collections."""
+
+import os
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, Self
+
+from ._transport import Transport, given, path_of
+from .collection import Collection
+from .results import Answer, Receipt
+
+DEFAULT_URL = "http://127.0.0.1:7700"
+
+
+class Client:
+    """Talks to one of `urls`, and moves on to the next when that one fails. Threads may share it.
+
+    `urls`, `key` and `ca` default to TIDELINE_URL, TIDELINE_KEY and TIDELINE_CA. `ca` is the file of
+    the only authority to trust for HTTPS. A node that is silent for `timeout_s` has failed. A request
+    that may yet succeed is tried on every node, and then again for `retry_for_s`.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        key: str | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        timeout_s: float = 40,
+        retry_for_s: float = 120,
+    ) -> None:
+        urls = os.environ.get("TIDELINE_URL", DEFAULT_URL) if urls is None else urls
+        self._transport = Transport(
+            urls.split(",") if isinstance(urls, str) else urls,
+            os.environ.get("TIDELINE_KEY") if key is None else key,
+            os.environ.get("TIDELINE_CA") if ca is None else os.fspath(ca),
+            timeout_s,
+            retry_for_s,
+        )
+
+    def create_collection(
+        self,
+        name: str,
+        *,
+        dimensions: int | None = None,
+        metric: Literal["dot", "cosine"] = "cosine",
+        shards: int | None = None,
+        replicas: int | None = None,
+        attributes: Mapping[str, Literal["keyword", "integer", "boolean"]] | None = None,
+        cluster_by: str | None = None,
+    ) -> Collection:
+        """Fine if it exists with these settings; `Conflict` if with others."""
+        schema = given(dimensions=dimensions, metric=metric, attributes=attributes, cluster_by=cluster_by)
+        body = schema | given(shards=shards, replicas=replicas)
+        self._transport.change("PUT", path_of("collections", name), body, repeatable=True)
+        return self.collection(name)
+
+    def collection(self, name: str) -> Collection:
+        """Asks nothing of the cluster."""
+        return Collection(self._transport, name)
+
+    def collections(self) -> list[dict[str, Any]]:
+        return list(self._transport.read("GET", path_of("collections"))["collections"])
+
+    def drop_collection(self, name: str) -> None:
+        """Never sent twice: the second might drop a new collection of the same name."""
+        self._transport.change("DELETE", path_of("collections", name), None, repeatable=False)
+
+    def rerun(self, receipt: Receipt, *, timeout_ms: int | None = None) -> Answer:
+        """The answer that came with `receipt`, computed again and checked against it."""
+        body = given(receipt=receipt, timeout_ms=timeout_ms)
+        return Answer.from_json(self._transport.read("POST", path_of("rerun"), body))
+
+    def cancel(self, request_id: str) -> None:
+        """Ends the search of that name with `Incomplete`. Raises `NotFound` if none is running."""
+        self._transport.read("DELETE", path_of("searches", request_id))
+
+    def cluster(self) -> dict[str, Any]:
+        return dict(self._transport.read("GET", path_of("cluster")))
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

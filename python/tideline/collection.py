@@ -1,0 +1,111 @@
+"""Writing and searching one collection."""
+
+from __future__ import annotations
+
+import uuid
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
+from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
+
+from numpy.typing import ArrayLike
+
+from ._documents import batches, document_body, packed, records
+from ._transport import Transport, given, path_of
+from .results import Answer, Document, Hit, Ranking
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
+DEFAULT_RRF_WINDOW = 1000
+
+
+class Query(TypedDict, total=False):
+    """What a search and a ranking have in common. The fields are those of `docs/api.md`."""
+
+    text: str | None
+    vector: ArrayLike | None
+    fusion: Mapping[str, Mapping[str, float]] | None
+    filter: Mapping[str, Any] | None
+    include: Sequence[Literal["text", "attributes", "vector", "highlights"]]
+    timeout_ms: int | None
+
+
+class Collection:
+    """Made by `Client.collection` or `Client.create_collection`."""
+
+    def __init__(self, transport: Transport, name: str) -> None:
+        self._transport = transport
+        self._path = partial(path_of, "collections", name)
+        self.name = name
+
+    def describe(self) -> dict[str, Any]:
+        """Its settings, and in `snapshot` the number of its last write."""
+        return dict(self._transport.read("GET", self._path()))
+
+    def write(
+        self,
+        upsert: Iterable[Mapping[str, Any]] = (),
+        delete: Iterable[str] = (),
+        *,
+        idempotency_key: str | None = None,
+    ) -> int:
+        """Makes all of these changes or none, and returns the first snapshot that shows them."""
+        if isinstance(delete, str):
+            raise TypeError("`delete` takes a list of ids, not one id")
+        return self._write([document_body(record) for record in upsert], list(delete), idempotency_key)
+
+    def upload(
+        self,
+        documents: Iterable[Mapping[str, Any]] | pandas.DataFrame | pyarrow.Table,
+        vectors: ArrayLike | None = None,
+        *,
+        batch_size: int = 1000,
+    ) -> int:
+        """Upserts any number of documents, in order, and returns a snapshot that shows them all.
+
+        `vectors` has one row for each document. Each batch is atomic, but the whole is not.
+        """
+        snapshots = (self._write(it, [], None) for it in batches(records(documents, vectors), batch_size))
+        return max(snapshots, default=None) or int(self.describe()["snapshot"])
+
+    def search(
+        self,
+        *,
+        k: int = 10,
+        snapshot: int | None = None,
+        after: Hit | None = None,
+        count: bool = False,
+        profile: bool = False,
+        request_id: str | None = None,
+        **query: Unpack[Query],
+    ) -> Answer:
+        """The best `k` matches. With neither `text` nor `vector`, a listing in id order."""
+        body = given(k=k, snapshot=snapshot, count=count, profile=profile, request_id=request_id, **query)
+        if "vector" in body:
+            body["vector"] = packed(body["vector"])
+        if after is not None:
+            body["after"] = {"score_bits": after.score_bits, "id": after.id}
+        return Answer.from_json(self._transport.read("POST", self._path("search"), body))
+
+    def ranking(
+        self, *, snapshot: int | None = None, page_size: int = 10_000, **query: Unpack[Query]
+    ) -> Ranking:
+        """All matches, best first, from one snapshot however long they take to read."""
+        fusion = query.get("fusion") or {"rrf": {}}
+        if query.get("text") is not None and query.get("vector") is not None and "rrf" in fusion:
+            # `k` may not exceed the window, and a wider window would be another ranking.
+            page_size = min(page_size, int(fusion["rrf"].get("window", DEFAULT_RRF_WINDOW)))
+        return Ranking(partial(self.search, **query), page_size, snapshot)
+
+    def document(self, id: str, *, snapshot: int | None = None) -> Document:
+        path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")
+        return Document.from_json(self._transport.read("GET", path))
+
+    def _write(self, upsert: list[dict[str, Any]], delete: list[str], key: str | None) -> int:
+        body = {
+            "upsert": upsert,
+            "delete": delete,
+            "idempotency_key": uuid.uuid4().hex if key is None else key,
+        }
+        return int(self._transport.change("POST", self._path("write"), body, repeatable=True)["snapshot"])

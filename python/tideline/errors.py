@@ -1,0 +1,93 @@
+"""One exception for each error code of the API, and two for what only the client can see."""
+
+from collections.abc import Sequence
+from typing import ClassVar
+
+
+class Error(Exception):
+    """The base of them all. `shards` are those at fault, if any are."""
+
+    code: ClassVar[str] = "unknown"
+    retryable: ClassVar[bool] = False
+
+    def __init__(self, message: str, shards: Sequence[int] = ()) -> None:
+        super().__init__(message)
+        self.shards = tuple(shards)
+
+
+class InvalidRequest(Error):
+    code = "invalid_request"
+
+
+class Unauthorized(Error):
+    code = "unauthorized"
+
+
+class Forbidden(Error):
+    code = "forbidden"
+
+
+class NotFound(Error):
+    code = "not_found"
+
+
+class Conflict(Error):
+    code = "conflict"
+
+
+class SnapshotPurged(Error):
+    code = "snapshot_purged"
+
+
+class TooLarge(Error):
+    code = "too_large"
+
+
+class CorruptData(Error):
+    code = "corrupt_data"
+
+
+class Overloaded(Error):
+    code, retryable = "overloaded", True
+
+
+class ShardUnavailable(Error):
+    code, retryable = "shard_unavailable", True
+
+
+class ShardRejoining(Error):
+    code, retryable = "shard_rejoining", True
+
+
+class NoQuorum(Error):
+    code, retryable = "no_quorum", True
+
+
+class OutcomeUnknown(Error):
+    """The change may have taken effect. A write can be sent again with `idempotency_key`."""
+
+    code, retryable = "outcome_unknown", True
+    idempotency_key: str | None = None
+
+
+class Incomplete(Error):
+    code, retryable = "incomplete", True
+
+
+class DiskFull(Error):
+    code, retryable = "disk_full", True
+
+
+class NotSent(Error):
+    """No connection was made, so the request had no effect."""
+
+    code, retryable = "not_sent", True
+
+
+class NoAnswer(Error):
+    """The request was sent, but no whole answer came from a node."""
+
+    code, retryable = "no_answer", True
+
+
+BY_CODE: dict[str, type[Error]] = {kind.code: kind for kind in Error.__subclasses__()}

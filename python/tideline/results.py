@@ -1,0 +1,164 @@
+"""What comes back: documents, hits, one answer, and a whole ranking."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any, Self, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import Incomplete, TooLarge
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
+Attribute: TypeAlias = str | int | bool
+#: Signed, and to be kept as it is: `json.dump` it, and give it to `Client.rerun` years later.
+Receipt: TypeAlias = dict[str, Any]
+
+FIXED_COLUMNS = ("id", "score", "text", "vector", "highlights")
+
+
+@dataclass(frozen=True)
+class Document:
+    id: str
+    text: str
+    vector: NDArray[np.float32] | None = field(compare=False)
+    attributes: dict[str, Attribute]
+
+    @classmethod
+    def from_json(cls, body: Mapping[str, Any]) -> Self:
+        return cls(body["id"], body["text"], _vector(body), body["attributes"])
+
+
+@dataclass(frozen=True)
+class Highlight:
+    """`start` and `end` count bytes of the text's UTF-8, not characters."""
+
+    start: int
+    end: int
+    text: str
+
+
+@dataclass(frozen=True)
+class Hit:
+    """What the search didn't `include` is None."""
+
+    id: str
+    score: float
+    score_bits: str
+    text: str | None
+    attributes: dict[str, Attribute] | None
+    vector: NDArray[np.float32] | None = field(compare=False)
+    highlights: list[Highlight] | None
+
+    @classmethod
+    def from_json(cls, body: Mapping[str, Any]) -> Self:
+        spans = body.get("highlights")
+        highlights = (
+            None if spans is None else [Highlight(it["start"], it["end"], it["text"]) for it in spans]
+        )
+        content = body.get("text"), body.get("attributes"), _vector(body)
+        return cls(body["id"], body["score"], body["score_bits"], *content, highlights)
+
+
+class _Hits(Iterable[Hit]):
+    def to_pandas(self) -> pandas.DataFrame:
+        """One row for each hit, best first, and one column for each attribute."""
+        import pandas
+
+        def series(name: str, values: list[Any]) -> Any:
+            if name in ("vector", "highlights"):
+                return pandas.Series(values, dtype=object)
+            # Left to itself, pandas would round integers to floats in a column with a gap.
+            return np.array(values, np.float32) if name == "score" else pandas.array(values)
+
+        return pandas.DataFrame({name: series(name, values) for name, values in self._columns().items()})
+
+    def to_arrow(self) -> pyarrow.Table:
+        """The same table as `to_pandas`."""
+        import pyarrow
+
+        types = {"id": pyarrow.string(), "score": pyarrow.float32()}
+        return pyarrow.table(
+            {name: pyarrow.array(it, types.get(name)) for name, it in self._columns().items()}
+        )
+
+    def _columns(self) -> dict[str, list[Any]]:
+        hits = list(self)
+        columns: dict[str, list[Any]] = {"id": [hit.id for hit in hits], "score": [hit.score for hit in hits]}
+        for name in sorted({name for hit in hits for name in hit.attributes or ()}):
+            clashes = name in FIXED_COLUMNS or name.startswith("attributes.")
+            columns[f"attributes.{name}" if clashes else name] = [
+                (it.attributes or {}).get(name) for it in hits
+            ]
+        content: dict[str, list[Any]] = {
+            "text": [hit.text for hit in hits],
+            "vector": [hit.vector for hit in hits],
+            "highlights": [hit.highlights and [span.text for span in hit.highlights] for hit in hits],
+        }
+        return columns | {name: it for name, it in content.items() if any(value is not None for value in it)}
+
+
+@dataclass(frozen=True)
+class Answer(_Hits):
+    """Complete and exact. Iterating gives its hits."""
+
+    snapshot: int
+    hits: list[Hit]
+    count: int | None
+    receipt: Receipt = field(repr=False)
+    profile: dict[str, Any] | None
+
+    @classmethod
+    def from_json(cls, body: Mapping[str, Any]) -> Self:
+        hits = [Hit.from_json(hit) for hit in body["hits"]]
+        return cls(body["snapshot"], hits, body.get("count"), body["receipt"], body.get("profile"))
+
+    def __iter__(self) -> Iterator[Hit]:
+        return iter(self.hits)
+
+
+class Ranking(_Hits):
+    """Every match at one snapshot, fetched page by page. Iterating gives all `count` of them, or raises."""
+
+    def __init__(self, search: Callable[..., Answer], page_size: int, snapshot: int | None) -> None:
+        self._search = search
+        self._page_size = page_size
+        self._first = self._page(snapshot=snapshot, count=True)
+        assert self._first.count is not None
+        self.snapshot: int = self._first.snapshot
+        self.count: int = self._first.count
+
+    def __len__(self) -> int:
+        return self.count
+
+    def __iter__(self) -> Iterator[Hit]:
+        return (hit for page in self.pages() for hit in page)
+
+    def pages(self) -> Iterator[Answer]:
+        """Each has a receipt of its own."""
+        page, seen = self._first, len(self._first.hits)
+        yield page
+        while page.hits and seen < self.count:
+            page = self._page(snapshot=self.snapshot, after=page.hits[-1])
+            seen += len(page.hits)
+            yield page
+        if seen != self.count:
+            raise Incomplete(f"the pages hold {seen} hits, but snapshot {self.snapshot} has {self.count}")
+
+    def _page(self, **where: Any) -> Answer:
+        while True:
+            try:
+                return self._search(k=self._page_size, **where)
+            except TooLarge:
+                if self._page_size == 1:
+                    raise
+                self._page_size //= 2
+
+
+def _vector(body: Mapping[str, Any]) -> NDArray[np.float32] | None:
+    return np.array(body["vector"], np.float32) if "vector" in body else None

@@ -1,0 +1,36 @@
+import uuid
+
+import pytest
+
+from support import SCHEMA, Cluster, corpus
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Shared, so a test may add collections to it, but must not harm a node."""
+    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def empty(cluster):
+    return cluster.client().create_collection(uuid.uuid4().hex, **SCHEMA)
+
+
+@pytest.fixture(scope="session")
+def cases(cluster):
+    """`corpus(3000)`, which no test changes."""
+    cases = cluster.client().create_collection("cases", **SCHEMA)
+    cases.upload(*corpus(3000))
+    return cases
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)

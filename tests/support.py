@@ -1,0 +1,166 @@
+"""Real clusters of processes, a proxy that misbehaves on request, and a small corpus."""
+
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import httpx
+import numpy as np
+
+import tideline
+
+ROOT = Path(__file__).resolve().parent.parent
+PROGRAM = os.environ.get("TIDELINE_PROGRAM", str(ROOT / "target/debug/tideline"))
+#: Far beyond what anything takes, so that only a hang reaches it.
+PATIENCE_S = 120
+
+WORDS = "price fixing bid rigging draft memo gas pipeline audit lunch".split()
+SCHEMA = {"dimensions": 8, "attributes": {"custodian": "keyword", "date": "integer", "privileged": "boolean"}}
+
+
+def corpus(size):
+    """Flat records, and a matrix of their vectors. Scores tie often, also across pages."""
+    dice = np.random.default_rng(size)
+    records = [
+        {
+            "id": f"D{number:05}",
+            "text": " ".join(dice.choice(WORDS, 4)),
+            "custodian": f"c{number % 3}",
+            "date": 2**53 + number,
+            "privileged": number % 5 == 0,
+        }
+        for number in range(size)
+    ]
+    del records[0]["date"]
+    return records, dice.normal(size=(size, 8)).astype(np.float32)
+
+
+def eventually(what, probe):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (value := probe()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+    return value
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Cluster:
+    """`tideline cluster up`, with keys and HTTPS."""
+
+    def __init__(self, folder, nodes=3):
+        self.folder = folder
+        up = [PROGRAM, "cluster", "up", "--secure", "--nodes", str(nodes), "--data", folder]
+        self._children = [subprocess.Popen(up, stdout=subprocess.DEVNULL)]
+        eventually("the cluster", (folder / "cluster.json").exists)
+        self.nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+        self.urls = [node["url"] for node in self.nodes]
+        self.key, self.ca = (folder / "root.key").read_text().strip(), str(folder / "authority.pem")
+        self.env = {"TIDELINE_URL": ",".join(self.urls), "TIDELINE_KEY": self.key, "TIDELINE_CA": self.ca}
+        self.trust = ssl.create_default_context(cafile=self.ca)
+        headers = {"Authorization": f"Bearer {self.key}"}
+        self.http = httpx.Client(headers=headers, verify=self.trust, trust_env=False, timeout=PATIENCE_S)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for child in self._children:
+            child.terminate()
+        for child in self._children:
+            child.wait(PATIENCE_S)
+
+    def client(self, urls=None, **options):
+        return tideline.Client(urls or self.urls, **{"key": self.key, "ca": self.ca} | options)
+
+    def spawn(self, *words, **options):
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        return subprocess.Popen([PROGRAM, *map(str, words)], env=os.environ | self.env, **pipes | options)
+
+    def run(self, *words):
+        """What a command that must succeed prints."""
+        child = self.spawn(*words)
+        output, errors = child.communicate(timeout=PATIENCE_S)
+        assert child.returncode == 0, errors
+        return output
+
+    def refuse(self, *words):
+        """What a command that must fail says."""
+        child = self.spawn(*words)
+        output, errors = child.communicate(timeout=PATIENCE_S)
+        assert child.returncode == 1, output + errors
+        return errors
+
+    def stop(self, index, how=signal.SIGKILL):
+        pid = self.nodes[index]["pid"]
+        os.kill(pid, how)
+        eventually("the node to end", lambda: not is_running(pid))
+
+    def wipe(self, index):
+        shutil.rmtree(self.nodes[index]["data"])
+
+    def start(self, index):
+        node = self.nodes[index]
+        with open(node["log"], "a") as log:
+            self._children.append(subprocess.Popen(node["command"], stderr=log))
+        node["pid"] = self._children[-1].pid
+        eventually("the node to listen", lambda: self.answers(index, "/livez"))
+        return self._children[-1]
+
+    def answers(self, index, path):
+        try:
+            return self.http.get(self.urls[index] + path).status_code == 200
+        except httpx.TransportError:
+            return False
+
+    def wait_until_ready(self, *indices):
+        indices = indices or range(len(self.nodes))
+        eventually("readiness", lambda: all(self.answers(index, "/readyz") for index in indices))
+
+
+class Proxy(ThreadingHTTPServer):
+    """Passes requests on to a node, and its answers back through `meddle(path, request, answer)`.
+
+    That returns the answer to give, an error code to refuse with, or None to hang up.
+    """
+
+    def __init__(self, cluster, meddle):
+        super().__init__(("127.0.0.1", 0), Relay)
+        self.cluster, self.meddle = cluster, meddle
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
+
+
+class Relay(BaseHTTPRequestHandler):
+    def relay(self):
+        cluster, body = self.server.cluster, self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        response = cluster.http.request(self.command, cluster.urls[0] + self.path, content=body)
+        status, answer = response.status_code, response.json()
+        answer = self.server.meddle(self.path, json.loads(body or "{}"), answer)
+        if isinstance(answer, str):
+            status, answer = 500, {"error": {"code": answer, "message": "staged", "retryable": False}}
+        if answer is not None:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(answer).encode())
+
+    do_GET = do_POST = do_PUT = do_DELETE = relay
+
+    def log_message(self, *_):
+        pass

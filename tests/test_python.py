@@ -1,0 +1,178 @@
+"""The Python client, against running clusters."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import tideline
+from support import ROOT, SCHEMA, Proxy, corpus
+from tideline.errors import BY_CODE
+
+VECTOR = np.arange(8.0)
+
+
+def test_pip_installs_it_with_its_types():
+    shutil.copytree(ROOT / "python", "source")
+    offline = ["--no-deps", "--no-index", "--no-build-isolation"]
+    subprocess.run([sys.executable, "-m", "pip", "install", *offline, "-t", ".", "./source"], check=True)
+    subprocess.run([sys.executable, "-c", "import tideline; tideline.Client"], check=True)
+    assert os.path.exists("tideline/py.typed")
+
+
+def test_the_examples_in_its_page_run(cluster, monkeypatch):
+    for name, value in cluster.env.items():
+        monkeypatch.setenv(name, value)
+    exec("\n".join(re.findall(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.S)), {})
+
+
+def test_each_error_code_of_the_program_has_an_exception():
+    source = (ROOT / "crates/model/src/error.rs").read_text()
+    codes = re.findall(r"\w+", re.search(r"enum ErrorCode \{(.*?)\}", source, re.S)[1])
+    retryable = re.search(r"fn is_retryable.*?\)\n", source, re.S)[0]
+    for name in codes:
+        kind = BY_CODE[re.sub("(?<=.)([A-Z])", r"_\1", name).lower()]
+        assert kind is getattr(tideline, name) and kind.retryable == (name in retryable)
+
+
+@pytest.mark.parametrize("shape", [list, lambda rows: pd.DataFrame(rows, dtype=object), pa.Table.from_pylist])
+def test_what_is_uploaded_comes_back_bit_for_bit(cluster, tmp_path, shape):
+    records, vectors = corpus(250)
+    records, vectors = records[::-1], vectors[::-1]
+    collection = cluster.client().create_collection(tmp_path.name, metric="dot", **SCHEMA)
+    collection.upload(shape(records), vectors, batch_size=100)
+    listing = collection.ranking(include=["text", "attributes", "vector"], page_size=60)
+    hits = list(listing)[::-1]
+    assert [{"id": hit.id, "text": hit.text, **hit.attributes} for hit in hits] == records
+    assert np.array_equal([hit.vector for hit in hits], vectors)
+    assert listing.to_pandas()["date"][1] == 2**53 + 1
+    assert listing.to_arrow()["date"].to_pylist()[:2] == [None, 2**53 + 1]
+
+
+def test_gaps_in_a_frame_are_absent_attributes(empty):
+    flags = pd.array([True, None], "boolean")
+    empty.upload(pd.DataFrame({"id": [1, 2], "date": [7, None], "privileged": flags, "text": ["a", None]}))
+    assert empty.document("1").attributes == {"date": 7, "privileged": True}
+    assert empty.document("2").attributes == {}
+    assert empty.search(filter={"in": {"date": np.array([7])}}, count=True).count == 1
+    assert len(empty.search(text="nothing").to_pandas()) == len(empty.search(text="nothing").to_arrow()) == 0
+
+
+def test_a_matrix_of_the_wrong_length_is_refused_before_any_write(empty):
+    records, vectors = corpus(20)
+    with pytest.raises(ValueError, match="20 documents, but 19 vectors"):
+        empty.upload(records, vectors[1:], batch_size=5)
+    assert empty.ranking().count == 0
+
+
+@pytest.mark.parametrize("id", ["..", ".", "a/b?c#d%2F", "ü 漢"])
+def test_any_id_can_be_read_at_any_snapshot(empty, id):
+    first = empty.write([{"id": id, "text": "one"}])
+    empty.write(delete=[id])
+    assert empty.document(id, snapshot=first).text == "one"
+    with pytest.raises(tideline.NotFound, match="no document"):
+        empty.document(id)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        {},
+        {"text": "price"},
+        {"vector": VECTOR},
+        {"text": "price", "vector": VECTOR, "fusion": {"sum": {"text": 1, "vector": 2}}},
+    ],
+)
+def test_a_ranking_in_pages_is_the_ranking_in_one(cases, query):
+    assert list(cases.ranking(page_size=700, **query)) == cases.search(k=100_000, **query).hits
+
+
+def test_an_rrf_ranking_goes_on_past_its_window(cases):
+    ranking = cases.ranking(text="price", vector=VECTOR)
+    sides = cases.search(text="price", k=1000).hits + cases.search(vector=VECTOR, k=1000).hits
+    assert sorted(hit.id for hit in ranking) == sorted({hit.id for hit in sides})
+    assert ranking.count > 1000
+
+
+def test_a_ranking_keeps_its_snapshot_while_documents_go(empty):
+    records, _ = corpus(30)
+    empty.upload(records)
+    ranking = empty.ranking(page_size=7)
+    empty.write(delete=[record["id"] for record in records])
+    assert [hit.id for hit in ranking] == [record["id"] for record in records]
+
+
+def test_a_ranking_that_comes_short_raises(cluster, cases):
+    def cut(path, request, answer):
+        return answer | {"hits": []} if "after" in request else answer
+
+    with Proxy(cluster, cut) as proxy, pytest.raises(tideline.Incomplete, match="hold 100 hits"):
+        list(cluster.client(proxy.url).collection("cases").ranking(page_size=100))
+
+
+def test_a_receipt_reruns_unless_it_is_altered(cluster, empty):
+    empty.upload(*corpus(50))
+    answer = empty.search(text="price", vector=VECTOR)
+    empty.write(delete=[answer.hits[0].id])
+    assert cluster.client().rerun(json.loads(json.dumps(answer.receipt))).hits == answer.hits
+    with pytest.raises(tideline.InvalidRequest):
+        cluster.client().rerun(answer.receipt | {"hits": 1})
+
+
+def test_keys_and_certificates_are_checked(cluster, cases, monkeypatch):
+    with pytest.raises(tideline.Unauthorized):
+        cluster.client(key="wrong").collections()
+    monkeypatch.delenv("TIDELINE_CA", raising=False)
+    with pytest.raises(tideline.NotSent, match="CERTIFICATE_VERIFY_FAILED"):
+        cluster.client(ca=None).collections()
+
+
+def test_a_write_whose_answers_are_lost_takes_effect_once(cluster, empty):
+    snapshots = []
+
+    def lose_two(path, request, answer):
+        snapshots.append(answer["snapshot"])
+        return answer if len(snapshots) > 2 else None
+
+    with Proxy(cluster, lose_two) as proxy:
+        snapshot = cluster.client(proxy.url).collection(empty.name).write([{"id": "a"}])
+    assert snapshots == [snapshot] * 3 and empty.describe()["snapshot"] == snapshot
+
+
+def test_a_write_once_in_doubt_stays_in_doubt(cluster, empty):
+    answers = iter([None, "forbidden"])
+    with Proxy(cluster, lambda *_: next(answers)) as proxy, pytest.raises(tideline.OutcomeUnknown) as doubt:
+        cluster.client(proxy.url).collection(empty.name).write([{"id": "a"}])
+    landed = empty.describe()["snapshot"]
+    assert empty.write([{"id": "a"}], idempotency_key=doubt.value.idempotency_key) == landed
+
+
+def test_drops_and_cancelled_searches_are_not_sent_again(cluster, empty):
+    answers = iter(["incomplete", None])
+    with Proxy(cluster, lambda *_: next(answers)) as proxy:
+        with pytest.raises(tideline.Incomplete):
+            cluster.client(proxy.url).collection(empty.name).search(request_id="mine")
+        with pytest.raises(tideline.OutcomeUnknown, match="no answer"):
+            cluster.client(proxy.url).drop_collection(empty.name)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
+def test_it_fails_over(own_cluster, fault):
+    client = own_cluster.client(timeout_s=2)
+    cases = client.create_collection("cases", **SCHEMA)
+    in_use = next(node for node in own_cluster.nodes if node["name"] == client.cluster()["node"])
+    os.kill(in_use["pid"], fault)
+    try:
+        cases.upload(*corpus(30), batch_size=10)
+        assert len(list(cases.ranking())) == 30
+    finally:
+        if fault == signal.SIGSTOP:
+            os.kill(in_use["pid"], signal.SIGCONT)

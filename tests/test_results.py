@@ -1,0 +1,174 @@
+"""`tideline search`, `export` and `terms`."""
+
+import csv
+import io
+import json
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from support import Proxy, corpus
+
+SUM = {"sum": {"text": 1, "vector": 2}}
+NARROW = {"rrf": {"window": 90}}
+
+
+def lines(name):
+    return [json.loads(line) for line in Path(name).read_text().splitlines()]
+
+
+def rows(name):
+    if name.endswith(".csv"):
+        with open(name, encoding="utf-8-sig", newline="") as file:
+            return list(csv.DictReader(file))
+    return lines(name) if name.endswith(".jsonl") else pq.read_table(name).to_pylist()
+
+
+@pytest.mark.parametrize("name", ["out.csv", "out.jsonl", "out.parquet"])
+@pytest.mark.parametrize(
+    "flags, query",
+    [
+        ([], {}),
+        (["price"], {"text": "price"}),
+        (["--like=D00007"], {"vector": True}),
+        (["price", "--like=D00007"], {"text": "price", "vector": True}),
+        (
+            ["bid", "--like=D00007", "--fusion", json.dumps(SUM)],
+            {"text": "bid", "vector": True, "fusion": SUM},
+        ),
+        (
+            ["gas", "--like=D00007", "--fusion", json.dumps(NARROW)],
+            {"text": "gas", "vector": True, "fusion": NARROW},
+        ),
+        (["absent"], {"text": "absent"}),
+    ],
+)
+def test_an_export_is_the_whole_ranking(cluster, cases, name, flags, query):
+    query = query | {"vector": cases.document("D00007").vector if "vector" in query else None}
+    expected = [(hit.id, hit.score) for hit in cases.ranking(**query)]
+    summary = json.loads(cluster.run("export", "cases", *flags, "-o", name, "--page-size=1100", "--json"))
+    assert [(row["id"], float(row["score"])) for row in rows(name)] == expected
+    assert summary["hits"] == summary["count"] == len(expected)
+    pages = [cluster.client().rerun(receipt) for receipt in lines(summary["receipts"])]
+    assert [(hit.id, hit.score) for page in pages for hit in page] == expected
+
+
+def test_parquet_keeps_types_and_gaps_and_can_be_imported(cluster, cases, empty):
+    cluster.run("export", "cases", "-o", "out.parquet", "--limit=25", "--page-size=10")
+    records = enumerate(corpus(3000)[0][:25], 1)
+    assert rows("out.parquet") == [{"rank": rank, "score": 0, "date": None} | it for rank, it in records]
+    cluster.run("import", empty.name, "out.parquet", "--ignore=rank,score")
+    everything = {"k": 25, "include": ["text", "attributes"]}
+    assert empty.search(**everything).hits == cases.search(**everything).hits
+
+
+def test_an_export_keeps_its_snapshot_through_writes_lost_answers_and_large_pages(cluster, empty):
+    records, _ = corpus(100)
+    empty.upload(records)
+    faults = iter([None, "shard_unavailable"])
+
+    def meddle(path, request, answer):
+        if (request.get("k") or 0) > 30:
+            return "too_large"
+        if request.get("after"):
+            empty.write(delete=[record["id"] for record in records])
+            return next(faults, answer)
+        return answer
+
+    with Proxy(cluster, meddle) as proxy:
+        cluster.run("export", empty.name, "-o", "out.jsonl", "--url", f"http://127.0.0.1:1,{proxy.url}")
+    assert [row["id"] for row in rows("out.jsonl")] == [record["id"] for record in records]
+
+
+@pytest.mark.parametrize(
+    "fault", [lambda _: "corrupt_data", lambda answer: answer | {"hits": answer["hits"][1:]}]
+)
+def test_an_export_that_fails_or_comes_short_leaves_no_file(cluster, cases, fault):
+    with Proxy(
+        cluster, lambda _, request, answer: fault(answer) if request.get("after") else answer
+    ) as proxy:
+        cluster.refuse("export", "cases", "-o", "out.csv", "--page-size=1000", "--url", proxy.url)
+    assert not list(Path().iterdir())
+
+
+def test_no_cell_of_a_csv_is_a_formula(cluster):
+    hostile = ["=1+1", "+1", "-1", "@SUM(A1)", "\t=1", "\r=1", " \n=1", "＝1", "'quoted"]
+    attributes = {"=cmd": "keyword", "id": "integer"}
+    cluster.client().create_collection("hostile", attributes=attributes).write(
+        [{"id": it, "text": it, "attributes": {"=cmd": it, "id": -5}} for it in hostile + ['a",=1\n=2']]
+    )
+    cluster.run("export", "hostile", "-o", "out.csv")
+    for row, text in zip(rows("out.csv"), sorted(hostile + ['a",=1\n=2']), strict=True):
+        safe = "'" + text if text in hostile else text
+        assert [row["id"], row["text"], row["'=cmd"], row["attributes.id"]] == [safe, safe, safe, "-5"]
+
+
+def test_search_shows_a_table_that_a_document_cannot_take_over(cluster, empty):
+    empty.write([{"id": "a\x1b[2J", "text": "é" * 40 + " hold the\nprice \x1b]0;x\x07 " + "now " * 40}])
+    heading, row = cluster.run("search", empty.name, "price").splitlines()
+    assert heading.split() == ["RANK", "ID", "SCORE", "TEXT"]
+    assert "...hold the price" in row and row.endswith("...") and row.isprintable()
+
+
+def test_search_flags_make_the_request_that_they_say(cluster, cases):
+    Path("vector.json").write_text(json.dumps([1.0] * 8))
+    flags = f"--vector vector.json --where custodian!=c1 --where date>={2**53 + 9} --where privileged=true"
+    flags = [*flags.split(), "--match", '"bid rigging"', "-k3", "--json", "--receipt=receipt.json"]
+    answer = json.loads(cluster.run("search", "cases", *flags))
+    conditions = [{"not": {"eq": {"custodian": "c1"}}}, {"range": {"date": {"gte": 2**53 + 9}}}]
+    conditions += [{"eq": {"privileged": True}}, {"match": '"bid rigging"'}]
+    expected = cases.search(vector=np.ones(8), filter={"and": conditions}, k=3, count=True)
+    assert [hit["id"] for hit in answer["hits"]] == [hit.id for hit in expected]
+    assert answer["count"] == expected.count > 3
+    assert json.loads(Path("receipt.json").read_text()) == answer["receipt"]
+    assert "did you mean `custodian`" in cluster.refuse("search", "cases", "--where", "custodien=c1")
+
+
+def test_the_term_report_counts_as_one_would_by_hand_at_one_snapshot(cluster, empty):
+    records, _ = corpus(400)
+    empty.upload(records)
+    terms = {'"price fixing"': "price fixing", "rig*": "rigging", "audit": "audit", "absent": "absent"}
+    Path("terms.txt").write_text("# agreed on Monday\n\n" + "\n".join(terms))
+    scope = [record for record in records if record["custodian"] == "c1"]
+    hit = {term: {it["id"] for it in scope if words in it["text"]} for term, words in terms.items()}
+    unique = {term: hit[term].difference(*(hit[other] for other in hit if other != term)) for term in hit}
+
+    def add_a_hit(path, request, answer):
+        if "hits" in answer:
+            empty.write([{"id": "late", "text": "audit", "custodian": "c1"}])
+        return answer
+
+    command = ["terms", empty.name, "terms.txt", "--where=custodian=c1"]
+    with Proxy(cluster, add_a_hit) as proxy:
+        report = json.loads(cluster.run(*command, "--json", "--receipts=r.jsonl", "--url", proxy.url))
+    expected = [{"term": it, "hits": len(hit[it]), "unique_hits": len(unique[it])} for it in terms]
+    assert report["terms"] == expected
+    assert (report["documents"], report["hits"]) == (len(scope), len(set().union(*hit.values())))
+    assert [receipt["snapshot"] for receipt in lines("r.jsonl")] == [report["snapshot"]] * 10
+    table = list(csv.reader(io.StringIO(cluster.run(*command, "--csv", "--snapshot", report["snapshot"]))))
+    assert table[1:5] == [[str(cell) for cell in line.values()] for line in expected]
+
+
+def test_a_lone_term_is_all_unique_and_a_bad_one_is_named(cluster, cases):
+    Path("terms.txt").write_text("audit\n")
+    _, hits, unique = cluster.run("terms", "cases", "terms.txt").splitlines()[1].split()
+    assert hits == unique != "0"
+    Path("terms.txt").write_text("audit\n\nbid AND\n")
+    assert "terms.txt: line 3" in cluster.refuse("terms", "cases", "terms.txt")
+
+
+def test_collections_are_made_listed_and_dropped_only_on_purpose(cluster):
+    cluster.run(*"collection create mail --dimensions 4 --metric dot --attribute a:keyword,b:integer".split())
+    shown = json.loads(cluster.run("collection", "show", "mail", "--json"))
+    assert (shown["metric"], shown["attributes"]) == ("dot", {"a": "keyword", "b": "integer"})
+    assert "--yes" in cluster.refuse("collection", "drop", "mail")
+    assert "a:keyword,b:integer" in cluster.run("collection", "list")
+    cluster.run("collection", "drop", "mail", "--yes")
+    cluster.refuse("collection", "show", "mail")
+
+
+@pytest.mark.parametrize("shell", ["bash", "zsh", "fish"])
+def test_completions_know_the_commands(cluster, shell):
+    assert "vector-field" in cluster.run("completions", shell)
