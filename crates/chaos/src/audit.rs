@@ -39,7 +39,7 @@ pub async fn run(Load { caller, collections, .. }: &Load) {
             stage.insist(node, collection.write(&format!("audit-{node}"))).await;
             stage.insist(node, collection.search(&everything, &SearchOptions::default())).await;
             let reruns = collection.to_rerun.lock().clone();
-            join_all(reruns.into_iter().map(|search| stage.insist(node, search))).await;
+            join_all(reruns.into_values().map(|rerun| stage.insist(node, rerun))).await;
         }
     }
 }

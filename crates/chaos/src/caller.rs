@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Url};
+use serde_json::json;
 use tideline_model::ErrorCode;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -99,6 +100,9 @@ impl Caller {
             Request::Search { collection, body } => on(Method::POST, collection, &["search"]).json(body),
             Request::Fetch { collection, id, snapshot } => {
                 on(Method::GET, collection, &["documents", id.as_str()]).query(&[("snapshot", snapshot)])
+            }
+            Request::Rerun { receipt, .. } => {
+                to(Method::POST, &["v1", "rerun"]).json(&json!({"receipt": receipt}))
             }
             Request::Cancel { request_id } => to(Method::DELETE, &["v1", "searches", request_id]),
             Request::Ready => to(Method::GET, &["readyz"]),

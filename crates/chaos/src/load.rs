@@ -1,6 +1,7 @@
 //! The clients. Errands start on a timer, whether or not earlier ones have ended, and each request
 //! goes to a node picked blindly: dead, paused and rejoining nodes get their share.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -24,7 +25,7 @@ use crate::record::{Entry, Request};
 const MAX_ERRANDS: usize = 2_000;
 /// A write still in doubt after this many tries is left to the audit.
 const WRITE_TRIES: usize = 3;
-const MAX_KEPT_SEARCHES: usize = 16;
+const MAX_KEPT_RECEIPTS: usize = 16;
 const FAR_FUTURE: Snapshot = Snapshot(1 << 50);
 
 /// Each collection's limits, shards and share of the errands: one where writes collide all the
@@ -73,8 +74,8 @@ pub(crate) struct Collection {
     snapshots: Mutex<Vec<Snapshot>>,
     /// Writes to send again in the audit: all that are in doubt, and a few that were acknowledged.
     pub to_repeat: Mutex<Vec<Request>>,
-    /// A few answered searches, pinned to their snapshots, to rerun in the audit.
-    pub to_rerun: Mutex<Vec<Request>>,
+    /// A few receipts from all through the run, to rerun in the audit: those that drew the lowest lots.
+    pub to_rerun: Mutex<BTreeMap<u64, Request>>,
 }
 
 impl Load {
@@ -213,14 +214,17 @@ impl Client<'_> {
         let mut search = Search { snapshot, ..self.collection.adversary.lock().search() };
         let request = self.collection.search(&search, &SearchOptions { timeout, ..Default::default() });
         let reply = self.caller.call(self.node(), request).await;
-        if self.dice.percent(1)
+        if self.dice.percent(4)
             && let Some(answer) = reply.success::<SearchResponse>()
         {
             search.snapshot = Some(answer.snapshot);
+            let original = SearchRequest::new(&search, &SearchOptions::default());
+            let rerun = Request::Rerun { receipt: Box::new(answer.receipt), original };
+            self.caller.call(self.node(), rerun.clone()).await;
             let mut kept = self.collection.to_rerun.lock();
-            kept.push(self.collection.search(&search, &SearchOptions::default()));
-            if kept.len() > MAX_KEPT_SEARCHES {
-                kept.swap_remove(self.dice.below(MAX_KEPT_SEARCHES as u64) as usize);
+            kept.insert(self.dice.roll(), rerun);
+            if kept.len() > MAX_KEPT_RECEIPTS {
+                kept.pop_last();
             }
         }
     }

@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_api::{CollectionSettings, ErrorBody, SearchRequest, WriteRequest};
+use tideline_api::{CollectionSettings, ErrorBody, Receipt, SearchRequest, WriteRequest};
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -45,13 +45,37 @@ pub struct Exchange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
-    Create { collection: String, settings: CollectionSettings },
-    Describe { collection: String },
-    Drop { collection: String },
-    Write { collection: String, body: WriteRequest },
-    Search { collection: String, body: SearchRequest },
-    Fetch { collection: String, id: DocId, snapshot: Option<Snapshot> },
-    Cancel { request_id: String },
+    Create {
+        collection: String,
+        settings: CollectionSettings,
+    },
+    Describe {
+        collection: String,
+    },
+    Drop {
+        collection: String,
+    },
+    Write {
+        collection: String,
+        body: WriteRequest,
+    },
+    Search {
+        collection: String,
+        body: SearchRequest,
+    },
+    Fetch {
+        collection: String,
+        id: DocId,
+        snapshot: Option<Snapshot>,
+    },
+    /// Only the receipt is sent. `original` is the search that it was issued for, with its snapshot.
+    Rerun {
+        receipt: Box<Receipt>,
+        original: SearchRequest,
+    },
+    Cancel {
+        request_id: String,
+    },
     Ready,
 }
 
@@ -78,6 +102,7 @@ impl Request {
             Request::Drop { .. } => "drop",
             Request::Write { .. } => "write",
             Request::Search { .. } => "search",
+            Request::Rerun { .. } => "rerun",
             Request::Fetch { .. } => "fetch",
             Request::Cancel { .. } => "cancel",
             Request::Ready => "ready",

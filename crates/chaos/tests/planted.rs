@@ -1,6 +1,7 @@
 //! A small honest record passes, and each lie planted in it is caught under its own name.
 
 use serde_json::{Value, json};
+use tideline_api::Receipt;
 use tideline_chaos::Breach::{self, *};
 use tideline_chaos::record::{Entry, Exchange, Reply, Writer};
 
@@ -14,6 +15,7 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
     let search = |body| json!({"search": {"collection": "c", "body": body}});
     let fetch = json!({"fetch": {"collection": "c", "id": "a"}});
     let create = json!({"create": {"collection": "c", "settings": {"dimensions": 1, "metric": "dot"}}});
+    let rerun = json!({"rerun": {"receipt": receipt(), "original": {"vector": [1], "snapshot": 5}}});
     let all = [("c", 3.0), ("b", 2.0), ("a", 1.0)];
     let listed = ["a", "b", "c", "d"].map(|id| (id, 0.0));
     vec![
@@ -25,6 +27,7 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
         ("search", search(json!({"vector": [1], "request_id": "r"})), 200, answer(7, &all)),
         ("cancel", json!({"cancel": {"request_id": "r"}}), 404, error("not_found")),
         ("old", search(json!({"vector": [1], "snapshot": 5})), 200, answer(5, &all[2..])),
+        ("rerun", rerun, 200, answer(5, &all[2..])),
         ("hasty", search(json!({"timeout_ms": 1})), 504, error("incomplete")),
         ("ready", json!("ready"), 200, json!({})),
         ("settled", second, 200, json!({"snapshot": 7})),
@@ -39,7 +42,11 @@ fn answer(snapshot: u64, hits: &[(&str, f32)]) -> Value {
         let bits = format!("{:08x}", score.to_bits());
         json!({"id": id, "score": f64::from(score), "score_bits": bits})
     };
-    json!({"snapshot": snapshot, "hits": Vec::from_iter(hits.iter().map(hit))})
+    json!({"snapshot": snapshot, "hits": Vec::from_iter(hits.iter().map(hit)), "receipt": receipt()})
+}
+
+fn receipt() -> Receipt {
+    Receipt { collection: "c".into(), ..Receipt::default() }
 }
 
 fn error(code: &str) -> Value {
@@ -98,6 +105,7 @@ fn a_wrong_bit() {
     let wrong = 1f32.next_up();
     assert_eq!(breaches("search", 200, answer(7, &[("c", 3.0), ("b", 2.0), ("a", wrong)])), [WrongAnswer]);
     assert_eq!(breaches("old", 200, answer(5, &[("a", wrong)])), [WrongAnswer]);
+    assert_eq!(breaches("rerun", 200, answer(5, &[("a", wrong)])), [WrongAnswer]);
     assert_eq!(breaches("fetch", 200, json!({"id": "a", "vector": [wrong]})), [WrongAnswer]);
 }
 

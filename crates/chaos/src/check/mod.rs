@@ -123,6 +123,9 @@ impl Run {
                     }
                 })
             }
+            Request::Rerun { receipt, original } if succeeded => {
+                reads::judge_rerun(exchange, receipt, original, &truth[&receipt.collection])
+            }
             Request::Fetch { collection, id, snapshot }
                 if succeeded || refusal == Some(ErrorCode::NotFound) =>
             {

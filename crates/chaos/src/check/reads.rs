@@ -1,7 +1,7 @@
 //! Each answer against the reference. Since the reference applies a write whole, once and for good,
 //! this also catches one that is torn across shards, and an old snapshot that has changed.
 
-use tideline_api::{DocumentBody, HitBody, SearchRequest, SearchResponse};
+use tideline_api::{DocumentBody, HitBody, Receipt, SearchRequest, SearchResponse};
 use tideline_model::{DocId, Document, Hit, Include, RankKey, Search, Snapshot};
 
 use super::writes::Collection;
@@ -25,6 +25,21 @@ pub fn judge_search(exchange: &Exchange, request: &SearchRequest, collection: &C
         let request = serde_json::to_string(request).unwrap_or_default();
         (breach, format!("at snapshot {snapshot}, {evidence}; the search was {request}"))
     })
+}
+
+pub fn judge_rerun(
+    exchange: &Exchange,
+    receipt: &Receipt,
+    original: &SearchRequest,
+    collection: &Collection,
+) -> Verdict {
+    judge_search(exchange, original, collection)?;
+    match exchange.reply.success::<SearchResponse>().filter(|answer| answer.receipt != *receipt) {
+        Some(answer) => {
+            Err((Breach::WrongAnswer, format!("a rerun got another receipt: {:?}", answer.receipt)))
+        }
+        None => Ok(()),
+    }
 }
 
 fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> Verdict {

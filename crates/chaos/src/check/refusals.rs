@@ -37,10 +37,10 @@ fn may_get(request: &Request, code: ErrorCode) -> bool {
     match code {
         Overloaded | NoQuorum => true,
         ShardUnavailable | ShardRejoining => {
-            matches!(request, Write { .. } | Search { .. } | Fetch { .. } | Ready)
+            matches!(request, Write { .. } | Search { .. } | Rerun { .. } | Fetch { .. } | Ready)
         }
         OutcomeUnknown | DiskFull => matches!(request, Write { .. } | Create { .. } | Drop { .. }),
-        Incomplete => matches!(request, Search { .. } | Fetch { .. }),
+        Incomplete => matches!(request, Search { .. } | Rerun { .. } | Fetch { .. }),
         NotFound => matches!(request, Fetch { .. } | Cancel { .. }),
         InvalidRequest | Unauthorized | Forbidden | Conflict | SnapshotPurged | TooLarge | CorruptData => {
             false
