@@ -1,0 +1,82 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::RwLock;
+use tempfile::TempDir;
+use tideline_corpus::Corpus;
+use tideline_host::{Host, MemoryDisk};
+use tideline_ledger::{CollectionSpec, NodeSpec};
+use tideline_model::NodeId;
+use tideline_node::{Config, Node, Settings};
+use tideline_scan::Engine;
+use tideline_wire::LocalHub;
+
+use crate::channel::{Channel, ChannelNetwork};
+
+pub const COLLECTION: &str = "cutoffs";
+const SCAN_THREADS: usize = 8;
+const DOCUMENTS_A_WRITE: u64 = 10_000;
+const WRITES_AT_ONCE: usize = 4;
+const RETRY: Duration = Duration::from_millis(200);
+/// For checkpoints and merges to end.
+const SETTLING: Duration = Duration::from_secs(15);
+
+/// The nodes share their scan threads, so their scans go in step, as on equal machines.
+pub struct Cluster {
+    pub nodes: Vec<Arc<Node>>,
+    pub channel: Arc<RwLock<Channel>>,
+    _folder: TempDir,
+}
+
+impl Cluster {
+    pub async fn start(size: u32, corpus: &Corpus) -> Result<Self> {
+        let (hub, engine, folder) = (LocalHub::default(), Engine::new(SCAN_THREADS), tempfile::tempdir()?);
+        let (mut nodes, channel) = (Vec::new(), Arc::new(RwLock::new(Channel::ALL[0])));
+        for id in (1..=size).map(NodeId) {
+            let (inner, host) = (hub.join(id), Host::real(folder.path().join(id.to_string()))?);
+            let network = Arc::new(ChannelNetwork { inner: inner.clone(), channel: channel.clone() });
+            let node = Node::start(host, network, config(id, engine.clone()));
+            inner.serve(node.clone());
+            nodes.push(node);
+        }
+        while !nodes.iter().all(|node| node.is_ready()) {
+            tokio::time::sleep(RETRY).await;
+        }
+        let (name, schema) = (COLLECTION.into(), corpus.schema());
+        nodes[0]
+            .create_collection(CollectionSpec { name, schema, shards: Some(size), replicas: Some(1) })
+            .await?;
+        let documents = corpus.settings().documents;
+        let write = |first: u64| load(&nodes[0], corpus, first..documents.min(first + DOCUMENTS_A_WRITE));
+        let writes = stream::iter((0..documents).step_by(DOCUMENTS_A_WRITE as usize)).map(write);
+        writes.buffered(WRITES_AT_ONCE).try_collect::<()>().await?;
+        tokio::time::sleep(SETTLING).await;
+        Ok(Self { nodes, channel, _folder: folder })
+    }
+}
+
+async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Result<()> {
+    let (key, write) = (numbers.start.to_string(), corpus.write(numbers));
+    loop {
+        match node.replication.write(COLLECTION, write.clone(), Some(&key)).await {
+            Err(error) if error.code.is_retryable() => tokio::time::sleep(RETRY).await,
+            outcome => return Ok(outcome.map(drop)?),
+        }
+    }
+}
+
+fn config(id: NodeId, engine: Engine) -> Config {
+    let (name, mut settings) = (format!("n{id}"), Settings::default());
+    settings.search.policy = crate::POLICIES[(id.0 as usize - 1) % crate::POLICIES.len()];
+    settings.search.reporting_rows = 0;
+    Config {
+        me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
+        seeds: [(NodeId(1), "n1".into())].into(),
+        voters: 1,
+        marks: Arc::new(MemoryDisk::default()),
+        engine,
+        settings,
+    }
+}
