@@ -55,6 +55,9 @@ pub struct CollectionBody {
     pub snapshot: Snapshot,
     /// While there is a legal hold, it can be neither purged nor dropped.
     pub holds: Vec<String>,
+    /// No purge has a greater number; 0 if there has been none.
+    #[schema(value_type = u64)]
+    pub last_purge: Snapshot,
     /// The nodes that have yet to confirm that they have erased all purged content.
     pub erasing: Vec<String>,
     /// It is only partly restored, and can be neither searched nor written.

@@ -42,6 +42,7 @@ pub struct LocalNode {
 /// Node processes on this machine, addressed by index from 0. Dropping it kills them.
 pub struct LocalCluster {
     program: PathBuf,
+    flags: Vec<PathBuf>,
     folder: ClusterFolder,
     nodes: Vec<LocalNode>,
     processes: Vec<Process>,
@@ -58,19 +59,26 @@ impl LocalCluster {
     /// Starts the cluster in `folder`, founding one if there is none and adding nodes until there
     /// are `nodes`. Returns once all are ready and `cluster.json` is written. `program` is `tideline`.
     pub async fn start(program: &Path, folder: &Path, nodes: usize) -> Result<Self> {
-        Self::start_with(program, folder, nodes, Security::Loopback).await
+        Self::start_with(program, folder, nodes, Security::Loopback, &[]).await
     }
 
     /// `security` matters only to a cluster that is founded now. Its clients have the root key.
-    pub async fn start_with(program: &Path, folder: &Path, nodes: usize, security: Security) -> Result<Self> {
+    /// `flags` end each node's command.
+    pub async fn start_with(
+        program: &Path,
+        folder: &Path,
+        nodes: usize,
+        security: Security,
+        flags: &[&str],
+    ) -> Result<Self> {
         raise_open_file_limit();
         let (folder, reservations) = if ClusterFolder::exists(folder) {
             reopen(folder, nodes)?
         } else {
             found(folder, nodes, security)?
         };
-        let program = std::path::absolute(program)?;
-        let mut cluster = Self { program, folder, nodes: Vec::new(), processes: Vec::new() };
+        let (program, flags) = (std::path::absolute(program)?, flags.iter().map(PathBuf::from).collect());
+        let mut cluster = Self { program, flags, folder, nodes: Vec::new(), processes: Vec::new() };
         cluster.withdraw_listing();
         for ports in reservations {
             cluster.launch(ports)?;
@@ -201,7 +209,8 @@ impl LocalCluster {
             pid: 0,
             data: file.data.clone(),
             log: config.with_extension("log"),
-            command: vec![self.program.clone(), "node".into(), "--config".into(), config],
+            command: [&[self.program.clone(), "node".into(), "--config".into(), config], &self.flags[..]]
+                .concat(),
         });
         self.restart(index)
     }

@@ -4,6 +4,7 @@ mod bench;
 mod chaos;
 mod cluster;
 mod data;
+mod custody;
 mod demo;
 mod door;
 mod key;
@@ -53,6 +54,8 @@ enum Command {
     /// Make, list and revoke API keys
     #[command(subcommand)]
     Key(key::Command),
+    #[command(flatten)]
+    Custody(custody::Command),
     /// Measure searches a second per core, and check the answers
     Bench(Box<bench::Arguments>),
     /// Check the promises while nodes fail
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => block_on(None, cluster::status::run(arguments)),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
         Command::Key(command) => block_on(None, key::run(command)),
+        Command::Custody(command) => block_on(None, custody::run(command)),
         Command::Bench(arguments) => block_on(None, bench::run(*arguments)),
         Command::Chaos(command) => block_on(None, chaos::run(command)),
         Command::Completions { shell } => print_completions(shell),

@@ -25,7 +25,7 @@ pub async fn run(Arguments { nodes, data, secure }: Arguments) -> Result<()> {
     let security = if secure { Security::KeysAndTls } else { Security::Loopback };
     let (mut stop, program) = (pin!(stop_signal()?), std::env::current_exe()?);
     let cluster = tokio::select! {
-        cluster = LocalCluster::start_with(&program, &data, nodes.get(), security) => cluster?,
+        cluster = LocalCluster::start_with(&program, &data, nodes.get(), security, &[]) => cluster?,
         () = &mut stop => return Ok(()),
     };
     println!("Tideline {}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());

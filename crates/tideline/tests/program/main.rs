@@ -4,6 +4,7 @@ mod access;
 mod answers;
 mod bad_input;
 mod commands;
+mod custody;
 mod durability;
 mod http;
 mod layouts;

@@ -29,7 +29,7 @@ impl Guarded {
     async fn start(nodes: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let cluster =
-            LocalCluster::start_with(Path::new(PROGRAM), folder.path(), nodes, Security::KeysAndTls);
+            LocalCluster::start_with(Path::new(PROGRAM), folder.path(), nodes, Security::KeysAndTls, &[]);
         let cluster = cluster.await.unwrap();
         let read = |name| fs::read_to_string(folder.path().join(name)).unwrap().trim().to_owned();
         let authority = reqwest::Certificate::from_pem(read("authority.pem").as_bytes()).unwrap();

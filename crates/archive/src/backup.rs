@@ -1,0 +1,123 @@
+//! Brings an archive up to a seal of the live collection.
+//!
+//! New files are written first, then the manifest, and only then is anything deleted, so a backup
+//! that is cut short leaves the last whole one.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use tideline_api::Seal;
+use tideline_client::Client;
+use tideline_model::Snapshot;
+
+use crate::format::{Head, Manifest, Packer, RUN_SUFFIX, Run, VERSION, head_of};
+use crate::{Archive, insist};
+
+/// How often a backup goes on to a newer seal because a purge overtook it.
+const MAX_SEALS: usize = 16;
+
+/// What one backup added.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Copied {
+    pub last_write: Snapshot,
+    pub files: u64,
+    pub bytes: u64,
+    /// Earlier files that were written again, because of a purge or because they were missing.
+    pub replaced: u64,
+}
+
+struct Backup<'a> {
+    client: &'a Client,
+    archive: &'a Archive,
+    collection: &'a str,
+    /// The earlier writes that the purges copied so far reach back into.
+    purged: BTreeSet<Snapshot>,
+    copied: Copied,
+}
+
+/// One backup of a collection at a time may write to an archive.
+pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Result<Copied> {
+    let before = archive.manifest(collection).await?;
+    let mut backup =
+        Backup { client, archive, collection, purged: BTreeSet::new(), copied: Copied::default() };
+    let mut runs = before.as_ref().map(|manifest| manifest.runs.clone()).unwrap_or_default();
+    for _ in 0..MAX_SEALS {
+        let seal = insist(|| client.seal(collection)).await?;
+        let is_sequel = |old: &Manifest| old.seal.created == seal.created && old.seal.through <= seal.through;
+        ensure!(before.as_ref().is_none_or(is_sequel), backup.other_history());
+        runs = backup.extend(runs, &seal).await?;
+        // Otherwise the archive might lack content without holding the purge that explains it.
+        if insist(|| client.collection(collection)).await?.last_purge <= seal.last_write {
+            ensure!(
+                archive.manifest(collection).await? == before,
+                "another backup is writing to this archive"
+            );
+            return backup.finish(Manifest { version: VERSION, seal, runs }).await;
+        }
+    }
+    bail!("purges of {collection} kept overtaking the backup")
+}
+
+impl Backup<'_> {
+    async fn extend(&mut self, old: Vec<Run>, seal: &Seal) -> Result<Vec<Run>> {
+        self.purged.clear();
+        let head = head_of(&old)?;
+        let new = self.copy(head, seal.last_write, &seal.chain).await?;
+        let (purged, files) = (self.purged.clone(), self.archive.files(self.collection).await?);
+        let mut runs = Vec::new();
+        for run in old {
+            let head = head_of(&runs)?;
+            let first_purged = purged.range(Snapshot(head.number.0 + 1)..).next();
+            if first_purged.is_some_and(|&number| number <= run.last_write)
+                || files.get(&run.file_name()) != Some(&run.bytes)
+            {
+                runs.extend(self.copy(head, run.last_write, &run.chain).await?);
+                self.copied.replaced += 1;
+            } else {
+                runs.push(run);
+            }
+        }
+        Ok([runs, new].concat())
+    }
+
+    /// Stores the writes after `head` and up to `through`, which must lead to `chain`.
+    async fn copy(&mut self, head: Head, through: Snapshot, chain: &str) -> Result<Vec<Run>> {
+        let (mut packer, mut after, mut runs) = (Packer::after(head), head.number, Vec::new());
+        while after < through {
+            let page = insist(|| self.client.history(self.collection, after, through)).await?;
+            ensure!(page.through > after, "the node gave an empty page of history");
+            after = page.through;
+            self.purged.extend(page.purged);
+            for write in page.writes {
+                runs.extend(self.store(packer.push(write)?).await?);
+            }
+        }
+        runs.extend(self.store(packer.end_run()?).await?);
+        let reached = if runs.is_empty() { head } else { head_of(&runs)? };
+        ensure!(reached.chain.to_string() == chain, self.other_history());
+        Ok(runs)
+    }
+
+    async fn store(&mut self, ended: Option<(Run, Vec<u8>)>) -> Result<Option<Run>> {
+        let Some(ended) = ended else { return Ok(None) };
+        self.copied.files += 1;
+        self.copied.bytes += ended.0.bytes;
+        self.archive.put_run(self.collection, ended).await.map(Some)
+    }
+
+    async fn finish(self, manifest: Manifest) -> Result<Copied> {
+        self.archive.put_manifest(&manifest).await?;
+        let listed: BTreeSet<String> = manifest.runs.iter().map(Run::file_name).collect();
+        for name in self.archive.files(self.collection).await?.into_keys() {
+            if name.ends_with(RUN_SUFFIX) && !listed.contains(&name) {
+                self.archive.delete(self.collection, &name).await?;
+            }
+        }
+        Ok(Copied { last_write: manifest.seal.last_write, ..self.copied })
+    }
+
+    fn other_history(&self) -> String {
+        let (location, collection) = (&self.archive.location, self.collection);
+        format!("{location} holds another history of {collection} than the cluster, and was left as it was")
+    }
+}

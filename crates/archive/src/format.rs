@@ -1,0 +1,148 @@
+//! An archive's files, version 1. Frozen: every later version must read them.
+//!
+//! ```text
+//! <collection>/manifest.json                  a `Manifest`; replacing it is what ends a backup
+//! <collection>/<write>-<digest>.jsonl.zst     a run of writes, one `ArchivedWrite` a line, in zstd
+//! ```
+//!
+//! Nothing in it depends on shards or on an index. The list of runs is not signed and need not be:
+//! each run must carry the hash chain from its predecessor's to its own, and the last is the seal's.
+
+use std::io::Read;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tideline_api::{ArchivedWrite, MAX_RESTORE_BYTES, Seal};
+use tideline_model::{Digest, Schema, Snapshot, Write};
+
+pub const VERSION: u32 = 1;
+pub const MANIFEST: &str = "manifest.json";
+pub const RUN_SUFFIX: &str = ".jsonl.zst";
+const ZSTD_LEVEL: i32 = 3;
+/// A run is restored by one commit, and is fetched again whole after a purge. A write is never divided.
+const RUN_BYTES: usize = 8 << 20;
+const RUN_WRITES: usize = 2048;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub version: u32,
+    pub seal: Seal,
+    /// Oldest first.
+    pub runs: Vec<Run>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub last_write: Snapshot,
+    /// The collection's hash chain after that write.
+    pub chain: String,
+    pub changes: u64,
+    /// The file's length, and its BLAKE3 hash.
+    pub bytes: u64,
+    pub digest: String,
+}
+
+/// A write's number, and the collection's hash chain after it. The default is before any write.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Head {
+    pub number: Snapshot,
+    pub chain: Digest,
+}
+
+impl Head {
+    fn then(self, number: Snapshot, write: &Write) -> Result<Self> {
+        ensure!(number > self.number, "write {number} comes after write {}", self.number);
+        Ok(Self { number, chain: self.chain.then(number, write.digest()) })
+    }
+}
+
+impl Manifest {
+    pub fn decode(json: &[u8]) -> Result<Self> {
+        let manifest: Self = serde_json::from_slice(json)?;
+        ensure!(
+            manifest.version == VERSION,
+            "it is of version {}, which is later than this program",
+            manifest.version
+        );
+        manifest.seal.check()?;
+        let chain = head_of(&manifest.runs)?.chain.to_string();
+        ensure!(chain == manifest.seal.chain, "its runs do not end with the hash chain in its seal");
+        Ok(manifest)
+    }
+
+    pub fn schema(&self) -> Schema {
+        self.seal.settings.clone().into_schema()
+    }
+}
+
+pub fn head_of(runs: &[Run]) -> Result<Head> {
+    let Some(last) = runs.last() else { return Ok(Head::default()) };
+    Ok(Head { number: last.last_write, chain: last.chain.parse()? })
+}
+
+impl Run {
+    pub fn file_name(&self) -> String {
+        format!("{:016}-{:.16}{RUN_SUFFIX}", self.last_write.0, self.digest)
+    }
+
+    /// The writes in `file`, each with the head after it, if they are exactly those that lead here
+    /// from `head`.
+    pub fn decode(&self, file: &[u8], mut head: Head, schema: &Schema) -> Result<Vec<(Head, Write)>> {
+        ensure!(Digest::of(file).to_string() == self.digest, "its checksum is not the one in the manifest");
+        let mut lines = String::new();
+        zstd::Decoder::new(file)?.take(MAX_RESTORE_BYTES as u64).read_to_string(&mut lines)?;
+        let mut writes = Vec::new();
+        for line in lines.lines() {
+            let (number, write) = serde_json::from_str::<ArchivedWrite>(line)?.into_parts()?;
+            let write = schema.readmit_write(write).with_context(|| format!("write {number}"))?;
+            head = head.then(number, &write)?;
+            writes.push((head, write));
+        }
+        let changes: u64 = writes.iter().map(|(_, write)| write.changes.len() as u64).sum();
+        let is_intact = head == head_of(std::slice::from_ref(self))? && changes == self.changes;
+        ensure!(is_intact, "its writes break the hash chain: something was changed, added or removed");
+        Ok(writes)
+    }
+}
+
+/// Cuts a stream of writes into runs.
+pub struct Packer {
+    head: Head,
+    lines: Vec<u8>,
+    writes: usize,
+    changes: u64,
+}
+
+impl Packer {
+    pub fn after(head: Head) -> Self {
+        Self { head, lines: Vec::new(), writes: 0, changes: 0 }
+    }
+
+    /// Returns the run before this write, and its file, if the write doesn't fit in it.
+    pub fn push(&mut self, write: ArchivedWrite) -> Result<Option<(Run, Vec<u8>)>> {
+        let line = serde_json::to_vec(&write)?;
+        let is_full = self.writes >= RUN_WRITES || self.lines.len() + line.len() > RUN_BYTES;
+        let ended = if is_full { self.end_run()? } else { None };
+        let (number, write) = write.into_parts()?;
+        self.head = self.head.then(number, &write)?;
+        self.lines.extend(line);
+        self.lines.push(b'\n');
+        self.writes += 1;
+        self.changes += write.changes.len() as u64;
+        Ok(ended)
+    }
+
+    /// `None` if it would be empty.
+    pub fn end_run(&mut self) -> Result<Option<(Run, Vec<u8>)>> {
+        let Self { head, lines, writes: 1.., changes } = std::mem::replace(self, Self::after(self.head))
+        else {
+            return Ok(None);
+        };
+        let file = zstd::bulk::compress(&lines, ZSTD_LEVEL)?;
+        let (bytes, digest) = (file.len() as u64, Digest::of(&file).to_string());
+        Ok(Some((
+            Run { last_write: head.number, chain: head.chain.to_string(), changes, bytes, digest },
+            file,
+        )))
+    }
+}

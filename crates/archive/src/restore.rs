@@ -1,0 +1,54 @@
+use std::collections::BTreeSet;
+use std::pin::pin;
+
+use anyhow::{Result, bail, ensure};
+use futures::TryStreamExt;
+use tideline_api::{BeginRestore, RestoreRequest};
+use tideline_client::{Client, CollectionBody};
+use tideline_model::{Change, DocId, Write};
+
+use crate::{Archive, insist};
+
+/// Brings the collection back under its name and its old numbers, on any layout. If it is cut short,
+/// the collection stays closed, and calling this again goes on from there.
+pub async fn restore(
+    client: &Client,
+    collection: &str,
+    archive: &Archive,
+    shards: Option<u32>,
+    replicas: Option<u32>,
+) -> Result<CollectionBody> {
+    let manifest = archive.require_manifest(collection).await?;
+    let begin = BeginRestore { seal: manifest.seal.clone(), shards, replicas };
+    let begun = insist(|| client.begin_restore(&begin)).await?;
+    let (mut runs, mut unexplained) =
+        (pin!(archive.runs(&manifest, 0..manifest.runs.len())), BTreeSet::new());
+    while let Some(writes) = runs.try_next().await? {
+        writes.iter().for_each(|(_, write)| note_erasures(write, &mut unexplained));
+        let Some(&(head, _)) = writes.last().filter(|(head, _)| head.number > begun.snapshot) else {
+            continue;
+        };
+        let chain = head.chain.to_string();
+        // The last run opens the collection.
+        if let Some(id) = unexplained.first().filter(|_| chain == manifest.seal.chain) {
+            bail!("the content of {id} is missing from the archive, and no purge explains it");
+        }
+        let writes = writes.into_iter().map(|(head, write)| (head.number, write).into()).collect();
+        let request = RestoreRequest { writes, chain };
+        insist(|| client.restore(collection, &request)).await?;
+    }
+    let restored = insist(|| client.collection(collection)).await?;
+    ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
+    Ok(restored)
+}
+
+/// Keeps the ids whose content is erased, until a purge of them comes.
+fn note_erasures(write: &Write, unexplained: &mut BTreeSet<DocId>) {
+    for change in &write.changes {
+        match change {
+            Change::Erased { id, .. } => _ = unexplained.insert(id.clone()),
+            Change::Purge(id) => _ = unexplained.remove(id),
+            Change::Upsert(_) | Change::Delete(_) => {}
+        }
+    }
+}

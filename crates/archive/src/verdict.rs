@@ -1,0 +1,93 @@
+//! What a successful verification says, in words for a reader who is no engineer.
+
+use std::fmt::{self, Display, Formatter};
+
+use tideline_api::{Receipt, Seal};
+use tideline_model::RankKey;
+
+use crate::verify::Tally;
+
+pub struct Verdict {
+    pub(crate) receipt: Receipt,
+    pub(crate) seal: Seal,
+    pub(crate) location: String,
+    pub(crate) tally: Tally,
+    pub(crate) hits: Vec<RankKey>,
+    pub(crate) keys_are_trusted: bool,
+}
+
+impl Display for Verdict {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self.tally.purged {
+            0 => writeln!(f, "VERIFIED: this search, of these documents, has exactly the result below.")?,
+            _ => writeln!(f, "VERIFIED, apart from documents that have since been purged (see 4).")?,
+        }
+        self.facts(f)?;
+        self.findings(f)?;
+        writeln!(f, "\nThe result\n  {:>6}  {:<8}  {:<14}  document", "rank", "bits", "score")?;
+        for (RankKey { score, id }, rank) in self.hits.iter().zip(1..) {
+            writeln!(
+                f,
+                "  {rank:>6}  {:08x}  {:<14}  {}",
+                score.bits(),
+                score.value(),
+                id.as_str().escape_debug()
+            )?;
+        }
+        writeln!(f, "\nChecked by Tideline {}, with no access to the cluster.", env!("CARGO_PKG_VERSION"))
+    }
+}
+
+impl Verdict {
+    fn facts(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { receipt, seal, .. } = self;
+        let matches = receipt.count.map(|count| format!(", of {count} that match")).unwrap_or_default();
+        let facts = [
+            ("Collection", receipt.collection.as_str()),
+            ("Request", &receipt.request),
+            ("Asked by", receipt.asked_by.as_deref().unwrap_or("(the cluster had no API keys)")),
+            ("Asked at", &receipt.asked_at),
+            ("Returned", &format!("{} documents{matches}", self.hits.len())),
+            ("Result's digest", &receipt.digest),
+            ("Snapshot", &receipt.snapshot.to_string()),
+            ("Its hash chain", &receipt.chain),
+            ("Receipt's key", &receipt.signer),
+            ("Archive", &format!("{}, sealed at {}", self.location, seal.sealed_at)),
+            ("Archive's key", &seal.signer),
+        ];
+        writeln!(f, "\nThe search")?;
+        facts.iter().try_for_each(|(name, value)| writeln!(f, "  {name:<16} {value}"))
+    }
+
+    fn findings(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (Tally { present, purged }, scoring) = (self.tally, self.receipt.scoring);
+        writeln!(
+            f,
+            "
+What was checked
+  1. The receipt is unaltered since it was signed with the receipt's key.
+  2. Every write in the archive was hashed again. Up to the snapshot they give the hash chain in the
+     receipt, so no document was changed, added or left out after the search.
+  3. The search was done again over each of {present} documents in turn, with no index, by version {scoring} of
+     the scoring rules. It gave the same documents, in the same order, with the same scores."
+        )?;
+        if purged > 0 {
+            writeln!(
+                f,
+                "  4. The snapshot had {purged} more, whose content was later purged, as the archive records. None is in
+     the result. That they did not belong in it, and what they added to the word counts behind any
+     text scores, rests on the receipt alone."
+            )?;
+        }
+        let keys = match self.keys_are_trusted {
+            true => "Both keys are in the list of the cluster's keys that was supplied for this check.",
+            false => {
+                "NOT CHECKED: that the two keys are the cluster's. Compare them with a list from its operator."
+            }
+        };
+        writeln!(
+            f,
+            "\nWhat is taken on trust\n  {keys}\n  Who asked and when is the word of the holder of the receipt's key."
+        )
+    }
+}

@@ -1,0 +1,159 @@
+//! Checks a receipt against an archive, with the single-machine reference and no cluster.
+//!
+//! The archive is read newest first, so the first change met for an id is the one that the snapshot
+//! shows. Only the hashes of the ids met so far are kept; if they are too many, the ids are divided
+//! among several readings.
+
+use std::collections::HashSet;
+use std::num::NonZero;
+use std::pin::pin;
+
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
+use tideline_api::Receipt;
+use tideline_model::{Change, Digest, DocId, Search, Statistics};
+use tideline_reference::{Analyzed, Census, Contest};
+
+use crate::format::Manifest;
+use crate::{Archive, Verdict};
+
+/// The documents of a receipt's snapshot.
+struct Corpus<'a> {
+    archive: &'a Archive,
+    manifest: &'a Manifest,
+    receipt: &'a Receipt,
+    readings: u32,
+}
+
+/// How many documents a snapshot had.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tally {
+    pub present: u64,
+    pub purged: u64,
+}
+
+/// Fails unless the archive proves the receipt. `trusted` are the only keys to accept, if given.
+pub async fn verify(
+    receipt: &Receipt,
+    archive: &Archive,
+    trusted: Option<&[String]>,
+    ids_in_memory: NonZero<u64>,
+) -> Result<Verdict> {
+    receipt.check()?;
+    let manifest = archive.require_manifest(&receipt.collection).await?;
+    let seal = &manifest.seal;
+    ensure!(
+        seal.signers.contains(&receipt.signer),
+        "the archive does not know the receipt's key, which may be newer"
+    );
+    for (what, key) in [("receipt", &receipt.signer), ("archive", &seal.signer)] {
+        ensure!(
+            trusted.is_none_or(|keys| keys.contains(key)),
+            "the {what}'s key, {key}, is not a trusted one"
+        );
+    }
+    let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
+    let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
+    let corpus = Corpus { archive, manifest: &manifest, receipt, readings };
+
+    let search = manifest.schema().admit_search(receipt.search()?)?;
+    let mut contest = Contest::new(&search, &corpus.statistics(&search).await?);
+    let tally = corpus.read(|document| contest.add(document)).await?;
+    let expected = contest.finish();
+    if !receipt.is_for(expected.hits.iter(), search.count.then_some(expected.count)) {
+        ensure!(tally.purged == 0, purged(receipt, tally));
+        anyhow::bail!("the archive gives another answer than the one that the receipt was issued for");
+    }
+    let (receipt, seal, location) = (receipt.clone(), manifest.seal.clone(), archive.location.clone());
+    Ok(Verdict { receipt, seal, location, tally, hits: expected.hits, keys_are_trusted: trusted.is_some() })
+}
+
+impl Corpus<'_> {
+    /// Counted afresh. Only for what purged documents added to them is the receipt's word taken.
+    async fn statistics(&self, search: &Search) -> Result<Statistics> {
+        let mut census = Census::new(search);
+        if search.query.text().is_none() {
+            return Ok(census.statistics);
+        }
+        let tally = self.read(|document| census.add(document)).await?;
+        let (claimed, counted) = (self.receipt.statistics.clone().map(Statistics::from), census.statistics);
+        if tally.purged == 0 {
+            ensure!(
+                claimed.is_none_or(|claimed| claimed == counted),
+                "the receipt's statistics are not the archive's"
+            );
+            return Ok(counted);
+        }
+        claimed
+            .filter(|claimed| claimed.could_leave(&counted, tally.purged))
+            .context(purged(self.receipt, tally))
+    }
+
+    async fn read(&self, mut visit: impl FnMut(&Analyzed)) -> Result<Tally> {
+        let mut tally = Tally::default();
+        for reading in 0..self.readings {
+            let mut met = HashSet::<[u8; 16]>::new();
+            let sort = |change: Change| {
+                let hash = Digest::of(change.id().as_str().as_bytes()).0;
+                if change.id().shard(self.readings).0 != reading || !met.insert(hash.as_chunks().0[0]) {
+                    return;
+                }
+                match change {
+                    Change::Upsert(document) => {
+                        visit(&document.into());
+                        tally.present += 1;
+                    }
+                    Change::Erased { .. } => tally.purged += 1,
+                    Change::Delete(_) | Change::Purge(_) => {}
+                }
+            };
+            self.read_changes(sort).await?;
+        }
+        Ok(tally)
+    }
+
+    /// Checks the whole archive, and shows `visit` the snapshot's changes, newest first.
+    async fn read_changes(&self, mut visit: impl FnMut(Change)) -> Result<()> {
+        let mut runs = pin!(self.archive.runs(self.manifest, (0..self.manifest.runs.len()).rev()));
+        let (mut purges, mut chain) = (HashSet::<DocId>::new(), None);
+        while let Some(writes) = runs.try_next().await? {
+            for (head, write) in writes.into_iter().rev() {
+                write.changes.iter().try_for_each(|change| explain(change, &mut purges))?;
+                if head.number <= self.receipt.snapshot {
+                    chain.get_or_insert(head.chain);
+                    write.changes.into_iter().for_each(&mut visit);
+                }
+            }
+        }
+        let (snapshot, through) = (self.receipt.snapshot, self.manifest.seal.through);
+        let is_same = chain.unwrap_or_default().to_string() == self.receipt.chain;
+        ensure!(
+            is_same || snapshot <= through,
+            "the archive ends at snapshot {through}, before the receipt's {snapshot}"
+        );
+        ensure!(is_same, "the archive's hash chain at snapshot {snapshot} is not the receipt's");
+        Ok(())
+    }
+}
+
+/// Content may be missing only if a later write purged it.
+fn explain(change: &Change, purges: &mut HashSet<DocId>) -> Result<()> {
+    match change {
+        Change::Purge(id) => _ = purges.insert(id.clone()),
+        Change::Erased { id, .. } => {
+            ensure!(
+                purges.contains(id),
+                "the content of {id} is missing from the archive, and no purge explains it"
+            )
+        }
+        Change::Upsert(_) | Change::Delete(_) => {}
+    }
+    Ok(())
+}
+
+fn purged(receipt: &Receipt, tally: Tally) -> String {
+    let (purged, snapshot) = (tally.purged, receipt.snapshot);
+    format!(
+        "snapshot_purged: snapshot {snapshot} has lost {purged} of its documents to purges, and the answer depended on them"
+    )
+}

@@ -1,0 +1,37 @@
+//! The commands of `docs/reruns.md`.
+
+mod archive;
+mod receipt;
+mod retention;
+
+use anyhow::Result;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a receipt's search again, and print the same answer
+    Rerun(receipt::Rerun),
+    /// Check a receipt against an archive, with no cluster, and print a verdict
+    Verify(receipt::Verify),
+    /// List or rotate the keys that sign receipts
+    Signers(receipt::Signers),
+    /// Add what is new to an archive in a folder or on S3
+    Backup(archive::Backup),
+    /// Bring collections back from an archive, on any number of shards
+    Restore(archive::Restore),
+    /// Erase documents, with all their versions, from every replica
+    Purge(retention::Purge),
+    /// Place or release a legal hold, which blocks purging and dropping
+    Hold(retention::Hold),
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Rerun(arguments) => receipt::rerun(arguments).await,
+        Command::Verify(arguments) => receipt::verify(arguments).await,
+        Command::Signers(arguments) => receipt::signers(arguments).await,
+        Command::Backup(arguments) => archive::backup(arguments).await,
+        Command::Restore(arguments) => archive::restore(arguments).await,
+        Command::Purge(arguments) => retention::purge(arguments).await,
+        Command::Hold(arguments) => retention::hold(arguments).await,
+    }
+}

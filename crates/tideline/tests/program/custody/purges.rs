@@ -1,0 +1,180 @@
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+use tideline_api::{SearchRequest, SearchResponse, WriteRequest};
+use tideline_client::{Client, CollectionSettings};
+use tideline_corpus::{Adversary, Limits};
+use tideline_model::{DocId, ErrorCode, Query, RankKey, Search};
+
+use super::{copy_folder, files_under, require_reruns, small_cluster, tideline, verify, work};
+use crate::support::{Record, Serve, eventually, insist};
+
+/// Short texts and attributes are stored as they are, and so is this component of a vector.
+const SECRETS: [&[u8]; 4] = [b"xqzwjk", b"vkjqzx", b"jzqxvw", &1234.567f32.to_le_bytes()];
+
+fn leaks(folder: &Path) -> Vec<PathBuf> {
+    let holds_secret = |file: &PathBuf| {
+        let bytes = std::fs::read(file).unwrap_or_default();
+        let bytes = zstd::decode_all(&*bytes).unwrap_or(bytes);
+        SECRETS.iter().any(|secret| bytes.windows(secret.len()).any(|window| window == *secret))
+    };
+    files_under(folder).into_iter().filter(holds_secret).collect()
+}
+
+async fn write(client: &Client, body: Value) {
+    let (write, _) = serde_json::from_value::<WriteRequest>(body).unwrap().into_parts().unwrap();
+    let key = write.digest().to_string();
+    insist(|| client.write("cases", &write, Some(&key))).await.unwrap();
+}
+
+/// Two versions of a privileged memo, among other documents.
+async fn fill(client: &Client) {
+    let settings =
+        json!({"dimensions": 2, "metric": "dot", "shards": 2, "attributes": {"matter": "keyword"}});
+    let settings: CollectionSettings = serde_json::from_value(settings).unwrap();
+    insist(|| client.create_collection("cases", &settings)).await.unwrap();
+    for round in 0..8 {
+        let other = |n| json!({"id": format!("{round}-{n}"), "text": "bid lunch", "vector": [-round, n]});
+        let mut documents: Vec<Value> = (0..4).map(other).collect();
+        if let Some(text) = [(1, "bid xqzwjk"), (7, "bid bid vkjqzx")].into_iter().find(|it| it.0 == round) {
+            documents.push(json!({"id": "memo", "text": text.1, "vector": [1234.567, 0], "attributes": {"matter": "jzqxvw"}}));
+        }
+        write(client, json!({"upsert": documents})).await;
+    }
+}
+
+async fn ask_all(client: &Client, searches: Value) -> Vec<SearchResponse> {
+    let mut replies = Vec::new();
+    for request in serde_json::from_value::<Vec<SearchRequest>>(searches).unwrap() {
+        replies.push(insist(|| client.search_with_receipt("cases", &request)).await.unwrap());
+    }
+    replies
+}
+
+async fn require_purged(client: &Client, replies: &[SearchResponse]) {
+    for SearchResponse { receipt, snapshot, .. } in replies {
+        let (search, memo, options) = (receipt.search().unwrap(), "memo".into(), Default::default());
+        let refusals = [
+            insist(|| client.rerun(receipt)).await.err(),
+            insist(|| client.search("cases", &search, &options)).await.err(),
+            insist(|| client.document("cases", &memo, Some(*snapshot))).await.err(),
+        ];
+        assert_eq!(
+            refusals.map(|refusal| refusal?.code()),
+            [Some(ErrorCode::SnapshotPurged); 3],
+            "{receipt:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_purge_reaches_every_disk_and_the_archive_and_changes_no_rerun() {
+    let (folder, mut cluster) = small_cluster().await;
+    let (archive, old_disk) = (folder.path().join("archive"), folder.path().join("old"));
+    let (client, url) = (cluster.client(0), cluster.nodes()[0].url.clone());
+    let disks: Vec<PathBuf> = cluster.nodes().iter().map(|node| node.data.clone()).collect();
+    let backup = format!("backup --archive {} --url {url}", archive.display());
+    fill(&client).await;
+    let unchanged = json!([{"text": "lunch bid", "include": ["text"]}, {"vector": [-1, 0]}, {"k": 3}]);
+    let changed = json!([{"text": "bid"}, {"vector": [1, 0]}, {"k": 3, "count": true}, {"text": "bid", "vector": [-1, 0]}]);
+    let (unchanged, changed) = (ask_all(&client, unchanged).await, ask_all(&client, changed).await);
+    tideline(&backup).await.unwrap();
+    assert!(
+        disks.iter().chain([&archive]).all(|disk| !leaks(disk).is_empty()),
+        "the test can see the content"
+    );
+
+    cluster.kill(2);
+    copy_folder(&disks[2], &old_disk);
+    insist(|| async { client.purge("cases", &["memo".into()]).await }).await.unwrap();
+    require_purged(&cluster.client(1), &changed).await;
+    require_reruns(&cluster.clients()[..2], &unchanged).await;
+    let only_n3 = || async { (client.collection("cases").await.ok()?.erasing == ["n3"]).then_some(()) };
+    eventually("the live nodes to erase it", only_n3).await;
+    let are_clean = async |disks: &[PathBuf]| disks.iter().all(|disk| leaks(disk).is_empty()).then_some(());
+    eventually("their disks to be clean", || are_clean(&disks[..2])).await;
+
+    // First as it was left, then on a disk that is put back after it had been cleaned.
+    for _ in 0..2 {
+        cluster.wipe(2).unwrap();
+        copy_folder(&old_disk, &disks[2]);
+        cluster.restart(2).unwrap();
+        cluster.wait_ready().await.unwrap();
+        require_purged(&cluster.client(2), &changed).await;
+        eventually("every disk to be clean", || are_clean(&disks)).await;
+    }
+    require_reruns(&cluster.clients(), &unchanged).await;
+
+    tideline(&backup).await.unwrap();
+    assert_eq!(leaks(&archive), [] as [PathBuf; 0]);
+    for reply in &unchanged {
+        assert!(verify(folder.path(), reply, &archive).await.unwrap().starts_with("VERIFIED, apart from"));
+    }
+    for reply in &changed {
+        assert!(verify(folder.path(), reply, &archive).await.unwrap_err().contains("snapshot_purged"));
+    }
+    let (_folder, restored) = Serve::fresh().await;
+    tideline(&format!("restore --shards 3 --archive {} --url {}", archive.display(), restored.url))
+        .await
+        .unwrap();
+    require_purged(&restored.client, &changed).await;
+    require_reruns(std::slice::from_ref(&restored.client), &unchanged).await;
+}
+
+/// Without a count or ranks to fuse, only a purged hit may stop a rerun.
+#[tokio::test]
+async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
+    let (_folder, serve) = Serve::fresh().await;
+    let mut adversary =
+        Adversary::with_limits(35, Limits { ids: 300, changes_per_write: 60, enormous_words: 50 });
+    let mut record = Record::create(&serve.client, "cases", adversary.schema(), 4, 1).await;
+    let replies = work(&mut record, &mut adversary, std::slice::from_ref(&serve.client), 60).await;
+    let purged: Vec<DocId> = (0..6).map(|_| adversary.id()).collect();
+    let command = format!("purge cases never-there --url {}", serve.url);
+    serve.client.purge("cases", &purged).await.unwrap();
+    tideline(&command).await.unwrap();
+
+    let mut outcomes = [0, 0];
+    for reply in replies {
+        let Search { query, count, .. } = reply.receipt.search().unwrap();
+        let keys = tideline_model::Answer::from(reply.clone()).hits.into_iter().map(|hit| hit.key);
+        let has_lost_a_hit = keys.into_iter().any(|RankKey { id, .. }| purged.contains(&id));
+        let outcome = insist(|| serve.client.rerun(&reply.receipt)).await;
+        outcomes[usize::from(outcome.is_ok())] += 1;
+        match outcome {
+            Ok(again) => assert!(json!(again) == json!(reply) && !has_lost_a_hit),
+            Err(refusal) => {
+                assert_eq!(refusal.code(), Some(ErrorCode::SnapshotPurged));
+                assert!(has_lost_a_hit || count || matches!(query, Query::Rrf(_)), "{:?}", reply.receipt);
+            }
+        }
+    }
+    assert!(outcomes.iter().all(|&count| count >= 5), "both outcomes are tried: {outcomes:?}");
+}
+
+#[tokio::test]
+async fn a_hold_blocks_purging_and_dropping_also_after_a_restore() {
+    let ((folder, old), (_folder, new)) = (Serve::fresh().await, Serve::fresh().await);
+    let archive = format!("--archive {}/archive", folder.path().display());
+    let operate =
+        async |command: &str, serve: &Serve| tideline(&format!("{command} --url {}", serve.url)).await;
+    fill(&old.client).await;
+    for command in ["hold cases 27-cv-1", "hold cases 27-cv-2", &format!("backup {archive}")] {
+        operate(command, &old).await.unwrap();
+    }
+    operate(&format!("restore {archive}"), &new).await.unwrap();
+    for serve in [&old, &new] {
+        for label in ["27-cv-1", "27-cv-2"] {
+            assert!(operate("purge cases memo", serve).await.unwrap_err().contains(label));
+            assert_eq!(
+                serve.client.drop_collection("cases").await.unwrap_err().code(),
+                Some(ErrorCode::Conflict)
+            );
+            serve.client.document("cases", &"memo".into(), None).await.unwrap();
+            write(&serve.client, json!({"delete": [label]})).await;
+            operate(&format!("hold cases {label} --release"), serve).await.unwrap();
+        }
+        operate("purge cases memo", serve).await.unwrap();
+        serve.client.drop_collection("cases").await.unwrap();
+    }
+}
