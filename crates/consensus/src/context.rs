@@ -21,6 +21,8 @@ pub struct Context {
     pub config: Config,
     pub feed: Arc<Feed>,
     pub hearsay: Hearsay,
+    /// Held while commands are pulled, so that many who need them ask once.
+    pub pulling: tokio::sync::Mutex<()>,
     network: Arc<dyn Network>,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
@@ -33,7 +35,16 @@ impl Context {
         }
         let feed = Arc::new(Feed::new(network.clone(), config.settings.feed_commands));
         let contacts = Mutex::new(config.seeds.keys().copied().collect());
-        Self { me: config.me.id, host, config, feed, hearsay: Hearsay::default(), network, contacts }
+        Self {
+            me: config.me.id,
+            host,
+            config,
+            feed,
+            hearsay: Hearsay::default(),
+            pulling: Default::default(),
+            network,
+            contacts,
+        }
     }
 
     pub fn contacts(&self) -> BTreeSet<NodeId> {

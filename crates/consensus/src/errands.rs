@@ -7,7 +7,7 @@ use tideline_ledger::{Command, Ledger, Outcome};
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_wire::NoReply;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Log;
 use crate::advice::{CUT_OFF_AFTER, Leader};
@@ -19,6 +19,10 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(2000);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// After a read that served this many, the next waits a moment, and so serves more. Fewer may be
+/// clients that take turns, and they would only be slowed.
+const CROWD: usize = 3;
+const CROWDED_PAUSE: Duration = Duration::from_millis(3);
 pub const MAX_WAITING_READS: usize = 16_384;
 
 pub type Reader = oneshot::Sender<Result<Arc<Ledger>>>;
@@ -45,7 +49,11 @@ impl Log {
         let mut batch = Vec::new();
         while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
             let ledger = self.run(Errand::Read, READ_TIMEOUT).await.map(|_| self.ledger());
+            let was_crowded = batch.len() >= CROWD;
             batch.drain(..).for_each(|reader| _ = reader.send(ledger.clone()));
+            if was_crowded {
+                sleep(CROWDED_PAUSE).await;
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::advice::{Advice, BEAT, CUT_OFF_AFTER};
 use crate::context::Context;
+use crate::feed::Update;
 use crate::message::{Follow, Followed, Request};
 
 /// A poll with no news is answered after this long.
@@ -19,6 +20,10 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(1500);
 const SOURCE_PATIENCE: Duration = Duration::from_millis(1250);
 /// How long a node stays with another source before it tries its own parent again.
 const DETOUR: Duration = Duration::from_secs(10);
+/// After a poll that brought commands. Without it, every write would be a call on every node. A node
+/// that needs a command sooner pulls it.
+const PACE: Duration = Duration::from_millis(100);
+const PULL_TIMEOUT: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
@@ -39,6 +44,13 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     // Advice first: whoever takes it must have the ledger that it was issued with.
     let advice = context.hearsay.advice().filter(is_news);
     Followed { update: context.feed.update_from(follow.position), advice }
+}
+
+pub async fn pull(context: &Context, source: NodeId) {
+    let _turn = context.pulling.lock().await;
+    if let Ok(update) = context.ask(source, Request::Pull(context.feed.position()), PULL_TIMEOUT).await {
+        context.feed.accept(update);
+    }
 }
 
 pub async fn keep_following(context: Arc<Context>) {
@@ -112,10 +124,14 @@ impl Follower {
         let Ok(Followed { update, advice }) = self.context.ask(source, request, POLL_TIMEOUT).await else {
             return false;
         };
+        let had_commands = !matches!(&update, Update::Effects(effects) if effects.is_empty());
         feed.accept(update);
         if let Some(advice) = advice {
             self.context.meet(&advice.membership);
             hearsay.take_advice(advice);
+        }
+        if had_commands {
+            sleep(PACE).await;
         }
         true
     }

@@ -90,6 +90,16 @@ impl Log {
         self.context.hearsay.seems_alive(node)
     }
 
+    /// The latest that this node has heard of.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.context.hearsay.leader().map(|leader| leader.node)
+    }
+
+    /// Fetches what `source` has of the log and this node lacks. It may bring nothing.
+    pub async fn pull_from(&self, source: NodeId) {
+        follow::pull(&self.context, source).await;
+    }
+
     pub fn status(&self) -> Status {
         let hearsay = &self.context.hearsay;
         let advice = hearsay.advice();
@@ -114,6 +124,7 @@ impl Log {
         let reply = async {
             match request {
                 Request::Follow(follow) => Some(encode(&follow::answer(&self.context, from, follow).await)),
+                Request::Pull(position) => Some(encode(&self.context.feed.update_from(position))),
                 Request::Lead { errand, position } => {
                     Some(encode(&(self.serve(errand, position).await, self.context.hearsay.leader())))
                 }

@@ -20,6 +20,8 @@ use crate::types::{LogId, Membership, Types, Vote};
 pub enum Request {
     /// [`Followed`], once there is news or a while has passed.
     Follow(Follow),
+    /// The [`Update`] from this position, at once.
+    Pull(Snapshot),
     /// [`Served`], and the latest leader that the node knows of.
     Lead { errand: Errand, position: Snapshot },
     /// [`Surveyed`].

@@ -49,7 +49,7 @@ impl Replication {
         let mut outcome = Err(Error::new(ErrorCode::ShardUnavailable, silence).at([stretch.shard.shard]));
         for node in nodes {
             let reply = match node == self.me() {
-                true => Some(self.read_history(stretch).await),
+                true => Some(self.read_history(stretch, node).await),
                 false => {
                     self.ask(node, Request::History(stretch), self.settings.chunk_bytes * CHUNKS_A_PAGE).await
                 }
@@ -62,8 +62,8 @@ impl Replication {
         outcome
     }
 
-    pub(crate) async fn read_history(&self, stretch: Stretch) -> Result<HistoryPage> {
-        let view = self.view(stretch.shard, stretch.needs, stretch.through).await?;
+    pub(crate) async fn read_history(&self, stretch: Stretch, asker: NodeId) -> Result<HistoryPage> {
+        let view = self.view(stretch.shard, stretch.needs, stretch.through, asker).await?;
         let page =
             self.in_turn(&self.turns.checking, move || view.history(stretch.after, stretch.bytes as usize));
         page.await.inspect_err(|_| self.report_damage(stretch.shard))

@@ -129,9 +129,15 @@ impl Replication {
 
     /// This node's replica at snapshot `at`. `needs` is the shard's last write in the coordinator's
     /// ledger, or `at` if that is less. Waits briefly for a replica that is merely behind.
-    pub async fn view(&self, key: ShardKey, needs: Snapshot, at: Snapshot) -> Result<View> {
+    pub async fn view(
+        &self,
+        key: ShardKey,
+        needs: Snapshot,
+        at: Snapshot,
+        coordinator: NodeId,
+    ) -> Result<View> {
         let view = async {
-            self.hurry_ledger_to(needs.max(Snapshot(key.collection.0))).await;
+            self.hurry_ledger_to(needs.max(Snapshot(key.collection.0)), coordinator).await;
             self.await_replica(key).await?.view(needs, at).await
         };
         let behind = || Error::new(ErrorCode::ShardUnavailable, format!("has yet to apply write {needs}"));
@@ -166,15 +172,17 @@ impl Replication {
         }
     }
 
-    /// The log's usual feed may be a moment away, or may come through a node that is paused.
-    async fn hurry_ledger_to(&self, position: Snapshot) {
+    /// The log's usual feed is paced, and may come through a node that is paused.
+    async fn hurry_ledger_to(&self, position: Snapshot, coordinator: NodeId) {
         if self.log.ledger().position() >= position || self.roster.borrow().incarnation.is_none() {
             return;
         }
         let mut changes = self.log.changes();
         let pull = async {
-            tokio::time::sleep(settings::LEDGER_GRACE).await;
-            self.log.fresh().await
+            self.log.pull_from(coordinator).await;
+            if self.log.ledger().position() < position {
+                _ = self.log.fresh().await;
+            }
         };
         tokio::select! {
             biased;

@@ -31,7 +31,7 @@ impl Replication {
                 self.host.blocking(move || encode(&chunk)).await
             }
             Request::History(stretch) => {
-                let page = self.read_history(stretch).await;
+                let page = self.read_history(stretch, from).await;
                 self.host.blocking(move || encode(&page)).await
             }
         })

@@ -9,8 +9,6 @@ use tideline_model::{Error, Result};
 const MIB: u64 = 1 << 20;
 
 pub(crate) const COPIES_AT_ONCE: usize = 4;
-/// How long a search waits for the log's feed before it asks the leader.
-pub(crate) const LEDGER_GRACE: Duration = Duration::from_millis(20);
 /// A call may take this much longer for each byte: that is 1 MB a second.
 const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 

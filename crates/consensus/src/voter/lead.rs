@@ -25,7 +25,9 @@ impl Voter {
         let raft = self.raft().filter(Raft::is_leader).ok_or(Unserved::NotLeading)?;
         match errand {
             Errand::Commit(command) => self.propose(&raft, command).await,
-            Errand::Read => confirm(&raft).await.then_some(None).ok_or(Unserved::NotLeading),
+            Errand::Read => {
+                self.confirmations.share(confirm(&raft)).await.then_some(None).ok_or(Unserved::NotLeading)
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! A node's part in Raft: none, until its log or another voter says that it has one.
 
+mod confirmations;
 mod inbound;
 mod lead;
 mod mark;
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::confirmations::Confirmations;
 use crate::advice::{BEAT, CUT_OFF_AFTER, Leader};
 use crate::context::Context;
 use crate::machine::Machine;
@@ -38,6 +40,7 @@ pub struct Voter {
     changing: tokio::sync::Mutex<()>,
     /// Another node has treated this one as a member.
     summons: Notify,
+    confirmations: Confirmations,
 }
 
 #[derive(Default)]
@@ -59,7 +62,14 @@ impl Voter {
         let store = Store::open(&context.host).await?;
         context.meet(&store.read(|image| image.membership()));
         let state = Mutex::new(State { mark, ..State::default() });
-        Ok(Arc::new(Self { context, store, state, changing: Default::default(), summons: Notify::new() }))
+        Ok(Arc::new(Self {
+            context,
+            store,
+            state,
+            changing: Default::default(),
+            summons: Notify::new(),
+            confirmations: Default::default(),
+        }))
     }
 
     pub fn force(&self) {

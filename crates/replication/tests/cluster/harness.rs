@@ -199,7 +199,7 @@ impl Cluster {
     pub async fn view(&self, node: u32, shard: u32) -> Result<View> {
         let cases = self.collection("cases");
         let needs = cases.shards[shard as usize].last_write();
-        self.node(node).replication.view(self.shard(shard), needs, cases.last_write).await
+        self.node(node).replication.view(self.shard(shard), needs, cases.last_write, NodeId(node)).await
     }
 
     /// Each live replica holds exactly the acknowledged writes.
