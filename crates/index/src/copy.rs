@@ -67,6 +67,13 @@ impl Import {
         self.missing.last().map(|(file, present)| (file.digest, *present))
     }
 
+    /// What will be wanted from now on, if it comes in pieces of `step` bytes and none fails.
+    pub fn upcoming(&self, step: u64) -> impl Iterator<Item = (Digest, u64)> {
+        self.missing.iter().rev().flat_map(move |&(file, present)| {
+            (present..file.length).step_by(step as usize).map(move |offset| (file.digest, offset))
+        })
+    }
+
     /// Stores the bytes that were `wanted`. After an error, ask again what is wanted: `corrupt_data`
     /// means that the whole file failed its check and was thrown away.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {

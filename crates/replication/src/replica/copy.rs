@@ -1,19 +1,25 @@
 //! Replacing a replica's files with a peer's checkpoint.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tideline_index::{Import, Listing, Shard as Index};
+use tideline_ledger::ShardKey;
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::follow::Follower;
 use super::{Goal, Phase};
+use crate::Replication;
 use crate::messages::{Request, Supply};
 use crate::peers::first_to_supply;
 use crate::settings::require_room;
 
 /// How often one chunk is asked for before the copy starts over, keeping what it has.
 const CHUNK_ATTEMPTS: usize = 3;
+/// So that the peer's disk, the network and this disk all work at the same time.
+const CHUNKS_AHEAD: usize = 3;
 
 impl Follower {
     /// Installs a peer's checkpoint that goes at least `through` a write. The old files stay until
@@ -57,13 +63,25 @@ impl Follower {
         let (host, folder) = (&self.node.host, self.replica.folder());
         let (disk, total_bytes) = (host.disk.clone(), listing.files.iter().map(|file| file.length).sum());
         let mut import = host.blocking(move || Import::begin(disk, &folder, listing)).await?;
-        let mut copied_bytes = 0;
+        let (mut copied_bytes, mut ahead) = (0, VecDeque::new());
         while let Some((file, offset)) = import.wanted() {
             if self.replica.goal().is_none() {
                 return Err(Error::new(ErrorCode::NotFound, "the replica is no longer wanted"));
             }
             self.replica.set_phase(Phase::Copying { from, copied_bytes, total_bytes });
-            let chunk = self.chunk(from, file, offset).await?;
+            // A peer whose chunks are of another size, or a file that failed its check, breaks the run.
+            if ahead.front().is_some_and(|(place, _)| *place != (file, offset)) {
+                ahead.clear();
+            }
+            for place in import.upcoming(self.node.settings.chunk_bytes).take(CHUNKS_AHEAD).skip(ahead.len())
+            {
+                let chunk = self.node.clone().fetch_chunk(from, self.replica.key, place);
+                ahead.push_back((place, AbortOnDropHandle::new(tokio::spawn(chunk))));
+            }
+            let (_, chunk) = ahead.pop_front().expect("what is wanted comes first");
+            let chunk = chunk
+                .await
+                .map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))??;
             copied_bytes += chunk.len() as u64;
             let (disk, room) = (host.disk.clone(), self.node.settings.reserve_bytes + chunk.len() as u64);
             let append =
@@ -72,11 +90,20 @@ impl Follower {
         }
         host.blocking(move || import.install()).await
     }
+}
 
-    async fn chunk(&self, from: NodeId, file: Digest, offset: u64) -> Result<Bytes> {
+impl Replication {
+    async fn fetch_chunk(
+        self: Arc<Self>,
+        from: NodeId,
+        shard: ShardKey,
+        (file, offset): (Digest, u64),
+    ) -> Result<Bytes> {
+        // Chunks share a connection, so each may have to wait for the others.
+        let bytes = self.settings.chunk_bytes * CHUNKS_AHEAD as u64;
         for _ in 0..CHUNK_ATTEMPTS {
-            let request = Request::Chunk { shard: self.replica.key, file, offset };
-            match self.node.ask::<Result<Bytes>>(from, request, self.node.settings.chunk_bytes).await {
+            let request = Request::Chunk { shard, file, offset };
+            match self.ask::<Result<Bytes>>(from, request, bytes).await {
                 Some(Ok(chunk)) if chunk.is_empty() => return Err(Error::corrupt("its file is cut short")),
                 Some(reply) => return reply,
                 None => {}
