@@ -5,13 +5,15 @@
 //! holds. It is asked for their numbers, and their content is generated here.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use tideline_client::SearchOptions;
 use tideline_corpus::Corpus;
 use tideline_model::{
-    Answer, DocId, Document, Filter, Include, RankKey, Ranking, Search, Snapshot, Statistics, Value,
+    DocId, Document, Filter, Include, RankKey, Ranking, Search, Snapshot, Statistics, Value,
 };
 use tideline_reference::{Analyzed, Census, Contest, Expected};
 
@@ -21,36 +23,49 @@ use crate::{Bench, Target};
 /// Each task keeps its own best hits for every sample, so there are only a few for each thread.
 const TASKS_PER_THREAD: u64 = 2;
 
-struct Sample {
+/// An answer, with all that it takes to check it once the cluster is gone.
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
     /// Admitted.
     search: Search,
     /// The revision of each document that has one at the answer's snapshot.
     revisions: BTreeMap<DocId, u64>,
+    snapshot: Snapshot,
+    served: Vec<RankKey>,
+}
+
+pub async fn samples(bench: &Bench, step: &Step) -> Result<Vec<Sample>> {
+    let mut samples = Vec::new();
+    for (search, answer) in step.searches.iter().filter_map(|search| search.sample.as_deref()) {
+        samples.push(Sample {
+            search: bench.corpus.schema().admit_search(search.clone())?,
+            revisions: revisions(&bench.target, answer.snapshot).await?,
+            snapshot: answer.snapshot,
+            served: answer.hits.iter().map(|hit| hit.key.clone()).collect(),
+        });
+    }
+    Ok(samples)
 }
 
 /// Returns how many answers it checked, and fails if one is wrong.
-pub async fn check(bench: &Bench, step: &Step) -> Result<usize> {
-    let kept: Vec<&(Search, Answer)> =
-        step.searches.iter().filter_map(|search| search.sample.as_deref()).collect();
-    if kept.is_empty() {
+pub async fn check(corpus: Arc<Corpus>, samples: Vec<Sample>) -> Result<usize> {
+    if samples.is_empty() {
         return Ok(0);
     }
-    let mut samples = Vec::new();
-    for (search, answer) in &kept {
-        let revisions = revisions(&bench.target, answer.snapshot).await?;
-        samples.push(Sample { search: bench.corpus.schema().admit_search(search.clone())?, revisions });
-    }
-    let corpus = bench.corpus.clone();
-    let expected = tokio::task::spawn_blocking(move || expected_answers(&corpus, &samples)).await?;
-    for ((search, answer), expected) in kept.iter().zip(&expected) {
-        if let Some(difference) =
-            first_difference(&answer.hits.iter().map(|hit| &hit.key).collect::<Vec<_>>(), expected)
-        {
-            let hint = "is all of the corpus loaded, with these same options?";
-            bail!("WRONG ANSWER at snapshot {}: {difference} ({hint})\n{search:?}", answer.snapshot);
+    let compare = move || {
+        for (sample, expected) in samples.iter().zip(expected_answers(&corpus, &samples)) {
+            if let Some(difference) = first_difference(&Vec::from_iter(&sample.served), &expected) {
+                let hint = "is all of the corpus loaded, with these same options?";
+                bail!(
+                    "WRONG ANSWER at snapshot {}: {difference} ({hint})\n{:?}",
+                    sample.snapshot,
+                    sample.search
+                );
+            }
         }
-    }
-    Ok(kept.len())
+        Ok(samples.len())
+    };
+    tokio::task::spawn_blocking(compare).await?
 }
 
 fn first_difference(served: &[&RankKey], expected: &Expected) -> Option<String> {
@@ -142,7 +157,12 @@ mod tests {
             let write = schema.admit_write(Write { changes: vec![Change::Upsert(document)] }).unwrap();
             history.apply(Snapshot(number), &write);
             let search = schema.admit_search(corpus.search(&Mix::default(), number).1).unwrap();
-            samples.push(Sample { search, revisions: revisions.clone() });
+            samples.push(Sample {
+                search,
+                revisions: revisions.clone(),
+                snapshot: Snapshot(number),
+                served: Vec::new(),
+            });
         }
         for ((sample, expected), number) in samples.iter().zip(expected_answers(&corpus, &samples)).zip(1..) {
             assert_eq!(expected, history.search(&sample.search, Snapshot(number)));

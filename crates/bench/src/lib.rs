@@ -7,16 +7,19 @@ mod check;
 mod cost;
 mod load;
 mod rate;
+mod record;
 mod report;
 mod schedule;
 mod target;
 mod traffic;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use load::load;
+pub use record::check_records;
 pub use target::Target;
 use tideline_corpus::{Corpus, Mix};
 
@@ -41,6 +44,8 @@ pub struct Bench {
     pub stream: u16,
     /// Answers to check, beside the first of each class. With 0, none is checked.
     pub checks: usize,
+    /// Where to save every latency, and the answers to check in place of checking them.
+    pub record: Option<PathBuf>,
     /// How long each class runs alone to find its CPU. Zero skips that.
     pub class_time: Duration,
     /// What the headline is divided by. `None` asks the nodes.
@@ -63,8 +68,15 @@ impl Bench {
         };
         let cpu_by_class = cost::cpu_by_class(&traffic, &step).await?;
         report::print_classes(&step, &cpu_by_class);
-        let checked = check::check(bench, &step).await?;
-        report::print_summary(&step, checked);
+        report::print_summary(&step);
+        let samples = check::samples(bench, &step).await?;
+        match &bench.record {
+            Some(folder) => {
+                record::save(folder, &step, &samples)?;
+                println!("{} answers are saved, and have yet to be checked with --check", samples.len());
+            }
+            None => report::print_checked(check::check(bench.corpus.clone(), samples).await?),
+        }
         ensure!(step.passed(), "{:.0} searches a second could not be held", step.rate);
         report::print_headline(&step, cores);
         Ok(())

@@ -13,7 +13,7 @@ use crate::Target;
 const MAX_BATCH_DOCUMENTS: u64 = 2_000;
 /// Well under the limit on a request's body, also in base64.
 const MAX_BATCH_BYTES: usize = 16 << 20;
-const SIZE_SAMPLES: u64 = 64;
+const SIZE_SAMPLES: usize = 64;
 const BATCHES_AT_ONCE: usize = 8;
 
 /// Writes the documents with these numbers, showing its progress, and says how long it took.
@@ -27,7 +27,7 @@ pub async fn load(
     let style =
         ProgressStyle::with_template("loading {bar:40} {human_pos}/{human_len} documents, {eta} left")?;
     let progress = ProgressBar::new(numbers.end - numbers.start).with_style(style);
-    let size = batch_size(&document);
+    let size = batch_size(numbers.clone(), &document);
     let batches = numbers.clone().step_by(size as usize).map(|first| first..numbers.end.min(first + size));
     let document = Arc::new(document);
     let tasks = batches.map(|batch| {
@@ -50,9 +50,9 @@ pub async fn load(
     Ok(started.elapsed())
 }
 
-fn batch_size(document: impl Fn(u64) -> Document) -> u64 {
+fn batch_size(numbers: Range<u64>, document: impl Fn(u64) -> Document) -> u64 {
     let bytes =
         |document: Document| document.text.len() + 4 * document.vector.map_or(0, |vector| vector.len());
-    let mean_bytes = (0..SIZE_SAMPLES).map(document).map(bytes).sum::<usize>() / SIZE_SAMPLES as usize;
+    let mean_bytes = numbers.take(SIZE_SAMPLES).map(document).map(bytes).sum::<usize>() / SIZE_SAMPLES;
     ((MAX_BATCH_BYTES / mean_bytes.max(1)) as u64).clamp(1, MAX_BATCH_DOCUMENTS)
 }

@@ -84,7 +84,7 @@ fn print_row(name: &str, searches: &[&Searched], cpu_seconds: Option<f64>) {
     );
 }
 
-pub fn print_summary(step: &Step, checked: usize) {
+pub fn print_summary(step: &Step) {
     if !step.writes.is_empty() {
         let latencies = Latencies::of(step.writes.iter());
         let (median, p99) = (latencies.percentile(50), latencies.percentile(99));
@@ -93,6 +93,9 @@ pub fn print_summary(step: &Step, checked: usize) {
     if let Some(seconds) = step.cpu_seconds {
         println!("the nodes kept {:.1} cores busy", seconds / step.elapsed.as_secs_f64());
     }
+}
+
+pub fn print_checked(checked: usize) {
     match checked {
         0 => println!("no answer was checked against the reference"),
         _ => println!("{checked} answers checked against the reference: same ids, order and score bits"),

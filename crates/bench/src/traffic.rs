@@ -50,6 +50,9 @@ pub type Outcome = Result<Duration, String>;
 pub struct Searched {
     pub class: Class,
     pub outcome: Outcome,
+    pub due: Instant,
+    /// Until the answer, the refusal or the end of the wait.
+    pub took: Duration,
     /// What the coordinator received from shards.
     pub bytes: u64,
     pub hits: u64,
@@ -124,6 +127,8 @@ impl Traffic {
                 return Ok(Searched {
                     class,
                     outcome: Err(why),
+                    due,
+                    took: due.elapsed(),
                     bytes: 0,
                     hits: 0,
                     repairs: 0,
@@ -139,6 +144,8 @@ impl Traffic {
         Ok(Searched {
             class,
             outcome: Ok(due.elapsed()),
+            due,
+            took: due.elapsed(),
             bytes: answer.profile.bytes_received,
             hits: answer.profile.hits_received,
             repairs: answer.profile.repairs,

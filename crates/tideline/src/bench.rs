@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tideline_bench::{Bench, Target};
+use tideline_bench::{Bench, Target, check_records, load};
 use tideline_client::Client;
 use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
 use tideline_launcher::LocalCluster;
@@ -70,6 +70,9 @@ struct CorpusArguments {
     /// Load the I-th of N equal slices, from 0, and stop. 0/1 is all
     #[arg(long, value_name = "I/N", value_parser = slice, conflicts_with = "skip_load")]
     load_only: Option<(u64, u64)>,
+    /// Slice by the hash of the id. With N the number of shards, each write then goes to one shard
+    #[arg(long, requires = "load_only")]
+    by_shard: bool,
     /// The corpus is loaded already
     #[arg(long)]
     skip_load: bool,
@@ -102,6 +105,12 @@ struct TrafficArguments {
     /// Answers to check against the reference, beside the first of each class; 0 checks none
     #[arg(long, default_value_t = 32)]
     checks: usize,
+    /// Save every latency in this folder, and the answers to check in place of checking them
+    #[arg(long, value_name = "FOLDER")]
+    record: Option<PathBuf>,
+    /// Only check the answers in these folders, which needs the corpus's options and no cluster
+    #[arg(long, value_name = "FOLDER", num_args = 1.., conflicts_with = "record")]
+    check: Vec<PathBuf>,
     /// Milliseconds for which each class then runs alone, to find its CPU; 0 skips that
     #[arg(long, default_value_t = 400)]
     class_ms: u64,
@@ -116,6 +125,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn connect_and_measure(arguments: Arguments) -> Result<()> {
+    if !arguments.traffic.check.is_empty() {
+        return check_records(arguments.corpus.corpus(), &arguments.traffic.check).await;
+    }
     let ClusterArguments { url, login, nodes, data, .. } = &arguments.cluster;
     if !url.is_empty() {
         let doors = url.iter().map(|url| login.client(url)).collect::<Result<_, _>>()?;
@@ -132,27 +144,40 @@ async fn connect_and_measure(arguments: Arguments) -> Result<()> {
     outcome
 }
 
+impl CorpusArguments {
+    fn corpus(&self) -> Arc<Corpus> {
+        let Self { documents, dimensions, words, shape, seed, .. } = *self;
+        Arc::new(Corpus::new(Settings { seed, documents: documents.get(), dimensions, words, shape }))
+    }
+
+    async fn load(&self, target: &Target) -> Result<()> {
+        let (corpus, documents) = (self.corpus(), self.documents.get());
+        let (index, slices) = self.load_only.unwrap_or((0, 1));
+        let (count, took) = if self.by_shard {
+            let is_ours = |number: &u64| u64::from(Corpus::id(*number).shard(slices as u32).0) == index;
+            let numbers: Vec<u64> = (0..documents).filter(is_ours).collect();
+            let count = numbers.len() as u64;
+            (count, load(target, 0..count, move |place| corpus.document(numbers[place as usize])).await?)
+        } else {
+            let numbers = documents * index / slices..documents * (index + 1) / slices;
+            (numbers.end - numbers.start, load(target, numbers, move |number| corpus.document(number)).await?)
+        };
+        let seconds = took.as_secs_f64();
+        println!("loaded   {count} documents in {seconds:.1} s: {:.0} a second", count as f64 / seconds);
+        Ok(())
+    }
+}
+
 async fn measure(
     doors: Vec<Client>,
     Arguments { cluster, corpus: wanted, traffic }: Arguments,
 ) -> Result<()> {
-    let CorpusArguments { documents, dimensions, words, shape, seed, load_only, skip_load } = wanted;
-    let documents = documents.get();
-    let corpus = Arc::new(Corpus::new(Settings { seed, documents, dimensions, words, shape }));
-    let target = Target::new(doors, &cluster.collection).await?;
-    if !skip_load {
+    let (corpus, target) = (wanted.corpus(), Target::new(doors, &cluster.collection).await?);
+    if !wanted.skip_load {
         target.create(corpus.schema(), cluster.shards, cluster.replicas).await?;
-        let (index, slices) = load_only.unwrap_or((0, 1));
-        let (first, end) = (documents * index / slices, documents * (index + 1) / slices);
-        let source = corpus.clone();
-        let seconds =
-            tideline_bench::load(&target, first..end, move |n| source.document(n)).await?.as_secs_f64();
-        println!(
-            "loaded   documents {first} to {end} in {seconds:.1} s: {:.0} a second",
-            (end - first) as f64 / seconds
-        );
+        wanted.load(&target).await?;
     }
-    if load_only.is_some() {
+    if wanted.load_only.is_some() {
         return Ok(());
     }
     let Mix { kinds, depths, .. } = Mix::default();
@@ -170,6 +195,7 @@ async fn measure(
         writes_per_second: traffic.writes.into(),
         stream: traffic.stream,
         checks: traffic.checks,
+        record: traffic.record,
         class_time: Duration::from_millis(traffic.class_ms),
         cores: cluster.cores,
     };

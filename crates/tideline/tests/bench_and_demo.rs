@@ -32,3 +32,21 @@ async fn bench_accepts_a_corpus_loaded_in_slices_only_once_it_is_whole() {
         assert!(printed.contains(verdict), "{printed}");
     }
 }
+
+#[tokio::test]
+async fn recorded_answers_are_checked_later_against_the_corpus_that_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::start(Path::new(PROGRAM), folder.path(), 1).await.unwrap();
+    let (corpus, record) =
+        ("bench --documents 2000 --dimensions 16 --words 20", folder.path().join("record"));
+    let (bench, record) = (format!("{corpus} --url {}", cluster.nodes()[0].url), record.display());
+    for slice in ["0/2", "1/2"] {
+        assert!(run(&format!("{bench} --shards 2 --by-shard --load-only {slice}")).await.0);
+    }
+    run(&format!("{bench} --skip-load --rate 20 --seconds 2 --class-ms 0 --record {record}")).await;
+    drop(cluster);
+    for (seed, verdict) in [("", "answers checked against the reference"), (" --seed 77", "WRONG ANSWER")] {
+        let (_, printed) = run(&format!("{corpus}{seed} --check {record}")).await;
+        assert!(printed.contains(verdict), "{printed}");
+    }
+}

@@ -1,0 +1,49 @@
+//! What a run leaves in its `--record` folder, so that a large cluster need not wait for the check:
+//!
+//! ```text
+//! searches.csv   a line for each search of the reported step
+//! samples        the answers to check, in postcard
+//! ```
+
+use std::fmt::Write;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use tideline_corpus::{Class, Corpus};
+
+use crate::check::{Sample, check};
+use crate::report;
+use crate::traffic::{Searched, Step};
+
+const SEARCHES: &str = "searches.csv";
+const SAMPLES: &str = "samples";
+
+pub fn save(folder: &Path, step: &Step, samples: &[Sample]) -> Result<()> {
+    let mut table = "due_unix_ms,kind,k,in_one_matter,ms,failure\n".to_owned();
+    for Searched { class: Class { kind, k, in_one_matter }, outcome, due, took, .. } in &step.searches {
+        let due = (SystemTime::now() - due.elapsed()).duration_since(UNIX_EPOCH)?.as_millis();
+        let (ms, failure) = (took.as_secs_f64() * 1e3, outcome.as_ref().err().map_or("", String::as_str));
+        writeln!(table, "{due},{},{k},{in_one_matter},{ms:.1},{failure}", kind.name())?;
+    }
+    let samples = postcard::to_stdvec(samples)?;
+    let write = || {
+        fs::create_dir_all(folder)?;
+        fs::write(folder.join(SEARCHES), table)?;
+        fs::write(folder.join(SAMPLES), samples)
+    };
+    write().with_context(|| format!("can't write to {}", folder.display()))
+}
+
+/// Checks the samples of runs on one corpus, all in the same two passes over it.
+pub async fn check_records(corpus: Arc<Corpus>, folders: &[PathBuf]) -> Result<()> {
+    let mut samples = Vec::new();
+    for path in folders.iter().map(|folder| folder.join(SAMPLES)) {
+        let bytes = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
+        samples.append(&mut postcard::from_bytes(&bytes)?);
+    }
+    report::print_checked(check(corpus, samples).await?);
+    Ok(())
+}
