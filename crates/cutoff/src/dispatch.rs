@@ -142,6 +142,14 @@ impl Dispatch {
         self.abandon(|attempt| attempt.node == node, &Fault::Unreachable);
     }
 
+    /// Moves the shards that are still at their first replica to their second. That can't change
+    /// the answer, and happens to a shard only once, so it can't keep a round from ending.
+    pub fn hedge(&mut self) {
+        let spared = self.shards.iter().filter(|(_, it)| it.replicas.has_untried_spare());
+        let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
+        self.abandon(|attempt| attempt.open.is_subset(&spared), &Fault::Slow);
+    }
+
     /// Orders every node to stop.
     pub fn cancel(&mut self) {
         self.order_all(&Order::Cancel);
@@ -269,7 +277,7 @@ impl Dispatch {
         for (number, attempt) in hopeless {
             // A node that is merely slow should not scan on for nobody. One that is unreachable is
             // left to its lease, since a frame for it would only lose the link again.
-            if *fault == Fault::Silent {
+            if *fault != Fault::Unreachable {
                 self.orders.push((attempt.node, AttemptId { round: self.round, number }, Order::Cancel));
             }
             self.failovers += attempt.open.len() as u32;

@@ -7,6 +7,8 @@ use tideline_model::{Error, ErrorCode, NodeId, ShardId};
 pub enum Fault {
     /// The node answers, but a frame went missing or the proof failed.
     Lost,
+    /// The node is taking much longer than the others.
+    Slow,
     /// The node answers no probe. It may be paused, cut off or very slow.
     Silent,
     /// The connection broke or could not be made.
@@ -23,7 +25,7 @@ impl Fault {
     fn strikes(&self) -> u32 {
         match self {
             Fault::Lost => 1,
-            Fault::Silent => STRIKES_A_TURN,
+            Fault::Slow | Fault::Silent => STRIKES_A_TURN,
             // It is behind the log, and may have caught up by its next turn.
             Fault::Refused(error) if error.code == ErrorCode::ShardUnavailable => STRIKES_A_TURN,
             // The link that broke may have been an old one to a node that is back.
@@ -35,7 +37,7 @@ impl Fault {
     fn code(&self) -> ErrorCode {
         use ErrorCode::*;
         match self {
-            Fault::Lost | Fault::Silent => Incomplete,
+            Fault::Lost | Fault::Slow | Fault::Silent => Incomplete,
             Fault::Refused(error) if matches!(error.code, Overloaded | ShardRejoining | CorruptData) => {
                 error.code
             }
@@ -65,6 +67,11 @@ impl Replicas {
     pub fn next(&self) -> Option<(NodeId, u32)> {
         let turns = self.0.iter().map(|replica| (replica.node, replica.strikes / STRIKES_A_TURN));
         turns.filter(|&(_, turns)| turns < TURNS).min_by_key(|&(_, turns)| turns)
+    }
+
+    /// Whether there is a second replica, and none has failed or been hedged.
+    pub fn has_untried_spare(&self) -> bool {
+        self.0.len() > 1 && self.0.iter().all(|replica| replica.strikes == 0)
     }
 
     pub fn strike(&mut self, node: NodeId, fault: &Fault) {

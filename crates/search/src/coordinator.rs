@@ -13,6 +13,7 @@ use tideline_model::{
 use tideline_wire::{decode, encode};
 
 use crate::Searcher;
+use crate::choice::Aim;
 use crate::past::Salvage;
 use crate::rounds::Trace;
 
@@ -119,14 +120,15 @@ impl<'a> Coordinator<'a> {
 
     /// A node that scans every shard needs no round of statistics first.
     async fn rank(&self, query: &ShardQuery, is_first_try: bool) -> Result<Ranked> {
-        let mut targets = self.targets(self.every_shard());
+        let aim = Aim::of(query);
+        let mut targets = self.targets(self.every_shard(), aim);
         let sums = match query.ranking.text() {
             None => Some(Statistics::default()),
             Some(_) if is_first_try && is_for_one_node(&targets) => None,
             Some(text) => {
                 let sums = self.statistics(text).await?;
                 // The round may have shown some replicas to be down.
-                targets = self.targets(self.every_shard());
+                targets = self.targets(self.every_shard(), aim);
                 Some(sums)
             }
         };
@@ -151,8 +153,8 @@ impl<'a> Coordinator<'a> {
         task: &Task,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
     ) -> Result<BTreeMap<ShardId, T>> {
-        let answers =
-            self.searcher.rounds.run(self.trace, Gather::new(self.plan(task, self.targets(shards)))).await?;
+        let plan = self.plan(task, self.targets(shards, Aim::FewNodes));
+        let answers = self.searcher.rounds.run(self.trace, Gather::new(plan)).await?;
         let garbled = |shard| {
             Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
                 .at([shard])
@@ -167,7 +169,7 @@ impl<'a> Coordinator<'a> {
         (0..self.collection.shard_count()).map(|shard| (ShardId(shard), Vec::new()))
     }
 
-    fn targets(&self, shards: impl Iterator<Item = (ShardId, Vec<DocId>)>) -> Vec<Target> {
+    fn targets(&self, shards: impl Iterator<Item = (ShardId, Vec<DocId>)>, aim: Aim) -> Vec<Target> {
         let target = |(shard, ids)| {
             let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
             let mut replicas: Vec<_> = placed.replicas.iter().map(|replica| replica.node).collect();
@@ -176,7 +178,7 @@ impl<'a> Coordinator<'a> {
             Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
         };
         let mut targets: Vec<Target> = shards.map(target).collect();
-        self.searcher.rounds.prefer_replicas(&mut targets);
+        self.searcher.rounds.prefer_replicas(&mut targets, aim);
         targets
     }
 

@@ -4,6 +4,8 @@
 //! Every node has one [`Searcher`], which both coordinates the searches sent to the node
 //! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`).
 
+mod admission;
+mod choice;
 mod coordinator;
 mod counters;
 mod fetch;
@@ -26,6 +28,7 @@ use tideline_replication::Replication;
 use tideline_scan::Engine;
 use tideline_wire::{Network, decode};
 
+use admission::Admission;
 use coordinator::Coordinator;
 pub use counters::Counters;
 use counters::Tally;
@@ -38,6 +41,8 @@ use worker::Worker;
 pub struct Settings {
     /// Searches that one node coordinates at once. More are `overloaded`.
     pub max_searches: usize,
+    /// Under a load that would make searches take longer than this, some are `overloaded`.
+    pub latency_goal: Duration,
     /// Requests of any coordinators that one node works on at once.
     pub max_attempts: usize,
     /// A shard's answer to a fetch ends with the document that takes it past this size.
@@ -53,6 +58,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             max_searches: 1024,
+            latency_goal: Duration::from_secs(1),
             max_attempts: 8192,
             fetch_bytes: 256 << 10,
             page_hits: 1024,
@@ -71,7 +77,7 @@ impl Settings {
             fetch_bytes: 256,
             page_hits: 4,
             reporting_rows: 0,
-            policy: Policy::default(),
+            ..Self::default()
         }
     }
 }
@@ -95,6 +101,7 @@ pub struct Searcher {
     network: Arc<dyn Network>,
     log: Arc<Log>,
     requests: Requests,
+    admission: Admission,
     rounds: Rounds,
     worker: Arc<Worker>,
     tally: Tally,
@@ -112,6 +119,7 @@ impl Searcher {
     ) -> Arc<Self> {
         Arc::new(Self {
             requests: Requests::new(settings.max_searches),
+            admission: Admission::new(settings.latency_goal),
             rounds: Rounds::new(host.random(), network.clone(), log.clone()),
             worker: Worker::start(host.clone(), network.clone(), replication, engine, &settings),
             host,
@@ -152,8 +160,10 @@ impl Searcher {
     ) -> Result<Answer> {
         let trace = Trace::default();
         let work = async {
+            self.admission.check(self.log.leader())?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.salvage = salvage;
+            let _working = self.admission.begin();
             coordinator.answer(search).await
         };
         let answer = self.supervise(&trace, options, work).await;

@@ -8,15 +8,32 @@ use tideline_cutoff::Fault;
 use tideline_model::NodeId;
 use tokio::time::Instant;
 
+use crate::choice::Standing;
+
 /// How often a mute node is probed while searches would have a use for it.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a node that refused is asked only if no other will do.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(1);
+/// A node that was late is forgiven at this pace, or it would never be tried again.
+const LATENESS_HALVES_IN: Duration = Duration::from_secs(2);
+/// The weight of the latest round in a node's lateness.
+const LATEST_SHARE: f32 = 0.25;
+/// Prices are in milliseconds of delay. This is what the frames to and from one more node are worth.
+const FRAMES_PRICE: f32 = 10.0;
+const OWED_SHARD_PRICE: f32 = 1.0;
+/// A node is a straggler once it has taken this many times as long as the round's median node.
+const STRAGGLER_FACTOR: u32 = 3;
+/// Until then, waiting is cheaper than asking again.
+const STRAGGLER_GRACE: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 struct Peer {
     /// Shards that it has been asked about from here, and has yet to answer.
     owed: u32,
+    /// Since when it has owed something and said nothing.
+    quiet_since: Option<Instant>,
+    /// How many milliseconds after a round's median node it tends to answer, as of when.
+    lateness: Option<(f32, Instant)>,
     /// Set from a silence until its next reply: when to probe it. No search has to wait for it to
     /// learn that it is back.
     mute: Option<Instant>,
@@ -29,47 +46,68 @@ pub(crate) struct Peers(Mutex<BTreeMap<NodeId, Peer>>);
 /// What one round has added to the peers' debts. Dropping it takes that off again.
 pub(crate) struct Debts<'a> {
     peers: &'a Peers,
-    owed: BTreeMap<NodeId, u32>,
+    began: Instant,
+    /// Of the nodes that the round began with, and of those that it asked later.
+    first: BTreeMap<NodeId, Debt>,
+    later: BTreeMap<NodeId, u32>,
+    /// How many of the first have answered, and how long half of them took.
+    settled: usize,
+    median: Option<Duration>,
+    is_under_way: bool,
+}
+
+#[derive(Default)]
+struct Debt {
+    owed: u32,
+    took: Option<Duration>,
+}
+
+impl Peer {
+    fn lateness(&self, now: Instant) -> f32 {
+        let faded = |(ms, at): (f32, Instant)| ms / (now - at).div_duration_f32(LATENESS_HALVES_IN).exp2();
+        self.lateness.map_or(0.0, faded)
+    }
+
+    fn price(&self, now: Instant) -> f32 {
+        let quiet = self.quiet_since.map_or(0.0, |since| milliseconds(now - since));
+        FRAMES_PRICE + self.owed as f32 * OWED_SHARD_PRICE + self.lateness(now).max(quiet)
+    }
+
+    fn release(&mut self, shards: u32) {
+        self.owed -= shards;
+        self.quiet_since = self.quiet_since.filter(|_| self.owed > 0);
+    }
 }
 
 impl Peers {
-    /// Sorts each shard's replicas, the best choice first, and returns the mute nodes to probe.
-    /// Among equals the order stays as given.
-    pub fn rank<'a>(
+    /// Judges `nodes`, and returns the mute ones among them that are due for a probe.
+    pub fn judge(
         &self,
-        shards: impl Iterator<Item = &'a mut Vec<NodeId>>,
+        nodes: &[NodeId],
         seems_alive: impl Fn(NodeId) -> bool,
-    ) -> Vec<NodeId> {
-        let now = Instant::now();
-        let mut standings = BTreeMap::new();
-        let mut to_probe = Vec::new();
-        for replicas in shards {
-            for &node in replicas.iter() {
-                standings.entry(node).or_insert_with(|| {
-                    let is_alive = seems_alive(node);
-                    let mut peers = self.0.lock();
-                    let peer = peers.entry(node).or_default();
-                    if peer.mute.is_some_and(|due| due <= now) {
-                        peer.mute = Some(now + PROBE_INTERVAL);
-                        to_probe.push(node);
-                    }
-                    let refused = peer.refused_at.is_some_and(|at| now < at + REFUSAL_MEMORY);
-                    (peer.mute.is_some(), !is_alive, refused, peer.owed)
-                });
+    ) -> (Vec<Standing>, Vec<NodeId>) {
+        let (mut peers, now, mut to_probe) = (self.0.lock(), Instant::now(), Vec::new());
+        let judge = |&node: &NodeId| {
+            let peer = peers.entry(node).or_default();
+            if peer.mute.is_some_and(|due| due <= now) {
+                peer.mute = Some(now + PROBE_INTERVAL);
+                to_probe.push(node);
             }
-            replicas.sort_by_key(|node| standings[node]);
-            if let Some((.., owed)) = replicas.first().and_then(|first| standings.get_mut(first)) {
-                *owed += 1;
-            }
-        }
-        to_probe
+            let refused = peer.refused_at.is_some_and(|at| now < at + REFUSAL_MEMORY);
+            let doubts = [peer.mute.is_some(), !seems_alive(node), refused];
+            Standing { doubts, price: peer.price(now) }
+        };
+        (nodes.iter().map(judge).collect(), to_probe)
     }
 
     pub fn blame(&self, node: NodeId, fault: &Fault) {
         let mut peers = self.0.lock();
         let peer = peers.entry(node).or_default();
         match fault {
-            Fault::Silent | Fault::Unreachable => drop(peer.mute.get_or_insert_with(Instant::now)),
+            // One that is slow but alive answers its probe, and is then judged by its lateness.
+            Fault::Slow | Fault::Silent | Fault::Unreachable => {
+                peer.mute.get_or_insert_with(Instant::now);
+            }
             Fault::Refused(_) => peer.refused_at = Some(Instant::now()),
             Fault::Lost => {}
         }
@@ -77,34 +115,75 @@ impl Peers {
 
     pub fn heard_from(&self, node: NodeId) {
         if let Some(peer) = self.0.lock().get_mut(&node) {
-            peer.mute = None;
+            (peer.mute, peer.quiet_since) = (None, (peer.owed > 0).then(Instant::now));
         }
     }
 
     pub fn debts(&self) -> Debts<'_> {
-        Debts { peers: self, owed: BTreeMap::new() }
+        let (first, later) = Default::default();
+        Debts {
+            peers: self,
+            began: Instant::now(),
+            first,
+            later,
+            settled: 0,
+            median: None,
+            is_under_way: false,
+        }
     }
 }
 
 impl Debts<'_> {
     pub fn asked(&mut self, node: NodeId, shards: u32) {
-        *self.owed.entry(node).or_default() += shards;
-        self.peers.0.lock().entry(node).or_default().owed += shards;
+        match self.is_under_way {
+            false => self.first.entry(node).or_default().owed += shards,
+            true => *self.later.entry(node).or_default() += shards,
+        }
+        let mut peers = self.peers.0.lock();
+        let peer = peers.entry(node).or_default();
+        peer.owed += shards;
+        peer.quiet_since.get_or_insert_with(Instant::now);
     }
 
     pub fn answered(&mut self, node: NodeId) {
-        if let Some(owed @ 1..) = self.owed.get_mut(&node) {
+        self.is_under_way = true;
+        if let Some(Debt { owed: owed @ 1.., took }) = self.first.get_mut(&node) {
             *owed -= 1;
-            self.peers.0.lock().entry(node).or_default().owed -= 1;
+            *took = (*owed == 0).then(|| self.began.elapsed());
+            self.settled += usize::from(took.is_some());
+            let took = *took;
+            self.median = self.median.or(took.filter(|_| 2 * self.settled >= self.first.len()));
+        } else if let Some(owed @ 1..) = self.later.get_mut(&node) {
+            *owed -= 1;
+        } else {
+            return;
         }
+        self.peers.0.lock().entry(node).or_default().release(1);
+    }
+
+    /// Shards are alike, so the time that the median node took tells what the others should need.
+    pub fn has_stragglers(&self) -> bool {
+        self.median.is_some_and(|median| self.began.elapsed() > median * STRAGGLER_FACTOR + STRAGGLER_GRACE)
     }
 }
 
 impl Drop for Debts<'_> {
     fn drop(&mut self) {
-        let mut peers = self.peers.0.lock();
-        for (&node, owed) in self.owed.iter().filter(|(_, owed)| **owed > 0) {
-            peers.entry(node).or_default().owed -= owed;
+        let (mut peers, now) = (self.peers.0.lock(), Instant::now());
+        for (&node, debt) in &self.first {
+            let peer = peers.entry(node).or_default();
+            peer.release(debt.owed);
+            if let Some(median) = self.median.filter(|_| self.first.len() > 1) {
+                let late = milliseconds(debt.took.unwrap_or(now - self.began).saturating_sub(median));
+                peer.lateness = Some((peer.lateness(now) * (1.0 - LATEST_SHARE) + late * LATEST_SHARE, now));
+            }
+        }
+        for (&node, &owed) in &self.later {
+            peers.entry(node).or_default().release(owed);
         }
     }
+}
+
+fn milliseconds(time: Duration) -> f32 {
+    time.as_secs_f32() * 1e3
 }

@@ -12,6 +12,7 @@ use tideline_wire::{Network, encode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
+use crate::choice::{Aim, Holders};
 use crate::peers::{Debts, Peers};
 
 /// A frame that finds its round's inbox full is lost, like any other.
@@ -65,10 +66,12 @@ impl Rounds {
         RoundId { life: self.life, number: self.begun.fetch_add(1, Ordering::Relaxed) }
     }
 
-    /// Puts each target's live, serving and least busy replica first.
-    pub fn prefer_replicas(&self, targets: &mut [Target]) {
-        let replicas = targets.iter_mut().map(|target| &mut target.replicas);
-        for node in self.peers.rank(replicas, |node| self.log.seems_alive(node)) {
+    /// Puts each target's live, serving and cheapest replica first.
+    pub fn prefer_replicas(&self, targets: &mut [Target], aim: Aim) {
+        let (holders, seems_alive) = (Holders::of(targets), |node| self.log.seems_alive(node));
+        let (standings, to_probe) = self.peers.judge(&holders.nodes, seems_alive);
+        holders.choose(targets, &standings, aim, self.network.me());
+        for node in to_probe {
             let nobodys = AttemptId { round: self.new_id(), number: 0 };
             self.network.send(node, encode(&Frame::Order(nobodys, Order::Probe)));
         }
@@ -90,7 +93,7 @@ impl Rounds {
             tokio::select! {
                 biased;
                 _ = inbox.recv_many(&mut events, EVENTS_A_STEP) => events.drain(..).for_each(|it| running.take(it)),
-                _ = ticks.tick() => running.round.tick(),
+                _ = ticks.tick() => running.tick(),
             }
         }
     }
@@ -122,6 +125,13 @@ impl<R: Round> Running<'_, R> {
                 }
                 self.round.receive(from, attempt, *reply);
             }
+        }
+    }
+
+    fn tick(&mut self) {
+        self.round.tick();
+        if self.debts.has_stragglers() {
+            self.round.dispatch().hedge();
         }
     }
 

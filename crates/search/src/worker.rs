@@ -211,7 +211,10 @@ impl Shift {
     }
 
     async fn view(&self, part: &Part) -> Result<View> {
-        self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator).await
+        self.worker
+            .replication
+            .view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator)
+            .await
     }
 
     fn key(&self, part: &Part) -> ShardKey {

@@ -6,7 +6,7 @@ use tideline_cutoff::{Frame, Order, Part, Reply};
 use tideline_ledger::ShardKey;
 use tideline_model::{ErrorCode, NodeId, ShardId};
 use tideline_wire::Handler;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{CASES, Cluster, Packet};
 
@@ -39,6 +39,22 @@ async fn a_node_that_goes_silent_mid_scan_is_replaced_and_then_avoided_until_it_
     cluster.check(0, &search).await;
     silence_victim(&cluster);
     assert!(cluster.check(0, &search).await.profile.failovers > 0, "it is in use again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_node_is_hedged_and_then_avoided() {
+    let mut cluster = Cluster::start(1, 3).await;
+    let search = cluster.vector_search();
+    cluster.tamper(|packet| match packet.frame {
+        Frame::Reply(_, Reply::Running(_)) if packet.from == VICTIM => Vec::new(),
+        Frame::Reply(..) if packet.from == VICTIM => packet.after(Duration::from_millis(300)),
+        _ => packet.pass(),
+    });
+    for is_first in [true, false, false] {
+        let began = Instant::now();
+        assert_eq!(cluster.check(0, &search).await.profile.failovers > 0, is_first);
+        assert!(began.elapsed() < Duration::from_millis(300), "on the paused clock, it waited for the node");
+    }
 }
 
 #[tokio::test(start_paused = true)]
