@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{Answer, Schema, Search, Snapshot, Write};
+use tideline_model::{Answer, Digest, Schema, Search, Snapshot, Write};
 use tideline_reference::History;
 
 use crate::Summary;
@@ -42,12 +42,12 @@ impl Record {
     }
 
     pub fn check(&self) -> Result<(), String> {
-        let history = self.history()?;
+        let (history, chains) = (self.history()?, self.chains());
         self.searches.iter().try_for_each(|served| {
             let Served { answer, began_ms, .. } = served;
             let context =
                 |why| format!("the search at {began_ms} ms, at snapshot {}, {why}", answer.snapshot);
-            self.check_search(served, &history).map_err(context)
+            self.check_search(served, &history, &chains).map_err(context)
         })
     }
 
@@ -68,6 +68,20 @@ impl Record {
         Ok(history)
     }
 
+    /// The hash chain after each write.
+    fn chains(&self) -> BTreeMap<Snapshot, Digest> {
+        let digest =
+            |write: &Write| self.schema.admit_write(write.clone()).expect("it was acknowledged").digest();
+        let mut chains: BTreeMap<_, _> =
+            self.writes.iter().map(|it| (it.number, digest(&it.write))).collect();
+        let mut chain = Digest::default();
+        for (&number, link) in &mut chains {
+            chain = chain.then(number, *link);
+            *link = chain;
+        }
+        chains
+    }
+
     fn newest_before(&self, moment_ms: u64) -> Snapshot {
         let earlier = self.writes.iter().filter(|write| write.ended_ms < moment_ms);
         earlier.map(|write| write.number).max().unwrap_or_default()
@@ -77,10 +91,15 @@ impl Record {
         &self,
         Served { search, answer, began_ms }: &Served,
         history: &History,
+        chains: &BTreeMap<Snapshot, Digest>,
     ) -> Result<(), String> {
         let owed = self.newest_before(*began_ms);
         if search.snapshot.map_or(answer.snapshot < owed, |asked| answer.snapshot != asked) {
             return Err(format!("asked for {:?} after write {owed} was acknowledged", search.snapshot));
+        }
+        let chain = chains.range(..=answer.snapshot).next_back().map(|(_, chain)| *chain);
+        if answer.chain != chain.unwrap_or_default() {
+            return Err("named another hash chain than its snapshot's".to_owned());
         }
         let search = self.schema.admit_search(search.clone()).expect("it was served");
         let expected = history.search(&search, answer.snapshot);

@@ -61,7 +61,7 @@ pub struct Clients {
     adversary: Adversary,
     dice: Dice,
     record: Record,
-    created: bool,
+    pub created: bool,
     keys_used: u64,
     /// `Some` after the faults: the nodes that have since served the whole collection.
     audited: Option<BTreeSet<NodeId>>,

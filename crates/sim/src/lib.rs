@@ -6,6 +6,7 @@
 mod check;
 mod clients;
 mod cluster;
+mod custodian;
 mod faults;
 mod machine;
 mod network;
@@ -17,8 +18,11 @@ use tideline_model::Digest;
 
 use crate::clients::Clients;
 use crate::cluster::Cluster;
+use crate::custodian::Custodian;
 use crate::faults::Faults;
 
+/// The share of runs that also restore and purge.
+const CUSTODIAN_PERCENT: u64 = 40;
 const FAULTY_MS: u64 = 25_000;
 /// How long a healed cluster may take to finish all writes and serve from every node.
 const RECOVERY_MS: u64 = 120_000;
@@ -46,17 +50,26 @@ fn simulate(seed: u64) -> Result<Summary, String> {
     let mut cluster = Cluster::new(Dice::new(&[seed, 0]));
     let mut faults = Faults::new(Dice::new(&[seed, 1]));
     let mut clients = Clients::new(seed, &cluster);
+    let mut dice = Dice::new(&[seed, 3]);
+    let mut custodian = dice.percent(CUSTODIAN_PERCENT).then(|| Custodian::new(dice, &cluster));
     while cluster.now_ms < FAULTY_MS {
         faults.step(&mut cluster);
         clients.step(&cluster)?;
+        custodian
+            .iter_mut()
+            .filter(|_| clients.created)
+            .try_for_each(|custodian| custodian.step(&cluster))?;
         cluster.step();
     }
     faults.heal(&mut cluster);
     clients.wind_down();
+    custodian.iter_mut().for_each(Custodian::wind_down);
     loop {
         clients.step(&cluster)?;
+        custodian.iter_mut().try_for_each(|custodian| custodian.step(&cluster))?;
         cluster.step();
-        match cluster.unsettled().or_else(|| clients.unsettled()) {
+        let unsettled = cluster.unsettled().or_else(|| clients.unsettled());
+        match unsettled.or_else(|| custodian.as_ref()?.unsettled(&cluster)) {
             None => break,
             Some(why) if cluster.now_ms > FAULTY_MS + RECOVERY_MS => {
                 return Err(format!("after healing, {why}"));

@@ -3,8 +3,8 @@
 mod bench;
 mod chaos;
 mod cluster;
-mod data;
 mod custody;
+mod data;
 mod demo;
 mod door;
 mod key;
