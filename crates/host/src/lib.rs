@@ -5,6 +5,7 @@
 
 mod disk;
 mod memory_disk;
+mod pages;
 mod real_disk;
 
 use std::path::PathBuf;
@@ -16,7 +17,8 @@ use rand_chacha::ChaCha8Rng;
 
 pub use disk::{Disk, File};
 pub use memory_disk::{Fault, MemoryDisk};
-pub use real_disk::{RealDisk, read_ahead};
+pub use pages::{prefer_huge_pages, read_ahead};
+pub use real_disk::RealDisk;
 
 #[derive(Clone)]
 pub struct Host {

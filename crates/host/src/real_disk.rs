@@ -52,15 +52,6 @@ fn map_file(path: &Path) -> io::Result<memmap2::Mmap> {
     unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }
 }
 
-/// Asks the disk for the pages of a map that hold `bytes`, without waiting. Only a hint.
-#[allow(unsafe_code)]
-pub fn read_ahead(bytes: &[u8]) {
-    let lead = bytes.as_ptr().addr() % rustix::param::page_size();
-    let page = bytes.as_ptr().wrapping_sub(lead).cast_mut().cast();
-    // SAFETY: this advice changes no byte and no mapping, whatever the range.
-    _ = unsafe { rustix::mm::madvise(page, lead + bytes.len(), rustix::mm::Advice::WillNeed) };
-}
-
 /// Direct IO moves whole sectors to aligned memory.
 #[cfg(target_os = "linux")]
 fn read_direct(path: &Path, offset: u64, length: usize) -> io::Result<Bytes> {

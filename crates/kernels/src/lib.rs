@@ -20,17 +20,15 @@ pub const LINE_BYTES: usize = 64;
 /// The longest code whose sum of products cannot overflow an `i32`.
 pub const MAX_CODE_BYTES: usize = 1 << 16;
 
-/// Starts to fetch `bytes` from memory. It never faults, even if their pages are on disk.
+/// Starts to fetch the cache line where `value` begins. It never faults, even if its page is on disk.
 #[inline(always)]
-pub fn prefetch(bytes: &[u8]) {
-    for line in bytes.chunks(LINE_BYTES) {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a hint, which every such processor has.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(line.as_ptr().cast());
-        }
-        #[cfg(not(target_arch = "x86_64"))]
-        let _ = line;
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub fn prefetch<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a hint, which every such processor has.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
     }
 }
 
@@ -90,9 +88,20 @@ impl Isa {
         }
     }
 
-    /// Bit `i` is set if `values[i]` is at least `least`. There are at most 64 values.
+    /// Calls `visit` with the place of each value that is at least `least`, in order.
     #[inline]
-    pub fn reaching(self, values: &[f32], least: f32) -> u64 {
+    pub fn reaching(self, values: &[f32], least: f32, mut visit: impl FnMut(usize)) {
+        for (number, values) in values.chunks(64).enumerate() {
+            let mut bits = self.reaching_bits(values, least);
+            while bits != 0 {
+                visit(64 * number + bits.trailing_zeros() as usize);
+                bits &= bits - 1;
+            }
+        }
+    }
+
+    #[inline]
+    fn reaching_bits(self, values: &[f32], least: f32) -> u64 {
         match (self.0, values.first_chunk::<64>()) {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.

@@ -33,13 +33,20 @@ pub fn reaching(values: &[f32], least: f32) -> u64 {
 /// The order of these additions is part of every vector score.
 #[inline(always)]
 pub fn exact_dot(a: &[f32], b: &[f32]) -> f64 {
-    let ((a_whole, a_rest), (b_whole, b_rest)) = (a.as_chunks::<LANES>(), b.as_chunks::<LANES>());
     let mut lanes = [0.0; LANES];
-    for (a, b) in a_whole.iter().zip(b_whole) {
+    for (a, b) in a.as_chunks::<LANES>().0.iter().zip(b.as_chunks::<LANES>().0) {
         for i in 0..LANES {
             lanes[i] += f64::from(a[i]) * f64::from(b[i]);
         }
     }
+    end_dot(lanes, a, b)
+}
+
+/// Adds what did not fill the lanes, and then the lanes. Apart, or the compiler keeps the lanes of
+/// the loop above in memory and adds them one by one.
+#[inline(never)]
+fn end_dot(mut lanes: [f64; LANES], a: &[f32], b: &[f32]) -> f64 {
+    let (a_rest, b_rest) = (a.as_chunks::<LANES>().1, b.as_chunks::<LANES>().1);
     for (lane, (&a, &b)) in lanes.iter_mut().zip(a_rest.iter().zip(b_rest)) {
         *lane += f64::from(a) * f64::from(b);
     }

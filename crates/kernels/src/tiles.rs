@@ -6,7 +6,7 @@ use crate::{LINE_BYTES, MAX_CODE_BYTES, prefetch};
 
 pub const TILE_ROWS: usize = 4;
 /// How far ahead rows are fetched. The processor cannot guess the rows that a filter passes.
-const PREFETCH_ROWS: usize = 8;
+const PREFETCH_ROWS: usize = 16;
 
 pub type Line<T> = [T; LINE_BYTES];
 
@@ -63,14 +63,17 @@ impl<'a> Tiles<'a> {
     #[inline(always)]
     pub unsafe fn run<K: Kernel, const WIDE: usize>(mut self) {
         let rounds = self.queries.len().div_ceil(WIDE);
-        let lines_per_round = (TILE_ROWS * self.lines_per_row).div_ceil(rounds);
+        let lines_per_round = self.lines_per_row.div_ceil(rounds);
         for first_row in (0..self.rows.len()).step_by(TILE_ROWS) {
-            let tile = Tile { rows: array::from_fn(|i| self.row(first_row + i)) };
-            let mut ahead = self.ahead(first_row + PREFETCH_ROWS).into_iter().flatten();
-            let mut done = 0;
+            let (tile, ahead) = (Tile { rows: self.four(first_row) }, self.four(first_row + PREFETCH_ROWS));
+            let (mut done, mut fetched) = (0, 0);
             while done < self.queries.len() {
-                // In address order, and a few at a time, so that memory works while the tile does.
-                ahead.by_ref().take(lines_per_round).for_each(|line| prefetch(line));
+                // A few lines at a time, so that memory works while the tile does.
+                let lines = fetched..self.lines_per_row.min(fetched + lines_per_round);
+                fetched = lines.end;
+                for row in ahead {
+                    row[lines.clone()].iter().for_each(prefetch);
+                }
                 // SAFETY: the caller vouches for the instruction set.
                 done += unsafe {
                     match self.queries.len() - done {
@@ -84,22 +87,18 @@ impl<'a> Tiles<'a> {
         }
     }
 
-    /// Past the end, the last row stands in, so that every tile is full.
+    #[inline(always)]
+    fn four(&self, first: usize) -> [&'a [Line<u8>]; TILE_ROWS] {
+        [self.row(first), self.row(first + 1), self.row(first + 2), self.row(first + 3)]
+    }
+
+    /// Past the end, the next call's rows or the last row stand in, so that every tile is full.
     #[inline(always)]
     fn row(&self, place: usize) -> &'a [Line<u8>] {
-        self.lines(self.rows[place.min(self.rows.len() - 1)])
-    }
-
-    #[inline(always)]
-    fn ahead(&self, first: usize) -> [&'a [Line<u8>]; TILE_ROWS] {
-        array::from_fn(|i| {
-            let row = self.rows.get(first + i).or_else(|| self.next.get(first + i - self.rows.len()));
-            row.map_or(&[][..], |&row| self.lines(row))
-        })
-    }
-
-    #[inline(always)]
-    fn lines(&self, row: u32) -> &'a [Line<u8>] {
+        let row = match place.checked_sub(self.rows.len()) {
+            None => self.rows[place],
+            Some(past) => self.next.get(past).copied().unwrap_or(self.rows[self.rows.len() - 1]),
+        };
         &self.codes[row as usize * self.lines_per_row..][..self.lines_per_row]
     }
 

@@ -43,12 +43,12 @@ proptest! {
     }
 
     #[test]
-    fn reaching_marks_the_values_from_the_least_up(values in vec(component(), 60..=64), place in 0..60usize) {
+    fn reaching_visits_the_values_from_the_least_up(values in vec(component(), 60..200), place in 0..60usize) {
+        let expected: Vec<usize> = (0..values.len()).filter(|&i| values[i] >= values[place]).collect();
         for isa in Isa::available() {
-            let bits = isa.reaching(&values, values[place]);
-            for i in 0..64 {
-                prop_assert_eq!(bits >> i & 1 == 1, values.get(i).is_some_and(|&value| value >= values[place]));
-            }
+            let mut visited = Vec::new();
+            isa.reaching(&values, values[place], |i| visited.push(i));
+            prop_assert_eq!(&visited, &expected, "{:?}", isa);
         }
     }
 

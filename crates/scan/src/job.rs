@@ -119,8 +119,8 @@ impl Job {
             let counts = self.matches.into_iter().map(|it| self.query.count.then_some(it.into_inner()));
             let mut answers: Vec<_> =
                 counts.map(|count| ShardHits { hits: Vec::new(), floor: floor.clone(), count }).collect();
-            for found in hits {
-                answers[self.shards.owner(found.segment)].hits.push(found.key(segments));
+            for (hit, segment) in hits {
+                answers[self.shards.owner(segment)].hits.push(hit);
             }
             answers
         });

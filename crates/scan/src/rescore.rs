@@ -12,8 +12,10 @@
 
 use std::time::{Duration, Instant};
 
-use tideline_kernels::prefetch;
+use tideline_index::SegmentView;
+use tideline_kernels::{LINE_BYTES, prefetch};
 use tideline_model::{Ranking, Result, Score, score};
+use tideline_vectors::BLOCK_ROWS;
 
 use crate::collector::Collector;
 use crate::job::Job;
@@ -32,6 +34,11 @@ const DOCUMENTS_PER_READ: u32 = 16;
 /// A read that takes this long went to the disk.
 const DISK_READ: Duration = Duration::from_micros(40);
 const PREFETCHED_READS: usize = 2;
+/// Fewer reads in one block do not pay for coding the query again.
+const MIN_SIFTED: usize = 8;
+
+/// Survivors with one vector, which one read serves.
+type Copies<'a> = &'a [&'a Survivor];
 
 pub struct Backlog {
     limit: usize,
@@ -150,10 +157,15 @@ impl Job {
         let admitted = |survivor: &&Survivor| collector.admits(survivor.ordinal, Score::new(survivor.upper));
         let survivors: Vec<&Survivor> = survivors.iter().filter(admitted).collect();
         let reads: Vec<_> = survivors.chunk_by(|a, b| a.alike == b.alike).collect();
+        let reads = self.sift(segment, &reads, collector.least_score());
         let places: Vec<_> = reads.iter().map(|copies| segment.vector_place(copies[0].alike)).collect();
         let (mut vector, mut is_read_ahead) = (Vec::new(), false);
         for (number, copies) in reads.iter().enumerate() {
-            places.get(number + PREFETCHED_READS).inspect(|place| prefetch(place));
+            // Far ahead only each end, which has the processor look up the pages.
+            let far = places.get(number + 4 * PREFETCHED_READS).copied().unwrap_or_default();
+            far.first().into_iter().chain(far.last()).for_each(prefetch);
+            let ahead = places.get(number + PREFETCHED_READS).copied().unwrap_or_default();
+            ahead.iter().step_by(LINE_BYTES).for_each(prefetch);
             // Asking for pages that are in memory costs more than reading them, so time tells.
             let start = (!is_read_ahead && number % 16 < 2).then(Instant::now);
             let has_vector = segment.vector(copies[0].alike, &mut vector)?;
@@ -165,6 +177,28 @@ impl Job {
             copies.iter().for_each(|copy| collector.offer(copy.ordinal, self.blend(copy.text, dot as f32)));
         }
         collector.refresh()
+    }
+
+    /// Drops the reads that a closer look at their codes shows to be needless.
+    fn sift<'a>(&self, segment: &SegmentView, reads: &[Copies<'a>], least: Score) -> Vec<Copies<'a>> {
+        let codes = segment.codes().expect("the plan checked the dimensions");
+        let mut kept = Vec::with_capacity(reads.len());
+        for reads in reads.chunk_by(|a, b| a[0].alike / BLOCK_ROWS == b[0].alike / BLOCK_ROWS) {
+            if reads.len() < MIN_SIFTED || least.value() == f32::NEG_INFINITY {
+                kept.extend(reads);
+                continue;
+            }
+            let rows: Vec<u32> = reads.iter().map(|copies| copies[0].alike % BLOCK_ROWS).collect();
+            let block = codes.block(reads[0][0].alike / BLOCK_ROWS);
+            for (copies, upper) in
+                reads.iter().zip(block.close_uppers(self.settings.isa, self.vector(), &rows))
+            {
+                if copies.iter().any(|copy| self.blend(copy.text, upper) >= least) {
+                    kept.push(*copies);
+                }
+            }
+        }
+        kept
     }
 
     pub fn vector(&self) -> &[f32] {

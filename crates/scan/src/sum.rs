@@ -35,12 +35,13 @@ pub fn scan(mut scorer: Scorer, weights: Weights, uppers: &[f32], rider: &Rider,
             let is_enough = |vector| blend(Score::ZERO, vector) >= least;
             let enough = if is_enough(Score::ZERO) { f32::MIN } else { least_enough(is_enough).value() };
             let mut texts = texts.iter().peekable();
-            for (ordinal, _) in window.clone().zip(uppers).filter(|&(_, &upper)| upper >= enough) {
+            isa.reaching(uppers, enough, |place| {
+                let ordinal = window.start + place as u32;
                 while texts.next_if(|text| text.ordinal < ordinal).is_some() {}
                 if texts.peek().is_none_or(|text| text.ordinal != ordinal) {
                     consider(ordinal, Score::ZERO);
                 }
-            }
+            });
         }
     }
 }

@@ -28,7 +28,7 @@ impl Found {
         (self.score, segments[self.segment as usize].id(self.ordinal))
     }
 
-    pub fn key(self, segments: &[SegmentView]) -> RankKey {
+    fn key(self, segments: &[SegmentView]) -> RankKey {
         RankKey { score: self.score, id: self.place(segments).1.into() }
     }
 
@@ -60,18 +60,23 @@ impl Top {
         higher(self.last_kept.clone(), advice)
     }
 
-    /// The hits that the last `advice` lets through, and the floor.
+    /// The hits that the last `advice` lets through, each with its segment, and the floor.
     pub fn finish(
         mut self,
         advice: Option<RankKey>,
         segments: &[SegmentView],
-    ) -> (Vec<Found>, Option<RankKey>) {
+    ) -> (Vec<(RankKey, u32)>, Option<RankKey>) {
         self.trim(segments);
         if let Some(cutoff) = self.cutoff(advice) {
             self.found.retain(|found| reaches(&cutoff, found.score, || found.place(segments).1));
         }
-        self.found.sort_unstable_by(|a, b| a.compare(*b, segments));
-        (self.found, higher(self.last_kept, self.highest_advice))
+        // A loop of its own, so that the cache misses overlap.
+        let mut places: Vec<_> =
+            self.found.iter().map(|found| (found.place(segments), found.segment)).collect();
+        places.sort_unstable_by(|a, b| RankKey::compare(a.0, b.0));
+        let hits =
+            places.into_iter().map(|((score, id), segment)| (RankKey { score, id: id.into() }, segment));
+        (hits.collect(), higher(self.last_kept, self.highest_advice))
     }
 
     /// Makes the cutoff as high as what was found allows.

@@ -15,21 +15,26 @@
 //! computed in `f64` by at most 8,192 additions, so each is off by less than `2^-39` of a product of
 //! lengths. No such product exceeds `4|q||x|`, since taking the nearest `β` or code never lengthens
 //! what is left. A non-zero `|q||x|` lies between `2^-298` and `2^93`, so `f64` neither overflows nor
-//! loses anything of that order to underflow. There are fewer than 16 such errors, under
-//! `2^-33·|q||x|` together, and the radius gains `2^-28·|q||x|`. The axis has length 1 only to within
+//! loses anything of that order to underflow. There are fewer than 32 such errors, under
+//! `2^-32·|q||x|` together, and the radius gains `2^-28·|q||x|`. The axis has length 1 only to within
 //! `2^-23`, so `|α|` can pass `|q|` by as much: `|u·r|` is doubled. Stored lengths are rounded up,
 //! as too much costs time and too little loses a hit.
 //!
 //! So estimate ± radius encloses the `f64` that the score is rounded from. Rounding to `f32` is
 //! monotone, so the rounded ends enclose the score, subnormal or not.
+//!
+//! **A closer bound.** Half of the radius is the query's own loss. Coding that too, as
+//! `f = t'·d' + f'`, moves `t's(d'·c)` into the estimate and leaves `|f'||sc|`, which is next to
+//! nothing. It takes a second multiplication. Its roundings are counted above.
 
 use bytemuck::{Pod, Zeroable};
-use tideline_kernels::{Isa, LINE_BYTES};
+use tideline_kernels::{Isa, LINE_BYTES, prefetch};
 
+use crate::codes::Block;
 use crate::layout::{CODE_BIAS, Measures};
-use crate::split::{Split, split};
+use crate::split::{Split, code_loss, split};
 
-/// Covers all `f64` errors 32 times over, and is a thirtieth of an `f32`'s precision.
+/// Covers all `f64` errors 16 times over, and is a thirtieth of an `f32`'s precision.
 const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
 
 /// A query, coded for one block.
@@ -73,11 +78,15 @@ fn round_up(value: f64) -> f32 {
 
 impl Probe {
     pub(crate) fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
+        Self::with_loss(isa, query, axis).0
+    }
+
+    fn with_loss(isa: Isa, query: &[f32], axis: &[f32]) -> (Self, Vec<f64>) {
         let mut lines = vec![Line::zeroed(); query.len().div_ceil(LINE_BYTES)];
         let codes = bytemuck::cast_slice_mut(&mut lines);
-        let Split { along, step, rest, lost, whole, .. } = split(isa, query, axis, |value| value, codes);
-        let bias = i32::from(CODE_BIAS) * codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(code.into()));
-        Self { lines, bias, along, step, rest, lost, whole }
+        let Split { along, step, rest, lost, whole, loss, .. } =
+            split(isa, query, axis, |value| value, codes);
+        (Self { bias: bias(codes), lines, along, step, rest, lost, whole }, loss)
     }
 
     pub(crate) fn codes(&self) -> &[i8] {
@@ -107,6 +116,31 @@ impl Probe {
     fn radius(&self, lost: f64, kept: f64, slack: f64) -> f64 {
         self.rest * lost + self.lost * kept + self.whole * slack
     }
+}
+
+impl Block<'_> {
+    /// Upper bounds with about half the radius, for the few rows that a sweep could not rule out.
+    pub fn close_uppers(&self, isa: Isa, query: &[f32], rows: &[u32]) -> Vec<f32> {
+        let (mut probe, loss) = Probe::with_loss(isa, query, self.axis);
+        let mut fine = vec![0; probe.codes().len()];
+        let fine_step;
+        (fine_step, probe.lost) = code_loss(isa, loss, &mut fine);
+        let (mut sums, fine_bias) = (vec![0; 2 * rows.len()], bias(&fine));
+        rows.iter().for_each(|&row| prefetch(&self.measures[row as usize]));
+        isa.code_dots(self.codes, rows, &[], &[probe.codes(), &fine], &mut sums);
+        let upper = |(i, &row): (usize, &u32)| {
+            let Measures { along, step, lost, kept, slack } = self.measures[row as usize];
+            let product = probe.step * f64::from(sums[i] - probe.bias)
+                + fine_step * f64::from(sums[rows.len() + i] - fine_bias);
+            let estimate = probe.along * f64::from(along) + f64::from(step) * product;
+            (estimate + probe.radius(lost.into(), kept.into(), slack.into())) as f32
+        };
+        rows.iter().enumerate().map(upper).collect()
+    }
+}
+
+fn bias(codes: &[i8]) -> i32 {
+    i32::from(CODE_BIAS) * codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(code.into()))
 }
 
 impl<const N: usize> Columns<N> {

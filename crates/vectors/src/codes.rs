@@ -15,7 +15,7 @@ pub struct Codes<'a> {
 /// Up to [`BLOCK_ROWS`] rows, numbered from 0.
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
-    axis: &'a [f32],
+    pub(crate) axis: &'a [f32],
     pub(crate) codes: &'a [u8],
     pub(crate) measures: &'a [Measures],
     presence: &'a [u64],

@@ -20,6 +20,8 @@ pub struct Split {
     pub lost: f64,
     /// The size of `axis · (step * code + lost)`, which rounding keeps from being 0.
     pub skew: f64,
+    /// `lost` itself, padded with zeros.
+    pub loss: Vec<f64>,
 }
 
 /// `round` takes `along` and `step` to the precision in which they will be kept.
@@ -37,7 +39,19 @@ pub fn split(isa: Isa, vector: &[f32], axis: &[f32], round: fn(f64) -> f64, code
             take_codes(&mut left, step, codes);
             let squares = codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(i32::from(code).pow(2)));
             let (kept, lost) = (step * f64::from(squares).sqrt(), dot(&left, &left).sqrt());
-            Split { along, step, whole, rest, kept, lost, skew }
+            Split { along, step, whole, rest, kept, lost, skew, loss: left }
+        },
+    )
+}
+
+/// Codes a split's `loss` in its turn. Returns the step, and the length of what is still lost.
+pub fn code_loss(isa: Isa, mut loss: Vec<f64>, codes: &mut [i8]) -> (f64, f64) {
+    isa.vectorize(
+        #[inline(always)]
+        || {
+            let step = largest(&loss) / MAX_CODE;
+            take_codes(&mut loss, step, codes);
+            (step, dot(&loss, &loss).sqrt())
         },
     )
 }

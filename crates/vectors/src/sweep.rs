@@ -4,7 +4,7 @@
 //! window, the queries that want many of its rows are multiplied with all rows that any of them
 //! wants. A query that wants few saves them up, and goes through them alone at the end.
 
-use tideline_kernels::Isa;
+use tideline_kernels::{Isa, prefetch};
 
 use crate::bound::{Columns, Probe};
 use crate::codes::Block;
@@ -42,7 +42,10 @@ impl Block<'_> {
     /// Calls `visit` with a request's place and bounds, until each has seen each row that it wants,
     /// once. The bound of a row without a vector is 0.
     pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, Uppers)) {
-        let batches = batches(requests);
+        let batches = isa.vectorize(
+            #[inline(always)]
+            || batches(requests),
+        );
         let (mut sums, mut queries) = (vec![0; WINDOW_ROWS * requests.len()], Vec::new());
         let (mut columns, mut uppers) = (Columns::<WINDOW_ROWS>::new(), [0.0; WINDOW_ROWS]);
         for (number, Batch { rows, requests: places }) in batches.iter().enumerate() {
@@ -50,8 +53,9 @@ impl Block<'_> {
             queries.extend(places.iter().map(|&place| requests[place].probe.codes()));
             let next = batches.get(number + 1).map_or(&[][..], |next| &next.rows);
             let sums = &mut sums[..rows.len() * places.len()];
-            columns.gather(self.measures, rows);
+            rows.iter().for_each(|&row| prefetch(&self.measures[row as usize]));
             isa.code_dots(self.codes, rows, next, &queries, sums);
+            columns.gather(self.measures, rows);
             for (&place, sums) in places.iter().zip(sums.chunks(rows.len())) {
                 let (Request { probe, wanted }, uppers) = (&requests[place], &mut uppers[..rows.len()]);
                 isa.vectorize(
@@ -68,14 +72,12 @@ impl Uppers<'_> {
     /// Calls `visit` with each wanted row whose bound is at least `least`, and the bound.
     #[inline]
     pub fn reaching(&self, least: f32, mut visit: impl FnMut(u32, f32)) {
-        for (rows, uppers) in self.rows.chunks(WORD_ROWS).zip(self.uppers.chunks(WORD_ROWS)) {
-            for place in ones(self.isa.reaching(uppers, least)) {
-                let row = rows[place];
-                if word(self.wanted, row as usize / WORD_ROWS) >> (row as usize % WORD_ROWS) & 1 == 1 {
-                    visit(row, uppers[place]);
-                }
+        self.isa.reaching(self.uppers, least, |place| {
+            let row = self.rows[place];
+            if word(self.wanted, row as usize / WORD_ROWS) >> (row as usize % WORD_ROWS) & 1 == 1 {
+                visit(row, self.uppers[place]);
             }
-        }
+        });
     }
 
     /// Puts each wanted row's bound in `out[row - first_row]`.
@@ -91,6 +93,7 @@ impl Uppers<'_> {
     }
 }
 
+#[inline(always)]
 fn batches(requests: &[Request]) -> Vec<Batch> {
     let words = requests.iter().map(|request| request.wanted.len()).max().unwrap_or(0);
     let (mut batches, mut saved) = (Vec::new(), vec![Vec::new(); requests.len()]);
@@ -98,8 +101,7 @@ fn batches(requests: &[Request]) -> Vec<Batch> {
         let (mut shared, mut union) = (Batch::default(), [0; WINDOW_WORDS]);
         for (place, request) in requests.iter().enumerate() {
             let wanted: [u64; WINDOW_WORDS] = std::array::from_fn(|i| word(request.wanted, first + i));
-            if wanted == [0; WINDOW_WORDS] {
-            } else if wanted.iter().map(|word| word.count_ones()).sum::<u32>() >= MIN_SHARED_ROWS {
+            if wanted.iter().map(|word| word.count_ones()).sum::<u32>() >= MIN_SHARED_ROWS {
                 union = std::array::from_fn(|i| union[i] | wanted[i]);
                 shared.requests.push(place);
             } else {
@@ -107,6 +109,7 @@ fn batches(requests: &[Request]) -> Vec<Batch> {
             }
         }
         if !shared.requests.is_empty() {
+            shared.rows.reserve(WINDOW_ROWS);
             push_rows(union, first, &mut shared.rows);
             batches.push(shared);
         }
@@ -119,13 +122,17 @@ fn batches(requests: &[Request]) -> Vec<Batch> {
     batches
 }
 
+#[inline(always)]
 fn push_rows(words: [u64; WINDOW_WORDS], first_word: usize, rows: &mut Vec<u32>) {
-    rows.reserve(WINDOW_ROWS);
-    for (number, word) in (first_word..).zip(words) {
+    for (number, mut word) in (first_word..).zip(words) {
         let base = (number * WORD_ROWS) as u32;
-        match word {
-            u64::MAX => rows.extend(base..base + u64::BITS),
-            _ => rows.extend(ones(word).map(|bit| base + bit as u32)),
+        if word == u64::MAX {
+            rows.extend(base..base + u64::BITS);
+            continue;
+        }
+        while word != 0 {
+            rows.push(base + word.trailing_zeros());
+            word &= word - 1;
         }
     }
 }
@@ -133,13 +140,4 @@ fn push_rows(words: [u64; WINDOW_WORDS], first_word: usize, rows: &mut Vec<u32>)
 #[inline]
 fn word(words: &[u64], number: usize) -> u64 {
     words.get(number).copied().unwrap_or(0)
-}
-
-#[inline]
-fn ones(mut word: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
-        word &= word - 1;
-        Some(bit)
-    })
 }

@@ -16,15 +16,17 @@ fn build(dimensions: usize, rows: &[Row]) -> Vec<u8> {
     bytes
 }
 
-/// Lower and upper, for each query and then each row.
-fn bounds(isa: Isa, block: Block, rows: usize, queries: &[Vec<f32>]) -> [Vec<f32>; 2] {
+/// Lower, upper and close upper, for each query and then each row.
+fn bounds(isa: Isa, block: Block, rows: usize, queries: &[Vec<f32>]) -> [Vec<f32>; 3] {
     let probes: Vec<_> = queries.iter().map(|query| block.probe(isa, query)).collect();
     let wanted = bitset(rows, |_| true);
     let requests: Vec<_> = probes.iter().map(|probe| Request { probe, wanted: &wanted }).collect();
     let mut uppers = vec![f32::NAN; rows * probes.len()];
     block.sweep(isa, &requests, |query, bounds| bounds.copy_to(&mut uppers[query * rows..], 0));
     let lower = |(i, &upper): (usize, &f32)| block.lower(&probes[i / rows], (i % rows) as u32, upper);
-    [uppers.iter().enumerate().map(lower).collect(), uppers]
+    let all: Vec<u32> = (0..rows as u32).collect();
+    let close = queries.iter().flat_map(|query| block.close_uppers(isa, query, &all)).collect();
+    [uppers.iter().enumerate().map(lower).collect(), uppers, close]
 }
 
 fn bitset(rows: usize, mut holds: impl FnMut(usize) -> bool) -> Vec<u64> {
@@ -45,9 +47,11 @@ fn check(rows: &[Row], queries: &[Vec<f32>], case: &str) -> f64 {
         let first = all.next().unwrap();
         assert!(all.all(|other| other == first), "{case}: instruction sets differ");
         let pairs = queries.iter().flat_map(|query| rows.iter().map(move |row| (query, row)));
-        for ((query, row), (&lower, &upper)) in pairs.zip(first[0].iter().zip(&first[1])) {
+        for (i, (query, row)) in pairs.enumerate() {
+            let [lower, upper, close] = first.each_ref().map(|bounds| bounds[i]);
             let score = row.as_ref().map_or(0.0, |row| score::vector(query, row).value());
             assert!(lower <= score && score <= upper, "{case}: {score:e} is outside {lower:e}..{upper:e}");
+            assert!(score <= close, "{case}: {score:e} is above {close:e}");
             gaps += f64::from(upper - lower);
         }
     }
@@ -129,7 +133,7 @@ fn a_shared_sweep_shows_each_request_its_own_rows_once() {
     let block = Codes::new(&bytes, 9, ROWS as u32).unwrap().block(0);
     for count in (0..20).cycle().take(200) {
         let queries: Vec<_> = (0..count).map(|_| uniform(chance, 9)).collect();
-        let [_, all] = bounds(isa, block, ROWS, &queries);
+        let [_, all, _] = bounds(isa, block, ROWS, &queries);
         let mut choose = |query: &Vec<f32>| {
             let (start, share) =
                 (chance.random_range(0..700), *[0.0, 0.01, 0.12, 0.9, 1.0].choose(chance).unwrap());

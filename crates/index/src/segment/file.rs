@@ -225,6 +225,7 @@ pub(super) fn aligned_copy(bytes: &[u8]) -> Bytes {
 /// A buffer that takes `length` more bytes without moving, and the aligned place where they start.
 fn aligned_buffer(length: usize) -> (Vec<u8>, usize) {
     let mut buffer = Vec::<u8>::with_capacity(length + ALIGNMENT);
+    tideline_host::prefer_huge_pages(buffer.spare_capacity_mut());
     let start = buffer.as_ptr().align_offset(ALIGNMENT);
     buffer.resize(start, 0);
     (buffer, start)
