@@ -10,9 +10,13 @@
 //! An `fst` is smaller, but building one was much of the cost of every write and merge:
 //! see `journal/block-max-skipping.md`.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use bytes::{Buf, Bytes};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use tideline_model::{Error, Result};
 
 use crate::packing::{put_varint, take, take_varint};
@@ -75,6 +79,10 @@ pub struct Dictionary {
     heads: Bytes,
     offsets: Bytes,
     records: Bytes,
+    /// The mark that each term follows. A search of the heads misses the cache a dozen times, and a
+    /// query looks each of its terms up in every segment. Most new segments are merged unsearched.
+    table: OnceLock<HashTable<u32>>,
+    hasher: RandomState,
 }
 
 impl Dictionary {
@@ -83,13 +91,29 @@ impl Dictionary {
         let marks = marks.filter(|&marks| marks <= (bytes.len() / (HEAD_BYTES + OFFSETS_BYTES)) as u64);
         let marks = marks.ok_or_else(|| Error::corrupt("postings: the dictionary does not fit its bytes"))?;
         let [heads, offsets] = [HEAD_BYTES, OFFSETS_BYTES].map(|size| bytes.split_to(marks as usize * size));
-        Ok(Self { heads, offsets, records: bytes })
+        Ok(Self { heads, offsets, records: bytes, table: OnceLock::new(), hasher: RandomState::default() })
     }
 
     pub fn get(&self, term: &[u8]) -> Option<Entry> {
-        // Up to and with the next mark's record, which may be the term's.
-        let mut near = self.records_before(term).take(TERMS_PER_MARK + 1);
-        near.find(|(found, _)| *found == term).map(|(_, entry)| entry)
+        let marks = self.offsets.as_chunks().0;
+        self.table().iter_hash(self.hasher.hash_one(term)).find_map(|&mark| {
+            let mut near = self.records_at(&marks[mark as usize]).take(TERMS_PER_MARK);
+            near.find(|(found, _)| found.len() == term.len() && found.last() == term.last() && *found == term)
+                .map(|(_, entry)| entry)
+        })
+    }
+
+    /// The first call reads every term.
+    pub fn table(&self) -> &HashTable<u32> {
+        self.table.get_or_init(|| {
+            let terms = self.heads.len() / HEAD_BYTES * TERMS_PER_MARK;
+            let mut table = HashTable::with_capacity(terms);
+            for (place, (term, _)) in self.all().take(terms).enumerate() {
+                let mark = (place / TERMS_PER_MARK) as u32;
+                table.insert_unique(self.hasher.hash_one(term), mark, |_| unreachable!("there is room"));
+            }
+            table
+        })
     }
 
     /// Ascending.

@@ -90,6 +90,8 @@ impl Postings {
                 postings.resident.insert(list.start, postings.pages.keep(part_of(&postings.lists, list))?);
             }
         }
+        // A file can be large, so no search should have to wait for this.
+        postings.dictionary.table();
         Ok(postings)
     }
 
