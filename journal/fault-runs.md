@@ -1,0 +1,77 @@
+# Real processes and real machines under faults
+
+The simulation has a fake disk and network, one thread, and no HTTP. `tideline chaos` covers what that leaves out.
+Its load and checker were written from the contract and the documents, before reading the engine.
+[docs/faults.md](../docs/faults.md) lists the promises.
+
+## Decisions
+
+- **No search for a linearization.** A write's reply carries its number and an answer carries its snapshot, so the
+  order is given and only has to be checked: two passes over a file. No general checker was tried.
+- **A write in doubt is asked again, not guessed at.** It is sent with its key in the audit and learns its number,
+  whether it took effect long before or only then. The price is that writes without a key go untested here.
+- **A witness in every write.** The adversary rewrites a few ids all the time, which would paper over a lost write
+  within a second. One more document, which nothing overwrites, keeps the loss in sight until the audit.
+- **Errands start on a timer**, so one paused node can't stall all the clients.
+- **The record holds raw replies**, not the Rust client's types, which would drop a stray `hits` beside an error.
+- **A strict rule for cancelling.** If the cancellation got 200, the search must not. A complete answer would harm
+  nobody, but the API says otherwise, and this was the one rule that the system broke.
+
+## On separate machines
+
+Nine virtual machines of 2 cores, and a tenth for the clients: 120 errands a second, the dev profile, five voters,
+three replicas. Every other node had the small thresholds. Power loss dropped unsynced writes.
+
+| | first run | second run |
+|---|---|---|
+| commit | `d4388d5` | `5035b9b` plus the fix `f0a0fc0` |
+| seed, minutes | 101, 9 | 102, 14 |
+| power loss, one machine | 13 | 22 |
+| power loss, all nine | 9 | 14 |
+| kills (of the leader) | 12 (3) | 33 (16) |
+| pauses (of the leader) | 9 (2) | 32 (16) |
+| partitions | 6 | 19 |
+| one-way partitions | 8 | 22 |
+| spells of reordered and repeated packets | 6 | 5 |
+| slow disks | 11 | 19 |
+| spells of full disks (disks filled) | 12 (53) | 24 (63) |
+| clock jumps, of 30 s to 15 months either way | 14 | 22 |
+| empty disks, old disks, flipped bits | 5, 2, 3 | 1, 5, 5 |
+| machines replaced, with no `marks` | 0 | 2 |
+| **faults that struck** | **110** | **225** |
+| writes that took effect | 11,072 | 18,283 |
+| searches answered, and checked | 37,568 | 57,252 |
+| of those, by a node last seen unready | 4,569 | 10,564 |
+| searches refused or unanswered (some on purpose) | 11,986 | 21,851 |
+| **wrong answers, short answers, lost writes, stale reads** | **0** | **0** |
+| cancelled, yet answered | **5** | 0 |
+| nodes that crashed, or needed an operator | 0 | 0 |
+
+**The stale voter**, in both runs. Voters 4 and 5 were cut off while the rest wrote on (second run: log position 586
+against 653). Voter 3 then got a disk from before the cut, and was joined to 4 and 5 while 1 and 2 were cut off.
+Those three are a majority, and none had the writes. Every node said `no_quorum` until the partition healed, and
+voter 3 said why: "waiting for more voters: nodes [3, 4, 5] answer".
+
+**A replaced seed.** The first voter's machine was destroyed for 35 s, and its vote moved. Then all nine lost power,
+and it started with them, empty and with no mark. It joined the cluster, and founded no second one.
+
+### What fell short
+
+- Disks were lost less often than planned: 6 and 13 such faults were skipped, and are not counted, because some
+  node was still not ready after 10 s. The logs show copies under way. A node with the small thresholds hands out
+  4 KiB at a time, and over reordered links and disks of 60 operations a second one shard took more than a minute.
+  That looked like a copy that never ends, but each run ended with every node ready.
+- The corpus is some 30,000 documents. Nothing here says how long a large shard takes to rejoin.
+- Neither run reran receipts, which came to the load later. No run has purges or restores.
+
+## On one machine
+
+`tideline chaos run`, 3, 5 or 7 nodes, small thresholds for even seeds. The machine was very busy with other work.
+
+| commit | seeds | seconds each | faults | breaches |
+|---|---|---|---|---|
+| `d4388d5`, or just before | 1, 2 | 30 | 43 | 0 |
+| | 3, 4, 6 to 9 | 90 | 281 | 5 cancelled searches answered |
+| | 10 to 17 | 150 | 732 | 30 of the same |
+| with the fix | 8, 9 | 90 | 95 | 0 |
+| `dd89f18` | 10 to 15 | 100 | 352 | 0 |
