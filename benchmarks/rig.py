@@ -32,6 +32,11 @@ def build():
         output(["cargo", "build", "-q", "--release", "--manifest-path", manifest, "--target-dir", ROOT / "target"])
 
 
+def cpu_seconds(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def wait_until(is_done):
     deadline = time.monotonic() + PATIENCE_SECONDS
     while not is_done():
@@ -114,8 +119,7 @@ class Node:
         return json.loads(self.ask("/v1/collections/bench/search", {"k": 1, "count": True}))["count"]
 
     def cpu_seconds(self):
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return cpu_seconds(self.pid)
 
     def counter(self, file, name):
         return int(re.search(rf"^{name}:\s*(\d+)", Path(f"/proc/{self.pid}/{file}").read_text(), re.M)[1])
