@@ -229,6 +229,12 @@ impl SegmentView {
         self.segment.rows.id(ordinal)
     }
 
+    /// Unlike [`Self::id`], it reads none of them.
+    #[inline]
+    pub fn id_bytes(&self, ordinal: u32) -> &[u8] {
+        self.segment.rows.id_bytes(ordinal)
+    }
+
     /// The ordinals, visible or not, whose ids are above `after`, in the order of their ids.
     pub fn by_id(&self, after: &str) -> impl Iterator<Item = u32> + use<'_> {
         let rows = &self.segment.rows;

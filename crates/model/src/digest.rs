@@ -2,6 +2,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+const USUAL_FIELDS_BYTES: usize = 8 << 10;
+
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 32]);
@@ -13,11 +15,13 @@ impl Digest {
 
     /// Hashes each field behind its length, so that no two lists of fields collide.
     pub fn of_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        let mut hasher = blake3::Hasher::new();
+        // BLAKE3 hashes chunks side by side only if it is given them together.
+        let mut bytes = Vec::with_capacity(USUAL_FIELDS_BYTES);
         for field in fields {
-            hasher.update(&(field.len() as u64).to_le_bytes()).update(field);
+            bytes.extend((field.len() as u64).to_le_bytes());
+            bytes.extend(field);
         }
-        Self(hasher.finalize().into())
+        Self::of(&bytes)
     }
 
     /// One digest for a set of changes. It ignores their order, and so how they were sharded.

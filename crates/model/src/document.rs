@@ -60,10 +60,11 @@ impl Document {
 
     /// Apart from the id, so that an erased version still proves whose it was.
     pub fn content_digest(&self) -> Digest {
-        let vector: Vec<u8> = self.vector.iter().flatten().flat_map(|x| x.to_le_bytes()).collect();
+        let vector: Vec<[u8; 4]> =
+            self.vector.as_deref().unwrap_or_default().iter().map(|x| x.to_le_bytes()).collect();
         let attributes: Vec<_> = self.attributes.iter().map(|(name, value)| (name, value.tagged())).collect();
         let attributes = attributes.iter().flat_map(|(name, value)| [name.as_bytes(), value]);
-        Digest::of_fields([self.text.as_bytes(), &vector].into_iter().chain(attributes))
+        Digest::of_fields([self.text.as_bytes(), vector.as_flattened()].into_iter().chain(attributes))
     }
 }
 

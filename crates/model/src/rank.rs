@@ -75,6 +75,48 @@ impl RankKey {
     pub fn compare(a: (Score, &str), b: (Score, &str)) -> Ordering {
         b.0.cmp(&a.0).then_with(|| a.1.cmp(b.1))
     }
+
+    /// The indexes of the items, in the order of their keys, and several times as fast as comparing
+    /// those when many tie. It sorts integers: the score, and eight bytes of the id from where
+    /// the ids begin to differ.
+    pub fn order<T>(items: &[T], key_of: impl Fn(&T) -> &Self) -> Vec<usize> {
+        let ids = || items.iter().map(|item| key_of(item).id.as_str().as_bytes());
+        let (mut shared, mut heads) = (0, Vec::from_iter(ids().map(head)));
+        let shortest = ids().map(<[u8]>::len).min().unwrap_or(0);
+        loop {
+            let differing = heads.iter().fold(0, |bits, head| bits | head ^ heads[0]);
+            let more = (differing.leading_zeros() as usize / 8).min(shortest - shared);
+            if more == 0 {
+                break;
+            }
+            shared += more;
+            heads.iter_mut().zip(ids()).for_each(|(it, id)| *it = head(&id[shared..]));
+        }
+        let key = |(index, (item, head)): (u32, (&T, u64))| {
+            let score = key_of(item).score;
+            let descending = if score.value() < 0.0 { score.bits() } else { i32::MAX as u32 - score.bits() };
+            u128::from(descending) << 96 | u128::from(head) << 32 | u128::from(index)
+        };
+        let mut keys: Vec<u128> = (0..).zip(items.iter().zip(heads)).map(key).collect();
+        keys.sort_unstable();
+        for alike in keys.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|alike| alike.len() > 1) {
+            alike.sort_unstable_by_key(|&key| key_of(&items[key as u32 as usize]));
+        }
+        keys.into_iter().map(|key| key as u32 as usize).collect()
+    }
+}
+
+/// The first eight bytes, filled up with zeros. If two heads differ, they order as the wholes do.
+#[inline]
+fn head(bytes: &[u8]) -> u64 {
+    match (bytes.first_chunk(), bytes.first_chunk(), bytes.last_chunk()) {
+        (Some(&eight), ..) => u64::from_be_bytes(eight),
+        (_, Some(&first), Some(&last)) => {
+            u64::from(u32::from_be_bytes(first)) << 32
+                | u64::from(u32::from_be_bytes(last)) << (64 - 8 * bytes.len())
+        }
+        _ => bytes.iter().rev().fold(0, |head, &byte| head >> 8 | u64::from(byte) << 56),
+    }
 }
 
 impl Ord for RankKey {
@@ -86,5 +128,27 @@ impl Ord for RankKey {
 impl PartialOrd for RankKey {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn ordering_by_integers_equals_comparing(
+            stem in "[ab]{0,10}",
+            hits in vec((prop_oneof![Just(0.0), Just(-1.0), any::<f32>()], "(a{8})?[\0aé]{0,5}"), 0..40),
+        ) {
+            let key = |(score, end)| RankKey { score: Score::new(score), id: format!("{stem}{end}").into() };
+            let keys: Vec<RankKey> = hits.into_iter().map(key).collect();
+            let mut sorted = Vec::from_iter(&keys);
+            sorted.sort();
+            assert_eq!(Vec::from_iter(RankKey::order(&keys, |key| key).iter().map(|&index| &keys[index])), sorted);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tideline_kernels::Isa;
 use tideline_model::score::{Bm25, UNITS_PER_POINT};
 
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, Block, List};
@@ -30,6 +31,10 @@ impl<'a> Cursor<'a> {
         self.block.list.postings()
     }
 
+    pub fn most_in_window(&self) -> usize {
+        self.postings().min(self.blocks.len() * BLOCK)
+    }
+
     /// Moves to a window that is not empty. False if the term surely does not occur in it.
     pub fn enter(&mut self, window: Range<u32>, batch: &mut Batch) -> bool {
         let first = self.block.list.find_block(window.start, self.blocks.end.saturating_sub(1));
@@ -48,8 +53,8 @@ impl<'a> Cursor<'a> {
         if !part.is_empty() && !self.block.list.has_frontiers() {
             let (ordinals, frequencies) = self.block.postings();
             let units =
-                self.formula.units(&ordinals[part.clone()], &frequencies[part.clone()], &mut batch.parts);
-            self.bound = units.max().unwrap_or(0);
+                self.formula.units(&ordinals[part.clone()], &frequencies[part.clone()], &mut batch.units);
+            self.bound = units.iter().copied().max().unwrap_or(0);
         }
         !part.is_empty()
     }
@@ -86,7 +91,12 @@ impl<'a> Cursor<'a> {
                 continue;
             }
             self.block.load(index);
-            let part = self.block.rank(self.window.start)..self.block.rank(self.window.end);
+            let is_inner = self.blocks.start < index && index + 1 < self.blocks.end;
+            let part = if is_inner {
+                0..BLOCK
+            } else {
+                self.block.rank(self.window.start)..self.block.rank(self.window.end)
+            };
             let (ordinals, frequencies) = self.block.postings();
             let (mut ordinals, mut frequencies) = (&ordinals[part.clone()], &frequencies[part]);
             if !allowed.is_range() {
@@ -97,8 +107,8 @@ impl<'a> Cursor<'a> {
                 }
                 (ordinals, frequencies) = (&batch.ordinals[..kept], &batch.frequencies[..kept]);
             }
-            let units = self.formula.units(ordinals, frequencies, &mut batch.parts);
-            ordinals.iter().zip(units).for_each(|(&ordinal, units)| visit(ordinal, units));
+            let units = self.formula.units(ordinals, frequencies, &mut batch.units);
+            ordinals.iter().zip(units).for_each(|(&ordinal, &units)| visit(ordinal, units));
         }
     }
 
@@ -124,7 +134,7 @@ impl<'a> Cursor<'a> {
                 let frequencies = self.block.postings().1;
                 batch.frequencies[..held].iter_mut().for_each(|rank| *rank = frequencies[*rank as usize]);
                 let units =
-                    self.formula.units(&batch.ordinals[..held], &batch.frequencies[..held], &mut batch.parts);
+                    self.formula.units(&batch.ordinals[..held], &batch.frequencies[..held], &mut batch.units);
                 batch.owners.iter().zip(units).for_each(|(&owner, units)| candidates[owner].units += units);
             }
             candidates = &mut candidates[passed..];
@@ -137,12 +147,12 @@ pub struct Batch {
     ordinals: [u32; BLOCK + 1],
     frequencies: [u32; BLOCK + 1],
     owners: [usize; BLOCK + 1],
-    parts: [f32; BLOCK],
+    units: [u64; BLOCK],
 }
 
 impl Default for Batch {
     fn default() -> Self {
-        Self { ordinals: [0; _], frequencies: [0; _], owners: [0; _], parts: [0.0; _] }
+        Self { ordinals: [0; _], frequencies: [0; _], owners: [0; _], units: [0; _] }
     }
 }
 
@@ -151,27 +161,45 @@ pub struct Formula<'a> {
     pub bm25: &'a Bm25,
     pub term: usize,
     pub lengths: Lengths<'a>,
+    pub isa: Isa,
 }
 
 impl Formula<'_> {
     /// [`Bm25::units`] of each posting, in passes that the compiler vectorises. Each lane does the
     /// same IEEE operations in the same order, and scaling by a power of two is exact in f32 too.
     #[inline]
-    fn units<'p>(
-        &self,
-        ordinals: &[u32],
-        frequencies: &[u32],
-        parts: &'p mut [f32],
-    ) -> impl Iterator<Item = u64> + use<'p> {
-        let (weight, Bm25 { norm_base, norm_per_token, .. }) = (self.bm25.weights[self.term], self.bm25);
-        let parts = &mut parts[..ordinals.len()];
-        for (part, &ordinal) in parts.iter_mut().zip(ordinals) {
-            *part = self.lengths.get(ordinal) as f32;
+    fn units<'u>(&self, ordinals: &[u32], frequencies: &[u32], units: &'u mut [u64]) -> &'u [u64] {
+        let (weight, &Bm25 { norm_base, norm_per_token, .. }) = (self.bm25.weights[self.term], self.bm25);
+        let units = &mut units[..ordinals.len()];
+        for (units, &ordinal) in units.iter_mut().zip(ordinals) {
+            *units = self.lengths.get(ordinal).into();
         }
-        for (part, &frequency) in parts.iter_mut().zip(frequencies) {
-            let norm = norm_base + norm_per_token * *part;
-            *part = weight / (1.0 + norm / frequency as f32) * UNITS_PER_POINT as f32;
-        }
-        parts.iter().map(|&part| part as u64)
+        self.isa.vectorize(
+            #[inline(always)]
+            || {
+                for (units, &frequency) in units.iter_mut().zip(frequencies) {
+                    let norm = norm_base + norm_per_token * *units as u32 as f32;
+                    *units = truncate(weight / (1.0 + norm / frequency as f32) * UNITS_PER_POINT as f32);
+                }
+            },
+        );
+        units
+    }
+}
+
+/// `value as u64` for values under 2^63, in steps that vectorise, as that cast does not.
+#[inline(always)]
+fn truncate(value: f32) -> u64 {
+    let bits = u64::from(if value > 0.0 { value.to_bits() } else { 0 });
+    let (exponent, digits) = (bits >> 23, bits & 0x7f_ffff | 0x80_0000);
+    digits << 39 >> 189u64.saturating_sub(exponent).min(63)
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn truncating_equals_the_cast(bits: u32) {
+        let value = f32::from_bits(bits);
+        assert!(value >= 2f32.powi(63) || truncate(value) == value as u64);
     }
 }

@@ -17,6 +17,7 @@ mod merge;
 mod packing;
 mod pages;
 mod postings;
+mod sums;
 #[cfg(test)]
 mod tests;
 

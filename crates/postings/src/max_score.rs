@@ -9,17 +9,29 @@
 //! Scores, bounds and thresholds are all integer units. No sum rounds, so the order in which terms
 //! are visited cannot move a bit, and a bound needs no slack.
 
+use std::cell::Cell;
 use std::ops::Range;
 
+use tideline_kernels::Isa;
 use tideline_model::score::{self, Bm25};
 use tideline_model::{Result, Score, TextQuery};
 
 use crate::cursor::{Batch, Cursor, Formula};
-use crate::doc_set::ones;
+use crate::sums::Sums;
 use crate::{DocSet, Postings};
 
-/// The most ordinals in a window. Their sums fill 32 KiB, which is a first-level cache.
-pub const WINDOW: u32 = 4096;
+/// The most ordinals in a window. Their sums fit a second-level cache.
+pub const WINDOW: u32 = 32_768;
+const SHORTEST_WINDOW: u32 = 2_048;
+/// Each window costs every term a search and a bound, and lets the threshold rise once.
+const POSTINGS_PER_WINDOW: u64 = 2_048;
+/// From here on, a pass over all of a window's sums costs less than noting each posting's.
+const ORDINALS_PER_DENSE_POSTING: usize = 16;
+
+thread_local! {
+    /// Zeroing them would cost a rare word more than its postings do. They keep nothing between uses.
+    static SUMS: Cell<Sums> = Cell::default();
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Scored {
@@ -47,7 +59,8 @@ pub struct Scorer<'a> {
     /// Indexes of the cursors that add to the current window.
     optional: Vec<usize>,
     essential: Vec<usize>,
-    sums: Sums,
+    documents: u32,
+    isa: Isa,
     batch: Box<Batch>,
     /// Only grows, so that filters can write first and decide after. A prefix is in use.
     candidates: Vec<Scored>,
@@ -55,19 +68,29 @@ pub struct Scorer<'a> {
 
 impl<'a> Scorer<'a> {
     pub fn new(postings: &'a Postings, query: &TextQuery, bm25: &'a Bm25) -> Result<Self> {
-        let mut cursors = Vec::with_capacity(query.terms.len());
+        let (mut cursors, isa) = (Vec::with_capacity(query.terms.len()), Isa::best());
         for (term, text) in query.terms.iter().enumerate() {
-            let formula = Formula { bm25, term, lengths: postings.lengths() };
+            let formula = Formula { bm25, term, lengths: postings.lengths(), isa };
             cursors.extend(postings.list(&text.term)?.map(|list| Cursor::new(list, formula)));
         }
         Ok(Self {
             cursors,
             optional: Vec::new(),
             essential: Vec::new(),
-            sums: Sums::default(),
+            documents: postings.documents(),
+            isa,
             batch: Box::default(),
             candidates: Vec::new(),
         })
+    }
+
+    /// A length for the next window: the fewer postings it must score, the longer.
+    pub fn good_window(&self, least: u64) -> u32 {
+        let all: usize = self.cursors.iter().map(Cursor::postings).sum();
+        let skipped = self.optional.iter().filter(|_| least > 0).map(|&term| self.cursors[term].postings());
+        let scored = (all - skipped.sum::<usize>()).max(1) as u64;
+        (POSTINGS_PER_WINDOW * u64::from(self.documents) / scored)
+            .clamp(SHORTEST_WINDOW.into(), WINDOW.into()) as u32
     }
 
     /// Exactly the allowed documents of the window that match with at least `least` units,
@@ -123,8 +146,9 @@ impl<'a> Scorer<'a> {
             return 0;
         }
         let window = allowed.bounds();
-        if self.candidates.len() < window.len() {
-            self.candidates.resize(window.len(), Scored::default());
+        let postings: usize = self.essential.iter().map(|&term| self.cursors[term].most_in_window()).sum();
+        if self.candidates.len() < postings.min(window.len()) {
+            self.candidates.resize(postings.min(window.len()), Scored::default());
         }
         let mut count = 0;
         let candidates = &mut self.candidates[..];
@@ -135,12 +159,26 @@ impl<'a> Scorer<'a> {
         if let [only] = self.essential[..] {
             self.cursors[only].score(allowed, least, &mut self.batch, offer);
         } else {
-            self.sums.cover(window);
+            let mut sums = SUMS.take();
+            let is_dense = postings * ORDINALS_PER_DENSE_POSTING > window.len();
+            sums.cover(window);
             for &term in &self.essential {
-                let add = |ordinal, units| self.sums.add(ordinal, units);
-                self.cursors[term].score(allowed, 0, &mut self.batch, add);
+                let (cursor, batch) = (&mut self.cursors[term], &mut self.batch);
+                match is_dense {
+                    true => cursor.score(allowed, 0, batch, |ordinal, units| sums.add(ordinal, units)),
+                    false => {
+                        cursor.score(allowed, 0, batch, |ordinal, units| sums.add_noting(ordinal, units))
+                    }
+                }
             }
-            self.sums.drain(offer);
+            if is_dense {
+                sums.note_reaching(least, self.isa);
+            }
+            sums.drain(offer);
+            if is_dense {
+                sums.clear();
+            }
+            SUMS.set(sums);
         }
         count
     }
@@ -155,37 +193,4 @@ fn keep_reaching(candidates: &mut [Scored], least: u64) -> usize {
         kept += usize::from(candidate.units >= least);
     }
     kept
-}
-
-/// Units for each document of a window. All zero between windows.
-#[derive(Default)]
-struct Sums {
-    start: u32,
-    units: Vec<u64>,
-    /// A bit for each document that matches, since a match may be worth 0 units.
-    matched: Vec<u64>,
-}
-
-impl Sums {
-    fn cover(&mut self, window: Range<u32>) {
-        self.start = window.start;
-        self.units.resize(window.len(), 0);
-        self.matched.resize(window.len().div_ceil(64), 0);
-    }
-
-    #[inline]
-    fn add(&mut self, ordinal: u32, units: u64) {
-        let slot = (ordinal - self.start) as usize;
-        self.units[slot] += units;
-        self.matched[slot / 64] |= 1 << (slot % 64);
-    }
-
-    #[inline]
-    fn drain(&mut self, mut visit: impl FnMut(u32, u64)) {
-        for (index, word) in (0..).zip(&mut self.matched) {
-            for slot in ones(std::mem::take(word), index * 64) {
-                visit(self.start + slot, std::mem::take(&mut self.units[slot as usize]));
-            }
-        }
-    }
 }

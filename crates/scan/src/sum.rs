@@ -4,19 +4,23 @@
 //! needs there, and the postings skip those that cannot have it. The sum never falls as either
 //! side rises, since the weights are positive and rounding is monotone, so bounds carry through it.
 
+use std::ops::Range;
+
 use tideline_model::{Score, Weights, score};
 use tideline_postings::{Scored, Scorer, least_units};
 
 use crate::shortlist::Shortlist;
 use crate::sweep::Rider;
-use crate::text::windows;
+
+/// A longer window would have a higher best bound, and so skip less.
+const WINDOW: u32 = 4096;
 
 /// `uppers` are by ordinal from the slice's first, and minus infinity where no vector was bounded.
 pub fn scan(mut scorer: Scorer, weights: Weights, uppers: &[f32], rider: &Rider, shortlist: &mut Shortlist) {
     let (slice, isa) = (rider.slice, rider.isa);
-    let first = slice.passing.bounds().start;
+    let Range { start: first, end } = slice.passing.bounds();
     let blend = |text, vector| score::sum(weights, text, vector);
-    for window in windows(slice) {
+    for window in (first..end).step_by(WINDOW as usize).map(|start| start..end.min(start + WINDOW)) {
         let least = Score::new(shortlist.least());
         let uppers = &uppers[(window.start - first) as usize..][..window.len()];
         let ceiling = Score::new(isa.vectorize(

@@ -1,27 +1,22 @@
 //! Scans a slice by its text.
 
-use std::ops::Range;
-
 use tideline_model::{Result, score};
-use tideline_postings::{Scorer, WINDOW, least_units};
+use tideline_postings::{Scorer, least_units};
 
 use crate::collector::Collector;
 use crate::plan::Slice;
 
 pub fn scan(mut scorer: Scorer, slice: &Slice, collector: &mut Collector) -> Result<()> {
-    for window in windows(slice) {
-        for found in scorer.reaching(&slice.passing, window, least_units(collector.least_score())) {
+    let mut rest = slice.passing.bounds();
+    while !rest.is_empty() {
+        let least = least_units(collector.least_score());
+        let length = scorer.good_window(least);
+        let window = rest.start..rest.end.min(rest.start.saturating_add(length));
+        rest.start = window.end;
+        for found in scorer.reaching(&slice.passing, window, least) {
             collector.offer(found.ordinal, score::text(found.units));
         }
         collector.refresh()?;
     }
     Ok(())
-}
-
-pub fn windows(slice: &Slice) -> impl Iterator<Item = Range<u32>> + use<> {
-    let bounds = slice.passing.bounds();
-    bounds
-        .clone()
-        .step_by(WINDOW as usize)
-        .map(move |start| start..start.saturating_add(WINDOW).min(bounds.end))
 }

@@ -1,9 +1,12 @@
 //! The best documents that a scan has found, and the highest cutoff that it has obeyed.
 
-use std::cmp::Ordering;
+use std::cmp::Reverse;
 
 use tideline_index::SegmentView;
+use tideline_kernels::prefetch;
 use tideline_model::{DocId, RankKey, Score};
+
+const IDS_PREFETCHED: usize = 128;
 
 /// A scored document. Its id is looked up only to break a tie.
 #[derive(Clone, Copy)]
@@ -15,7 +18,7 @@ pub struct Found {
 
 pub struct Top {
     limit: usize,
-    /// Unordered, and trimmed to `limit` whenever it has grown by half.
+    /// Unordered, and trimmed to `limit` whenever it has doubled.
     found: Vec<Found>,
     /// The last document kept by the latest trim. `None` until the limit has withheld one.
     last_kept: Option<RankKey>,
@@ -24,19 +27,13 @@ pub struct Top {
 }
 
 impl Found {
+    #[inline]
     pub fn place(self, segments: &[SegmentView]) -> (Score, &str) {
         (self.score, segments[self.segment as usize].id(self.ordinal))
     }
 
     fn key(self, segments: &[SegmentView]) -> RankKey {
         RankKey { score: self.score, id: self.place(segments).1.into() }
-    }
-
-    fn compare(self, other: Self, segments: &[SegmentView]) -> Ordering {
-        if self.score != other.score {
-            return other.score.cmp(&self.score);
-        }
-        RankKey::compare(self.place(segments), other.place(segments))
     }
 }
 
@@ -49,7 +46,7 @@ impl Top {
 
     pub fn add(&mut self, found: &[Found], segments: &[SegmentView]) {
         self.found.extend_from_slice(found);
-        if self.found.len() > self.limit + self.limit / 2 {
+        if self.found.len() > 2 * self.limit {
             self.trim(segments);
         }
     }
@@ -70,23 +67,35 @@ impl Top {
         if let Some(cutoff) = self.cutoff(advice) {
             self.found.retain(|found| reaches(&cutoff, found.score, || found.place(segments).1));
         }
-        // A loop of its own, so that the cache misses overlap.
-        let mut places: Vec<_> =
-            self.found.iter().map(|found| (found.place(segments), found.segment)).collect();
-        places.sort_unstable_by(|a, b| RankKey::compare(a.0, b.0));
-        let hits =
-            places.into_iter().map(|((score, id), segment)| (RankKey { score, id: id.into() }, segment));
-        (hits.collect(), higher(self.last_kept, self.highest_advice))
+        let mut hits = Vec::with_capacity(self.found.len());
+        for some in self.found.chunks(IDS_PREFETCHED) {
+            let starts = some.iter().map(|found| segments[found.segment as usize].id_bytes(found.ordinal));
+            starts.filter_map(<[u8]>::first).for_each(prefetch);
+            hits.extend(some.iter().map(|found| (found.key(segments), found.segment)));
+        }
+        let order = RankKey::order(&hits, |hit| &hit.0);
+        let take = |(key, segment): &mut (RankKey, u32)| {
+            (RankKey { score: key.score, id: std::mem::take(&mut key.id) }, *segment)
+        };
+        let hits = order.into_iter().map(|index| take(&mut hits[index])).collect();
+        (hits, higher(self.last_kept, self.highest_advice))
     }
 
-    /// Makes the cutoff as high as what was found allows.
+    /// Makes the cutoff as high as what was found allows. Ties are common, and an id costs two cache
+    /// misses, so only those that tie with the last are looked at.
     pub fn trim(&mut self, segments: &[SegmentView]) {
-        if self.found.len() > self.limit {
-            let (_, last, _) =
-                self.found.select_nth_unstable_by(self.limit - 1, |a, b| a.compare(*b, segments));
-            self.last_kept = Some(last.key(segments));
-            self.found.truncate(self.limit);
+        if self.found.len() <= self.limit {
+            return;
         }
+        let least =
+            self.found.select_nth_unstable_by_key(self.limit - 1, |found| Reverse(found.score)).1.score;
+        let mut tied: Vec<Found> = self.found.iter().copied().filter(|found| found.score == least).collect();
+        self.found.truncate(self.limit);
+        self.found.retain(|found| found.score != least);
+        let room = self.limit - self.found.len();
+        let by_rank = |a: &Found, b: &Found| RankKey::compare(a.place(segments), b.place(segments));
+        self.last_kept = Some(tied.select_nth_unstable_by(room - 1, by_rank).1.key(segments));
+        self.found.extend(&tied[..room]);
     }
 }
 

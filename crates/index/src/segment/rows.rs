@@ -47,6 +47,7 @@ pub(crate) enum Mark {
 const BYTES_PER_ROW: usize = 64;
 
 /// The place of an item among items that lie end to end.
+#[inline]
 pub(crate) fn span(ends: &[usize], place: usize) -> Range<usize> {
     place.checked_sub(1).map_or(0, |before| ends[before])..ends[place]
 }
@@ -99,6 +100,11 @@ impl Rows {
     #[inline]
     pub fn id(&self, ordinal: u32) -> &str {
         &self.ids[span(&self.id_ends, ordinal as usize)]
+    }
+
+    #[inline]
+    pub fn id_bytes(&self, ordinal: u32) -> &[u8] {
+        &self.ids.as_bytes()[span(&self.id_ends, ordinal as usize)]
     }
 
     pub fn number(&self, ordinal: u32) -> Snapshot {

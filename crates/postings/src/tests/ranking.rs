@@ -57,7 +57,7 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
 /// The thresholds are the scores themselves, where one unit decides, and most are the window's best.
 fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25: &Bm25) {
     let (everything, allowed) = (score_everything(corpus, query, bm25), random_set(rng, corpus.all()));
-    let size = *[WINDOW, WINDOW, 1000, 128, 37].choose(rng).unwrap();
+    let size = *[WINDOW, 4096, 1000, 128, 37].choose(rng).unwrap();
     let mut starts: Vec<u32> = corpus.all().step_by(size as usize).collect();
     if rng.random() {
         starts.shuffle(rng);

@@ -1,0 +1,67 @@
+//! Units for each document of a window.
+
+use std::ops::Range;
+
+use tideline_kernels::Isa;
+
+use crate::doc_set::ones;
+
+/// Set in the sum of each document that matches, since a match may be worth 0 units.
+const MATCHED: u64 = 1 << 63;
+
+/// All zero between windows.
+#[derive(Default)]
+pub struct Sums {
+    start: u32,
+    units: Vec<u64>,
+    /// A bit for each document that `drain` is to visit.
+    noted: Vec<u64>,
+}
+
+impl Sums {
+    pub fn cover(&mut self, window: Range<u32>) {
+        self.start = window.start;
+        self.noted.resize(window.len().div_ceil(64), 0);
+        self.units.resize(self.units.len().max(self.noted.len() * 64), 0);
+    }
+
+    #[inline]
+    pub fn add(&mut self, ordinal: u32, units: u64) {
+        let sum = &mut self.units[(ordinal - self.start) as usize];
+        *sum = (*sum + units) | MATCHED;
+    }
+
+    #[inline]
+    pub fn add_noting(&mut self, ordinal: u32, units: u64) {
+        self.add(ordinal, units);
+        let slot = (ordinal - self.start) as usize;
+        self.noted[slot / 64] |= 1 << (slot % 64);
+    }
+
+    /// Notes the matches that have at least `least` units. The others stay until [`Self::clear`].
+    pub fn note_reaching(&mut self, least: u64, isa: Isa) {
+        let least = least.saturating_add(MATCHED);
+        isa.vectorize(
+            #[inline(always)]
+            || {
+                for (word, sums) in self.noted.iter_mut().zip(self.units.as_chunks::<64>().0) {
+                    *word = (0..64).fold(0, |word, bit| word | u64::from(sums[bit] >= least) << bit);
+                }
+            },
+        );
+    }
+
+    #[inline]
+    pub fn drain(&mut self, mut visit: impl FnMut(u32, u64)) {
+        let (start, units) = (self.start, &mut self.units[..]);
+        for (index, word) in (0..).zip(&mut self.noted) {
+            for slot in ones(std::mem::take(word), index * 64) {
+                visit(start + slot, std::mem::take(&mut units[slot as usize]) - MATCHED);
+            }
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.units[..self.noted.len() * 64].fill(0);
+    }
+}
