@@ -27,8 +27,7 @@ pub async fn rewrite(corpus: Corpus, url: &str) -> Result<Value> {
 }
 
 pub fn raw_bytes(corpus: &Corpus) -> Value {
-    let bytes = |document: Document| document.text.len() + 4 * document.vector.map_or(0, |it| it.len());
-    json!({ "bytes": in_batches(corpus).flatten().map(bytes).sum::<usize>() })
+    json!({ "bytes": in_batches(corpus).flatten().map(|it| it.content_bytes()).sum::<usize>() })
 }
 
 pub fn save_vectors(corpus: &Corpus, documents: &Path, queries: &Path) -> Result<Value> {

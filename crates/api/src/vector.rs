@@ -31,8 +31,8 @@ impl Serialize for Vector {
             // An f32's shortest decimal does not always survive the way back through f64.
             Vector::Numbers(components) => output.collect_seq(components.iter().map(|&x| f64::from(x))),
             Vector::Packed(components) => {
-                let bytes: Vec<u8> = components.iter().flat_map(|x| x.to_le_bytes()).collect();
-                output.serialize_str(&STANDARD.encode(bytes))
+                let bytes: Vec<[u8; 4]> = components.iter().map(|x| x.to_le_bytes()).collect();
+                output.serialize_str(&STANDARD.encode(bytes.as_flattened()))
             }
         }
     }

@@ -51,8 +51,7 @@ pub async fn load(
 }
 
 fn batch_size(numbers: Range<u64>, document: impl Fn(u64) -> Document) -> u64 {
-    let bytes =
-        |document: Document| document.text.len() + 4 * document.vector.map_or(0, |vector| vector.len());
+    let bytes = |document: Document| document.content_bytes();
     let mean_bytes = numbers.take(SIZE_SAMPLES).map(document).map(bytes).sum::<usize>() / SIZE_SAMPLES;
     ((MAX_BATCH_BYTES / mean_bytes.max(1)) as u64).clamp(1, MAX_BATCH_DOCUMENTS)
 }

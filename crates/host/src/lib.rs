@@ -3,6 +3,7 @@
 //! Cluster code reaches these only through [`Host`], and time only through `tokio::time`, so the
 //! simulation can run the same code on one thread and replay it from a seed.
 
+mod bulk;
 mod disk;
 mod memory_disk;
 mod pages;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use bulk::{BULK_BYTES, spawn_sized};
 pub use disk::{Disk, File};
 pub use memory_disk::{Fault, MemoryDisk};
 pub use pages::{prefer_huge_pages, read_ahead};
@@ -46,6 +48,15 @@ impl Host {
     /// Runs disk IO or long computation off the async threads. Once polled, `work` may go on to
     /// its end even if the caller stops waiting.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.blocking_on(0, work).await
+    }
+
+    /// Likewise, for work on about so many bytes. If they are many, it gives way to searches.
+    pub async fn blocking_on<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         if self.simulated {
             // Mostly prompt and now and then slow, so that other tasks and crashes come between.
             let draw = self.random();
@@ -56,7 +67,7 @@ impl Host {
             }
             return work();
         }
-        match tokio::task::spawn_blocking(work).await {
+        match spawn_sized(bytes, work).await {
             Ok(value) => value,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down and is about to drop this task too.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::bulk::Map;
 use crate::disk::{Disk, File, folder_of};
 
 /// A folder of the machine's file system, locked against other processes.
@@ -93,13 +94,13 @@ impl Disk for RealDisk {
     }
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
-        map_file(&self.root.join(path)).map(Bytes::from_owner)
+        map_file(&self.root.join(path)).map(|map| Bytes::from_owner(Map(Some(map))))
     }
 
     fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
         let map = map_file(&self.root.join(path))?;
         map.advise(memmap2::Advice::Random)?;
-        Ok(Bytes::from_owner(map))
+        Ok(Bytes::from_owner(Map(Some(map))))
     }
 
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {

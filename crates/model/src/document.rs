@@ -53,6 +53,11 @@ pub struct HistoryPage {
 }
 
 impl Document {
+    /// Of the text and the vector, which are nearly all of it.
+    pub fn content_bytes(&self) -> usize {
+        self.text.len() + self.vector.as_deref().map_or(0, size_of_val)
+    }
+
     /// Frozen: hash chains in receipts and archives are built from it.
     pub fn digest(&self) -> Digest {
         upsert_digest(&self.id, self.content_digest())

@@ -64,8 +64,8 @@ impl Replication {
 
     pub(crate) async fn read_history(&self, stretch: Stretch, asker: NodeId) -> Result<HistoryPage> {
         let view = self.view(stretch.shard, stretch.needs, stretch.through, asker).await?;
-        let page =
-            self.in_turn(&self.turns.checking, move || view.history(stretch.after, stretch.bytes as usize));
+        let page = self
+            .in_turn(&self.turns.checking, 0, move || view.history(stretch.after, stretch.bytes as usize));
         page.await.inspect_err(|_| self.report_damage(stretch.shard))
     }
 }

@@ -83,6 +83,8 @@ struct Roster {
 /// Bounds each kind of heavy work, however many replicas want it.
 struct Turns {
     indexing: Semaphore,
+    /// Apart, so that a small write does not queue behind a load.
+    bulk_indexing: Semaphore,
     checking: Semaphore,
     checkpoints: Semaphore,
     merges: Semaphore,
@@ -116,6 +118,7 @@ impl Replication {
             sending: Mutex::default(),
             turns: Turns {
                 indexing: Semaphore::new(settings.cores),
+                bulk_indexing: Semaphore::new(settings.cores),
                 checking: Semaphore::new(settings.cores),
                 checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
                 merges: Semaphore::new(settings.cores.div_ceil(4)),
@@ -220,13 +223,14 @@ impl Replication {
         self.parts.get().expect("parts are opened before the node registers")
     }
 
-    /// Runs blocking `work` once there is a free turn.
+    /// Runs blocking `work` on about so many `bytes`, once there is a free turn.
     async fn in_turn<T: Send + 'static>(
         &self,
         turns: &Semaphore,
+        bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let _turn = turns.acquire().await.expect("turns are never closed");
-        self.host.blocking(work).await
+        self.host.blocking_on(bytes, work).await
     }
 }

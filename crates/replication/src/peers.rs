@@ -48,7 +48,7 @@ impl Replication {
         bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if bytes < LARGE_BYTES { work() } else { self.host.blocking(work).await }
+        if bytes < LARGE_BYTES { work() } else { self.host.blocking_on(bytes, work).await }
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
+use tideline_host::BULK_BYTES;
 use tideline_index::{Listing, prepare};
 use tideline_ledger::{Incarnation, ShardKey};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
@@ -60,7 +61,8 @@ impl Replication {
 
     pub(crate) async fn index_part(&self, schema: Arc<Schema>, part: Part) -> Result<Indexed> {
         let index = move |share: Share| (share.restores, prepare(&schema, &share.changes));
-        self.in_turn(&self.turns.indexing, move || Ok(part.shares()?.into_iter().map(index).collect())).await
+        let turns = if part.size() < BULK_BYTES { &self.turns.indexing } else { &self.turns.bulk_indexing };
+        self.in_turn(turns, part.size(), move || Ok(part.shares()?.into_iter().map(index).collect())).await
     }
 
     async fn await_incarnation(&self) -> Result<Incarnation> {

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use tideline_ledger::{Collection, Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Write};
+use tideline_model::{Change, CollectionId, Document, Error, ErrorCode, NodeId, Result, Snapshot, Write};
 use tokio::sync::oneshot;
 
 use crate::Replication;
@@ -47,9 +47,11 @@ impl Replication {
         let collection = self.log.fresh().await?.collection(collection)?.clone();
         collection.require_whole()?;
         let (id, salt) = (collection.id, self.salt());
+        let bytes =
+            write.changes.iter().filter_map(Change::document).map(Document::content_bytes).sum::<usize>();
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
-        let split = self.host.blocking(split).await?;
+        let split = self.host.blocking_on(bytes as u64, split).await?;
         let _loan = self.coordinating.lend(split.parts.iter().map(|(part, _)| part.size()).sum())?;
         let Some(key) = key.map(|key| Key::chosen(id, key)) else {
             return self.store_and_commit(id, &split, Key::drawn(salt), Command::Commit, check).await;

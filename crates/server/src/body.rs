@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, BodyDataStream};
 use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
+use tideline_host::spawn_sized;
 use tideline_model::{Error, ErrorCode, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -38,7 +39,10 @@ impl Budget {
     /// Text and vectors stay about their size. Many tiny strings and objects don't.
     pub fn for_writes() -> Self {
         Self::new(|json| {
-            let count = |wanted| json.iter().filter(|&&byte| byte == wanted).count();
+            // In counts that fit a byte, which the compiler takes many at a time.
+            let count_few = |few: &[u8], wanted| few.iter().map(|&byte| u8::from(byte == wanted)).sum::<u8>();
+            let count =
+                |wanted| json.chunks(192).map(|few| usize::from(count_few(few, wanted))).sum::<usize>();
             2 * json.len() + 64 * count(b'"') + 256 * count(b'{')
         })
     }
@@ -64,7 +68,8 @@ impl Budget {
     ) -> Result<(T, Share)> {
         let (bytes, share) = self.receive(body).await?;
         // The share goes along, since parsing goes on even if the client hangs up.
-        sized(bytes.len(), move || Ok((parse(&bytes)?, share))).await
+        let (length, work) = (bytes.len(), move || Ok((parse(&bytes)?, share)));
+        if length <= INLINE_BYTES { work() } else { joined(spawn_sized(length as u64, work)).await }
     }
 
     /// Bytes are charged as they arrive, so a length that is only claimed costs others nothing.

@@ -106,7 +106,7 @@ impl Follower {
             while !index.scrub(u64::MAX)? {}
             Ok::<_, Error>(Arc::new(index))
         };
-        match self.node.in_turn(&self.node.turns.checking, open).await {
+        match self.node.in_turn(&self.node.turns.checking, 0, open).await {
             Ok(index) => self.replica.state.send_modify(|state| state.index = Some(index)),
             Err(error) if error.code == ErrorCode::CorruptData => self.condemn(&error).await,
             Err(error) => return Err(error),
@@ -123,7 +123,7 @@ impl Follower {
         if !is_serving {
             let Link { number, chain } = goal.shard.head();
             let digest =
-                self.node.in_turn(&self.node.turns.checking, move || index.view(number).digest()).await;
+                self.node.in_turn(&self.node.turns.checking, 0, move || index.view(number).digest()).await;
             if digest != chain {
                 let error = Error::corrupt(format!("its content at write {number} is not what the log says"));
                 self.condemn(&error).await;

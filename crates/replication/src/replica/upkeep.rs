@@ -38,9 +38,10 @@ impl Replication {
     /// It may use half of the reserve, because it lets parts be collected.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
         let (disk, index, reserve) = (self.host.disk.clone(), index.clone(), self.settings.reserve_bytes / 2);
+        let bytes = index.unsaved_bytes();
         let save =
             move || require_room(&*disk, reserve + index.unsaved_bytes()).and_then(|()| index.checkpoint());
-        self.in_turn(&self.turns.checkpoints, save).await?;
+        self.in_turn(&self.turns.checkpoints, bytes, save).await?;
         self.progressed.notify_one();
         Ok(())
     }
@@ -63,11 +64,11 @@ impl Replication {
                 continue;
             }
             let disk = self.host.disk.clone();
+            let bytes: u64 = index.export().listing().files.iter().map(|file| file.length).sum();
             let merge = move || -> Result<bool> {
-                let bytes: u64 = index.export().listing().files.iter().map(|file| file.length).sum();
                 Ok(require_room(&*disk, reserve + bytes.min(largest)).is_ok() && index.merge_once()?)
             };
-            if !self.in_turn(&self.turns.merges, merge).await? {
+            if !self.in_turn(&self.turns.merges, bytes, merge).await? {
                 break;
             }
         }
@@ -76,7 +77,7 @@ impl Replication {
 
     /// It comes before any merge, and is tried until it succeeds.
     async fn erase(&self, replica: &Replica, index: Arc<Index>) {
-        match self.in_turn(&self.turns.merges, move || index.erase_once()).await {
+        match self.in_turn(&self.turns.merges, 0, move || index.erase_once()).await {
             Ok(()) => self.progressed.notify_one(),
             Err(error) => replica.recover_from(error, "purge").await,
         }
