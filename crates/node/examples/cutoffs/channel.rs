@@ -6,9 +6,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tideline_cutoff::{Frame, Order};
-use tideline_model::NodeId;
-use tideline_wire::{LocalNetwork, Network, NoReply, Service, decode};
+use tideline_cutoff::{Frame, Order, Pruning};
+use tideline_model::{NodeId, RankKey, Score};
+use tideline_wire::{LocalNetwork, Network, NoReply, Service, decode, encode};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Channel {
@@ -17,6 +17,8 @@ pub enum Channel {
         ms: u64,
     },
     LosesCutoffs,
+    /// Every request comes with this cutoff. With the final one, that bounds what any first guess can save.
+    Foretells(Score),
 }
 
 impl Channel {
@@ -33,6 +35,7 @@ impl std::fmt::Display for Channel {
         match self {
             Self::RoundTrip { ms } => write!(out, "{ms} ms"),
             Self::LosesCutoffs => write!(out, "lost"),
+            Self::Foretells(_) => write!(out, "foretold"),
         }
     }
 }
@@ -63,10 +66,16 @@ impl Network for ChannelNetwork {
     fn send(&self, to: NodeId, frame: Bytes) {
         // Only orders are decoded, so that the hits are not paid for twice.
         let is_order = frame.first() == Some(&0);
-        let Some(Frame::Order(_, order)) = is_order.then(|| decode(&frame)).flatten() else {
+        let Some(Frame::Order(attempt, order)) = is_order.then(|| decode(&frame)).flatten() else {
             return self.inner.send(to, frame);
         };
         match (*self.channel.read(), order) {
+            (Channel::Foretells(score), Order::Ask(mut ask)) => {
+                if let Pruning::Advised { cutoff, .. } = &mut ask.pruning {
+                    *cutoff = Some(RankKey::just_below(score));
+                }
+                self.inner.send(to, encode(&Frame::Order(attempt, Order::Ask(ask))));
+            }
             (Channel::LosesCutoffs, Order::Cutoff(_)) => {}
             (Channel::RoundTrip { ms: ms @ 1.. }, _) => {
                 let inner = self.inner.clone();

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use tideline_corpus::{Corpus, Kind, Mix, Settings};
 use tideline_cutoff::Policy;
-use tideline_model::{Answer, Profile, Search};
+use tideline_model::{Answer, Profile, Score, Search};
 use tideline_search::Options;
 
 use channel::Channel;
@@ -76,10 +76,14 @@ async fn compare(cluster: &Cluster, searches: &[Search]) -> Result<Vec<(String, 
         let channels = &Channel::ALL[..if shares { Channel::ALL.len() } else { 1 }];
         cases.extend(channels.iter().map(|&channel| (node, channel, Costs::default())));
     }
+    cases.push((2, Channel::Foretells(Score::ZERO), Costs::default()));
     for search in searches {
         // The first also warms the caches.
         let expected = run(cluster, 2, Channel::ALL[0], search, &mut Costs::default()).await?.hits;
         for (node, channel, costs) in &mut cases {
+            if let Channel::Foretells(score) = channel {
+                *score = expected.get(search.k as usize - 1).map_or(Score::ZERO, |kth| kth.key.score);
+            }
             let answer = run(cluster, *node, *channel, search, costs).await?;
             ensure!(answer.hits == expected, "the answers differ: {search:?}");
         }
