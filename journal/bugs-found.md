@@ -28,3 +28,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **A cancelled search was answered** (`tideline chaos`, 5 times in seeds 8 and 9). A cancellation that came
   during the search's last step was acknowledged, and the search returned its whole answer anyway. The
   coordinator now leaves the table of running searches first, and only then looks whether it was cancelled.
+- **Under steady writes a rejoin could copy for ever** (`tideline chaos`, seed 20). Not yet fixed: see
+  [the fault runs](fault-runs.md).

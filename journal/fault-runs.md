@@ -60,7 +60,7 @@ and it started with them, empty and with no mark. It joined the cluster, and fou
 - Disks were lost less often than planned: 6 and 13 such faults were skipped, and are not counted, because some
   node was still not ready after 10 s. The logs show copies under way. A node with the small thresholds hands out
   4 KiB at a time, and over reordered links and disks of 60 operations a second one shard took more than a minute.
-  That looked like a copy that never ends, but each run ended with every node ready.
+  We put it down to that, since each run ended with every node ready. Seed 20, below, says otherwise.
 - The corpus is some 30,000 documents. Nothing here says how long a large shard takes to rejoin.
 - Neither run reran receipts, which came to the load later. No run has purges or restores.
 
@@ -75,3 +75,11 @@ and it started with them, empty and with no mark. It joined the cluster, and fou
 | | 10 to 17 | 150 | 732 | 30 of the same |
 | with the fix | 8, 9 | 90 | 95 | 0 |
 | `dd89f18` | 10 to 15 | 100 | 352 | 0 |
+| `cf1ca5c` | 16 | 150 | 72 | 0 |
+| | 18, 19, 21 | 100 | 158 | 0 |
+| | 20 | 100 | | **a node was not ready after 120 s** |
+
+Seed 20 showed that the slow copies on the nine machines were not only slow. A copy that outlasts what the peers
+keep for stragglers must be followed by another, and each came from the other peer, whose files all differ. So each
+began from nothing, and under steady writes they grew longer, from 1 s to over 20 s. The runs before had all ended
+with the load off, which hid it.
