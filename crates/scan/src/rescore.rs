@@ -159,13 +159,15 @@ impl Job {
         let reads: Vec<_> = survivors.chunk_by(|a, b| a.alike == b.alike).collect();
         let reads = self.sift(segment, &reads, collector.least_score());
         let places: Vec<_> = reads.iter().map(|copies| segment.vector_place(copies[0].alike)).collect();
+        let place = |number: usize| places.get(number).copied().unwrap_or_default();
         let (mut vector, mut is_read_ahead) = (Vec::new(), false);
         for (number, copies) in reads.iter().enumerate() {
-            // Far ahead only each end, which has the processor look up the pages.
-            let far = places.get(number + 4 * PREFETCHED_READS).copied().unwrap_or_default();
+            // Far ahead only each end, which has the processor look up the pages. Nearer, half before
+            // this read and half after it, since a processor stalls once too many fetches are open.
+            let (far, near) = (place(number + 4 * PREFETCHED_READS), place(number + PREFETCHED_READS));
             far.first().into_iter().chain(far.last()).for_each(prefetch);
-            let ahead = places.get(number + PREFETCHED_READS).copied().unwrap_or_default();
-            ahead.iter().step_by(LINE_BYTES).for_each(prefetch);
+            let (front, back) = near.split_at(near.len() / 2);
+            front.iter().step_by(LINE_BYTES).for_each(prefetch);
             // Asking for pages that are in memory costs more than reading them, so time tells.
             let start = (!is_read_ahead && number % 16 < 2).then(Instant::now);
             let has_vector = segment.vector(copies[0].alike, &mut vector)?;
@@ -173,6 +175,7 @@ impl Job {
                 places[number + 1..].iter().for_each(|place| tideline_host::read_ahead(place));
                 is_read_ahead = true;
             }
+            back.iter().step_by(LINE_BYTES).for_each(prefetch);
             let dot = if has_vector { self.settings.isa.exact_dot(self.vector(), &vector) } else { 0.0 };
             copies.iter().for_each(|copy| collector.offer(copy.ordinal, self.blend(copy.text, dot as f32)));
         }

@@ -167,6 +167,29 @@ async fn among_exact_duplicates_ids_decide() {
     }
 }
 
+/// One read serves all copies of a vector, but in a sum their texts still set them apart.
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_vector_keep_their_own_text_scores() {
+    let schema = Schema { dimensions: Some(8), metric: Metric::Dot, ..Schema::default() };
+    let vector = |seed: u64| -> Vec<f32> {
+        let mut dice = Dice::new(&[seed]);
+        (0..8).map(|_| dice.normal()).collect()
+    };
+    let copy = |number: u64| {
+        let (id, text) = (number.to_string().into(), if number % 7 < 3 { "word" } else { "" }.into());
+        Change::Upsert(Document { id, text, vector: Some(vector(number / 3)), ..Document::default() })
+    };
+    let mut twin = Twin::new(&schema);
+    twin.write(&Write { changes: (0..12_000).map(copy).collect() });
+    let (engines, adversary) = ([Engine::new(1)], &mut Adversary::new(0));
+    for seed in 0..20 {
+        let weights = Weights { text: 0.01 * (1 + seed) as f32, vector: 1.0 };
+        let sum = Ranking::Sum { text: TextQuery::new("word"), vector: vector(!seed), weights };
+        check_search(&engines, &twin, Search::top(3000, sum), Snapshot(1), adversary, &seed.to_string())
+            .await;
+    }
+}
+
 /// Everywhere else the shard is the whole corpus, which would hide scoring by its own statistics.
 #[tokio::test(start_paused = true)]
 async fn a_shard_scores_by_the_statistics_of_the_whole_corpus() {
