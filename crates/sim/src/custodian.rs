@@ -26,11 +26,30 @@ const PATIENCE_MS: u64 = 4_000;
 const LONGEST_THOUGHT_MS: u64 = 400;
 const RESTORED_RUNS: usize = 3;
 
+#[derive(Clone, Copy)]
+enum Step {
+    Upsert,
+    Repeat,
+    Purge,
+    SearchBeforePurge,
+    Search,
+    Salvage,
+    History,
+}
+
+/// A repeated write leaves parts that are never committed. The first holds the note that is purged;
+/// the second keeps the file that they share from being collected as a whole.
+const HARD_PURGE: &[Step] =
+    &[Step::Upsert, Step::Repeat, Step::Purge, Step::SearchBeforePurge, Step::Upsert, Step::Repeat];
+const PLANS: [&[Step]; 5] =
+    [HARD_PURGE, &[Step::Upsert], &[Step::Search], &[Step::Salvage], &[Step::History]];
+
 #[derive(Clone)]
 enum Request {
     Begin(CollectionSpec, Origin),
     Restore(Vec<(Snapshot, Write)>, Digest),
-    Write(Write),
+    /// With its place among the writes, which is also its key.
+    Write(Write, usize),
     Search(Snapshot),
     Salvage(Snapshot, Arc<Salvage>),
     History(Snapshot, Snapshot),
@@ -45,6 +64,7 @@ enum Reply {
 
 pub struct Custodian {
     dice: Dice,
+    plan: VecDeque<Step>,
     /// The first is sent until it is answered.
     requests: VecDeque<Request>,
     call: Option<(oneshot::Receiver<Result<Reply>>, AbortHandle)>,
@@ -62,8 +82,9 @@ impl Custodian {
     pub fn new(mut dice: Dice, cluster: &Cluster) -> Self {
         let (step, shards) = (*dice.pick(&[1, 3, 1_000]), Some(*dice.pick(&[1, 2, 3])));
         let through = Snapshot((2 * RESTORED_RUNS as u64 + 2) * step);
-        let (requests, call, wakes_ms, is_winding_down, writes, purged) = Default::default();
-        let mut this = Self { dice, requests, call, wakes_ms, is_winding_down, writes, through, purged };
+        let (plan, requests, call, wakes_ms, is_winding_down, writes, purged) = Default::default();
+        let mut this =
+            Self { dice, plan, requests, call, wakes_ms, is_winding_down, writes, through, purged };
         for _ in 0..RESTORED_RUNS {
             for _ in 0..2 {
                 let write = this.upserts();
@@ -87,12 +108,14 @@ impl Custodian {
     pub fn wind_down(&mut self) {
         self.is_winding_down = true;
         if matches!(self.requests.front(), Some(Request::Begin(..))) {
-            (self.requests, self.call) = Default::default();
+            (self.plan, self.requests, self.call) = Default::default();
+        } else {
+            self.plan.extend(HARD_PURGE);
         }
     }
 
     pub fn unsettled(&self, cluster: &Cluster) -> Option<String> {
-        if !self.requests.is_empty() {
+        if !(self.requests.is_empty() && self.plan.is_empty()) {
             return Some(format!("a request for {COLLECTION} is still not answered"));
         }
         cluster.machines.iter().find_map(|(id, machine)| {
@@ -124,39 +147,49 @@ impl Custodian {
         };
         // A write that went on could store its notes anew after their purge.
         task.abort();
-        (self.call, self.wakes_ms) = (None, cluster.now_ms + self.dice.below(LONGEST_THOUGHT_MS));
+        let thought_ms = if self.plan.is_empty() || !matches!(reply, Some(Ok(_))) {
+            self.dice.below(LONGEST_THOUGHT_MS)
+        } else {
+            0
+        };
+        (self.call, self.wakes_ms) = (None, cluster.now_ms + thought_ms);
         reply.map_or(Ok(()), |reply| self.hear(reply)).map_err(|why| format!("{COLLECTION}: {why}"))
     }
 
     fn send(&mut self, cluster: &Cluster) {
-        if self.requests.is_empty() && !self.is_winding_down {
-            let request = self.think();
+        if self.plan.is_empty() && !self.is_winding_down {
+            self.plan.extend(*self.dice.pick(&PLANS));
+        }
+        if let Some(step) = self.plan.pop_front_if(|_| self.requests.is_empty()) {
+            let request = self.think(step);
             self.requests.push_back(request);
         }
         let process = &cluster.machines[self.dice.pick(&cluster.ids())].process;
         let (Some(request), Some(process)) = (self.requests.front().cloned(), process) else { return };
-        let (node, key, (sender, reply)) =
-            (process.node.clone(), self.writes.len().to_string(), oneshot::channel());
-        let task = process.runtime.spawn(async move { _ = sender.send(perform(&node, request, &key).await) });
+        let (node, (sender, reply)) = (process.node.clone(), oneshot::channel());
+        let task = process.runtime.spawn(async move { _ = sender.send(perform(&node, request).await) });
         (self.call, self.wakes_ms) = (Some((reply, task.abort_handle())), cluster.now_ms + PATIENCE_MS);
     }
 
-    fn think(&mut self) -> Request {
-        let at = self.dice.pick(&self.writes).0;
-        match self.dice.below(10) {
-            0..3 => Request::Write(self.upserts()),
-            3 => Request::Write(Write { changes: vec![Change::Purge(memo(self.purged))] }),
-            4..7 => Request::Search(at),
-            7..9 => Request::Salvage(
-                at,
-                Arc::new(Salvage { statistics: Some(self.history().statistics(&search(at), at)) }),
-            ),
-            _ => Request::History(at, self.last_write()),
+    fn think(&mut self, step: Step) -> Request {
+        let (at, count) = (self.dice.pick(&self.writes).0, self.writes.len());
+        match step {
+            Step::Upsert => Request::Write(self.upserts(), count),
+            Step::Repeat => Request::Write(self.writes[count - 1].1.clone(), count - 1),
+            Step::Purge => Request::Write(Write { changes: vec![Change::Purge(memo(self.purged))] }, count),
+            Step::SearchBeforePurge => Request::Search(self.writes[count - 2].0),
+            Step::Search => Request::Search(at),
+            Step::Salvage => {
+                let statistics = Some(self.history().statistics(&search(at), at));
+                Request::Salvage(at, Arc::new(Salvage { statistics }))
+            }
+            Step::History => Request::History(at, self.last_write()),
         }
     }
 
+    /// One of them is the next to be purged.
     fn upserts(&mut self) -> Write {
-        let numbers: BTreeSet<u64> = (0..2).map(|_| self.purged + self.dice.below(6)).collect();
+        let numbers = BTreeSet::from([self.purged, self.purged + self.dice.below(6)]);
         let upsert = |number| {
             let text =
                 "bid ".repeat(self.dice.below(3) as usize) + &"rig ".repeat(self.dice.below(3) as usize);
@@ -175,7 +208,12 @@ impl Custodian {
             (Request::Search(at), Err(error))
                 if error.code == ErrorCode::SnapshotPurged && self.has_lost(at) => {}
             (_, Err(error)) => return Err(format!("a sound request was refused for good: {error:?}")),
-            (Request::Write(write), Ok(Reply::Written(number))) => {
+            (Request::Write(_, place), Ok(Reply::Written(number))) if place < self.writes.len() => {
+                if number != self.writes[place].0 {
+                    return Err(format!("a repeated write took effect again, as {number}"));
+                }
+            }
+            (Request::Write(write, _), Ok(Reply::Written(number))) => {
                 if number <= self.through.max(self.last_write()) {
                     return Err(format!("write {number} is not above the snapshots before it"));
                 }
@@ -255,14 +293,16 @@ fn search(at: Snapshot) -> Search {
     Search { snapshot: Some(at), ..Search::top(Search::MAX_K, Ranking::Text(TextQuery::new("bid rig"))) }
 }
 
-async fn perform(node: &Node, request: Request, key: &str) -> Result<Reply> {
+async fn perform(node: &Node, request: Request) -> Result<Reply> {
     let (Node { replication, searcher, .. }, options) = (node, Options::default());
     match request {
         Request::Begin(spec, origin) => node.begin_restore(spec, origin).await.map(|_| Reply::Done),
         Request::Restore(writes, chain) => {
             replication.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)
         }
-        Request::Write(write) => replication.write(COLLECTION, write, Some(key)).await.map(Reply::Written),
+        Request::Write(write, place) => {
+            replication.write(COLLECTION, write, Some(&place.to_string())).await.map(Reply::Written)
+        }
         Request::Search(at) => searcher.search(COLLECTION, search(at), options).await.map(Reply::Found),
         Request::Salvage(at, known) => {
             searcher.salvage(COLLECTION, search(at), options, &known).await.map(Reply::Found)
