@@ -5,7 +5,6 @@ use tideline_host::{Disk, MemoryDisk, RealDisk};
 use tideline_index::View;
 use tideline_kernels::Isa;
 use tideline_model::{ErrorCode, Result};
-use tideline_vectors::Bound;
 
 use crate::world::{FOLDER, World, scrub};
 
@@ -71,8 +70,7 @@ fn scan_inputs(view: &View) -> Result<Vec<(u32, f32)>> {
     let (query, mut inputs) = (vec![0.5; view.schema().dimensions.unwrap() as usize], Vec::new());
     for segment in view.segments()? {
         let (block, rows) = (segment.codes().unwrap().block(0), Vec::from_iter(0..segment.rows()));
-        let mut uppers = vec![0.0; rows.len()];
-        block.bounds(Isa::best(), Bound::Upper, &rows, &[&block.probe(Isa::best(), &query)], &mut uppers);
+        let uppers = block.close_uppers(Isa::best(), &query, &rows);
         inputs.extend(rows.iter().map(|&row| segment.postings().length(row)).zip(uppers));
     }
     Ok(inputs)

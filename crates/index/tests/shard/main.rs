@@ -4,5 +4,6 @@ mod copies;
 mod crashes;
 mod damage;
 mod overlaps;
+mod purges;
 mod snapshots;
 mod world;

@@ -1,0 +1,61 @@
+//! A purged shard must look the same before and after its files are rewritten.
+
+use std::collections::BTreeSet;
+
+use tideline_host::MemoryDisk;
+use tideline_index::{Shard, prepare};
+use tideline_model::{Change, DocId, ErrorCode, Ranking, Search, Snapshot, TextQuery, Write};
+use tideline_reference::History;
+
+use crate::world::World;
+
+/// `world` does not know of the purge.
+fn check(world: &mut World, shard: &Shard, purged: &BTreeSet<DocId>) {
+    let (mut whole, mut left) = (History::default(), History::default());
+    for (number, write) in &world.writes {
+        let changes = write.changes.iter().filter(|change| !purged.contains(change.id())).cloned().collect();
+        whole.apply(*number, write);
+        left.apply(*number, &Write { changes });
+    }
+    for at in (0..=world.last().0).map(Snapshot) {
+        let (view, text) = (shard.view(at), TextQuery::new(&world.adversary.text()));
+        let lost = (whole.live(at).count() - left.live(at).count()) as u64;
+        let refusal = view.segments().err().map(|error| error.code);
+        assert_eq!(refusal, (lost > 0).then_some(ErrorCode::SnapshotPurged), "at {at}");
+        let ((remains, missing), search) = (view.remains(), Search::top(1, Ranking::Text(text.clone())));
+        assert_eq!((remains.statistics(&text).unwrap(), missing), (left.statistics(&search, at), lost));
+        assert!(purged.iter().all(|id| view.document(id).is_err() == whole.document(id, at).is_some()));
+    }
+    let exported = shard.view(world.last()).history(Snapshot(0), usize::MAX).unwrap().writes;
+    assert!(exported.iter().map(|it| it.1.digest()).eq(world.writes.iter().map(|it| it.1.digest())));
+    let documents = exported.iter().flat_map(|it| &it.1.changes).filter_map(Change::document);
+    assert!(documents.into_iter().all(|document| !purged.contains(&document.id)));
+}
+
+#[test]
+fn a_purge_is_seen_at_once_and_erased_without_a_change() {
+    for seed in 0..12 {
+        let (mut world, disk) = (World::new(seed), MemoryDisk::default());
+        let shard = world.open(&disk).unwrap();
+        world.grow(&shard, 8);
+        world.invent(2);
+        world.replay(&shard);
+        let purged: BTreeSet<DocId> = (0..3).map(|_| world.adversary.id()).collect();
+        let changes: Vec<Change> = purged.iter().cloned().map(Change::Purge).collect();
+        let purge = Snapshot(world.last().0 + 1);
+        shard.apply(purge, prepare(world.adversary.schema(), &changes)).unwrap();
+        let digest = shard.view(purge).digest();
+        check(&mut world, &shard, &purged);
+
+        shard.checkpoint().unwrap();
+        assert!(shard.erased_through() < purge);
+        while shard.erased_through() < purge {
+            shard.erase_once().unwrap();
+            check(&mut world, &shard, &purged);
+        }
+        while shard.merge_once().unwrap() {}
+        let reopened = world.open(&disk.after_power_loss(seed)).unwrap();
+        check(&mut world, &reopened, &purged);
+        assert_eq!(reopened.view(purge).digest(), digest);
+    }
+}
