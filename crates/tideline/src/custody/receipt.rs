@@ -5,14 +5,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tideline_api::{Receipt, SearchResponse, SignerList};
-use tideline_archive::{Archive, Verdict};
+use tideline_archive::Archive;
 use tideline_model::Hit;
 
+use crate::table::print_json;
 use crate::via::Via;
 
 #[derive(clap::Args)]
 pub struct Rerun {
-    /// A JSON file with a receipt, or with the whole reply that held it
+    /// A file with one or more receipts in JSON, or with the whole replies that held them
     receipt: PathBuf,
     #[command(flatten)]
     via: Via,
@@ -20,7 +21,7 @@ pub struct Rerun {
 
 #[derive(clap::Args)]
 pub struct Verify {
-    /// A JSON file with a receipt, or with the whole reply that held it
+    /// A file with one or more receipts in JSON, or with the whole replies that held them
     receipt: PathBuf,
     /// A folder, or s3://bucket/prefix
     #[arg(long)]
@@ -43,21 +44,20 @@ pub struct Signers {
 }
 
 pub async fn rerun(Rerun { receipt, via }: Rerun) -> Result<()> {
-    print_json(&via.client()?.rerun(&read_receipt(&receipt)?).await?)
+    let client = via.client()?;
+    for receipt in read_receipts(&receipt)? {
+        print_json(&client.rerun(&receipt).await?)?;
+    }
+    Ok(())
 }
 
-pub async fn verify(arguments: Verify) -> Result<()> {
-    let verdict = verdict(arguments).await.context("NOT VERIFIED")?;
-    Ok(write!(stdout().lock(), "{verdict}")?)
-}
-
-async fn verdict(Verify { receipt, archive, signers, ids_in_memory }: Verify) -> Result<Verdict> {
-    let read_keys = |path: PathBuf| -> Result<Vec<String>> {
-        let list: SignerList = serde_json::from_value(read_json(&path)?)?;
-        Ok(list.signers.into_iter().map(|signer| signer.key).collect())
-    };
-    let (receipt, trusted) = (read_receipt(&receipt)?, signers.map(read_keys).transpose()?);
-    tideline_archive::verify(&receipt, &Archive::open(&archive)?, trusted.as_deref(), ids_in_memory).await
+pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify) -> Result<()> {
+    let (archive, trusted) = (Archive::open(&archive)?, signers.as_deref().map(read_keys).transpose()?);
+    for receipt in read_receipts(&receipt).context("NOT VERIFIED")? {
+        let verdict = tideline_archive::verify(&receipt, &archive, trusted.as_deref(), ids_in_memory).await;
+        writeln!(stdout().lock(), "{}", verdict.context("NOT VERIFIED")?)?;
+    }
+    Ok(())
 }
 
 pub async fn signers(Signers { rotate, via }: Signers) -> Result<()> {
@@ -65,30 +65,33 @@ pub async fn signers(Signers { rotate, via }: Signers) -> Result<()> {
     if rotate {
         client.rotate_signers().await?;
     }
-    print_json(&client.signers().await?)
+    Ok(print_json(&client.signers().await?)?)
+}
+
+fn read_keys(path: &Path) -> Result<Vec<String>> {
+    let list: SignerList = serde_json::from_slice(&read(path)?).context("the list of signers")?;
+    Ok(list.signers.into_iter().map(|signer| signer.key).collect())
+}
+
+fn read_receipts(path: &Path) -> Result<Vec<Receipt>> {
+    let json = read(path)?;
+    let receipts = serde_json::Deserializer::from_slice(&json).into_iter().map(|value| receipt_in(value?));
+    let receipts = receipts.collect::<Result<Vec<_>>>().with_context(|| path.display().to_string())?;
+    ensure!(!receipts.is_empty(), "{} holds no receipt", path.display());
+    Ok(receipts)
 }
 
 /// A reply's hits are not signed themselves, so they must be those that its receipt is for.
-fn read_receipt(path: &Path) -> Result<Receipt> {
-    let (json, unfit) = (read_json(path)?, || format!("{} holds no receipt", path.display()));
+fn receipt_in(json: Value) -> Result<Receipt> {
     if !json["hits"].is_array() {
-        return serde_json::from_value(json.get("receipt").unwrap_or(&json).clone()).with_context(unfit);
+        return Ok(serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?);
     }
-    let reply: SearchResponse = serde_json::from_value(json).with_context(unfit)?;
+    let reply: SearchResponse = serde_json::from_value(json)?;
     let keys: Vec<_> = reply.hits.into_iter().map(|hit| Hit::from(hit).key).collect();
-    ensure!(
-        reply.receipt.is_for(keys.iter(), reply.count),
-        "the hits in {} are not its receipt's",
-        path.display()
-    );
+    ensure!(reply.receipt.is_for(keys.iter(), reply.count), "the hits are not those of their receipt");
     Ok(reply.receipt)
 }
 
-fn read_json(path: &Path) -> Result<Value> {
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-    read().with_context(|| format!("can't read {}", path.display()))
-}
-
-fn print_json(body: &impl serde::Serialize) -> Result<()> {
-    Ok(writeln!(stdout().lock(), "{}", serde_json::to_string_pretty(body)?)?)
+fn read(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("can't read {}", path.display()))
 }

@@ -1,6 +1,7 @@
 //! What `docs/reruns.md` promises.
 
 mod backups;
+mod fixtures;
 mod purges;
 mod reruns;
 mod tampering;
