@@ -30,3 +30,9 @@ Every bug that a test, the simulation or a model found, and how.
   coordinator now leaves the table of running searches first, and only then looks whether it was cancelled.
 - **Under steady writes a rejoin could copy for ever** (`tideline chaos`, seed 20). Not yet fixed: see
   [the fault runs](fault-runs.md).
+- **Voters that could not find each other** (simulation, seeds 112047, 133333, 199546, of 100,000). A vote had
+  moved to a node that is no seed, one voter missed that and another lost its disk. Both then asked only
+  the seeds, for ever. While there is no leader, each voter now tells the members of its log about each other.
+- **A founder counted before it had saved anything** (simulation, seeds 131604, 153884, 178140). Its sync
+  failed after the others had heard that it held the first entry. They went on, and one more lost disk made
+  two empty logs, which only an operator can get past. It now answers once the entry is on its disk.

@@ -128,6 +128,10 @@ impl Log {
                 Request::Lead { errand, position } => {
                     Some(encode(&(self.serve(errand, position).await, self.context.hearsay.leader())))
                 }
+                Request::Meet(membership) => {
+                    self.context.meet(&membership);
+                    Some(encode(&()))
+                }
                 Request::Recover(ask) => Some(encode(&self.voter.get()?.answer(ask).await?)),
                 Request::Raft(request) => self.voter.get()?.handle(request).await,
             }
@@ -173,6 +177,7 @@ impl Log {
             }
             sleep(store::DISK_RETRY).await;
         };
+        tokio::spawn(voter.clone().keep_introducing());
         self.voter.get_or_init(|| voter).clone().run().await
     }
 }

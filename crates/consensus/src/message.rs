@@ -24,6 +24,8 @@ pub enum Request {
     Pull(Snapshot),
     /// [`Served`], and the latest leader that the node knows of.
     Lead { errand: Errand, position: Snapshot },
+    /// `()`. The members by the sender's log, with their addresses.
+    Meet(Membership),
     /// [`Surveyed`].
     Recover(Ask),
     /// No reply from a node that is not running Raft, or is unable to take part.

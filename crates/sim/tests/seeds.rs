@@ -25,3 +25,13 @@ fn a_paused_voter_keeps_its_vote() {
 fn a_learner_with_the_longest_log_blocks_no_election() {
     pass(&[2234, 4518, 4924]);
 }
+
+#[test]
+fn a_voter_that_is_no_seed_is_found() {
+    pass(&[112_047, 133_333, 199_546]);
+}
+
+#[test]
+fn a_founder_whose_disk_fails_is_not_left_empty() {
+    pass(&[131_604, 153_884, 178_140]);
+}

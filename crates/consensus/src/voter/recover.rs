@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use openraft::raft::VoteRequest;
 use openraft::{BasicNode, EntryPayload};
@@ -11,11 +12,12 @@ use tideline_model::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
+use crate::advice::CUT_OFF_AFTER;
 use crate::context::Context;
 use crate::message::{RaftRequest, Request, Surveyed};
 use crate::recovery::{Ask, Era, Memory, Recovery, Report, Reports, Step, Tip};
 use crate::store::Record;
-use crate::types::{Entry, LogId, NOBODY, Vote};
+use crate::types::{Entry, LogId, NOBODY, Vote, members};
 
 /// A survey writes nothing; the other rounds wait for a few syncs of a slow disk.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,6 +48,20 @@ impl Voter {
         let mut state = self.state.lock();
         (state.recovering, state.is_forced) = (None, false);
         best
+    }
+
+    /// A voter that has lost its log knows only the seeds, and the votes may have moved away from
+    /// them. So while there is no leader, whoever has a log tells its members of each other.
+    pub async fn keep_introducing(self: Arc<Self>) {
+        loop {
+            sleep(CUT_OFF_AFTER).await;
+            if self.context.hearsay.recent_advice(CUT_OFF_AFTER).is_none() {
+                let membership = self.store.read(|image| image.membership());
+                let tell =
+                    |node| self.context.ask::<()>(node, Request::Meet(membership.clone()), SURVEY_TIMEOUT);
+                join_all(members(&membership).into_iter().map(tell)).await;
+            }
+        }
     }
 
     async fn round(&self, ask: Ask) -> (Option<Step>, Reports) {
@@ -125,7 +141,9 @@ impl Voter {
 
     pub async fn answer(&self, ask: Ask) -> Option<Surveyed> {
         match ask {
-            Ask::Survey => return Some(self.report()),
+            Ask::Survey if self.state.lock().mark.is_some() => return Some(self.report()),
+            // Founders go on once all have the first entry, so it must be on this disk when they hear of it.
+            Ask::Survey => {}
             _ if self.store.failure().is_some() => return None,
             Ask::Reserve(era) if self.store.read(|image| image.reserved < era) => {
                 self.store.write([Record::Reserve(era)])

@@ -21,6 +21,8 @@ struct Wires {
     /// Each running node, and which start of it that is.
     running: BTreeMap<NodeId, (u64, Arc<Log>)>,
     cut_off: BTreeSet<NodeId>,
+    /// It answers calls, but its own are lost.
+    muted: Option<NodeId>,
 }
 
 struct Plug {
@@ -34,7 +36,8 @@ impl Plug {
         let wires = self.wires.lock();
         let is_running = wires.running.get(&self.me).is_some_and(|(start, _)| *start == self.start);
         let is_connected = wires.cut_off.contains(&self.me) == wires.cut_off.contains(&to);
-        wires.running.get(&to).filter(|_| is_running && is_connected).cloned()
+        let is_heard = wires.muted != Some(self.me);
+        wires.running.get(&to).filter(|_| is_running && is_connected && is_heard).cloned()
     }
 }
 
@@ -117,6 +120,10 @@ impl Cluster {
     /// From the rest, but not from each other.
     pub fn cut_off(&self, nodes: &[u32]) {
         self.wires.lock().cut_off = nodes.iter().copied().map(NodeId).collect();
+    }
+
+    pub fn mute(&self, node: Option<u32>) {
+        self.wires.lock().muted = node.map(NodeId);
     }
 
     pub fn log(&self, node: u32) -> Arc<Log> {

@@ -194,3 +194,33 @@ async fn former_voters_do_not_revive_their_old_group() {
     cluster.cut_off(&[]);
     cluster.expect_collections(1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_is_no_seed_is_found_by_those_that_forgot_it() {
+    let mut cluster = Cluster::ready(3, 4, 0).await;
+    cluster.create(1, "kept").await.unwrap();
+    // Node 3 misses the change of voters, so node 4 is left as the only one who knows of it.
+    cluster.log(1).commit(Command::DrainNode { node: NodeId(2), draining: true }).await.unwrap().unwrap();
+    cluster.crash(3);
+    cluster.wait_for("a new voter", |log| !log.status().voters.contains(&NodeId(2))).await;
+    cluster.restart_on(2, MemoryDisk::default());
+    cluster.wait_ready().await;
+    [1, 2, 4].into_iter().for_each(|node| cluster.crash(node));
+    cluster.disks.insert(1, MemoryDisk::default());
+    (1..=4).for_each(|node| cluster.start(node));
+    cluster.expect_collections(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn founding_waits_until_every_seed_has_saved_the_first_entry() {
+    let mut cluster = Cluster::new(3, 0);
+    (1..=3).for_each(|node| cluster.start(node));
+    cluster.disks[&3].set_fault(Fault::FailingSync);
+    sleep(A_WHILE).await;
+    cluster.mute(Some(3));
+    cluster.restart_on(3, MemoryDisk::default());
+    sleep(A_WHILE).await;
+    cluster.restart_on(2, MemoryDisk::default());
+    cluster.mute(None);
+    cluster.expect_collections(0).await;
+}
