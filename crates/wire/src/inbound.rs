@@ -45,6 +45,7 @@ pub(crate) fn listen(
 struct Inbound(Arc<dyn Handler>);
 
 fn sender<T>(request: &Request<T>) -> Result<NodeId, Status> {
+    crate::release::check(request)?;
     let proven = || {
         let claimed = NodeId(request.metadata().get(SENDER_HEADER)?.to_str().ok()?.parse().ok()?);
         tls::belongs_to(request.peer_certs()?.first()?, claimed).then_some(claimed)

@@ -4,6 +4,7 @@
 mod inbound;
 mod local;
 mod outbound;
+mod release;
 pub mod tls;
 
 mod proto {

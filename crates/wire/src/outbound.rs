@@ -110,6 +110,7 @@ impl TlsNetwork {
 
     fn signed<T>(&self, message: T) -> Request<T> {
         let mut request = Request::new(message);
+        crate::release::stamp(&mut request);
         request.metadata_mut().insert(SENDER_HEADER, self.me.0.into());
         request
     }
