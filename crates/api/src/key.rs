@@ -14,6 +14,7 @@ pub struct KeySettings {
     #[schema(value_type = String, pattern = "^(read|write|admin)$")]
     pub role: Role,
     /// Left out for all collections, those of the future too.
+    #[schema(value_type = Option<Vec<String>>)]
     #[serde(default)]
     pub collections: Option<BTreeSet<String>>,
     /// The key sees and changes only documents that pass this. It may test attributes only.

@@ -64,7 +64,7 @@ object!(StatisticsBody);
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct RerunRequest {
     pub receipt: Receipt,
-    #[schema(minimum = 1, default = 30_000)]
+    #[schema(format = Int64, minimum = 1, maximum = 4_294_967_295u32, default = 30_000)]
     pub timeout_ms: Option<u32>,
 }
 object!(RerunRequest);

@@ -39,7 +39,7 @@ pub struct SearchRequest {
     pub count: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub include: Vec<Included>,
-    #[schema(minimum = 1, default = 30_000)]
+    #[schema(format = Int64, minimum = 1, maximum = 4_294_967_295u32, default = 30_000)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u32>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]

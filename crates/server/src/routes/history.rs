@@ -60,8 +60,8 @@ pub struct Stretch {
 /// Read a collection's history
 ///
 /// The first few of the writes numbered above `after` and up to `through`, each whole.
-#[utoipa::path(get, path = "/v1/collections/{name}/history", params(("name" = String, Path), Stretch),
-    responses((status = 200, body = HistoryBody)))]
+#[utoipa::path(get, path = "/v1/collections/{name}/history", operation_id = "history",
+    params(("name" = String, Path), Stretch), responses((status = 200, body = HistoryBody)))]
 pub async fn read(State(app): Shared, Path(name): Path<String>, Query(stretch): Query<Stretch>) -> Reply {
     let HistoryPage { writes, through, purged } =
         app.node.replication.history(&name, Snapshot(stretch.after), Snapshot(stretch.through)).await?;
