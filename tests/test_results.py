@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+import tideline
 from support import Proxy, corpus
 
 SUM = {"sum": {"text": 1, "vector": 2}}
@@ -172,3 +173,13 @@ def test_collections_are_made_listed_and_dropped_only_on_purpose(cluster):
 @pytest.mark.parametrize("shell", ["bash", "zsh", "fish"])
 def test_completions_know_the_commands(cluster, shell):
     assert "vector-field" in cluster.run("completions", shell)
+
+
+def test_a_key_with_a_forced_filter_exports_its_part_and_can_rerun_it(cluster, cases):
+    wall = json.dumps({"eq": {"custodian": "c1"}})
+    key = cluster.run("key", "create", "outside-counsel", "--role=read", "--filter", wall).strip()
+    cluster.run("export", "cases", "-o", "out.jsonl", "--page-size=400", "--key", key)
+    assert [row["attributes"]["custodian"] for row in rows("out.jsonl")] == ["c1"] * 1000
+    cluster.run("rerun", "out.jsonl.receipts.jsonl", "--key", key)
+    with pytest.raises(tideline.Forbidden):
+        cluster.client(key=key).collection("cases").write([{"id": "a"}])

@@ -79,7 +79,9 @@ class Transport:
                     continue
                 # Nodes that were never there are more likely a wrong address than an outage.
                 if not self._has_connected or time.monotonic() >= deadline:
-                    raise
+                    # A live node's reason says more than a dead one's closed port.
+                    reasons = (it for it in reversed(failures) if not isinstance(it, NotSent))
+                    raise next(reasons, failure) from None
             time.sleep(random.uniform(pause_s / 2, pause_s))
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 

@@ -19,9 +19,11 @@ pub struct Via {
 }
 
 impl Via {
-    /// Of the first node, for a request that must not be repeated.
+    /// Of the first node that listens, or else the last: for a request that must not be repeated.
     pub fn client(&self) -> Result<Client> {
-        self.login.client(self.url.split(',').next().unwrap_or_default())
+        let mut nodes = self.url.split(',').map(|url| self.login.client(url)).collect::<Result<Vec<_>>>()?;
+        let last = nodes.pop().expect("a split has a part");
+        Ok(nodes.into_iter().find(Client::is_listening).unwrap_or(last))
     }
 
     pub fn failover(&self) -> Result<Failover> {

@@ -67,11 +67,12 @@ pub async fn force_recovery(ForceRecovery { accept_data_loss, via }: ForceRecove
         status.waiting_for.with_context(|| format!("{} is ready, and needs no force", status.node))?;
     ensure!(
         accept_data_loss,
-        "{} is waiting for {reason}. If the missing voters can come back, start them instead; if not, add --accept-data-loss",
+        "{} is waiting for {reason}. If the missing voters can come back, start them instead. If not, \
+         first stop every node that is not a voter (docs/runbook.md says why), then add --accept-data-loss",
         status.node
     );
     client.force_recovery().await?;
     println!("{} may go on without them. Do the same for each voter that is left", status.node);
-    println!("Then restart every other node that ran through the outage");
+    println!("Once the voters have a leader, start the other nodes");
     Ok(())
 }

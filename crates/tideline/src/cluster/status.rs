@@ -22,10 +22,10 @@ pub async fn run(Arguments { json, via }: Arguments) -> Result<()> {
     let replicas = nodes.insist(|node| async move { node.replicas().await }).await?;
     println!("As {} knows it, at log position {}", cluster.node, cluster.position);
     if let Some(reason) = &cluster.waiting_for {
-        println!("{} is not ready: {reason}", cluster.node);
+        println!("{} is not ready. It waits for: {reason}", cluster.node);
     }
     println!();
-    print_table(["NODE", "URL", "ZONE", "ROLE", "STATE", "REPLICAS"], node_rows(&cluster))?;
+    print_table(["NODE", "URL", "ZONE", "ROLE", "STATE", "REPLICAS"], node_rows(&cluster, &replicas))?;
     if !cluster.shards.is_empty() {
         println!();
         print_table(["COLLECTION", "SHARD", "LAST WRITE", "REPLICAS", "MOVING"], shard_rows(&cluster))?;
@@ -38,14 +38,15 @@ pub async fn run(Arguments { json, via }: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn node_rows(cluster: &ClusterBody) -> impl Iterator<Item = [String; 6]> {
+fn node_rows(cluster: &ClusterBody, replicas: &ReplicasBody) -> impl Iterator<Item = [String; 6]> {
     cluster.nodes.iter().map(|node| {
         let role = match (cluster.leader.as_ref() == Some(&node.name), node.voter) {
             (true, _) => "leader",
             (false, true) => "voter",
             (false, false) => "follower",
         };
-        let state = match (node.alive, node.draining) {
+        // Without a leader nobody keeps `alive` true to life, so the node must also have answered.
+        let state = match (node.alive && replicas.nodes.contains_key(&node.name), node.draining) {
             (false, _) => "silent",
             (true, true) => "draining",
             (true, false) => "up",
