@@ -36,3 +36,9 @@ Every bug that a test, the simulation or a model found, and how.
 - **A founder counted before it had saved anything** (simulation, seeds 131604, 153884, 178140). Its sync
   failed after the others had heard that it held the first entry. They went on, and one more lost disk made
   two empty logs, which only an operator can get past. It now answers once the entry is on its disk.
+- **A node of a newer build crashed an older one** (trying the runbook's upgrade). Peers now refuse another
+  release: see [the runbook](runbook.md).
+- **A follower that runs through a forced recovery keeps a history that the log has lost** (trying the runbook).
+  Not mended: the operator must stop it first. See [the runbook](runbook.md).
+- **`status` showed dead nodes as up without a leader, and some commands didn't fail over** (the same).
+- **`/openapi.json` was wrong about two fields, and gave two operations one id** (Schemathesis).

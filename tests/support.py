@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import ssl
@@ -48,13 +49,6 @@ def eventually(what, probe):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
     return value
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 class Cluster:
@@ -104,9 +98,10 @@ class Cluster:
         return errors
 
     def stop(self, index, how=signal.SIGKILL):
-        pid = self.nodes[index]["pid"]
-        os.kill(pid, how)
-        eventually("the node to end", lambda: not is_running(pid))
+        """Returns once its last thread has ended, and so has let go of its folder."""
+        with open(os.pidfd_open(self.nodes[index]["pid"])) as process:
+            signal.pidfd_send_signal(process.fileno(), how)
+            assert select.select([process], [], [], PATIENCE_S)[0], "the node did not end"
 
     def wipe(self, index):
         shutil.rmtree(self.nodes[index]["data"])

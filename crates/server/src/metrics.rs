@@ -7,6 +7,7 @@ use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, IntGauge, Opts, Reg
 use rustix::time::{ClockId, clock_gettime};
 use tideline_model::ErrorCode;
 use tideline_node::Node;
+use tideline_replication::Phase;
 
 const LATENCY_BUCKETS_SECONDS: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0];
@@ -121,9 +122,11 @@ impl Page {
     fn replicas(&mut self, node: &Node) {
         let status = node.replication.status();
         let rejoining = status.replicas.iter().filter(|replica| !replica.phase.takes_searches()).count();
+        let lost = status.replicas.iter().filter(|replica| matches!(replica.phase, Phase::Lost(_))).count();
         let lag = status.replicas.iter().map(|replica| replica.lag.writes).max().unwrap_or(0);
         self.put("tideline_replicas", status.replicas.len(), "Replicas on this node");
         self.put("tideline_replicas_rejoining", rejoining, "Replicas here that refuse searches");
+        self.put("tideline_replicas_lost", lost, "Replicas here that need data which no node has");
         self.put(
             "tideline_replication_lag_writes",
             lag,

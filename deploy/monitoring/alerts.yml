@@ -1,0 +1,58 @@
+# `runbook` is a heading of docs/runbook.md.
+groups:
+  - name: tideline
+    rules:
+      - alert: TidelineNodeDown
+        expr: up{job="tideline"} == 0
+        for: 2m
+        labels: {severity: warning, runbook: a-node-is-down}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: TidelineNodeNotReady
+        expr: tideline_ready == 0
+        for: 30m
+        labels: {severity: warning, runbook: a-node-is-down}
+        annotations: {summary: "{{ $labels.instance }} has been catching up for half an hour"}
+
+      - alert: TidelineNoLeader
+        expr: avg by (job) (tideline_log_has_leader) < 0.5
+        for: 1m
+        labels: {severity: page, runbook: a-lost-majority}
+        annotations: {summary: Most nodes know of no leader and refuse every request}
+
+      - alert: TidelineDataLost
+        expr: tideline_replicas_lost > 0
+        for: 1m
+        labels: {severity: page, runbook: every-copy-of-a-write-is-lost}
+        annotations: {summary: "{{ $labels.instance }} needs data that no node has"}
+
+      # A series of errors begins with its first error, which `increase` alone would miss.
+      - alert: TidelineDiskFull
+        expr: >
+          increase(tideline_errors_total{code="disk_full"}[10m]) > 0
+          or (tideline_errors_total{code="disk_full"} unless tideline_errors_total offset 10m)
+        labels: {severity: page, runbook: a-full-disk}
+        annotations: {summary: "Writes through {{ $labels.instance }} were refused by a disk"}
+
+      - alert: TidelineRefusals
+        expr: >
+          sum by (job) (rate(tideline_errors_total{route=~"/v1/.*",
+            code=~"overloaded|shard_.*|no_quorum|outcome_unknown|incomplete|corrupt_data"}[5m]))
+          / sum by (job) (rate(tideline_request_duration_seconds_count{route=~"/v1/.*"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: page, runbook: slow-or-refused-searches}
+        annotations: {summary: Over 1% of requests fail through no fault of their own}
+
+      - alert: TidelineSlowSearches
+        expr: >
+          histogram_quantile(0.99, sum by (job, le)
+            (rate(tideline_request_duration_seconds_bucket{route="/v1/collections/{name}/search"}[5m]))) > 1
+        for: 10m
+        labels: {severity: warning, runbook: slow-or-refused-searches}
+        annotations: {summary: One search in a hundred takes over a second}
+
+      - alert: TidelineReplicaLags
+        expr: tideline_replication_lag_writes > 100 and tideline_ready == 1
+        for: 10m
+        labels: {severity: warning, runbook: slow-or-refused-searches}
+        annotations: {summary: "A replica on {{ $labels.instance }} can't keep up with the writes"}

@@ -1,0 +1,196 @@
+"""The steps of `docs/runbook.md`, and the drain that an upgrade relies on."""
+
+import http.client
+import json
+import os
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import tideline
+from support import PATIENCE_S, SCHEMA, Cluster, corpus, eventually
+
+
+def load(cluster, name="cases", **settings):
+    """A collection of 100 documents, and an answer whose receipt must outlive the repair."""
+    collection = cluster.client().create_collection(name, **SCHEMA, **settings)
+    collection.upload(*corpus(100))
+    return collection, collection.search(text="price")
+
+
+def replace_disks(cluster, *indices):
+    for index in indices:
+        cluster.stop(index)
+    for index in indices:
+        cluster.wipe(index)
+        os.makedirs(cluster.nodes[index]["data"] + "/lost+found")
+    for index in indices:
+        cluster.start(index)
+
+
+def force_recovery(cluster):
+    eventually("the wait", lambda: "2 of them with an empty or damaged log" in cluster.run("status"))
+    assert "--accept-data-loss" in cluster.refuse("cluster", "force-recovery")
+    for url in cluster.urls:
+        _, said = cluster.spawn("cluster", "force-recovery", "--accept-data-loss", "--url", url).communicate()
+        assert said == "" or "needs no force" in said
+    cluster.wait_until_ready()
+
+
+def test_a_machine_that_is_gone_for_good(tmp_path, monkeypatch):
+    # A move ends with checkpoints, which otherwise wait for a timer.
+    monkeypatch.setenv("TIDELINE_SMALL_THRESHOLDS", "true")
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        cases, answer = load(cluster)
+        cluster.stop(0)
+        cases.write([{"id": "once there is a leader again"}])
+        cluster.run("cluster", "drain", "n1")
+        cluster.run("cluster", "remove", "n1")
+        assert cluster.client().rerun(answer.receipt).hits == answer.hits
+
+
+def test_a_lost_disk(own_cluster):
+    cases, answer = load(own_cluster)
+    own_cluster.stop(1)
+    eventually("the status to show it", lambda: "silent" in own_cluster.run("status"))
+    cases.write([{"id": "meanwhile"}])
+    own_cluster.wipe(1)
+    shutil.rmtree(own_cluster.folder / "n2/marks")
+    own_cluster.start(1)
+    own_cluster.wait_until_ready()
+    own_cluster.stop(0)
+    assert own_cluster.client().rerun(answer.receipt).hits == answer.hits
+    assert cases.ranking().count == 101
+
+
+def test_a_majority_that_comes_back_needs_no_operator(own_cluster):
+    cases, answer = load(own_cluster)
+    for index in (1, 2):
+        own_cluster.stop(index)
+    assert own_cluster.run("status").count("silent") == 2
+    with pytest.raises(tideline.NoQuorum):
+        own_cluster.client(retry_for_s=0).collection("cases").search()
+    for index in (1, 2):
+        own_cluster.start(index)
+    assert own_cluster.client().rerun(answer.receipt).hits == answer.hits
+
+
+def test_a_lost_majority_and_what_forcing_loses(own_cluster):
+    cases, kept = load(own_cluster)
+    own_cluster.run("key", "create", "leaver", "--role=read")
+    own_cluster.stop(0)
+    cases.write([{"id": "late"}], idempotency_key="late")
+    lost = cases.search(text="price")
+    own_cluster.run("key", "revoke", "leaver")
+    own_cluster.run("backup", "--archive=archive")
+    replace_disks(own_cluster, 1, 2)
+    own_cluster.start(0)
+    force_recovery(own_cluster)
+
+    assert own_cluster.client().rerun(kept.receipt).hits == kept.hits
+    assert cases.ranking().count == 100
+    assert "leaver" in own_cluster.run("key", "list")
+    cases.write([{"id": "late"}], idempotency_key="late")
+    assert cases.ranking().count == 101
+    with pytest.raises(tideline.Conflict, match="another history"):
+        own_cluster.client().rerun(lost.receipt)
+    own_cluster.refuse("backup", "--archive=archive")
+    Path("receipt.json").write_text(json.dumps(lost.receipt))
+    own_cluster.run("verify", "receipt.json", "--archive=archive")
+
+
+def test_every_copy_of_a_write_is_lost(own_cluster):
+    cases, kept = load(own_cluster, replicas=1)
+    others, _ = load(own_cluster, "others")
+    own_cluster.run("hold", "cases", "trial")
+    own_cluster.run("backup", "--archive=archive")
+    cases.write([{"id": "late"}])
+    lost = cases.search(text="price")
+    replace_disks(own_cluster, 1)
+    eventually("the status to show it", lambda: "lost: " in own_cluster.run("status"))
+    assert "tideline_replicas_lost 0" not in own_cluster.http.get(own_cluster.urls[1] + "/metrics").text
+    with pytest.raises(tideline.CorruptData):
+        cases.search()
+    assert others.ranking().count == 100
+
+    Path("receipt.json").write_text(json.dumps(kept.receipt))
+    own_cluster.run("verify", "receipt.json", "--archive=archive")
+    own_cluster.run("hold", "cases", "trial", "--release")
+    own_cluster.run("collection", "drop", "cases", "--yes")
+    own_cluster.run("restore", "cases", "--archive=archive")
+    own_cluster.wait_until_ready()
+    assert own_cluster.client().rerun(kept.receipt).hits == kept.hits
+    assert cases.ranking().count == 100
+    cases.write([{"id": "late"}])
+    with pytest.raises(tideline.SnapshotPurged):
+        own_cluster.client().rerun(lost.receipt)
+
+
+def test_a_restore_into_a_new_cluster(tmp_path):
+    with Cluster(tmp_path / "old") as old:
+        _, answer = load(old)
+        old.run("backup", "--archive=archive")
+    Path("receipt.json").write_text(json.dumps(answer.receipt))
+    with Cluster(tmp_path / "new", nodes=1) as new:
+        new.run("verify", "receipt.json", "--archive=archive")
+        new.run("restore", "--archive=archive", "--shards=7")
+        assert [hit["id"] for hit in json.loads(new.run("rerun", "receipt.json"))["hits"]] == [
+            it.id for it in answer
+        ]
+        assert new.client().collection("cases").write([{"id": "next"}]) > answer.snapshot
+
+
+def test_an_upgrade_one_node_at_a_time_fails_no_request(own_cluster):
+    cases, answer = load(own_cluster)
+    is_over = threading.Event()
+
+    def work(name):
+        written = 0
+        while not is_over.is_set():
+            cases.write([{"id": f"{name}-{written}", "custodian": name}])
+            written += 1
+            assert cases.search(filter={"eq": {"custodian": name}}, count=True).count == written
+            assert cases.search(text="price", snapshot=answer.snapshot).hits == answer.hits
+        return written
+
+    with ThreadPoolExecutor() as pool:
+        workers = [pool.submit(work, name) for name in "abc"]
+        try:
+            for index in range(3):
+                own_cluster.stop(index, signal.SIGTERM)
+                own_cluster.start(index)
+                own_cluster.wait_until_ready()
+        finally:
+            is_over.set()
+    assert cases.ranking().count == 100 + sum(worker.result() for worker in workers)
+
+
+def test_on_sigterm_a_node_closes_its_port_and_finishes_what_it_has_begun(own_cluster):
+    cases, _ = load(own_cluster)
+    own_cluster.stop(0)
+    node = own_cluster.start(0)
+    own_cluster.wait_until_ready()
+    address, begun = own_cluster.urls[0].split("//")[1], []
+    for verb, body in [("write", b'{"upsert": [{"id": "last"}]}'), ("search", b'{"count": true}')]:
+        connection = http.client.HTTPSConnection(address, context=own_cluster.trust, timeout=PATIENCE_S)
+        headers = {"Authorization": f"Bearer {own_cluster.key}", "Content-Length": str(len(body))}
+        connection.request("POST", f"/v1/collections/cases/{verb}", body[:5], headers)
+        begun.append((connection, body[5:]))
+    metrics = own_cluster.urls[0] + "/metrics"
+    eventually("both to arrive", lambda: "requests_in_flight 3" in own_cluster.http.get(metrics).text)
+
+    node.terminate()
+    eventually("the port to close", lambda: not own_cluster.answers(0, "/livez"))
+    assert node.poll() is None
+    for connection, rest in begun:
+        connection.send(rest)
+        response = connection.getresponse()
+        answer = json.load(response)
+        assert response.status == 200, answer
+    assert answer["count"] == 101
+    assert node.wait(PATIENCE_S) == 0
+    assert cases.ranking().count == 101
