@@ -42,3 +42,6 @@ Every bug that a test, the simulation or a model found, and how.
   Not mended: the operator must stop it first. See [the runbook](runbook.md).
 - **`status` showed dead nodes as up without a leader, and some commands didn't fail over** (the same).
 - **`/openapi.json` was wrong about two fields, and gave two operations one id** (Schemathesis).
+- **A node that ran through a forced recovery served the history that the log had lost** (walking through the
+  runbook). A forced recovery now starts a new *lineage*, which travels with the log and with every search. A node
+  that meets a newer one stops, and rejoins when it is started again; until then no search uses its replicas.

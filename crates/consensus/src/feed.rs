@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_ledger::{Command, Ledger};
-use tideline_model::Snapshot;
+use tideline_model::{Lineage, Snapshot};
 use tideline_wire::Network;
 use tokio::sync::watch;
 
@@ -17,10 +17,22 @@ use tokio::sync::watch;
 pub type Effect = (Snapshot, Arc<Command>);
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Update {
+pub struct Update {
+    lineage: Lineage,
+    news: News,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum News {
     /// All that came after the position that was asked for.
     Effects(Vec<Effect>),
     Whole(Arc<Ledger>),
+}
+
+impl Update {
+    pub fn is_empty(&self) -> bool {
+        matches!(&self.news, News::Effects(effects) if effects.is_empty())
+    }
 }
 
 pub struct Feed {
@@ -33,8 +45,20 @@ pub struct Feed {
 
 #[derive(Default)]
 struct Recent {
+    /// That of the first ledger that this process took.
+    lineage: Option<Lineage>,
     after: Snapshot,
     effects: VecDeque<Effect>,
+}
+
+impl Recent {
+    /// Whether news of this lineage can go on from what the node has.
+    fn admits(&self, lineage: Lineage) -> bool {
+        let Some(own) = self.lineage else { return true };
+        // Its replicas may have applied writes that the log has lost. Only a rejoin finds those.
+        assert!(lineage <= own, "the log was recovered by force while this node ran: start it again");
+        lineage == own
+    }
 }
 
 impl Feed {
@@ -50,47 +74,53 @@ impl Feed {
         self.ledger.borrow().position()
     }
 
+    pub fn lineage(&self) -> Lineage {
+        self.recent.lock().lineage.unwrap_or_default()
+    }
+
     pub fn changes(&self) -> watch::Receiver<Arc<Ledger>> {
         self.ledger.subscribe()
     }
 
     pub fn update_from(&self, position: Snapshot) -> Update {
         let recent = self.recent.lock();
+        let lineage = recent.lineage.unwrap_or_default();
         if position < recent.after {
-            return Update::Whole(self.ledger());
+            return Update { lineage, news: News::Whole(self.ledger()) };
         }
         let known = recent.effects.partition_point(|(at, _)| *at <= position);
-        Update::Effects(recent.effects.range(known..).cloned().collect())
+        Update { lineage, news: News::Effects(recent.effects.range(known..).cloned().collect()) }
     }
 
     /// `update` must have been asked for from a position that this feed has had.
-    pub fn accept(&self, update: Update) {
-        match update {
-            Update::Whole(ledger) => self.publish(&ledger, ledger.position(), Vec::new()),
-            Update::Effects(mut effects) => {
+    pub fn accept(&self, Update { lineage, news }: Update) {
+        match news {
+            News::Whole(ledger) => self.publish(lineage, &ledger, ledger.position(), Vec::new()),
+            News::Effects(mut effects) => {
                 let before = self.ledger();
                 effects.retain(|(at, _)| *at > before.position());
-                if effects.is_empty() {
+                if !self.recent.lock().admits(lineage) || effects.is_empty() {
                     return;
                 }
                 let mut ledger = Ledger::clone(&before);
                 for (at, command) in &effects {
                     assert_eq!(ledger.apply(*at, command), Ok(*at), "this ledger has forked from the log");
                 }
-                self.publish(&ledger, before.position(), effects);
+                self.publish(lineage, &ledger, before.position(), effects);
             }
         }
     }
 
     /// Takes `ledger` if it is newer. `effects` lead to it from the position `after`.
-    pub fn publish(&self, ledger: &Ledger, after: Snapshot, effects: Vec<Effect>) {
+    pub fn publish(&self, lineage: Lineage, ledger: &Ledger, after: Snapshot, effects: Vec<Effect>) {
         let mut recent = self.recent.lock();
         let before = self.ledger();
-        if ledger.position() <= before.position() {
+        if !recent.admits(lineage) || ledger.position() <= before.position() {
             return;
         }
+        recent.lineage = Some(lineage);
         if after > before.position() {
-            *recent = Recent { after, effects: VecDeque::new() };
+            (recent.after, recent.effects) = (after, VecDeque::new());
         }
         recent.effects.extend(effects.into_iter().filter(|(at, _)| *at > before.position()));
         while recent.effects.len() > self.capacity {

@@ -10,7 +10,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::advice::{Advice, BEAT, CUT_OFF_AFTER};
 use crate::context::Context;
-use crate::feed::Update;
 use crate::message::{Follow, Followed, Request};
 
 /// A poll with no news is answered after this long.
@@ -124,7 +123,7 @@ impl Follower {
         let Ok(Followed { update, advice }) = self.context.ask(source, request, POLL_TIMEOUT).await else {
             return false;
         };
-        let had_commands = !matches!(&update, Update::Effects(effects) if effects.is_empty());
+        let had_commands = !update.is_empty();
         feed.accept(update);
         if let Some(advice) = advice {
             self.context.meet(&advice.membership);

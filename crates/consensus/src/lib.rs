@@ -26,7 +26,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tideline_host::Host;
 use tideline_ledger::{Command, Ledger};
-use tideline_model::{NodeId, Snapshot};
+use tideline_model::{Lineage, NodeId, Snapshot};
 use tideline_wire::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -77,6 +77,11 @@ impl Log {
         self.context.feed.ledger()
     }
 
+    /// That of every ledger that this process has had.
+    pub fn lineage(&self) -> Lineage {
+        self.context.feed.lineage()
+    }
+
     pub fn changes(&self) -> watch::Receiver<Arc<Ledger>> {
         self.context.feed.changes()
     }
@@ -112,7 +117,7 @@ impl Log {
     }
 
     /// The operator's word that this voter's recovery may go on from the best log of a bare
-    /// majority. Acknowledged writes may be lost, so restart the nodes that ran through the outage.
+    /// majority. Acknowledged writes may be lost, so nodes that ran through the outage stop.
     pub fn force_recovery(&self) {
         if let Some(voter) = self.voter.get() {
             voter.force();

@@ -81,7 +81,7 @@ impl RaftStateMachine<Types> for Machine {
             }
             replies.extend(responder.map(|responder| (responder, outcome)));
         }
-        self.feed.publish(ledger, after, effective);
+        self.feed.publish(self.store.lineage(), ledger, after, effective);
         replies.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
         Ok(())
     }
@@ -99,7 +99,7 @@ impl RaftStateMachine<Types> for Machine {
         let state = self.host.blocking(move || decode(frame::open(0, &file)?.0)).await;
         self.state = state.ok_or_else(|| io::Error::other("the log's snapshot can't be decoded"))?;
         self.store.save_snapshot(&snapshot).await;
-        self.feed.publish(&self.state.ledger, self.state.ledger.position(), Vec::new());
+        self.feed.publish(self.store.lineage(), &self.state.ledger, self.state.ledger.position(), Vec::new());
         Ok(())
     }
 

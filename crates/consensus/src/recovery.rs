@@ -12,10 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tideline_model::NodeId;
+use tideline_model::{Lineage, NodeId};
 
 /// How many voters may be on an old disk at once.
 const OLD_DISKS: usize = 1;
+/// Far more than a cluster's voters will ever restart. A forced recovery skips the rest of them.
+const ERAS_IN_LINEAGE: u32 = 1 << 24;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Era(pub u32);
@@ -23,6 +25,10 @@ pub struct Era(pub u32);
 impl Era {
     pub fn of(term: u64) -> Self {
         Era((term >> 32) as u32)
+    }
+
+    pub fn lineage(self) -> Lineage {
+        Lineage(self.0 / ERAS_IN_LINEAGE)
     }
 
     pub fn first_term(self) -> u64 {
@@ -128,7 +134,10 @@ impl Recovery {
         Some(match ask {
             Ask::Survey => {
                 let Era(highest) = reports.values().map(|report| report.reserved.max(report.fenced)).max()?;
-                Step::Ask(Ask::Reserve(Era(highest + 1)))
+                let next_lineage = (Era::of(best.tip?.term).lineage().0 + 1) * ERAS_IN_LINEAGE;
+                let is_by_force =
+                    self.forced && Self { forced: false, ..self.clone() }.next(ask, reports).is_none();
+                Step::Ask(Ask::Reserve(Era((highest + 1).max(if is_by_force { next_lineage } else { 0 }))))
             }
             Ask::Reserve(era) => Step::Ask(Ask::Fence(era)),
             Ask::Fence(_) => {

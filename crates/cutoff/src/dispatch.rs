@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_model::{
-    CollectionId, Error, ErrorCode, NodeId, Profile, RankKey, Result, Rise, ShardId, Snapshot,
+    CollectionId, Error, ErrorCode, Lineage, NodeId, Profile, RankKey, Result, Rise, ShardId, Snapshot,
 };
 
 use crate::replicas::{Replicas, exhausted};
@@ -48,6 +48,7 @@ pub trait Round {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub round: RoundId,
+    pub lineage: Lineage,
     pub collection: CollectionId,
     pub snapshot: Snapshot,
     /// An encoded [`Task`](crate::Task).
@@ -99,14 +100,14 @@ pub struct Dispatch {
 
 impl Dispatch {
     pub(crate) fn new(plan: Plan, pruning: Pruning) -> Self {
-        let Plan { round, collection, snapshot, task, targets } = plan;
+        let Plan { round, lineage, collection, snapshot, task, targets } = plan;
         let assign = |Target { part, replicas }| {
             (part.shard, Assignment { part, replicas: Replicas::new(replicas), asked: None })
         };
         let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
         Self {
             round,
-            ask: Ask { collection, snapshot, task, pruning, parts: Vec::new() },
+            ask: Ask { lineage, collection, snapshot, task, pruning, parts: Vec::new() },
             unasked: shards.keys().copied().collect(),
             shards,
             attempts: BTreeMap::new(),

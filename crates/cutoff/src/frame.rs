@@ -4,8 +4,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Include, RankKey, Score, ShardId, ShardQuery, Snapshot, Statistics,
-    TextQuery,
+    CollectionId, Digest, DocId, Error, Include, Lineage, RankKey, Score, ShardId, ShardQuery, Snapshot,
+    Statistics, TextQuery,
 };
 
 use crate::Policy;
@@ -44,6 +44,7 @@ pub enum Order {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ask {
+    pub lineage: Lineage,
     pub collection: CollectionId,
     pub snapshot: Snapshot,
     /// A [`Task`], encoded once for all nodes.

@@ -25,6 +25,11 @@ number! {
     CollectionId(u64)
 }
 number! {
+    /// Rises each time that an operator forces the log to go on, perhaps without its newest records.
+    /// One position may then name two things, so nodes of different lineages must not work together.
+    Lineage(u32)
+}
+number! {
     /// A shard's place in its collection, from 0.
     ShardId(u32)
 }

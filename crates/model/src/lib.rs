@@ -25,7 +25,7 @@ pub use error::{Error, ErrorCode, Result};
 pub use filter::{Filter, Match, Pattern};
 pub use grant::{Grant, Role, Wall};
 pub use highlight::highlights;
-pub use ids::{CollectionId, DocId, NodeId, ShardId, Snapshot};
+pub use ids::{CollectionId, DocId, Lineage, NodeId, ShardId, Snapshot};
 pub use query::{
     Answer, Hit, Include, Profile, Query, QueryTerm, Ranking, Rise, Rrf, Search, Side, TextQuery, Weights,
 };

@@ -184,7 +184,8 @@ impl<'a> Coordinator<'a> {
 
     fn plan(&self, task: &Task, targets: Vec<Target>) -> Plan {
         let (collection, snapshot) = (self.collection.id, self.snapshot);
-        Plan { round: self.searcher.rounds.new_id(), collection, snapshot, task: encode(task), targets }
+        let (round, lineage) = (self.searcher.rounds.new_id(), self.searcher.log.lineage());
+        Plan { round, lineage, collection, snapshot, task: encode(task), targets }
     }
 }
 

@@ -121,7 +121,7 @@ impl Searcher {
             requests: Requests::new(settings.max_searches),
             admission: Admission::new(settings.latency_goal),
             rounds: Rounds::new(host.random(), network.clone(), log.clone()),
-            worker: Worker::start(host.clone(), network.clone(), replication, engine, &settings),
+            worker: Worker::start(host.clone(), network.clone(), log.clone(), replication, engine, &settings),
             host,
             network,
             log,

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tideline_consensus::Log;
 use tideline_cutoff::{Ask, AttemptId, Basis, Desk, Frame, Job, NodeScan, Order, Part, Reply, TICK, Task};
 use tideline_host::Host;
 use tideline_index::View;
@@ -29,6 +30,7 @@ const QUICK_TERMS: usize = 32;
 pub(crate) struct Worker {
     host: Host,
     network: Arc<dyn Network>,
+    log: Arc<Log>,
     replication: Arc<Replication>,
     engine: Engine,
     settings: Settings,
@@ -62,6 +64,7 @@ impl Worker {
     pub fn start(
         host: Host,
         network: Arc<dyn Network>,
+        log: Arc<Log>,
         replication: Arc<Replication>,
         engine: Engine,
         settings: &Settings,
@@ -69,6 +72,7 @@ impl Worker {
         let worker = Arc::new(Self {
             host,
             network,
+            log,
             replication,
             engine,
             settings: settings.clone(),
@@ -211,10 +215,14 @@ impl Shift {
     }
 
     async fn view(&self, part: &Part) -> Result<View> {
-        self.worker
-            .replication
-            .view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator)
-            .await
+        let Worker { log, replication, .. } = &*self.worker;
+        let view =
+            replication.view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator).await?;
+        if log.lineage() != self.ask.lineage {
+            let why = "one of the two nodes has run since before the log was recovered by force";
+            return Err(Error::new(ErrorCode::ShardUnavailable, why));
+        }
+        Ok(view)
     }
 
     fn key(&self, part: &Part) -> ShardKey {

@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_host::{Disk, File, Host};
-use tideline_model::Error;
+use tideline_model::{Error, Lineage};
 use tideline_wire::encode;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
 pub use image::{Image, Record, open_snapshot};
 
+use crate::recovery::Era;
 use crate::types::RaftSnapshot;
 
 const JOURNAL: &str = "log/journal";
@@ -100,6 +101,10 @@ impl Store {
     /// Why the journal can't be written just now.
     pub fn failure(&self) -> Option<Error> {
         self.0.state.lock().failure.clone()
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.read(|image| Era::of(image.vote.map_or(0, |vote| vote.leader_id.term)).lineage())
     }
 
     pub fn is_voting(&self) -> bool {

@@ -224,3 +224,31 @@ async fn founding_waits_until_every_seed_has_saved_the_first_entry() {
     cluster.mute(None);
     cluster.expect_collections(0).await;
 }
+
+/// Node 4 follows a commit that both of its voters then lose, and the third is forced on without it.
+async fn forced_past_node_4() -> Cluster {
+    let mut cluster = Cluster::ready(3, 4, 0).await;
+    cluster.crash(3);
+    sleep(Duration::from_secs(3)).await;
+    cluster.create(4, "lost").await.unwrap();
+    cluster.cut_off(&[4]);
+    [1, 2].into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+    cluster.start(3);
+    sleep(A_WHILE).await;
+    (1..=3).for_each(|node| cluster.log(node).force_recovery());
+    sleep(A_WHILE).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_ran_through_a_forced_recovery_reads_nothing_until_it_starts_again() {
+    let mut cluster = forced_past_node_4().await;
+    assert_ne!(cluster.log(4).lineage(), cluster.log(1).lineage());
+    cluster.cut_off(&[]);
+    sleep(A_WHILE).await;
+    assert!(cluster.log(4).fresh().await.is_err());
+    cluster.crash(4);
+    cluster.start(4);
+    cluster.expect_collections(0).await;
+    assert_eq!(cluster.log(4).lineage(), cluster.log(1).lineage());
+}

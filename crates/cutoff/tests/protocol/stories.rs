@@ -159,7 +159,14 @@ fn a_node_forgets_a_coordinator_that_went_quiet() {
 #[test]
 fn a_full_desk_refuses() {
     let (collection, task, parts) = (Default::default(), Default::default(), vec![Part::default()]);
-    let ask = Ask { collection, snapshot: SNAPSHOT, task, pruning: Pruning::Proven(None), parts };
+    let ask = Ask {
+        lineage: Default::default(),
+        collection,
+        snapshot: SNAPSHOT,
+        task,
+        pruning: Pruning::Proven(None),
+        parts,
+    };
     let replies = Desk::<Scan>::new(0).obey(COORDINATOR, AttemptId::default(), Order::Ask(ask), |_| panic!());
     assert!(matches!(&replies[..], [Reply::Refused(_, error)] if error.code == ErrorCode::Overloaded));
 }

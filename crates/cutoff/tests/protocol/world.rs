@@ -126,7 +126,7 @@ impl World {
         };
         let targets = (0..corpus.shards.len() as u32).map(target).collect();
         let (collection, task) = (CollectionId(1), Default::default());
-        let plan = Plan { round, collection, snapshot: SNAPSHOT, task, targets };
+        let plan = Plan { round, lineage: Default::default(), collection, snapshot: SNAPSHOT, task, targets };
         let ranker = Ranker::new(
             plan,
             Goal { k: corpus.k, sums: sums.clone(), side: Side::Text, policy: Default::default() },
