@@ -45,3 +45,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **A node that ran through a forced recovery served the history that the log had lost** (walking through the
   runbook). A forced recovery now starts a new *lineage*, which travels with the log and with every search. A node
   that meets a newer one stops, and rejoins when it is started again; until then no search uses its replicas.
+- **Under steady writes a rejoin could copy for ever** (`tideline chaos`, seed 20). It changed peers after every
+  copy, and now does so only after a wrong one: see [the fault runs](fault-runs.md).

@@ -27,6 +27,10 @@ impl Follower {
     pub(super) async fn copy(&mut self, goal: &Goal, through: Snapshot) -> Result<Arc<Index>> {
         let node = self.node.clone();
         self.supplier = None;
+        // A copy that proved wrong is replaced from another peer. One that is merely behind is topped up
+        // from the same, whose files it has: starting over each time, it might never catch up.
+        let is_damaged = self.replica.state.borrow().is_damaged;
+        self.rotation += usize::from(std::mem::take(&mut self.holds_copy) && is_damaged);
         let _turn = node.turns.copies.acquire().await.expect("turns are never closed");
         let (peer, listing) = self.find_checkpoint(goal, through).await?;
         tracing::info!(shard = %self.replica.key, %peer, write = %listing.durable, "copying");
@@ -39,8 +43,7 @@ impl Follower {
             return Err(held_up(error));
         }
         self.replica.state.send_modify(|state| (state.phase, state.is_damaged) = (Phase::Rejoining, false));
-        // Should this copy prove to be wrong, the next comes from another peer.
-        self.rotation += 1;
+        self.holds_copy = true;
         self.open(goal).await?.ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))
     }
 

@@ -32,14 +32,22 @@ pub(super) struct Follower {
     /// Which peer is asked first. It starts out the same after a restart, and changes only when that
     /// peer is no good, because a copy can resume only from the files that it began with.
     pub rotation: usize,
+    /// Whether its files came from that peer.
+    pub holds_copy: bool,
     /// Attempts in a row that have failed.
     pub failures: u32,
 }
 
 pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
     let rotation = replica.key.shard.0 as usize;
-    let follower =
-        Follower { node: node.clone(), replica: replica.clone(), supplier: None, rotation, failures: 0 };
+    let follower = Follower {
+        node: node.clone(),
+        replica: replica.clone(),
+        supplier: None,
+        rotation,
+        holds_copy: false,
+        failures: 0,
+    };
     let upkeep = [
         tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
         tokio::spawn(node.clone().keep_merging(replica.clone())),
