@@ -76,10 +76,15 @@ and it started with them, empty and with no mark. It joined the cluster, and fou
 | with the fix | 8, 9 | 90 | 95 | 0 |
 | `dd89f18` | 10 to 15 | 100 | 352 | 0 |
 | `cf1ca5c` | 16 | 150 | 72 | 0 |
-| | 18, 19, 21 | 100 | 158 | 0 |
+| | 17 | 150 | 81 | 0 |
+| | 18, 19, 21 to 23 | 100 | 245 | 0 |
 | | 20 | 100 | | **a node was not ready after 120 s** |
+| with the fix for that | 20, 22 | 100 | 95 | 0 |
 
 Seed 20 showed that the slow copies on the nine machines were not only slow. A copy that outlasts what the peers
 keep for stragglers must be followed by another, and each came from the other peer, whose files all differ. So each
 began from nothing, and under steady writes they grew longer, from 1 s to over 20 s. The runs before had all ended
 with the load off, which hid it.
+
+Now a copy that is merely behind is topped up from the same peer. Seed 20 passed once with that, but a seed doesn't
+replay timing, and no test stages the case yet. Peers still don't hold back writes for a copy that is under way.
