@@ -43,7 +43,10 @@ impl Coordinator<'_> {
     pub async fn salvaged(&self, query: ShardQuery, salvage: &Salvage) -> Result<Winners> {
         let unscorable =
             || Error::new(ErrorCode::SnapshotPurged, "the statistics of the snapshot are lost to a purge");
-        let fits = |text: &TextQuery, sums: &Statistics| sums.holding.len() == text.terms.len();
+        let fits = |text: &TextQuery, sums: &Statistics| {
+            sums.holding.len() == text.terms.len()
+                && sums.holding.iter().all(|&holding| holding <= sums.documents)
+        };
         let known = |text| salvage.statistics.clone().filter(|sums| fits(text, sums)).ok_or_else(unscorable);
         let (statistics, k) = (query.ranking.text().map(known).transpose()?, query.limit);
         let mut limit = k.min(SHARE_FACTOR * k / self.collection.shard_count() + SPARE_HITS);

@@ -22,6 +22,7 @@ use tokio::task::AbortHandle;
 use crate::cluster::Cluster;
 
 const COLLECTION: &str = "memos";
+const NOTE: &str = "privileged-";
 const PATIENCE_MS: u64 = 4_000;
 const LONGEST_THOUGHT_MS: u64 = 400;
 const RESTORED_RUNS: usize = 3;
@@ -118,6 +119,7 @@ impl Custodian {
         if !(self.requests.is_empty() && self.plan.is_empty()) {
             return Some(format!("a request for {COLLECTION} is still not answered"));
         }
+        let notes: BTreeSet<Vec<u8>> = (0..self.purged).map(|number| note(number).into_bytes()).collect();
         cluster.machines.iter().find_map(|(id, machine)| {
             let ledger = machine.process.as_ref()?.node.log.ledger();
             if let Some(erasing) = ledger.collection(COLLECTION).ok()?.erasing().first() {
@@ -125,9 +127,7 @@ impl Custodian {
             }
             let holds_note = |path: &String| {
                 let bytes = machine.disk.read(path).ok().flatten().unwrap_or_default();
-                (0..self.purged)
-                    .map(note)
-                    .any(|note| bytes.windows(note.len()).any(|it| it == note.as_bytes()))
+                bytes.windows(note(0).len()).any(|it| it.starts_with(NOTE.as_bytes()) && notes.contains(it))
             };
             let path = machine.disk.files().into_iter().map(|(path, _)| path).find(holds_note)?;
             Some(format!("{path} on node {id} still holds a purged note"))
@@ -209,9 +209,8 @@ impl Custodian {
                 if error.code == ErrorCode::SnapshotPurged && self.has_lost(at) => {}
             (_, Err(error)) => return Err(format!("a sound request was refused for good: {error:?}")),
             (Request::Write(_, place), Ok(Reply::Written(number))) if place < self.writes.len() => {
-                if number != self.writes[place].0 {
-                    return Err(format!("a repeated write took effect again, as {number}"));
-                }
+                let again = || format!("a repeated write took effect again, as {number}");
+                (number == self.writes[place].0).then_some(()).ok_or_else(again)?;
             }
             (Request::Write(write, _), Ok(Reply::Written(number))) => {
                 if number <= self.through.max(self.last_write()) {
@@ -286,7 +285,7 @@ fn memo(number: u64) -> DocId {
 
 /// Parts and segments store it as it is.
 fn note(number: u64) -> String {
-    format!("privileged-{number:04}")
+    format!("{NOTE}{number:04}")
 }
 
 fn search(at: Snapshot) -> Search {

@@ -1,6 +1,8 @@
 use bytes::Bytes;
 use tideline_host::{Fault, MemoryDisk};
 
+use tideline_ledger::{CollectionSpec, Command, NodeSpec};
+
 use super::*;
 
 const PART_BYTES: usize = 100;
@@ -61,5 +63,26 @@ fn one_needed_part_does_not_pin_a_file_nor_is_it_lost_on_the_way_out() {
             assert_eq!((readable(&files), files.bytes()), (vec![3], RECORD_BYTES));
         }
         assert!(readable(&open(&disk.after_power_loss(steps))).contains(&3));
+    }
+}
+
+#[test]
+fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
+    let (disk, mut ledger) = (MemoryDisk::default(), Ledger::default());
+    let spec = CollectionSpec::default();
+    let commands = [
+        Command::AddNodes(vec![NodeSpec::default()]),
+        Command::CreateCollection { spec, seen: Snapshot(0) },
+        Command::DropCollection(CollectionId(20)),
+    ];
+    for (at, command) in [10, 20, 30].into_iter().zip(&commands) {
+        ledger.apply(Snapshot(at), command).unwrap();
+    }
+    let files = open(&disk);
+    files.append(&[part(0, 99)]).unwrap();
+    for fill in [1, 2] {
+        files.append(&[part(fill, 20)]).unwrap();
+        files.collect(&ledger).unwrap();
+        assert_eq!(readable(&open(&disk.copy())), [0]);
     }
 }
