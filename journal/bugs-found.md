@@ -47,3 +47,5 @@ Every bug that a test, the simulation or a model found, and how.
   that meets a newer one stops, and rejoins when it is started again; until then no search uses its replicas.
 - **Under steady writes a rejoin could copy for ever** (`tideline chaos`, seed 20). It changed peers after every
   copy, and now does so only after a wrong one: see [the fault runs](fault-runs.md).
+- **An erased version's digest did not prove its id** (on paper, while designing purges): see [purges](purges.md).
+- **The simulation passed four planted bugs in purging** (planting them): see [purges](purges.md).
