@@ -1,0 +1,43 @@
+# Simulating the cluster
+
+**Problem.** The model checks cover small abstract worlds, and real processes give a few faults a second
+and never the same run twice. Neither finds the bug that needs five rare things in one order.
+
+**Decision.** Run the real `Node`, openraft included, on one thread. Each process is a tokio runtime with
+a paused clock, stepped 5 ms at a time. So a pause is not stepping it, a crash is dropping it, and a fast
+clock is stepping it further. Production code keeps plain `tokio::spawn` and `tokio::time`.
+
+- **turmoil** steps runtimes in the same way, and we read it first. But what it simulates is TCP and UDP, so
+  each run would pay for TLS and HTTP/2, and a stream never repeats or reorders a message. We did not
+  build that variant. The price is that tonic, TLS and the HTTP port are outside the simulation; `tideline chaos`
+  covers them.
+- **The disk** keeps what was synced, and a random prefix of the rest, folder by folder. As on Linux, a failed
+  sync drops its bytes while they stay readable. A machine can also stop after any one disk operation.
+- **Each run draws about half of the kinds of fault**, so that those strike often enough to meet. Faults overlap
+  freely, but for one rule: only one disk at a time may have lost what it had synced.
+- **Small thresholds** bring compaction, merges, copies, scrubs and moved votes into 25 simulated seconds.
+- **After the faults** every node must become ready, every write must be acknowledged, and every node must serve
+  the whole collection. Then each answer of the run is held against the reference.
+
+A run has about 20 faults, 130 writes and 140 served searches, and takes 0.3 s of CPU in a release build.
+A test checks that a seed replays to the same trace of deliveries.
+
+## Runs
+
+| commit | seeds | faults | writes | searches checked | wrong, short or lost | never recovered |
+|---|---|---|---|---|---|---|
+| `3bcccab` | 0 to 1,563 | 31,148 | 207,851 | 215,953 | 0 | 4 |
+| `70202c0` | 100,000 to 199,999 | 2,032,853 | 13,197,465 | 14,395,487 | 0 | 6 |
+
+The totals are of the runs that passed. [Bugs found](bugs-found.md) has each failure.
+
+## What we learnt
+
+- We expected wrong answers and got none. Every failure was a cluster that stayed safe and never came back,
+  and every one was in voter recovery, the part that adds most to Raft. Requiring progress found them all.
+- The two causes behind the last six each struck once in 33,000 runs. The 300 seeds in CI would never show them.
+- **A seed is a weak regression test.** Any change to the timing of messages makes it another run. Seeds that
+  failed are kept, but those two causes also got staged tests, which fail without their fixes. The first two
+  drafts of one such test passed without its fix.
+- It can't see a race inside one blocking call, such as a write that lands during a merge, because those run
+  whole. Nor did it see a rejoin that never catches up under steady load, because its load ends.
