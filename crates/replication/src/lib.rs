@@ -85,6 +85,7 @@ struct Turns {
     indexing: Semaphore,
     /// Apart, so that a small write does not queue behind a load.
     bulk_indexing: Semaphore,
+    applying: Semaphore,
     checking: Semaphore,
     checkpoints: Semaphore,
     merges: Semaphore,
@@ -119,6 +120,7 @@ impl Replication {
             turns: Turns {
                 indexing: Semaphore::new(settings.cores),
                 bulk_indexing: Semaphore::new(settings.cores),
+                applying: Semaphore::new(settings.cores.max(2)),
                 checking: Semaphore::new(settings.cores),
                 checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
                 merges: Semaphore::new(settings.cores.div_ceil(4)),

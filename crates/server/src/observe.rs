@@ -52,8 +52,8 @@ fn log(route: &str, began: Instant, error: Option<&Error>) {
     let ms = began.elapsed().as_millis() as u64;
     let Some(Error { code, message, .. }) = error else { return tracing::debug!(ms, "served") };
     let name = code_name(*code);
-    // Strangers must not be able to fill the disk.
-    if !route.starts_with("/v1/") || *code == ErrorCode::Unauthorized {
+    // Strangers must not be able to fill the disk, and shedding load must be cheap.
+    if !route.starts_with("/v1/") || matches!(code, ErrorCode::Unauthorized | ErrorCode::Overloaded) {
         tracing::debug!(ms, code = name, "refused");
     } else if code.is_retryable() || *code == ErrorCode::CorruptData {
         tracing::warn!(ms, code = name, cause = Secret::redact(message), "refused");

@@ -6,6 +6,9 @@ use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+/// More than a node's bounded kinds of heavy work take together, so the log always finds a thread.
+const BLOCKING_THREADS_A_CORE: usize = 4;
+const SPARE_BLOCKING_THREADS: usize = 24;
 const DEFAULT_LOG_LEVELS: &str = "info,openraft=off";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -41,7 +44,9 @@ fn abort_on_panic() {
 pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let Some(threads) = threads {
-        builder.worker_threads(threads);
+        builder
+            .worker_threads(threads)
+            .max_blocking_threads(SPARE_BLOCKING_THREADS + BLOCKING_THREADS_A_CORE * threads);
     }
     let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(task);
