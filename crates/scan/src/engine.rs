@@ -93,6 +93,10 @@ impl Engine {
         let (reply, answer) = oneshot::channel();
         let job = Job::new(Shards::new(views), query, advisor, self.settings, place, reply);
         match &self.pool {
+            Some(_) if job.is_tiny() => {
+                while job.take_turn(false) != Next::Turns(0) {}
+                job.finish();
+            }
             Some(pool) => pool.submit(job),
             None => run_inline(job).await,
         }

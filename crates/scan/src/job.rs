@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tideline_index::SegmentView;
-use tideline_model::{Advisor, Error, ErrorCode, RankKey, Ranking, Result, ShardHits, ShardQuery};
+use tideline_index::{SegmentView, View};
+use tideline_model::{Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, ShardHits, ShardQuery};
 use tideline_postings::Scorer;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -19,6 +19,8 @@ use crate::sweep::sweep;
 use crate::top::{Found, Top};
 use crate::{Settings, listing, text};
 
+const MAX_TINY_LIMIT: u32 = 100;
+const MAX_TINY_ROWS: u64 = 1 << 16;
 /// A search for more hits than this, or with more terms, is heavy.
 const MAX_LIGHT_LIMIT: u32 = 1000;
 const MAX_LIGHT_TERMS: usize = 32;
@@ -79,6 +81,17 @@ impl Job {
             scanned: AtomicU64::new(0),
             failure: OnceLock::new(),
         }
+    }
+
+    /// Whether it takes too little time to be worth a change of threads.
+    pub fn is_tiny(&self) -> bool {
+        let views = &self.shards.views;
+        self.query.limit <= MAX_TINY_LIMIT
+            && !self.has_vector()
+            && !self.has_many_terms()
+            && matches!(self.query.filter, None | Some(Filter::Range { .. } | Filter::In { .. }))
+            && views.iter().map(View::rows).sum::<u64>() <= MAX_TINY_ROWS
+            && views.iter().all(View::is_in_memory)
     }
 
     pub fn is_heavy(&self) -> bool {
