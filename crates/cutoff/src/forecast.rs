@@ -2,12 +2,29 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{RankKey, Score, ShardId};
+use tideline_model::score::{self, Bm25};
+use tideline_model::{RankKey, Ranking, Score, ShardId, ShardQuery, Statistics};
 
 use crate::{Policy, Progress, quota};
 
 /// A cutoff costs a frame for each node, so each waits until this many times more has been scanned.
 const GROWTH: u64 = 3;
+
+/// Of a term's documents, at least one in this many is taken to be no more than `LONG` times the
+/// average length.
+const HOLDERS_A_HIT: u64 = 4;
+const LONG: u64 = 2;
+
+/// What a long document scores for one occurrence of the rarest term that has enough documents.
+pub fn guess(query: &ShardQuery, sums: &Statistics) -> Option<RankKey> {
+    let (Ranking::Text(text), None, None) = (&query.ranking, &query.filter, &query.after) else {
+        return None;
+    };
+    let (bm25, length) = (Bm25::new(text, sums), (LONG * sums.tokens.checked_div(sums.documents)?) as u32);
+    let terms =
+        (0..text.terms.len()).filter(|&term| sums.holding[term] >= HOLDERS_A_HIT * u64::from(query.limit));
+    terms.map(|term| bm25.units(term, 1, length)).max().map(|units| RankKey::just_below(score::text(units)))
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Forecast {

@@ -33,6 +33,7 @@ mod replicas;
 
 pub use desk::{Desk, Job};
 pub use dispatch::{Dispatch, Plan, Round, TICK, Target};
+pub use forecast::guess;
 pub use frame::{Ask, AttemptId, Basis, Ending, Frame, Order, Part, Progress, Pruning, Reply, RoundId, Task};
 pub use fusion::fuse;
 pub use gather::Gather;

@@ -16,6 +16,8 @@ pub enum Policy {
     PredictedAlone,
     /// The coordinator does that with all nodes' reports.
     PredictedShared,
+    /// A keyword search starts from a cutoff that is guessed from the statistics.
+    QuotaAndGuess,
 }
 
 impl Policy {

@@ -20,6 +20,7 @@ pub struct Goal {
     pub sums: Option<Statistics>,
     pub side: Side,
     pub policy: Policy,
+    pub guess: Option<RankKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -51,7 +52,10 @@ impl Ranker {
             forecast: Forecast::new(goal.k, shards, goal.policy),
             snapshot: plan.snapshot,
             testimonies: plan.targets.iter().map(|it| (it.part.shard, Testimony::default())).collect(),
-            dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards, policy: goal.policy }),
+            dispatch: Dispatch::new(
+                plan,
+                Pruning::Advised { cutoff: goal.guess.clone(), shards, policy: goal.policy },
+            ),
             goal,
             risen_to: None,
             waited_ticks: 0,

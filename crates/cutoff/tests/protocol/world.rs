@@ -129,7 +129,13 @@ impl World {
         let plan = Plan { round, lineage: Default::default(), collection, snapshot: SNAPSHOT, task, targets };
         let ranker = Ranker::new(
             plan,
-            Goal { k: corpus.k, sums: sums.clone(), side: Side::Text, policy: Default::default() },
+            Goal {
+                k: corpus.k,
+                sums: sums.clone(),
+                side: Side::Text,
+                policy: Default::default(),
+                guess: None,
+            },
         );
         let desks = (0..corpus.nodes).map(|node| (NodeId(node), Desk::new(64))).collect();
         let mut world = Self { corpus, sums, ranker, desks, in_flight: Vec::new(), outcome: None };

@@ -26,13 +26,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const DEPTHS: [u32; 3] = [10, 1000, 10_000];
 const WORDS: u32 = 60;
-pub const POLICIES: [Policy; 6] = [
+pub const POLICIES: [Policy; 7] = [
     Policy::NoSharing,
     Policy::KthBest,
     Policy::Quota,
     Policy::QuotaAndKthBest,
     Policy::PredictedAlone,
     Policy::PredictedShared,
+    Policy::QuotaAndGuess,
 ];
 
 #[derive(Default)]
