@@ -8,8 +8,6 @@ use tideline_model::{
     Statistics, TextQuery,
 };
 
-use crate::Policy;
-
 /// Never used twice, not even by a coordinator that restarts with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoundId {
@@ -83,7 +81,7 @@ pub struct Part {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Pruning {
     /// It follows cutoffs, and keeps only its quota for its part of the collection's `shards`.
-    Advised { cutoff: Option<RankKey>, shards: u32, policy: Policy },
+    Advised { cutoff: Option<RankKey>, shards: u32 },
     /// It follows this cutoff alone. The coordinator holds k hits at or before it.
     Proven(Option<RankKey>),
 }
@@ -110,7 +108,7 @@ pub struct Progress {
     pub shards: u32,
     /// Of [`Self::STEPS`].
     pub steps: u8,
-    /// The best so far.
+    /// The best so far, descending.
     pub scores: Vec<Score>,
 }
 

@@ -20,12 +20,11 @@
 
 mod desk;
 mod dispatch;
-mod forecast;
 mod frame;
 mod fusion;
 mod gather;
+mod leaders;
 mod node_scan;
-mod policy;
 mod proof;
 mod quota;
 mod ranker;
@@ -33,13 +32,10 @@ mod replicas;
 
 pub use desk::{Desk, Job};
 pub use dispatch::{Dispatch, Plan, Round, TICK, Target};
-pub use forecast::guess;
 pub use frame::{Ask, AttemptId, Basis, Ending, Frame, Order, Part, Progress, Pruning, Reply, RoundId, Task};
 pub use fusion::fuse;
 pub use gather::Gather;
 pub use node_scan::NodeScan;
-pub use policy::Policy;
 pub use proof::{Doubt, Testimony, prove};
-pub use quota::quota;
 pub use ranker::{Goal, Ranked, Ranker};
 pub use replicas::{Fault, name_shards};

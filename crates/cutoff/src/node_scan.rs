@@ -1,56 +1,38 @@
 //! A node's end of a scan of some of its shards: how many hits to keep, what to report meanwhile,
 //! and the floor to end with.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use tideline_model::{RankKey, Score, ShardHits, ShardId, Statistics};
 
-use crate::{Ask, AttemptId, Basis, Ending, Policy, Progress, Pruning, Reply, quota};
+use crate::quota::quota;
+use crate::{Ask, AttemptId, Basis, Ending, Progress, Pruning, Reply};
 
-#[derive(Clone, Debug)]
+/// Reports go out when 1/32, 1/8 and 1/2 of the scan are done.
+const REPORT_GROWTH: u8 = 4;
+/// The k-th best of half the corpus lets about this many times k hits through. Quotas that let
+/// fewer through leave a cutoff nothing to save.
+const LAST_CUTOFF_EXCESS: f64 = 2.0;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct NodeScan {
     attempt: AttemptId,
     pruning: Pruning,
-    k: u32,
-    /// Of the collection's shards, those that are scanned here.
-    share: f64,
-    shards: Vec<ShardId>,
     limit: u32,
-    /// The best scores so far, the worst on top.
-    leaders: BinaryHeap<Reverse<Score>>,
-    next_step: u8,
-    policy: Policy,
-}
-
-impl PartialEq for NodeScan {
-    fn eq(&self, other: &Self) -> bool {
-        self.identity() == other.identity()
-    }
-}
-
-impl Eq for NodeScan {}
-
-impl std::hash::Hash for NodeScan {
-    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        self.identity().hash(state);
-    }
+    /// `None` if reports would be of no use.
+    report: Option<(ShardId, Progress)>,
 }
 
 impl NodeScan {
-    fn identity(&self) -> (AttemptId, &Pruning, Vec<Reverse<Score>>, u8) {
-        (self.attempt, &self.pruning, self.leaders.clone().into_sorted_vec(), self.next_step)
-    }
-
     pub fn new(attempt: AttemptId, ask: &Ask, k: u32) -> Self {
-        let shards: Vec<ShardId> = ask.parts.iter().map(|part| part.shard).collect();
-        let (share, policy) = match ask.pruning {
-            Pruning::Advised { shards: all, policy, .. } => (shards.len() as f64 / f64::from(all), policy),
-            Pruning::Proven(_) => (1.0, Policy::NoSharing),
+        let shards = ask.parts.len() as u32;
+        let share = match ask.pruning {
+            Pruning::Advised { shards: all, .. } => f64::from(shards) / f64::from(all),
+            Pruning::Proven(_) => 1.0,
         };
-        let limit = if policy.has_quota() { quota(k, share) } else { k };
-        let (pruning, leaders) = (ask.pruning.clone(), BinaryHeap::new());
-        Self { attempt, pruning, k, share, shards, limit, leaders, next_step: 1, policy }
+        let limit = quota(k, share);
+        let first =
+            ask.parts.first().filter(|_| f64::from(limit) > LAST_CUTOFF_EXCESS * f64::from(k) * share);
+        let report = first.map(|part| (part.shard, Progress { shards, ..Progress::default() }));
+        Self { attempt, pruning: ask.pruning.clone(), limit, report }
     }
 
     /// The most hits to keep, of all the shards together.
@@ -75,37 +57,17 @@ impl NodeScan {
 
     /// Takes the exact scores of new candidates, and the share of the scan that is `done`.
     pub fn report(&mut self, found: impl Iterator<Item = Score>, done: f32) -> Option<Reply> {
-        let is_alone = self.policy == Policy::PredictedAlone;
-        if !(is_alone || self.policy.shares() && self.share < 1.0) {
-            return None;
-        }
+        let (shard, progress) = self.report.as_mut()?;
         for score in found {
-            self.leaders.push(Reverse(score));
-            if self.leaders.len() > self.limit as usize {
-                self.leaders.pop();
-            }
+            progress.scores.insert(progress.scores.partition_point(|&it| it >= score), score);
+            progress.scores.truncate(self.limit as usize);
         }
         let steps = (done * f32::from(Progress::STEPS)) as u8;
-        if steps < self.next_step || steps >= Progress::STEPS {
+        if steps < (progress.steps * REPORT_GROWTH).max(1) || steps >= Progress::STEPS {
             return None;
         }
-        self.next_step = steps * if is_alone { 2 } else { 4 };
-        let mut scores: Vec<Score> = self.leaders.clone().into_sorted_vec().iter().map(|it| it.0).collect();
-        let likely = quota(self.k, self.share * f64::from(done)) as usize;
-        if is_alone {
-            self.advise(&RankKey::just_below(*scores.get(likely - 1)?));
-            return None;
-        }
-        scores.truncate(if self.policy == Policy::PredictedShared {
-            likely
-        } else {
-            quota(self.k, self.share) as usize
-        });
-        scores.retain(|&score| self.cutoff().is_none_or(|cutoff| score > cutoff.score));
-        Some(Reply::Progress(
-            *self.shards.first()?,
-            Progress { shards: self.shards.len() as u32, steps, scores },
-        ))
+        progress.steps = steps;
+        Some(Reply::Progress(*shard, progress.clone()))
     }
 
     /// A shard's last frames, with `page` hits in each at most. The latest cutoff applies to them.

@@ -10,7 +10,7 @@ const MISS_CHANCE: f64 = 1.5e-5;
 const NEGLIGIBLE: f64 = 1e-10;
 
 /// A number of the best `k` that a random `share` of the corpus hardly ever reaches, or else `k`.
-pub fn quota(k: u32, share: f64) -> u32 {
+pub(crate) fn quota(k: u32, share: f64) -> u32 {
     if !(share > 0.0 && share < 1.0) {
         return k;
     }

@@ -5,10 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{NodeId, Profile, RankKey, Result, Rise, Score, ShardId, Side, Snapshot, Statistics};
 
-use crate::forecast::Forecast;
-use crate::{
-    AttemptId, Basis, Dispatch, Doubt, Ending, Plan, Policy, Pruning, Reply, Round, Testimony, prove,
-};
+use crate::leaders::Leaders;
+use crate::{AttemptId, Basis, Dispatch, Doubt, Ending, Plan, Pruning, Reply, Round, Testimony, prove};
 
 /// How long hits that their ending overtook are waited for before their shard is asked again.
 const OVERTAKEN_TICKS: u32 = 2;
@@ -19,8 +17,6 @@ pub struct Goal {
     /// What the shards are told to score with. `None`: one node is to work that out.
     pub sums: Option<Statistics>,
     pub side: Side,
-    pub policy: Policy,
-    pub guess: Option<RankKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -37,7 +33,7 @@ pub struct Ranker {
     goal: Goal,
     snapshot: Snapshot,
     testimonies: BTreeMap<ShardId, Testimony>,
-    forecast: Forecast,
+    leaders: Leaders,
     risen_to: Option<Score>,
     /// Since the last shard ended.
     waited_ticks: u32,
@@ -49,13 +45,10 @@ impl Ranker {
     pub fn new(plan: Plan, goal: Goal) -> Self {
         let shards = plan.targets.len() as u32;
         Self {
-            forecast: Forecast::new(goal.k, shards, goal.policy),
+            leaders: Leaders::new(shards),
             snapshot: plan.snapshot,
             testimonies: plan.targets.iter().map(|it| (it.part.shard, Testimony::default())).collect(),
-            dispatch: Dispatch::new(
-                plan,
-                Pruning::Advised { cutoff: goal.guess.clone(), shards, policy: goal.policy },
-            ),
+            dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards }),
             goal,
             risen_to: None,
             waited_ticks: 0,
@@ -127,7 +120,7 @@ impl Round for Ranker {
 
     fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
         match self.dispatch.receive(from, attempt, reply) {
-            Some(Reply::Progress(shard, report)) => self.forecast.hear(shard, report),
+            Some(Reply::Progress(shard, report)) => self.leaders.hear(shard, report),
             Some(Reply::Hits(shard, hits, basis)) => {
                 self.record(shard, attempt, hits, basis);
             }
@@ -145,7 +138,7 @@ impl Round for Ranker {
 
     fn advance(&mut self) -> Option<Result<Ranked>> {
         if !self.dispatch.is_answered() {
-            if let Some(cutoff) = self.forecast.next_cutoff() {
+            if let Some(cutoff) = self.leaders.next_cutoff(self.goal.k as usize) {
                 self.risen_to = Some(cutoff.score);
                 self.dispatch.advise(cutoff);
             }

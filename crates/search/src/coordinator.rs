@@ -136,10 +136,7 @@ impl<'a> Coordinator<'a> {
             Some(statistics) => Task::Scan(ShardQuery { statistics, ..query.clone() }),
             None => Task::ScanWhole(query.clone()),
         };
-        let guesses = self.searcher.policy == tideline_cutoff::Policy::QuotaAndGuess;
-        let guess = sums.as_ref().filter(|_| guesses).and_then(|sums| tideline_cutoff::guess(query, sums));
-        let goal =
-            Goal { guess, k: query.limit, sums, side: query.ranking.side(), policy: self.searcher.policy };
+        let goal = Goal { k: query.limit, sums, side: query.ranking.side() };
         self.searcher.rounds.run(self.trace, Ranker::new(self.plan(&task, targets), goal)).await
     }
 

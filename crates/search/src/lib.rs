@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_consensus::Log;
-use tideline_cutoff::{Frame, Policy, name_shards};
+use tideline_cutoff::{Frame, name_shards};
 use tideline_host::Host;
 use tideline_model::{Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot};
 use tideline_replication::Replication;
@@ -51,7 +51,6 @@ pub struct Settings {
     pub page_hits: usize,
     /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
     pub reporting_rows: u64,
-    pub policy: Policy,
 }
 
 impl Default for Settings {
@@ -63,7 +62,6 @@ impl Default for Settings {
             fetch_bytes: 256 << 10,
             page_hits: 1024,
             reporting_rows: 1 << 18,
-            policy: Policy::default(),
         }
     }
 }
@@ -105,7 +103,6 @@ pub struct Searcher {
     rounds: Rounds,
     worker: Arc<Worker>,
     tally: Tally,
-    policy: Policy,
 }
 
 impl Searcher {
@@ -126,7 +123,6 @@ impl Searcher {
             network,
             log,
             tally: Tally::default(),
-            policy: settings.policy,
         })
     }
 

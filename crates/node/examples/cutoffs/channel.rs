@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tideline_cutoff::{Frame, Order, Pruning};
-use tideline_model::{NodeId, RankKey, Score};
+use tideline_model::NodeId;
 use tideline_wire::{LocalNetwork, Network, NoReply, Service, decode, encode};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -17,16 +17,18 @@ pub enum Channel {
         ms: u64,
     },
     LosesCutoffs,
-    /// Every request comes with this cutoff. With the final one, that bounds what any first guess can save.
-    Foretells(Score),
+    /// Each node is told that it has the whole corpus, so it keeps k hits and reports nothing.
+    Unaided,
 }
 
 impl Channel {
-    pub const ALL: [Channel; 4] = [
-        Self::RoundTrip { ms: 0 },
+    pub const PLAIN: Channel = Self::RoundTrip { ms: 0 };
+    pub const ALL: [Channel; 5] = [
+        Self::PLAIN,
         Self::RoundTrip { ms: 1 },
         Self::RoundTrip { ms: 20 },
         Self::LosesCutoffs,
+        Self::Unaided,
     ];
 }
 
@@ -34,8 +36,8 @@ impl std::fmt::Display for Channel {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
             Self::RoundTrip { ms } => write!(out, "{ms} ms"),
-            Self::LosesCutoffs => write!(out, "lost"),
-            Self::Foretells(_) => write!(out, "foretold"),
+            Self::LosesCutoffs => write!(out, "cutoffs lost"),
+            Self::Unaided => write!(out, "no quota or cutoff"),
         }
     }
 }
@@ -70,9 +72,9 @@ impl Network for ChannelNetwork {
             return self.inner.send(to, frame);
         };
         match (*self.channel.read(), order) {
-            (Channel::Foretells(score), Order::Ask(mut ask)) => {
-                if let Pruning::Advised { cutoff, .. } = &mut ask.pruning {
-                    *cutoff = Some(RankKey::just_below(score));
+            (Channel::Unaided, Order::Ask(mut ask)) => {
+                if let Pruning::Advised { shards, .. } = &mut ask.pruning {
+                    *shards = ask.parts.len() as u32;
                 }
                 self.inner.send(to, encode(&Frame::Order(attempt, Order::Ask(ask))));
             }

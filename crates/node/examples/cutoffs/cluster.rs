@@ -33,7 +33,7 @@ pub struct Cluster {
 impl Cluster {
     pub async fn start(size: u32, corpus: &Corpus) -> Result<Self> {
         let (hub, engine, folder) = (LocalHub::default(), Engine::new(SCAN_THREADS), tempfile::tempdir()?);
-        let (mut nodes, channel) = (Vec::new(), Arc::new(RwLock::new(Channel::ALL[0])));
+        let (mut nodes, channel) = (Vec::new(), Arc::new(RwLock::new(Channel::PLAIN)));
         for id in (1..=size).map(NodeId) {
             let (inner, host) = (hub.join(id), Host::real(folder.path().join(id.to_string()))?);
             let network = Arc::new(ChannelNetwork { inner: inner.clone(), channel: channel.clone() });
@@ -69,7 +69,7 @@ async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Re
 
 fn config(id: NodeId, engine: Engine) -> Config {
     let (name, mut settings) = (format!("n{id}"), Settings::default());
-    settings.search.policy = crate::POLICIES[(id.0 as usize - 1) % crate::POLICIES.len()];
+    // Even these small shards get cutoffs, so that their cost is seen.
     settings.search.reporting_rows = 0;
     Config {
         me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },

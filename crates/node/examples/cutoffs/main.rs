@@ -8,13 +8,14 @@
 mod channel;
 mod cluster;
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use tideline_corpus::{Corpus, Kind, Mix, Settings};
-use tideline_cutoff::Policy;
-use tideline_model::{Answer, Profile, Score, Search};
+use tideline_model::{Answer, Profile, Search};
 use tideline_search::Options;
 
 use channel::Channel;
@@ -26,19 +27,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const DEPTHS: [u32; 3] = [10, 1000, 10_000];
 const WORDS: u32 = 60;
-pub const POLICIES: [Policy; 7] = [
-    Policy::NoSharing,
-    Policy::KthBest,
-    Policy::Quota,
-    Policy::QuotaAndKthBest,
-    Policy::PredictedAlone,
-    Policy::PredictedShared,
-    Policy::QuotaAndGuess,
-];
+/// Searches beyond these take only the plain channel. They are there to count repairs.
+const COMPARED: usize = 10;
 
 #[derive(Default)]
 struct Costs {
     profiles: Vec<Profile>,
+    /// The search's own task. Decoding frames and the wire are not in it.
+    coordinator: Duration,
     cpu: Duration,
     wall: Duration,
 }
@@ -57,62 +53,54 @@ async fn main() -> Result<()> {
         ..Settings::default()
     });
     let cluster = Cluster::start(nodes.parse()?, &corpus).await?;
-    println!("shape,kind,k,policy,channel,hits,bytes,cutoffs,repaired_percent,cpu_ms,wall_ms");
+    println!("shape,kind,k,channel,hits,bytes,cutoffs,repaired_percent,coordinator_ms,cpu_ms,wall_ms");
     for (kind, k) in [Kind::Text, Kind::Vector].into_iter().flat_map(|kind| DEPTHS.map(|k| (kind, k))) {
         let mix = Mix { kinds: vec![(kind, 1)], depths: vec![(k, 1)], in_one_matter_percent: 0 };
         let searches: Vec<Search> =
             (0..searches.parse()?).map(|number| corpus.search(&mix, number).1).collect();
-        for (name, costs) in compare(&cluster, &searches).await? {
-            println!("{shape},{},{k},{name},{costs}", kind.name());
+        for (channel, costs) in compare(&cluster, &searches).await? {
+            println!("{shape},{},{k},{channel},{costs}", kind.name());
         }
     }
     Ok(())
 }
 
-/// The cases take turns, so that a busy machine slows them all alike.
-async fn compare(cluster: &Cluster, searches: &[Search]) -> Result<Vec<(String, Costs)>> {
-    let mut cases = Vec::new();
-    for (node, policy) in POLICIES.into_iter().enumerate() {
-        let shares = matches!(policy, Policy::KthBest | Policy::QuotaAndKthBest | Policy::PredictedShared);
-        let channels = &Channel::ALL[..if shares { Channel::ALL.len() } else { 1 }];
-        cases.extend(channels.iter().map(|&channel| (node, channel, Costs::default())));
-    }
-    cases.push((2, Channel::Foretells(Score::ZERO), Costs::default()));
-    for search in searches {
-        // The first also warms the caches.
-        let expected = run(cluster, 2, Channel::ALL[0], search, &mut Costs::default()).await?.hits;
-        for (node, channel, costs) in &mut cases {
-            if let Channel::Foretells(score) = channel {
-                *score = expected.get(search.k as usize - 1).map_or(Score::ZERO, |kth| kth.key.score);
-            }
-            let answer = run(cluster, *node, *channel, search, costs).await?;
+/// The channels take turns, so that a busy machine slows them all alike.
+async fn compare(cluster: &Cluster, searches: &[Search]) -> Result<[(Channel, Costs); 5]> {
+    let mut cases = Channel::ALL.map(|channel| (channel, Costs::default()));
+    for search in searches.iter().take(COMPARED) {
+        // This also warms the caches.
+        let expected = run(cluster, Channel::PLAIN, search, &mut Costs::default()).await?.hits;
+        for (channel, costs) in &mut cases {
+            let answer = run(cluster, *channel, search, costs).await?;
             ensure!(answer.hits == expected, "the answers differ: {search:?}");
         }
     }
-    Ok(cases
-        .into_iter()
-        .map(|(node, channel, costs)| (format!("{:?},{channel}", POLICIES[node]), costs))
-        .collect())
+    for search in searches.iter().skip(COMPARED) {
+        run(cluster, Channel::PLAIN, search, &mut cases[0].1).await?;
+    }
+    Ok(cases)
 }
 
-async fn run(
-    cluster: &Cluster,
-    node: usize,
-    channel: Channel,
-    search: &Search,
-    costs: &mut Costs,
-) -> Result<Answer> {
+async fn run(cluster: &Cluster, channel: Channel, search: &Search, costs: &mut Costs) -> Result<Answer> {
     *cluster.channel.write() = channel;
-    let (wall, cpu) = (Instant::now(), process_cpu());
-    let answer = cluster.nodes[node].searcher.search(COLLECTION, search.clone(), Options::default()).await?;
-    costs.cpu += process_cpu() - cpu;
+    let (wall, process) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
+    let mut answer = pin!(cluster.nodes[0].searcher.search(COLLECTION, search.clone(), Options::default()));
+    let timed = poll_fn(|context| {
+        let thread = cpu(ClockId::ThreadCPUTime);
+        let poll = answer.as_mut().poll(context);
+        costs.coordinator += cpu(ClockId::ThreadCPUTime) - thread;
+        poll
+    });
+    let answer = timed.await?;
+    costs.cpu += cpu(ClockId::ProcessCPUTime) - process;
     costs.wall += wall.elapsed();
     costs.profiles.push(answer.profile.clone());
     Ok(answer)
 }
 
-fn process_cpu() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
+fn cpu(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
 }
 
 impl std::fmt::Display for Costs {
@@ -122,11 +110,12 @@ impl std::fmt::Display for Costs {
         let ms = |total: Duration| total.as_secs_f64() * 1000.0 / searches;
         write!(
             out,
-            "{:.0},{:.0},{:.0},{:.1},{:.2},{:.2}",
+            "{:.0},{:.0},{:.0},{:.1},{:.2},{:.2},{:.2}",
             mean(|it| it.hits_received),
             mean(|it| it.bytes_received),
             mean(|it| it.cutoffs_sent),
             mean(|it| 100 * u64::from(it.repairs > 0)),
+            ms(self.coordinator),
             ms(self.cpu),
             ms(self.wall)
         )
