@@ -38,8 +38,6 @@ Every bug that a test, the simulation or a model found, and how.
   two empty logs, which only an operator can get past. It now answers once the entry is on its disk.
 - **A node of a newer build crashed an older one** (trying the runbook's upgrade). Peers now refuse another
   release: see [the runbook](runbook.md).
-- **A follower that runs through a forced recovery keeps a history that the log has lost** (trying the runbook).
-  Not mended: the operator must stop it first. See [the runbook](runbook.md).
 - **`status` showed dead nodes as up without a leader, and some commands didn't fail over** (the same).
 - **`/openapi.json` was wrong about two fields, and gave two operations one id** (Schemathesis).
 - **A node that ran through a forced recovery served the history that the log had lost** (walking through the

@@ -15,9 +15,9 @@ two with four nodes and the two with different builds were run by hand, once eac
 | The same, with the follower left running | The follower kept its newer ledger and its replicas went on serving. After one more write, a shard that was not even on it was `corrupt_data` through every node. |
 
 The command used to say to restart the other nodes *afterwards*. The last row shows that this is too late: such a
-node has other writes under the same numbers, so it could also give a wrong answer, though we saw none. The command
-and the runbook now say to stop them first. **Nothing enforces it.** The real mend is for a forced recovery to
-start a new epoch that followers notice.
+node has other writes under the same numbers, so it could also give a wrong answer, though we saw none. Telling the
+operator to stop them first was a stopgap. Since 12d5123 a forced recovery starts a new *lineage*: no search uses a
+node of the old one, and such a node ends itself when it meets the new log.
 
 We did not add a way to skip a lost write. Every later snapshot's hash chain covers it, so the collection would
 answer under a history that it doesn't have. Dropping and restoring goes back to a state that is known to be true.

@@ -35,10 +35,10 @@ def replace_disks(cluster, *indices):
 def force_recovery(cluster):
     eventually("the wait", lambda: "2 of them with an empty or damaged log" in cluster.run("status"))
     assert "--accept-data-loss" in cluster.refuse("cluster", "force-recovery")
-    for url in cluster.urls:
+    for url in cluster.urls[:3]:
         _, said = cluster.spawn("cluster", "force-recovery", "--accept-data-loss", "--url", url).communicate()
         assert said == "" or "needs no force" in said
-    cluster.wait_until_ready()
+    cluster.wait_until_ready(0, 1, 2)
 
 
 def test_a_machine_that_is_gone_for_good(tmp_path, monkeypatch):
@@ -101,6 +101,24 @@ def test_a_lost_majority_and_what_forcing_loses(own_cluster):
     own_cluster.refuse("backup", "--archive=archive")
     Path("receipt.json").write_text(json.dumps(lost.receipt))
     own_cluster.run("verify", "receipt.json", "--archive=archive")
+
+
+def test_a_follower_that_runs_through_a_forced_recovery_ends_itself(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        cases, kept = load(cluster, replicas=4)
+        cluster.stop(0)
+        cases.write([{"id": "late"}])
+        assert cluster.client(cluster.urls[3]).collection("cases").ranking().count == 101
+        replace_disks(cluster, 1, 2)
+        cluster.start(0)
+        force_recovery(cluster)
+        eventually("the follower to end", lambda: not os.path.exists(f"/proc/{cluster.nodes[3]['pid']}"))
+        cluster.start(3)
+        cluster.wait_until_ready()
+        cases.write([{"id": "another"}])
+        for client in map(cluster.client, cluster.urls):
+            assert [hit.id for hit in client.collection("cases").ranking()][100:] == ["another"]
+            assert client.rerun(kept.receipt).hits == kept.hits
 
 
 def test_every_copy_of_a_write_is_lost(own_cluster):
