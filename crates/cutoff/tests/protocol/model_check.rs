@@ -80,6 +80,12 @@ impl Protocol {
         Self { corpus: Arc::new(Corpus { is_gathered: true, ..(*self.corpus).clone() }), ..self }
     }
 
+    /// One node gets two of the three. The other's part is then small enough for it to report.
+    fn with_a_third_shard(self) -> Self {
+        let shards = [&self.corpus.shards[..], &[vec![key(2.5, "e")]]].concat();
+        Self { corpus: Arc::new(Corpus { shards, ..(*self.corpus).clone() }), ..self }
+    }
+
     fn deliver(&self, world: &mut World, (node, mut frame): Packet) {
         let sums = world.sums.clone().unwrap_or(self.corpus.sums());
         if let (Some(rule), Frame::Reply(attempt, Reply::Ended(shard, _, ending))) =
@@ -235,9 +241,22 @@ fn no_fault_changes_the_answer_of_shards_that_are_scanned_together() {
 }
 
 #[test]
+fn no_fault_changes_an_answer_while_cutoffs_are_streamed() {
+    let protocol = Protocol::new(1, 1, None).with_a_third_shard();
+    let mut world = protocol.init_states().swap_remove(0).world;
+    std::mem::take(&mut world.in_flight).into_iter().for_each(|ask| world.deliver(ask));
+    world.scan(NodeId(1), 0, 1);
+    std::mem::take(&mut world.in_flight).into_iter().for_each(|report| world.deliver(report));
+    assert!(matches!(world.in_flight[..], [(_, Frame::Order(_, Order::Cutoff(_))), ..]));
+    check(protocol);
+}
+
+#[test]
 #[ignore = "takes most of a CPU hour"]
 fn no_two_faults_change_an_answer() {
     check(Protocol::new(2, 2, None));
+    check(Protocol::new(2, 2, None).gathered());
+    check(Protocol::new(1, 2, None).with_a_third_shard());
 }
 
 #[test]

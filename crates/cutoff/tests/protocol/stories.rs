@@ -69,6 +69,30 @@ fn the_cutoff_keeps_most_hits_at_home() {
 }
 
 #[test]
+fn quotas_keep_most_hits_at_home_even_if_every_cutoff_is_lost() {
+    let mut world = world(400, 400, 1, 1000);
+    finish(&mut world, 16, |packet| {
+        Some(packet).filter(|it| !matches!(it.1, Frame::Order(_, Order::Cutoff(_))))
+    });
+    assert_served(&world);
+    let profile = world.profile();
+    assert_eq!(
+        (profile.hits_received, profile.hits_without_cutoff, profile.repairs),
+        (400 * 12, Some(400 * 64), 0)
+    );
+}
+
+#[test]
+fn ids_that_put_every_winner_on_one_shard_cost_one_repair() {
+    let mut corpus = (*world(8, 8, 1, 60).corpus).clone();
+    corpus.shards[5].iter_mut().for_each(|it| *it = key(it.score.value() + 1000.0, it.id.as_str()));
+    let mut world = World::new(Arc::new(corpus.clone()), ROUND, Some(corpus.sums()));
+    finish(&mut world, 64, Some);
+    assert_served(&world);
+    assert_eq!(world.profile().repairs, 1);
+}
+
+#[test]
 fn a_long_scan_is_not_silence() {
     let mut world = world(2, 2, 2, 3);
     assert!(finish(&mut world, 1, Some) > 60);
