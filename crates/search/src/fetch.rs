@@ -1,6 +1,7 @@
 //! Documents by id, at both ends. Only a search's winners are ever fetched.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tideline_cutoff::Task;
 use tideline_index::View;
@@ -8,24 +9,73 @@ use tideline_model::{
     DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, Value,
     highlights,
 };
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::coordinator::Coordinator;
 
 /// With `Settings::fetch_bytes`, this keeps a large export from filling the streams that other
 /// searches share.
 const IDS_A_SHARD_AND_ROUND: usize = 512;
-/// The coordinator holds all of an answer's documents, and `k` alone would allow terabytes.
-const MAX_CONTENT_BYTES: usize = 1 << 30;
+/// A highlight's range, and what the reply adds to it.
+const HIGHLIGHT_BYTES: usize = 64;
+
+/// The memory for the documents that a coordinator collects.
+pub(crate) struct Room {
+    for_one: usize,
+    free: Arc<Semaphore>,
+}
+
+/// One answer's part of the [`Room`].
+struct Claim {
+    limit: usize,
+    held: OwnedSemaphorePermit,
+}
+
+impl Room {
+    pub fn new(for_one: usize) -> Self {
+        Self { for_one, free: Arc::new(Semaphore::new(2 * for_one)) }
+    }
+
+    fn claim(&self) -> Claim {
+        Claim {
+            limit: self.for_one,
+            held: self.free.clone().try_acquire_many_owned(0).expect("it is never closed"),
+        }
+    }
+}
+
+impl Claim {
+    fn grow(&mut self, bytes: usize) -> Result<()> {
+        if self.held.num_permits() + bytes > self.limit {
+            let message = format!(
+                "include: the hits hold over {} MiB; page through them with a smaller k",
+                self.limit >> 20
+            );
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
+        let more = self.held.semaphore().clone().try_acquire_many_owned(bytes as u32);
+        self.held.merge(
+            more.map_err(|_| Error::new(ErrorCode::Overloaded, "this node is fetching too many documents"))?,
+        );
+        Ok(())
+    }
+}
 
 impl Coordinator<'_> {
     pub async fn document(&self, id: DocId) -> Result<(Snapshot, Option<Document>)> {
         let whole = Include { text: true, attributes: true, vector: true, highlights: false };
-        let mut documents = self.fetch([&id].into_iter(), whole).await?;
+        let mut documents = self.fetch([&id].into_iter(), whole, &mut self.searcher.room.claim()).await?;
         Ok((self.snapshot, documents.remove(&id)))
     }
 
     pub async fn attributes(&self, ids: &[DocId]) -> Result<(Snapshot, Vec<Document>)> {
-        let documents = self.fetch(ids.iter(), Include { attributes: true, ..Include::default() }).await?;
+        let documents = self
+            .fetch(
+                ids.iter(),
+                Include { attributes: true, ..Include::default() },
+                &mut self.searcher.room.claim(),
+            )
+            .await?;
         Ok((self.snapshot, documents.into_values().collect()))
     }
 
@@ -35,7 +85,8 @@ impl Coordinator<'_> {
         if search.include == Include::default() {
             return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
         }
-        let mut documents = self.fetch(keys.iter().map(|key| &key.id), search.include).await?;
+        let mut claim = self.searcher.room.claim();
+        let mut documents = self.fetch(keys.iter().map(|key| &key.id), search.include, &mut claim).await?;
         let mut hits = Vec::with_capacity(keys.len());
         for key in keys {
             let document = documents.remove(&key.id).ok_or_else(|| self.vanished(&key.id))?;
@@ -46,9 +97,9 @@ impl Coordinator<'_> {
         }
         let highlight = move |mut hit: Hit| {
             hit.highlights = hit.document.iter().flat_map(|it| highlights(&it.text, &search)).collect();
-            hit
+            claim.grow(HIGHLIGHT_BYTES * hit.highlights.len()).map(|()| hit)
         };
-        Ok(self.searcher.host.blocking(move || hits.into_iter().map(highlight).collect()).await)
+        self.searcher.host.blocking(move || hits.into_iter().map(highlight).collect()).await
     }
 
     /// Those of the documents that exist at the snapshot.
@@ -56,12 +107,13 @@ impl Coordinator<'_> {
         &self,
         ids: impl Iterator<Item = &DocId>,
         include: Include,
+        claim: &mut Claim,
     ) -> Result<BTreeMap<DocId, Document>> {
         let mut wanted = BTreeMap::<ShardId, Vec<DocId>>::new();
         for id in ids {
             wanted.entry(id.shard(self.collection.shard_count())).or_default().push(id.clone());
         }
-        let (mut documents, mut bytes) = (BTreeMap::new(), 0);
+        let mut documents = BTreeMap::new();
         while !wanted.is_empty() {
             let next = |ids: &Vec<DocId>| ids.iter().rev().take(IDS_A_SHARD_AND_ROUND).cloned().collect();
             let parts: Vec<_> = wanted.iter().map(|(&shard, ids)| (shard, next(ids))).collect();
@@ -70,12 +122,8 @@ impl Coordinator<'_> {
             for (shard, page) in pages {
                 let ids = wanted.entry(shard).or_default();
                 ids.truncate(ids.len().saturating_sub(page.len()));
-                bytes += page.iter().flatten().map(content_bytes).sum::<usize>();
+                claim.grow(page.iter().flatten().map(content_bytes).sum())?;
                 documents.extend(page.into_iter().flatten().map(|document| (document.id.clone(), document)));
-            }
-            if bytes > MAX_CONTENT_BYTES {
-                let message = "include: the hits hold over 1 GiB; page through them with a smaller k";
-                return Err(Error::new(ErrorCode::TooLarge, message));
             }
             wanted.retain(|_, ids| !ids.is_empty());
         }

@@ -47,6 +47,9 @@ pub struct Settings {
     pub max_attempts: usize,
     /// A shard's answer to a fetch ends with the document that takes it past this size.
     pub fetch_bytes: usize,
+    /// The most that one answer's documents may hold: `k` alone would allow terabytes. All that are
+    /// being fetched may hold twice that.
+    pub content_bytes: usize,
     /// The most hits in a frame.
     pub page_hits: usize,
     /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
@@ -60,6 +63,7 @@ impl Default for Settings {
             latency_goal: Duration::from_secs(1),
             max_attempts: 8192,
             fetch_bytes: 256 << 10,
+            content_bytes: 1 << 30,
             page_hits: 1024,
             reporting_rows: 1 << 18,
         }
@@ -73,6 +77,7 @@ impl Settings {
             max_searches: 16,
             max_attempts: 32,
             fetch_bytes: 256,
+            content_bytes: 32 << 20,
             page_hits: 4,
             reporting_rows: 0,
             ..Self::default()
@@ -100,6 +105,7 @@ pub struct Searcher {
     log: Arc<Log>,
     requests: Requests,
     admission: Admission,
+    room: fetch::Room,
     rounds: Rounds,
     worker: Arc<Worker>,
     tally: Tally,
@@ -115,6 +121,7 @@ impl Searcher {
         settings: Settings,
     ) -> Arc<Self> {
         Arc::new(Self {
+            room: fetch::Room::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
             admission: Admission::new(settings.latency_goal),
             rounds: Rounds::new(host.random(), network.clone(), log.clone()),

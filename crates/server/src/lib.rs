@@ -1,6 +1,7 @@
 //! A node's HTTP port. The `gate` lets a request in, and a handler turns its JSON into calls on the
 //! [`Node`] and back.
 
+mod answers;
 mod audit;
 mod body;
 mod extract;
@@ -19,6 +20,7 @@ use tideline_node::Node;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::answers::Answers;
 pub use crate::audit::Audit;
 use crate::body::Budget;
 use crate::metrics::Metrics;
@@ -37,6 +39,7 @@ struct App {
     /// Apart from the others, so that a bulk load can't crowd searches out.
     write_bodies: Budget,
     other_bodies: Budget,
+    answers: Answers,
     /// Writes run as tasks of their own, to their end even if the client hangs up.
     writes: TaskTracker,
 }
@@ -63,6 +66,7 @@ pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<
         metrics: Metrics::new(),
         write_bodies: Budget::for_writes(),
         other_bodies: Budget::for_searches_and_settings(),
+        answers: Answers::new(),
         writes: tasks.clone(),
     };
     tokio::select! {

@@ -1,5 +1,6 @@
 //! Responses. Every failure, whatever noticed it, leaves through [`Refusal`].
 
+use axum::body::Bytes;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
@@ -13,7 +14,14 @@ pub type Reply = Result<Response, Refusal>;
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 
 pub fn json(body: &impl Serialize) -> Response {
-    let bytes = serde_json::to_vec(body).expect("responses have only strings for keys");
+    encoded(to_json(body).into())
+}
+
+pub fn to_json(body: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(body).expect("responses have only strings for keys")
+}
+
+pub fn encoded(bytes: Bytes) -> Response {
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], bytes).into_response()
 }
 

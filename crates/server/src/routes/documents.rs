@@ -9,7 +9,8 @@ use utoipa::IntoParams;
 
 use super::Shared;
 use crate::App;
-use crate::body::{joined, sized};
+use crate::answers::document_bytes;
+use crate::body::joined;
 use crate::extract::{Path, Query};
 use crate::gate::Caller;
 use crate::reply::{Reply, at, json};
@@ -93,6 +94,6 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
     Ok(at(
         name.to_owned(),
         snapshot,
-        sized(document.text.len(), || json(&DocumentBody::new(document, Vector::Numbers))).await,
+        app.answers.send(document_bytes(&document), || DocumentBody::new(document, Vector::Numbers)).await?,
     ))
 }

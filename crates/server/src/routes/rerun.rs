@@ -10,8 +10,7 @@ use tideline_node::Node;
 use tideline_search::{Options, Salvage};
 
 use super::Shared;
-use super::search::json_bytes;
-use crate::body::sized;
+use crate::answers::answer_bytes;
 use crate::gate::Caller;
 use crate::reply::{Reply, at, json};
 
@@ -40,12 +39,13 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     }
     let timeout = timeout_ms.map_or(Options::default().timeout, |ms| Duration::from_millis(ms.into()));
     let include = search.include;
+    let _candidates = app.answers.reserve(&search)?;
     let answer = answer_again(&app.node, &receipt, search, Options { timeout, request_id: None }).await?;
-    let (name, snapshot, bytes) = (receipt.collection.clone(), receipt.snapshot, json_bytes(&answer));
+    let (name, snapshot, bytes) = (receipt.collection.clone(), receipt.snapshot, answer_bytes(&answer));
     Ok(at(
         name,
         snapshot,
-        sized(bytes, move || json(&SearchResponse::new(answer, receipt, include, false))).await,
+        app.answers.send(bytes, move || SearchResponse::new(answer, receipt, include, false)).await?,
     ))
 }
 

@@ -4,11 +4,11 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, Receipt, SearchRequest, SearchResponse, parse};
-use tideline_model::{Answer, Error, ErrorCode, Hit};
+use tideline_model::{Error, ErrorCode};
 use tideline_search::Options;
 
 use super::Shared;
-use crate::body::sized;
+use crate::answers::answer_bytes;
 use crate::extract::Path;
 use crate::gate::Caller;
 use crate::reply::{Reply, at, json};
@@ -35,20 +35,18 @@ pub async fn search(
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let (include, options) = (search.include, Options { timeout, request_id });
+    let _candidates = app.answers.reserve(&search)?;
     let answer = app.node.searcher.search(&name, search, options).await?;
-    let (key, bytes) = (app.node.notary.key().await?, json_bytes(&answer));
-    let reply = move || {
+    let key = app.node.notary.key().await?;
+    let (collection, snapshot, bytes) = (name.clone(), answer.snapshot, answer_bytes(&answer));
+    let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
         receipt.asked_by = caller.name().map(str::to_owned);
         // They would tell whether any word at all occurs on the other side.
         receipt.statistics.take_if(|_| caller.wall().is_some());
-        at(
-            name,
-            answer.snapshot,
-            json(&SearchResponse::new(answer, receipt.signed(&key), include, asked.profile)),
-        )
+        SearchResponse::new(answer, receipt.signed(&key), include, asked.profile)
     };
-    Ok(sized(bytes, reply).await)
+    Ok(at(collection, snapshot, app.answers.send(bytes, body).await?))
 }
 
 /// Cancel a search
@@ -66,15 +64,4 @@ pub async fn cancel(
     }
     let message = format!("no node that can be reached is running a search named {request_id:?}");
     Err(Error::new(ErrorCode::NotFound, message).into())
-}
-
-/// A rough guess.
-pub fn json_bytes(answer: &Answer) -> usize {
-    const PER_HIT: usize = 80;
-    const PER_COMPONENT: usize = 20;
-    let content = |hit: &Hit| {
-        let document = hit.document.as_ref()?;
-        Some(document.text.len() + PER_COMPONENT * document.vector.as_ref().map_or(0, Vec::len))
-    };
-    answer.hits.iter().map(|hit| PER_HIT + content(hit).unwrap_or(0)).sum()
 }

@@ -3,13 +3,15 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tideline_client::Client;
 use tideline_corpus::Adversary;
 use tideline_launcher::{Listing, LocalNode, NodeFile};
+use tideline_model::ErrorCode;
 
-use crate::support::{PROGRAM, Record, eventually};
+use crate::support::{PROGRAM, Record, cluster_of, eventually};
 
 /// Sends SIGTERM when dropped, and waits.
 struct Running(Child);
@@ -79,4 +81,43 @@ fn init_and_add_write_a_folder_for_each_host() {
     fs::write(&config, format!("lisen = 1\n{}", fs::read_to_string(&config).unwrap())).unwrap();
     let refused = Command::new(PROGRAM).args(["node", "--config"]).arg(config).output().unwrap();
     assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("lisen"));
+}
+
+#[tokio::test]
+async fn only_an_operators_word_brings_back_a_cluster_that_lost_most_of_its_logs() {
+    let (_folder, mut cluster) = cluster_of(3).await;
+    let mut adversary = Adversary::new(32);
+    let mut record = Record::create(&cluster.client(0), "cases", adversary.schema(), 2, 3).await;
+    record.write(&cluster.client(0), &adversary.write()).await;
+    for client in cluster.clients() {
+        record.verify(&client, &adversary.search()).await;
+    }
+    let urls: Vec<String> = cluster.nodes().iter().map(|node| node.url.clone()).collect();
+    let force = |node: usize, flags: &[&str]| {
+        let mut command = Command::new(PROGRAM);
+        command
+            .args(["cluster", "force-recovery", "--url", &urls[node]])
+            .args(flags)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    assert!(!force(0, &["--accept-data-loss"]), "a node that is ready needs no force");
+
+    // n3 is gone for good, and neither of the others can tell that its own disk is not an old one.
+    (0..3).for_each(|node| cluster.kill(node));
+    for node in 0..2 {
+        cluster.restart(node).unwrap();
+    }
+    let waits = || async { cluster.client(0).collections().await.err()?.code() };
+    assert_eq!(eventually("n1 to listen", waits).await, ErrorCode::NoQuorum);
+    assert!(!force(0, &[]), "the loss must be accepted");
+    let forced = || async {
+        (0..2).for_each(|node| _ = force(node, &["--accept-data-loss"]));
+        cluster.client(0).with_patience(Duration::from_secs(1)).collections().await.ok()
+    };
+    eventually("the log to resume", forced).await;
+    record.write(&cluster.client(1), &adversary.write()).await;
+    record.verify(&cluster.client(0), &adversary.search()).await;
 }

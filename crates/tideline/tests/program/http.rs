@@ -5,11 +5,11 @@ use std::time::Duration;
 use serde_json::json;
 use tideline_client::{Client, Failure, SearchOptions};
 use tideline_corpus::Adversary;
-use tideline_model::{ErrorCode, Ranking, Search};
+use tideline_model::{Change, Document, ErrorCode, Ranking, Search, Write};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::support::{Record, Serve, cluster_of, eventually};
+use crate::support::{Record, Serve, cluster_of, eventually, insist};
 
 async fn metric(client: &Client, name: &str) -> Option<f64> {
     let page = client.metrics().await.unwrap();
@@ -129,4 +129,40 @@ async fn sigterm_closes_the_port_and_lets_a_running_request_finish() {
     connection.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     assert!(serve.wait().success());
+}
+
+#[tokio::test]
+async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
+    let folder = tempfile::tempdir().unwrap();
+    let serve = Serve::spawn(folder.path(), &["--small-thresholds"]);
+    insist(|| serve.client.ready()).await.unwrap();
+    serve.ok("PUT /v1/collections/cases", json!({"shards": 1})).await;
+    // With small thresholds an answer may hold 32 MiB. The last text is small, but not its highlights.
+    for (id, text) in (0..9).map(|id| (id, " ".repeat(4 << 20))).chain([(9, "a ".repeat(600_000))]) {
+        let write = Write {
+            changes: vec![Change::Upsert(Document {
+                id: id.to_string().as_str().into(),
+                text,
+                ..Document::default()
+            })],
+        };
+        insist(|| serve.client.write("cases", &write, None)).await.unwrap();
+    }
+    for body in [json!({"include": ["text"]}), json!({"text": "a", "include": ["highlights"]})] {
+        let raw = serve.send("POST /v1/collections/cases/search", body.to_string()).await;
+        assert_eq!((raw.status, &raw.body["error"]["code"]), (413, &json!("too_large")), "{body}");
+    }
+    for _ in 0..4 {
+        serve.ok("POST /v1/collections/cases/search", json!({"k": 5, "include": ["text"]})).await;
+    }
+}
+
+#[tokio::test]
+async fn the_client_fetches_ids_that_a_path_cannot_hold() {
+    let (_folder, serve) = Serve::fresh().await;
+    serve.ok("PUT /v1/collections/cases", json!({})).await;
+    for id in [".", "..", "a/../b", "%2e", "a+b &c=#?"] {
+        serve.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": id}]})).await;
+        assert_eq!(serve.client.document("cases", &id.into(), None).await.unwrap().id.as_str(), id);
+    }
 }

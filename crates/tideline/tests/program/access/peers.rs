@@ -7,6 +7,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::json;
+use tideline_consensus::message::Request;
+use tideline_consensus::recovery::Ask;
 use tideline_cutoff::{AttemptId, Frame, Order};
 use tideline_launcher::NodeFile;
 use tideline_model::NodeId;
@@ -45,7 +47,7 @@ async fn knock(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
         .send(n1.node.id, encode(&Frame::Order(AttemptId { number, ..AttemptId::default() }, Order::Probe)));
     // A recovering voter's survey, a request for a part, and a cancellation.
     let calls = [
-        (Service::Log, encode(&(2u8, 0u8))),
+        (Service::Log, encode(&Request::Recover(Ask::Survey))),
         (Service::Replication, encode(&(1u8, [0u8; 32]))),
         (Service::Search, encode(&"r")),
     ];

@@ -1,0 +1,95 @@
+//! A bound on the memory that answers hold together, until their clients have taken the last byte.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::response::Response;
+use serde::Serialize;
+use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search, Value};
+use tokio::sync::Semaphore;
+
+use crate::body::{Share, sized};
+use crate::reply::{encoded, to_json};
+
+const BUDGET_BYTES: usize = 3 << 30;
+/// Every legal answer must get out, and the largest must leave room for ordinary ones.
+const MAX_SHARE_BYTES: usize = BUDGET_BYTES / 4 * 3;
+/// In JSON, about.
+const HIT_BYTES: usize = 80;
+const COMPONENT_BYTES: usize = 20;
+const HIGHLIGHT_BYTES: usize = 50;
+
+pub struct Answers(Arc<Semaphore>);
+
+/// The bytes of a response. The share is given back when the connection drops them.
+struct Held {
+    json: Vec<u8>,
+    _share: Share,
+}
+
+impl AsRef<[u8]> for Held {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
+}
+
+impl Answers {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+    }
+
+    /// For the candidates of a search, while it runs.
+    pub fn reserve(&self, search: &Search) -> Result<Share> {
+        self.charge(search.k.min(Search::MAX_K) as usize * HIT_BYTES)
+    }
+
+    /// `make` gives a body of about `bytes` in JSON. It is in memory twice while it is written.
+    pub async fn send<T: Serialize>(
+        &self,
+        bytes: usize,
+        make: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<Response> {
+        let mut share = self.charge(2 * bytes)?;
+        let write = move || {
+            let json = to_json(&make());
+            drop(share.split(share.num_permits().saturating_sub(json.len())));
+            encoded(Bytes::from_owner(Held { json, _share: share }))
+        };
+        Ok(sized(bytes, write).await)
+    }
+
+    fn charge(&self, bytes: usize) -> Result<Share> {
+        let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many large answers");
+        self.0.clone().try_acquire_many_owned(bytes.min(MAX_SHARE_BYTES) as u32).map_err(spent)
+    }
+}
+
+pub fn answer_bytes(answer: &Answer) -> usize {
+    let hits = answer.hits.iter().map(|hit| {
+        let content = hit.document.as_ref().map_or(0, document_bytes);
+        HIT_BYTES + hit.key.id.as_str().len() + content + HIGHLIGHT_BYTES * hit.highlights.len()
+    });
+    hits.sum()
+}
+
+pub fn document_bytes(Document { text, vector, attributes, .. }: &Document) -> usize {
+    let value_bytes =
+        |value: &Value| if let Value::Keyword(word) = value { word.len() } else { COMPONENT_BYTES };
+    let attributes: usize = attributes.iter().map(|(name, value)| name.len() + value_bytes(value)).sum();
+    text.len() + COMPONENT_BYTES * vector.as_ref().map_or(0, Vec::len) + attributes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_keeps_its_share_until_its_bytes_are_dropped() {
+        let answers = Answers(Arc::new(Semaphore::new(2500)));
+        let send = || answers.send(1000, || "x".repeat(998));
+        let unsent = axum::body::to_bytes(send().await.unwrap().into_body(), usize::MAX).await.unwrap();
+        assert_eq!(send().await.unwrap_err().code, ErrorCode::Overloaded);
+        drop(unsent);
+        send().await.unwrap();
+    }
+}
