@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tideline_host::Disk;
-use tideline_model::{Result, Schema, Snapshot};
+use tideline_model::{Error, Result, Schema, Snapshot};
 
 use crate::folder::{Folder, Listing, SEGMENT};
 use crate::scrub::Pass;
-use crate::segment::Segment;
+use crate::segment::{Rows, Segment};
 use crate::{Export, Prepared, Settings, View, history};
 
 /// Locks are taken in the order of the fields.
@@ -56,7 +56,7 @@ impl Shard {
     pub fn open(disk: Arc<dyn Disk>, folder: &str, schema: Schema, settings: Settings) -> Result<Self> {
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
-        let segments = load(&folder, &listing)?;
+        let segments = load(&folder, &listing, &schema)?;
         folder.tidy(&listing);
         Ok(Self {
             folder,
@@ -141,10 +141,14 @@ impl Shard {
     }
 }
 
-fn load(folder: &Folder, listing: &Listing) -> Result<Arc<[Arc<Segment>]>> {
+fn load(folder: &Folder, listing: &Listing, schema: &Schema) -> Result<Arc<[Arc<Segment>]>> {
     let paths: Vec<String> = listing.files.iter().map(|file| folder.path_of(&file.name(SEGMENT))).collect();
-    let open = |(path, &file): (&String, _)| Segment::open(&*folder.disk, path, file).map(Arc::new);
+    let open = |(path, &file): (&String, _)| Segment::open(&*folder.disk, path, file, true).map(Arc::new);
     let segments: Arc<[_]> = paths.iter().zip(&listing.files).map(open).collect::<Result<_>>()?;
+    let belongs = |rows: &Rows| rows.dimensions == schema.dimensions && rows.last_number <= listing.durable;
+    if !segments.iter().all(|segment| belongs(&segment.rows)) {
+        return Err(Error::corrupt("a segment is of another collection or a later checkpoint"));
+    }
     history::link(&segments);
     for (segment, path) in segments.iter().zip(&paths) {
         segment.make_resident(&*folder.disk, path)?;

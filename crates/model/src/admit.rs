@@ -66,10 +66,7 @@ impl Schema {
 
     pub fn admit_search(&self, mut search: Search) -> Result<Search> {
         within_limits("k", search.k, 1, Search::MAX_K)?;
-        if let Some(text) = search.query.text() {
-            let tokens = text.terms.iter().map(|term| term.repeats as usize).sum();
-            within_limits("text: the number of tokens", tokens, 0, TextQuery::MAX_TOKENS)?;
-        }
+        search.query.text().map_or(Ok(()), TextQuery::check)?;
         match &mut search.query {
             Query::Ranked(Ranking::Listing | Ranking::Text(_)) => {}
             Query::Ranked(Ranking::Vector(vector)) => self.admit_vector(vector)?,
@@ -95,6 +92,29 @@ impl Schema {
         self.check_filter(filter, 1, &mut 0).map_err(|error| Error::invalid(format!("filter{error}")))
     }
 
+    /// Whether a shard can score what a peer says was admitted.
+    pub fn check_ranking(&self, ranking: &Ranking) -> Result<()> {
+        ranking.text().map_or(Ok(()), TextQuery::check)?;
+        match ranking {
+            Ranking::Listing | Ranking::Text(_) => Ok(()),
+            Ranking::Vector(vector) => self.check_vector(vector),
+            Ranking::Sum { vector, weights, .. } => weights.check().and_then(|()| self.check_vector(vector)),
+        }
+    }
+
+    /// Whether a shard can index what a peer says was admitted.
+    pub fn check_changes(&self, changes: &[Change]) -> Result<()> {
+        self.check()?;
+        let mut ids = BTreeSet::new();
+        changes.iter().try_for_each(|change| {
+            change
+                .document()
+                .and_then(|it| it.vector.as_deref())
+                .map_or(Ok(()), |it| self.check_vector(it))?;
+            check_id(change.id(), &mut ids)
+        })
+    }
+
     fn admit_content(&self, document: &mut Document) -> Result<()> {
         for (name, value) in &document.attributes {
             self.check_kind(name, value.kind()).map_err(|error| error.within("attributes"))?;
@@ -102,7 +122,7 @@ impl Schema {
         document.vector.as_mut().map_or(Ok(()), |vector| self.admit_vector(vector))
     }
 
-    fn admit_vector(&self, vector: &mut Vec<f32>) -> Result<()> {
+    fn check_vector(&self, vector: &[f32]) -> Result<()> {
         let refuse = |why: &str| Err(Error::invalid(why).within("vector"));
         match self.dimensions {
             None => return refuse("the collection was made without dimensions"),
@@ -114,15 +134,20 @@ impl Schema {
             }
             Some(_) => {}
         }
-        if let Some(at) = vector.iter().position(|x| x.is_nan() || x.abs() > Document::MAX_COMPONENT) {
+        if !Document::can_score(vector)
+            && let Some(at) = vector.iter().position(|&x| !Document::can_score(&[x]))
+        {
             let why = format!("vector[{at}]: {:e} must be finite and at most 1e12 in size", vector[at]);
             return Err(Error::invalid(why));
         }
+        Ok(())
+    }
+
+    fn admit_vector(&self, vector: &mut Vec<f32>) -> Result<()> {
+        self.check_vector(vector)?;
         if self.metric == Metric::Cosine {
-            let Some(scaled) = score::to_unit_length(vector) else {
-                return refuse("the zero vector has no direction, so the cosine metric can't score it");
-            };
-            *vector = scaled;
+            let why = "vector: the zero vector has no direction, so the cosine metric can't score it";
+            *vector = score::to_unit_length(vector).ok_or_else(|| Error::invalid(why))?;
         }
         Ok(())
     }
@@ -180,6 +205,18 @@ impl Schema {
 impl Document {
     /// Keeps every weighted sum of dot products finite in f32.
     pub const MAX_COMPONENT: f32 = 1e12;
+
+    /// It looks at every component, which is quicker than stopping at the first that fails.
+    pub fn can_score(vector: &[f32]) -> bool {
+        vector.iter().fold(true, |all, x| all & (x.abs() <= Self::MAX_COMPONENT))
+    }
+}
+
+impl TextQuery {
+    fn check(&self) -> Result<()> {
+        let tokens = self.terms.iter().map(|term| term.repeats.max(1) as usize).sum();
+        within_limits("text: the number of tokens", tokens, 0, Self::MAX_TOKENS)
+    }
 }
 
 impl Filter {

@@ -1,6 +1,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Value;
+use crate::nesting::nested;
 
 /// Which documents a search may return. A filter never changes a score.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,10 +18,10 @@ pub enum Filter {
         max: i64,
     },
     /// True when empty.
-    And(Vec<Filter>),
+    And(#[serde(deserialize_with = "nested")] Vec<Filter>),
     /// False when empty.
-    Or(Vec<Filter>),
-    Not(Box<Filter>),
+    Or(#[serde(deserialize_with = "nested")] Vec<Filter>),
+    Not(#[serde(deserialize_with = "nested")] Box<Filter>),
     Match(Match),
 }
 
@@ -33,13 +34,15 @@ pub enum Match {
     /// position 1 to `distance` past the earlier one's last. It occurs over the span of both.
     /// A side is a `Phrase`, a `Near`, or an `Or` of such sides.
     Near {
+        #[serde(deserialize_with = "nested")]
         left: Box<Match>,
+        #[serde(deserialize_with = "nested")]
         right: Box<Match>,
         distance: u32,
     },
-    And(Vec<Match>),
-    Or(Vec<Match>),
-    Not(Box<Match>),
+    And(#[serde(deserialize_with = "nested")] Vec<Match>),
+    Or(#[serde(deserialize_with = "nested")] Vec<Match>),
+    Not(#[serde(deserialize_with = "nested")] Box<Match>),
 }
 
 /// What one token must be.

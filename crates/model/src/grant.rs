@@ -45,6 +45,12 @@ impl Wall {
         if has_match(&filter) {
             return Err(Error::invalid("filter: a key's filter may test attributes only, not `match`"));
         }
+        if depth_of(&filter) >= Filter::MAX_DEPTH {
+            return Err(Error::invalid(format!(
+                "filter: must be nested less than {} deep",
+                Filter::MAX_DEPTH
+            )));
+        }
         Ok(Self(filter))
     }
 
@@ -83,6 +89,14 @@ fn has_match(filter: &Filter) -> bool {
         Filter::And(parts) | Filter::Or(parts) => parts.iter().any(has_match),
         Filter::Not(part) => has_match(part),
         Filter::Match(_) => true,
+    }
+}
+
+fn depth_of(filter: &Filter) -> usize {
+    1 + match filter {
+        Filter::And(parts) | Filter::Or(parts) => parts.iter().map(depth_of).max().unwrap_or(0),
+        Filter::Not(part) => depth_of(part),
+        Filter::In { .. } | Filter::Range { .. } | Filter::Match(_) => 0,
     }
 }
 

@@ -13,6 +13,7 @@ mod grant;
 mod highlight;
 mod ids;
 mod match_syntax;
+mod nesting;
 mod query;
 mod rank;
 mod scan;

@@ -26,6 +26,9 @@ impl Match {
     pub const MAX_DISTANCE: u32 = 1_000_000;
     /// A wildcard costs up to its length times a token's length to test.
     pub const MAX_WILDCARD_BYTES: usize = 256;
+    /// Each side of a W/n is read once for each order, so a word under `n` of them is read 2^n times.
+    /// This allows a chain of 14, or the most words that a filter may have under two.
+    pub const MAX_READINGS: u64 = 4 * Filter::MAX_CLAUSES as u64;
 
     /// Errors give a position in characters, from 1.
     pub fn parse(source: &str) -> Result<Match> {
@@ -46,7 +49,19 @@ impl Match {
         if words > Filter::MAX_CLAUSES {
             return Err(Error::invalid(format!("more than {} words", Filter::MAX_CLAUSES)));
         }
+        if self.readings() > Self::MAX_READINGS {
+            return Err(Error::invalid("W/n is nested too deep: each level doubles the work"));
+        }
         Ok(words)
+    }
+
+    fn readings(&self) -> u64 {
+        match self {
+            Match::Phrase(patterns) => patterns.len() as u64,
+            Match::Near { left, right, .. } => 2 * (left.readings() + right.readings()),
+            Match::And(parts) | Match::Or(parts) => parts.iter().map(Match::readings).sum(),
+            Match::Not(part) => part.readings(),
+        }
     }
 
     fn count_words(&self, depth: usize) -> Result<usize> {

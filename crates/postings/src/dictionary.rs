@@ -94,6 +94,15 @@ impl Dictionary {
         Ok(Self { heads, offsets, records: bytes, table: OnceLock::new(), hasher: RandomState::default() })
     }
 
+    pub fn records(&self) -> &[u8] {
+        &self.records
+    }
+
+    /// Whether it is, byte for byte, what `writer` has written.
+    pub fn is(&self, writer: &DictionaryWriter) -> bool {
+        self.heads == writer.heads && self.offsets == writer.offsets && self.records == writer.records
+    }
+
     pub fn get(&self, term: &[u8]) -> Option<Entry> {
         let marks = self.offsets.as_chunks().0;
         self.table().iter_hash(self.hasher.hash_one(term)).find_map(|&mark| {

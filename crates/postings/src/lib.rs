@@ -5,6 +5,7 @@
 //! reach a threshold. A [`DocSet`] says which documents take part.
 
 mod build;
+mod check;
 mod cursor;
 mod dictionary;
 mod doc_set;

@@ -18,6 +18,7 @@ use bytes::{Buf, Bytes};
 use tideline_model::{Error, Result, TextQuery};
 
 use crate::DocSet;
+use crate::check::Sections;
 use crate::dictionary::{Dictionary, DictionaryWriter, Entry};
 use crate::doc_set::Marks;
 use crate::list::{Block, List};
@@ -84,15 +85,32 @@ impl Postings {
     /// For bytes that map a file, and their CRC-32. Later damage to the file gives `corrupt_data` or
     /// has no effect: lengths, terms and long lists are copied, and the rest is checked on each read.
     pub fn open_mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
-        let mut postings = Self::open_pages(Pages::mapped(bytes, checksum)?)?;
-        for (_, Entry { list, .. }) in postings.dictionary.all() {
+        Self::open_pages(Pages::mapped(bytes, checksum)?)?.with_long_lists()
+    }
+
+    /// Like [`Self::open_mapped`], for bytes that this process did not write. It reads every posting,
+    /// and then no use of them can panic.
+    pub fn open_foreign(bytes: Bytes, checksum: u32) -> Result<Self> {
+        let postings = Self::open_pages(Pages::mapped(bytes.clone(), checksum)?)?;
+        let (tokens, documents, lengths) = (postings.tokens, postings.documents(), postings.lengths());
+        let (lists, positions) = (&bytes[postings.lists.clone()], &bytes[postings.positions.clone()]);
+        let expected =
+            Sections { tokens, documents, lengths, lists, positions }.check(postings.dictionary.records());
+        if !expected.is_some_and(|expected| postings.dictionary.is(&expected)) {
+            return Err(Error::corrupt("postings: malformed"));
+        }
+        postings.with_long_lists()
+    }
+
+    fn with_long_lists(mut self) -> Result<Self> {
+        for (_, Entry { list, .. }) in self.dictionary.all() {
             if list.len() >= RESIDENT_LIST_BYTES {
-                postings.resident.insert(list.start, postings.pages.keep(part_of(&postings.lists, list))?);
+                self.resident.insert(list.start, self.pages.keep(part_of(&self.lists, list))?);
             }
         }
         // A file can be large, so no search should have to wait for this.
-        postings.dictionary.table();
-        Ok(postings)
+        self.dictionary.table();
+        Ok(self)
     }
 
     fn open_pages(pages: Pages) -> Result<Self> {

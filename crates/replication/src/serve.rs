@@ -60,9 +60,12 @@ impl Replication {
     }
 
     pub(crate) async fn index_part(&self, schema: Arc<Schema>, part: Part) -> Result<Indexed> {
-        let index = move |share: Share| (share.restores, prepare(&schema, &share.changes));
+        let index = move |share: Share| {
+            schema.check_changes(&share.changes)?;
+            Ok((share.restores, prepare(&schema, &share.changes)))
+        };
         let turns = if part.size() < BULK_BYTES { &self.turns.indexing } else { &self.turns.bulk_indexing };
-        self.in_turn(turns, part.size(), move || Ok(part.shares()?.into_iter().map(index).collect())).await
+        self.in_turn(turns, part.size(), move || part.shares()?.into_iter().map(index).collect()).await
     }
 
     async fn await_incarnation(&self) -> Result<Incarnation> {

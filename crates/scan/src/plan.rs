@@ -91,12 +91,5 @@ fn check_shape(view: &View, query: &ShardQuery) -> Result<()> {
     if query.ranking.text().is_some_and(|text| text.terms.len() != query.statistics.holding.len()) {
         return Err(Error::invalid("the statistics are not of this query's terms"));
     }
-    match &query.ranking {
-        Ranking::Vector(vector) | Ranking::Sum { vector, .. }
-            if view.schema().dimensions != Some(vector.len() as u32) =>
-        {
-            Err(Error::invalid("the vector does not have the collection's dimensions"))
-        }
-        _ => Ok(()),
-    }
+    view.schema().check_ranking(&query.ranking)
 }

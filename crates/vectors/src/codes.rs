@@ -4,6 +4,9 @@ use tideline_model::{Error, Result};
 use crate::bound::Probe;
 use crate::layout::{self, BLOCK_ROWS, Measures};
 
+/// Well above the length of the longest vector that can be admitted.
+const MAX_MEASURE: f32 = 1e16;
+
 /// A segment's codes, read in place. Making one costs nothing.
 #[derive(Clone, Copy)]
 pub struct Codes<'a> {
@@ -34,6 +37,18 @@ impl<'a> Codes<'a> {
         }
         assert!(bytes.is_empty() || bytes.as_ptr().cast::<u64>().is_aligned(), "codes are read in place");
         Ok(Self { bytes, dimensions, rows })
+    }
+
+    /// For bytes that this process did not write: whether no use of them can panic or give a NaN.
+    pub fn is_well_formed(&self) -> bool {
+        (0..self.rows.div_ceil(BLOCK_ROWS)).map(|number| self.block(number)).all(|block| {
+            let is_sane = |&Measures { along, step, lost, kept, slack }| {
+                [along.abs(), step, lost, kept, slack].iter().all(|size| (0.0..=MAX_MEASURE).contains(size))
+            };
+            block.axis.iter().all(|x| x.abs() <= 1.0)
+                && block.measures.iter().all(is_sane)
+                && block.firsts.iter().enumerate().all(|(row, &first)| usize::from(first) <= row)
+        })
     }
 
     pub fn has_vector(&self, row: u32) -> bool {

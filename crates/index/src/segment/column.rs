@@ -42,6 +42,19 @@ impl Column {
         column
     }
 
+    pub fn is_well_formed(&self, documents: u32) -> bool {
+        let (keys, holders) = (self.starts.len(), self.holders.len());
+        let is_in_order = |place| {
+            let holders = self.holders_of(place, place + 1);
+            holders.is_sorted_by(|a, b| a < b) && (place == 0 || self.key(place - 1) < self.key(place))
+        };
+        self.key_ends.len() == keys
+            && self.key_ends.iter().chain([&self.keys.len()]).is_sorted()
+            && self.starts.iter().map(|&start| start as usize).chain([holders]).is_sorted()
+            && self.holders.iter().all(|&holder| holder < documents)
+            && (0..keys).all(is_in_order)
+    }
+
     /// The ordinals whose value is from `min` to `max`.
     pub fn between(&self, min: &Value, max: &Value) -> &[u32] {
         let (min, max) = (key_of(min), key_of(max));

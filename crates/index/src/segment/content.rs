@@ -15,6 +15,8 @@ use super::rows::span;
 use crate::folder::verify;
 
 const ZSTD_LEVEL: i32 = 1;
+/// Twice the largest write. Room for the text is taken on the record's word.
+const MAX_TEXT_BYTES: usize = 128 << 20;
 
 thread_local! {
     /// Making one costs more than inflating a document. It keeps nothing between uses.
@@ -35,6 +37,12 @@ impl Blobs {
         self.checksums.push(crc32fast::hash(bytes));
     }
 
+    /// Whether there are `documents` of them, each of a size that `fits`.
+    pub fn are_well_formed(&self, documents: usize, fits: impl Fn(usize) -> bool) -> bool {
+        let is_counted = self.ends.len() == documents && self.checksums.len() == documents;
+        is_counted && self.ends.is_sorted() && (0..documents).all(|place| fits(span(&self.ends, place).len()))
+    }
+
     /// The copy is what gets checked, since a mapped page can change under its reader.
     pub fn read(&self, section: &[u8], ordinal: u32) -> Result<Vec<u8>> {
         let copy = self.unchecked(section, ordinal)?.to_vec();
@@ -44,7 +52,8 @@ impl Blobs {
     pub fn read_floats(&self, section: &[u8], ordinal: u32, out: &mut Vec<f32>) -> Result<()> {
         out.clear();
         out.extend(self.unchecked(section, ordinal)?.as_chunks().0.iter().copied().map(f32::from_ne_bytes));
-        verify(bytemuck::cast_slice(out), self.checksums[ordinal as usize])
+        verify(bytemuck::cast_slice(out), self.checksums[ordinal as usize])?;
+        Document::can_score(out).then_some(()).ok_or_else(|| Error::corrupt("a vector is out of range"))
     }
 
     pub fn unchecked<'a>(&self, section: &'a [u8], ordinal: u32) -> Result<&'a [u8]> {
@@ -74,6 +83,7 @@ impl RecordEncoder {
 pub(crate) fn decode_record(record: &[u8]) -> Result<(BTreeMap<String, Value>, String)> {
     let decode = || {
         let ((attributes, length), frame) = postcard::take_from_bytes(record).ok()?;
+        let length = Some(length).filter(|&length| length <= MAX_TEXT_BYTES)?;
         let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, length)).ok()?;
         Some((attributes, String::from_utf8(text).ok()?))
     };

@@ -137,7 +137,7 @@ impl Sink for Draft<'_> {
         self.buffer.append(&mut self.footer);
         self.flush(true)?;
         let listed = SegmentFile { digest: Digest(self.whole.finalize().into()), length: self.whole.count() };
-        Segment::open(self.disk, self.path, listed)
+        Segment::open(self.disk, self.path, listed, false)
     }
 }
 
@@ -175,8 +175,9 @@ impl Mapped {
         self.whole.slice(self.sections[section as usize].0.clone())
     }
 
-    pub(super) fn postings(&self) -> Result<Postings> {
-        Postings::open_mapped(self.unchecked(Section::Postings), self.sections[Section::Postings as usize].1)
+    pub(super) fn postings(&self, is_foreign: bool) -> Result<Postings> {
+        let open = if is_foreign { Postings::open_foreign } else { Postings::open_mapped };
+        open(self.unchecked(Section::Postings), self.sections[Section::Postings as usize].1)
     }
 
     /// A checked copy on the heap. It is read, not mapped, so that a bad sector is just an error.

@@ -47,6 +47,8 @@ struct Resident {
     /// Held for as long as the present may need them, or old snapshots go on asking for them.
     readers: Option<Arc<Readers>>,
     was_asked_for: bool,
+    /// This process did not write the file, and has yet to check the shape of its postings and codes.
+    is_foreign: bool,
 }
 
 /// What a scan reads, already checked.
@@ -95,12 +97,17 @@ impl Segment {
     }
 
     /// Leaves the postings and codes on disk, until [`Self::make_resident`].
-    pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile) -> Result<Self> {
+    pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile, is_foreign: bool) -> Result<Self> {
         let open = || {
             let file = Mapped::open(disk, path, listed)?;
-            let rows = decode(&file.copy(disk, path, Section::Rows)?)?;
+            let rows: Rows = decode(&file.copy(disk, path, Section::Rows)?)?;
+            if is_foreign && !rows.are_well_formed() {
+                return Err(Error::corrupt("malformed rows"));
+            }
             let [vectors, records] = [Section::Vectors, Section::Records].map(|part| file.scattered(part));
-            Ok(Self::new(rows, vectors, records, listed.length, Some(file)))
+            let mut segment = Self::new(rows, vectors, records, listed.length, Some(file));
+            segment.resident.get_mut().is_foreign = is_foreign;
+            Ok(segment)
         };
         open().map_err(|error: Error| error.within(path))
     }
@@ -108,8 +115,10 @@ impl Segment {
     /// Copies what scans read to the heap, where later damage to the file cannot reach it.
     pub fn make_resident(&self, disk: &dyn Disk, path: &str) -> Result<()> {
         let Some(file) = self.file.as_ref().filter(|_| !self.removals.is_history()) else { return Ok(()) };
-        let copy = || Readers::new(&self.rows, file.postings()?, file.copy(disk, path, Section::Codes)?);
-        self.resident.lock().readers = Some(copy().map_err(|error| error.within(path))?);
+        let mut resident = self.resident.lock();
+        let readers =
+            file.copy(disk, path, Section::Codes).and_then(|codes| self.load(file, codes, &mut resident));
+        resident.readers = Some(readers.map_err(|error| error.within(path))?);
         Ok(())
     }
 
@@ -131,7 +140,7 @@ impl Segment {
     pub fn readers(&self) -> Result<Arc<Readers>> {
         let mut resident = self.resident.lock();
         resident.was_asked_for = true;
-        let readers = resident.readers.take().map_or_else(|| self.copy_history(), Ok)?;
+        let readers = resident.readers.take().map_or_else(|| self.copy_history(&mut resident), Ok)?;
         Ok(resident.readers.insert(readers).clone())
     }
 
@@ -141,10 +150,19 @@ impl Segment {
     }
 
     /// From the map, since a merge may have removed the file's name.
-    fn copy_history(&self) -> Result<Arc<Readers>> {
+    fn copy_history(&self, resident: &mut Resident) -> Result<Arc<Readers>> {
         let file = self.file.as_ref().expect("a segment without a file stays resident");
-        let copy = || Readers::new(&self.rows, file.postings()?, file.copy_mapped(Section::Codes)?);
-        copy().map_err(|error| self.blame(error))
+        let readers = file.copy_mapped(Section::Codes).and_then(|codes| self.load(file, codes, resident));
+        readers.map_err(|error| self.blame(error))
+    }
+
+    fn load(&self, file: &Mapped, codes: Bytes, resident: &mut Resident) -> Result<Arc<Readers>> {
+        let readers = Readers::new(&self.rows, file.postings(resident.is_foreign)?, codes)?;
+        if resident.is_foreign && readers.codes(&self.rows).is_some_and(|codes| !codes.is_well_formed()) {
+            return Err(Error::corrupt("malformed codes"));
+        }
+        resident.is_foreign = false;
+        Ok(readers)
     }
 
     /// Every change to `id` here, oldest first.

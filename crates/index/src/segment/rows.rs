@@ -74,6 +74,25 @@ impl Rows {
         self.last_number = self.numbers.iter().copied().max().unwrap_or_default();
     }
 
+    /// For rows that were read from a file: whether no use of them can panic.
+    pub fn are_well_formed(&self) -> bool {
+        let (changes, documents) = (self.numbers.len(), self.lengths.len());
+        let vector_bytes = self.dimensions.unwrap_or(0) as usize * size_of::<f32>();
+        let key = |&ordinal: &u32| (self.id(ordinal), self.number(ordinal));
+        [self.id_ends.len(), self.digests.len(), self.by_id.len()] == [changes; 3]
+            && documents <= changes
+            && self.id_ends.is_sorted()
+            && self.id_ends.iter().all(|&end| self.ids.is_char_boundary(end))
+            && self.by_id.iter().all(|&ordinal| ordinal < self.changes())
+            && self.by_id.iter().map(key).is_sorted_by(|a, b| a < b)
+            && self.first_number > Snapshot(0)
+            && self.numbers.iter().all(|number| (self.first_number..=self.last_number).contains(number))
+            && self.marks.keys().all(|ordinal| (self.documents()..self.changes()).contains(ordinal))
+            && self.columns.values().all(|column| column.is_well_formed(self.documents()))
+            && self.vectors.are_well_formed(documents, |bytes| bytes == 0 || bytes == vector_bytes)
+            && self.records.are_well_formed(documents, |_| true)
+    }
+
     pub fn number_all(&mut self, number: Snapshot, chain: Digest) {
         self.numbers.fill(number);
         self.chains = vec![(number, chain)];
