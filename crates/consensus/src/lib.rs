@@ -12,7 +12,7 @@ mod errands;
 mod feed;
 mod follow;
 mod machine;
-mod message;
+pub mod message;
 pub mod recovery;
 mod repair;
 mod store;

@@ -1,0 +1,28 @@
+use std::sync::LazyLock;
+
+use tideline_model::{Filter, Match, Ranking, Search, highlights};
+use tideline_postings::{DocSet, Postings};
+
+use crate::sample;
+
+/// The last one is as repetitive as text gets, which is the worst case for nested proximity.
+static TEXTS: LazyLock<Vec<String>> =
+    LazyLock::new(|| (0..9).map(sample::text).chain(["a ".repeat(40)]).collect());
+static POSTINGS: LazyLock<Postings> = LazyLock::new(|| {
+    Postings::open(tideline_postings::build(TEXTS.iter().map(String::as_str)).into()).expect("just built")
+});
+
+/// Parses a `match` expression, prints it, and evaluates it with nothing to cancel it.
+pub fn expression(source: &[u8]) {
+    let Ok(expression) = Match::parse(&String::from_utf8_lossy(source)) else { return };
+    if let Ok(again) = Match::parse(&expression.to_string()) {
+        assert_eq!(again, expression);
+    }
+    POSTINGS
+        .matching(&expression, &DocSet::range(0..POSTINGS.documents()), &|| false)
+        .expect("it was admitted");
+    highlights(
+        &TEXTS[8],
+        &Search { filter: Some(Filter::Match(expression)), ..Search::top(1, Ranking::Listing) },
+    );
+}

@@ -1,0 +1,37 @@
+use tideline_api::{
+    BeginRestore, CollectionSettings, KeySettings, PurgeRequest, Receipt, RerunRequest, RestoreRequest,
+    SearchRequest, SearchResponse, WriteRequest, parse,
+};
+use tideline_model::Result;
+use tideline_node::Node;
+use tideline_search::Options;
+
+use crate::live::{COLLECTION, with_node};
+
+/// Reads the bytes as the body of each route. A search or a write that is well formed is run.
+pub fn http(body: &[u8]) {
+    _ = parse::<CollectionSettings>(body).and_then(|settings| settings.into_schema().check());
+    _ = parse::<KeySettings>(body).and_then(KeySettings::into_grant);
+    _ = parse::<RerunRequest>(body).map(|rerun| (rerun.receipt.check(), rerun.receipt.search()));
+    _ = parse::<PurgeRequest>(body);
+    _ = parse::<BeginRestore>(body).and_then(|begin| begin.seal.check());
+    _ = parse::<RestoreRequest>(body)
+        .map(|restore| restore.writes.into_iter().try_for_each(|it| it.into_parts().map(drop)));
+    if let Ok((write, key)) = parse::<WriteRequest>(body).and_then(WriteRequest::into_parts) {
+        with_node(async |live| _ = live.node.replication.write(COLLECTION, write, key.as_deref()).await);
+    }
+    if let Ok(request) = parse(body) {
+        with_node(async |live| _ = search(&live.node, request).await);
+    }
+}
+
+async fn search(node: &Node, request: SearchRequest) -> Result<()> {
+    let (essentials, (search, _)) = (request.essentials(), request.into_parts()?);
+    let answer = node.searcher.search(COLLECTION, search.clone(), Options::default()).await?;
+    let receipt = Receipt::new(COLLECTION, &essentials, &answer, std::time::UNIX_EPOCH);
+    let again = receipt.search().expect("a receipt's request can be read");
+    assert_eq!((again.query, again.filter), (search.query, search.filter), "a receipt keeps the search");
+    serde_json::to_vec(&SearchResponse::new(answer, receipt, search.include, true))
+        .expect("an answer can be written");
+    Ok(())
+}

@@ -1,0 +1,15 @@
+//! One function for each kind of input that may be hostile. Each may refuse its bytes in any way,
+//! but must not panic, hang or allocate without bound. `fuzz/README.md` says how to run them.
+
+mod expression;
+mod http;
+mod live;
+mod sample;
+mod segment;
+mod tap;
+mod wire;
+
+pub use expression::expression;
+pub use http::http;
+pub use segment::segment;
+pub use wire::{wire, wire_seeds};

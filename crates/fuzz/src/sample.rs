@@ -1,0 +1,48 @@
+//! A small collection with every feature, and searches that use them all.
+
+use serde_json::{Value, json};
+use tideline_api::{CollectionSettings, SearchRequest, WriteRequest};
+use tideline_model::{Change, Schema, Search, Write};
+
+/// Enough for a list of postings with two blocks.
+const DOCUMENTS: usize = 140;
+
+pub fn schema() -> Schema {
+    let attributes = json!({"matter": "keyword", "date": "integer", "hot": "boolean"});
+    let settings = json!({"dimensions": 3, "attributes": attributes, "cluster_by": "matter"});
+    serde_json::from_value::<CollectionSettings>(settings).expect("valid").into_schema()
+}
+
+pub fn text(number: usize) -> String {
+    let words = ["a", "a", "b", "bid", "rig", "rigging", "東京"];
+    (0..=number % 9).map(|place| words[number * place % words.len()]).collect::<Vec<_>>().join(" ")
+}
+
+pub fn writes() -> [Write; 3] {
+    let document = |number: usize| {
+        let attributes = json!({"matter": format!("m{}", number % 3), "date": number % 5, "hot": number < 4});
+        let vector = (number % 7 > 0).then_some([number % 4, 1, number % 11]);
+        json!({"id": number.to_string(), "text": text(number), "vector": vector, "attributes": attributes})
+    };
+    let write =
+        |body| serde_json::from_value::<WriteRequest>(body).expect("valid").into_parts().expect("valid").0;
+    [
+        write(json!({"upsert": (0..DOCUMENTS).map(document).collect::<Value>()})),
+        write(json!({"upsert": [document(1)], "delete": ["2", "absent"]})),
+        Write { changes: vec![Change::Purge("2".into())] },
+    ]
+}
+
+pub fn searches() -> Vec<Search> {
+    let filter = json!({"or": [{"eq": {"matter": "m1"}}, {"range": {"date": {"lt": 2}}}, {"not": {"eq": {"hot": false}}}]});
+    let bodies = [
+        json!({"filter": filter, "count": true}),
+        json!({"text": "a bid 東京", "k": 3}),
+        json!({"text": "rig b", "count": true, "filter": {"match": "\"a a\" OR (b* W/3 rig*) AND NOT bid"}}),
+        json!({"vector": [1, -2, 3], "k": 200}),
+        json!({"vector": [1, 2, 3], "text": "a", "fusion": {"sum": {"text": 1, "vector": 2}}, "filter": filter}),
+    ];
+    let search =
+        |body| serde_json::from_value::<SearchRequest>(body).expect("valid").into_parts().expect("valid").0;
+    bodies.into_iter().map(search).collect()
+}
