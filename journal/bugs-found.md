@@ -47,3 +47,7 @@ Every bug that a test, the simulation or a model found, and how.
   copy, and now does so only after a wrong one: see [the fault runs](fault-runs.md).
 - **An erased version's digest did not prove its id** (on paper, while designing purges): see [purges](purges.md).
 - **The simulation passed four planted bugs in purging** (planting them): see [purges](purges.md).
+- **A secret reached the log's journal** (a test that puts secrets where they don't belong). Revoking a key by
+  its secret, in place of its name, logged the command before refusing it. Names that hold a secret are now refused.
+- **A forged segment, a peer's query or a deep filter could stop a node, and nested W/n could run for ever**
+  (reading the code to write the fuzzers): see [fuzzing](fuzzing.md).

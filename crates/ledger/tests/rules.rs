@@ -367,3 +367,33 @@ fn a_restore_over_a_dropped_collection_knows_only_the_archives_snapshots() {
     let find = |asked| story.ledger.snapshot_for(story.cases(), Some(asked)).map_err(|error| error.code);
     assert_eq!([archived, lost].map(find), [Ok(archived), Err(ErrorCode::SnapshotPurged)]);
 }
+
+#[test]
+fn a_checked_write_is_refused_once_its_ids_may_have_changed() {
+    let mut story = Story::new();
+    let write = |story: &mut Story, id: &str, checked_at| {
+        let mut commit = Commit { checked_at, ..story.commit_on(&[1, 2]) };
+        commit.parts[0].ids = IdBits::of([&id.into()]);
+        story.commit(&commit)
+    };
+    let checked_at = Some(story.ledger.position());
+    let rival = write(&mut story, "a", None).unwrap();
+    assert_eq!(write(&mut story, "a", checked_at), Err(Refusal::Overtaken(ShardId(0))));
+    write(&mut story, "b", checked_at).unwrap();
+    write(&mut story, "a", Some(rival)).unwrap();
+    // Once the rival has left the queue, nothing says which ids it had.
+    (1..=3).for_each(|node| story.report(node, rival));
+    assert_eq!(write(&mut story, "c", checked_at), Err(Refusal::Overtaken(ShardId(0))));
+}
+
+#[test]
+fn a_late_duplicate_does_not_revive_a_revoked_key() {
+    let (mut story, hash) = (Story::new(), Digest::of(b"secret"));
+    let grant = tideline_model::Grant::EVERYTHING;
+    let creation = Command::CreateKey(ApiKey { name: "k".into(), hash, grant }.into());
+    story.log(&creation).unwrap();
+    assert!(story.ledger.api_key(hash).is_some());
+    story.log(&Command::RevokeKey("k".into())).unwrap();
+    story.log(&creation).unwrap();
+    assert!(story.ledger.api_key(hash).is_none());
+}

@@ -21,3 +21,23 @@ pub(crate) fn nested<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -
     DEPTH.set(depth);
     inner
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_that_can_be_admitted_decodes_and_a_bottomless_filter_does_not() {
+        let deepest = Match::parse(&format!("{}a", "NOT ".repeat(Match::MAX_DEPTH - 1))).unwrap();
+        let filter = (1..Filter::MAX_DEPTH).fold(Filter::Match(deepest), |it, _| Filter::Not(Box::new(it)));
+        let bytes = postcard::to_stdvec(&filter).unwrap();
+        assert!(postcard::from_bytes::<Filter>(&vec![bytes[0]; 1 << 20]).is_err());
+        assert_eq!(postcard::from_bytes(&bytes), Ok(filter));
+    }
+
+    #[test]
+    fn proximity_may_nest_only_while_its_cost_stays_bounded() {
+        let chain = |links| Match::parse(&format!("a{}", " W/9 a".repeat(links)));
+        assert!(chain(14).is_ok() && chain(15).is_err());
+    }
+}

@@ -1,0 +1,42 @@
+# Fuzzing
+
+We knew of two holes beforehand, and read the code for more while writing the targets. Those were closed before
+the first run, so the fuzzers confirm the fixes and did not find them.
+
+## A forged segment
+
+The readers trusted whatever passed its checksum, and index and add without looking. Making each read fallible
+would tax the inner loop of every search. Instead a file that this process didn't write is walked once, when its
+shard opens or when an old snapshot first needs it. Checkpoints and merges skip the walk.
+
+It isn't free. For 10 million tokens, opening the postings went from 10 ms to about 120 ms, on a busy machine. That
+would be some 11 s more for the restart of a shard with a billion tokens. If that hurts, walk only the files that
+came from a peer: whoever can write to the local disk is trusted anyway.
+
+Random bytes never pass a checksum, so the input is a list of edits to a true file, whose footer is then made
+again. Rows have checksums of their own, inside another section. An edit that is a multiple of the CRC's
+polynomial leaves those valid without knowing where they are.
+
+## Nested W/n
+
+`a W/n b` tries both orders, so each level of nesting reads its words twice, and 31 levels were allowed. Listing
+spans instead would be quadratic in a document's length for the everyday case. We refuse what would take more
+than 65,536 readings: a chain of 14 passes. The slowest input found had 12 levels and wildcards. With the sanitizer
+it took 10 s while the machine was busiest, and 1.5 s when run again.
+
+## Messages from peers
+
+A filter nested deep enough would overflow the stack while it was decoded; a vector with a NaN, or a part with one
+id twice, broke what the scan and the index assume. All are refused now. The log's messages are only decoded:
+a peer with a certificate can forge a vote, and no check could tell.
+
+## Runs
+
+Each ran for 10 minutes on one core of a very busy machine, with no panic, hang or large allocation.
+
+| target | inputs |
+|---|---|
+| `http` | 198,894 |
+| `expression` | 372,954 |
+| `wire` | 65,564 |
+| `segment` | 7,766 |
