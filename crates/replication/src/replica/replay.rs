@@ -71,7 +71,7 @@ impl Follower {
             let link = restores.unwrap_or(Link { number, chain: write.collection_chain });
             index.apply(link.number, prepared.chained(link.chain))
         };
-        node.in_turn(&node.turns.applying, move || prepared.into_iter().try_for_each(apply)).await?;
+        node.in_turn(&node.turns.applying, 0, move || prepared.into_iter().try_for_each(apply)).await?;
         node.parts().note_commit(write.part, number);
         self.replica.state.send_modify(|_| {});
         Ok(())
