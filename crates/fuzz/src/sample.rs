@@ -21,7 +21,7 @@ pub fn text(number: usize) -> String {
 pub fn writes() -> [Write; 3] {
     let document = |number: usize| {
         let attributes = json!({"matter": format!("m{}", number % 3), "date": number % 5, "hot": number < 4});
-        let vector = (number % 7 > 0).then_some([number % 4, 1, number % 11]);
+        let vector = (!number.is_multiple_of(7)).then_some([number % 4, 1, number % 11]);
         json!({"id": number.to_string(), "text": text(number), "vector": vector, "attributes": attributes})
     };
     let write =
