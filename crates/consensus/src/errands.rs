@@ -20,7 +20,7 @@ const COMMIT_TIMEOUT: Duration = Duration::from_millis(2000);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// After a read that served this many, the next waits a moment, and so serves more. Fewer may be
-/// clients that take turns, and they would only be slowed.
+/// clients that take turns, who would only be slowed. A lone node's reads cost too little to bother.
 const CROWD: usize = 3;
 const CROWDED_PAUSE: Duration = Duration::from_millis(3);
 pub const MAX_WAITING_READS: usize = 16_384;
@@ -49,7 +49,7 @@ impl Log {
         let mut batch = Vec::new();
         while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
             let ledger = self.run(Errand::Read, READ_TIMEOUT).await.map(|_| self.ledger());
-            let was_crowded = batch.len() >= CROWD;
+            let was_crowded = batch.len() >= CROWD && self.ledger().nodes().len() > 1;
             batch.drain(..).for_each(|reader| _ = reader.send(ledger.clone()));
             if was_crowded {
                 sleep(CROWDED_PAUSE).await;

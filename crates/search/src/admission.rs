@@ -2,9 +2,8 @@
 //!
 //! By Little's law, the searches at work over those that end each second is how long a new one
 //! will take, wherever in the cluster the queue is. Nothing is refused until that nears the goal
-//! and a search really is that old. From then on the queue is held short, until demand falls.
+//! and a search really has taken that long. From then on the queue is held short, until demand falls.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,8 +14,8 @@ use tokio::time::Instant;
 const ALWAYS_ADMITTED: usize = 16;
 /// Shares of the goal: the expected latency at which shedding begins, and the one that it keeps.
 /// The dearest searches take several times the mean.
-const SHED_FROM: f64 = 0.6;
-const SHED_TO: f64 = 0.25;
+const SHED_FROM: f64 = 0.65;
+const SHED_TO: f64 = 0.4;
 /// These count in goals. Shedding ends after this long without a refusal.
 const CALM_AFTER: u32 = 1;
 /// What piled up during an election is no sign that demand is too high.
@@ -28,54 +27,49 @@ pub(crate) struct Admission {
 }
 
 struct State {
-    /// When each search began its work, the oldest first.
-    working: BTreeMap<u64, Instant>,
-    begun: u64,
+    working: usize,
     /// Searches that have ended, fading so that it holds about one goal's worth, and as of when.
     ended: (f64, Instant),
+    /// Whether the last to end was nearly late. While the log has no leader, none ends.
+    was_slow: bool,
     refused_at: Option<Instant>,
     leader: Option<NodeId>,
     elected_at: Option<Instant>,
 }
 
 /// Counts one search as at work until it is dropped.
-pub(crate) struct Working<'a>(&'a Admission, u64);
+pub(crate) struct Working<'a> {
+    admission: &'a Admission,
+    began: Instant,
+}
 
 impl Admission {
     pub fn new(goal: Duration) -> Self {
-        let (working, ended) = (BTreeMap::new(), (0.0, Instant::now()));
-        let state = State { working, begun: 0, ended, refused_at: None, leader: None, elected_at: None };
+        let ended = (0.0, Instant::now());
+        let state =
+            State { working: 0, ended, was_slow: false, refused_at: None, leader: None, elected_at: None };
         Self { goal, state: Mutex::new(state) }
     }
 
     /// Fails with `overloaded`. `leader` is the log's, as far as this node knows.
-    pub fn check(&self, leader: Option<NodeId>) -> Result<()> {
+    pub fn admit(&self, leader: Option<NodeId>) -> Result<Working<'_>> {
         let (mut state, now) = (self.state.lock(), Instant::now());
         if std::mem::replace(&mut state.leader, leader).is_some_and(|before| Some(before) != leader) {
             state.elected_at = Some(now);
         }
         let is_within = |goals, at: Option<Instant>| at.is_some_and(|at| now < at + self.goal * goals);
-        let exceeds = |share| state.working.len() as f64 >= share * self.ended(&state, now);
-        let is_old = |began: &Instant| now - *began > self.goal.mul_f64(SHED_FROM);
+        let exceeds = |share| state.working as f64 >= share * self.ended(&state, now);
         let is_full = match is_within(CALM_AFTER, state.refused_at) {
             true => exceeds(SHED_TO),
-            false => exceeds(SHED_FROM) && state.working.values().next().is_some_and(is_old),
+            false => exceeds(SHED_FROM) && state.was_slow,
         };
-        if !is_full || state.working.len() < ALWAYS_ADMITTED || is_within(ELECTION_GRACE, state.elected_at) {
-            return Ok(());
+        if is_full && state.working >= ALWAYS_ADMITTED && !is_within(ELECTION_GRACE, state.elected_at) {
+            state.refused_at = Some(now);
+            let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
+            return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        state.refused_at = Some(now);
-        let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
-        Err(Error::new(ErrorCode::Overloaded, message))
-    }
-
-    /// Call once the search has its snapshot: a wait for the log is no work.
-    pub fn begin(&self) -> Working<'_> {
-        let mut state = self.state.lock();
-        let number = state.begun;
-        state.begun += 1;
-        state.working.insert(number, Instant::now());
-        Working(self, number)
+        state.working += 1;
+        Ok(Working { admission: self, began: now })
     }
 
     fn ended(&self, state: &State, now: Instant) -> f64 {
@@ -86,9 +80,10 @@ impl Admission {
 
 impl Drop for Working<'_> {
     fn drop(&mut self) {
-        let (mut state, now) = (self.0.state.lock(), Instant::now());
-        state.working.remove(&self.1);
-        state.ended = (self.0.ended(&state, now) + 1.0, now);
+        let (mut state, now) = (self.admission.state.lock(), Instant::now());
+        state.working -= 1;
+        state.ended = (self.admission.ended(&state, now) + 1.0, now);
+        state.was_slow = now - self.began > self.admission.goal.mul_f64(SHED_FROM);
     }
 }
 
@@ -107,8 +102,8 @@ mod tests {
         for &(milliseconds, each_millisecond) in load {
             for _ in 0..milliseconds {
                 for _ in 0..each_millisecond {
-                    match admission.check(Some(NodeId(leader))) {
-                        Ok(()) => queue.push_back(admission.begin()),
+                    match admission.admit(Some(NodeId(leader))) {
+                        Ok(working) => queue.push_back(working),
                         Err(_) => refused += 1,
                     }
                 }
@@ -125,7 +120,7 @@ mod tests {
         assert_eq!(offer(&admission, &[(1, 500), (1000, 0), (3000, 1), (400, 2), (500, 0)], 1).await, (0, 0));
         let (refused, waiting) = offer(&admission, &[(10_000, 2)], 1).await;
         assert_eq!(refused + waiting, 10_000, "the cluster was never idle");
-        assert!(waiting < 300, "{waiting}");
+        assert!(waiting < 450, "{waiting}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -163,10 +163,9 @@ impl Searcher {
     ) -> Result<Answer> {
         let trace = Trace::default();
         let work = async {
-            self.admission.check(self.log.leader())?;
+            let _working = self.admission.admit(self.log.leader())?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.salvage = salvage;
-            let _working = self.admission.begin();
             coordinator.answer(search).await
         };
         let answer = self.supervise(&trace, options, work).await;

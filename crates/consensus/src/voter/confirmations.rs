@@ -2,14 +2,28 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+/// After a round that served this many, the next waits for more. Rounds back to back would cost a
+/// large cluster's leader as much as all of its writes.
+const CROWD: u64 = 3;
+const CROWDED_PAUSE: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub struct Confirmations {
     begun: AtomicU64,
-    /// The number of the last round that ended, and its outcome. Held during a round.
-    last: Mutex<(u64, bool)>,
+    /// Held during a round.
+    last: Mutex<Round>,
+}
+
+#[derive(Default)]
+struct Round {
+    number: u64,
+    is_confirmed: bool,
+    served: u64,
 }
 
 impl Confirmations {
@@ -18,19 +32,21 @@ impl Confirmations {
     pub async fn share(&self, round: impl Future<Output = bool>) -> bool {
         let too_early = self.begun.load(SeqCst);
         let mut last = self.last.lock().await;
-        if last.0 <= too_early {
+        if last.number <= too_early {
+            if last.served >= CROWD {
+                sleep(CROWDED_PAUSE).await;
+            }
             let number = self.begun.fetch_add(1, SeqCst) + 1;
-            *last = (number, round.await);
+            *last = Round { number, is_confirmed: round.await, served: 0 };
         }
-        last.1
+        last.served += 1;
+        last.is_confirmed
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tokio::time::{Instant, sleep};
+    use tokio::time::Instant;
 
     use super::*;
 
