@@ -40,3 +40,7 @@ Each ran for 10 minutes on one core of a very busy machine, with no panic, hang 
 | `expression` | 372,954 |
 | `wire` | 65,564 |
 | `segment` | 7,766 |
+| `segment`, without the sanitizer | 82,086 |
+
+The sanitizer makes `segment` ten times slower, hence its second run. These are short runs, and `wire` and `segment`
+were still finding new paths when they ended.
