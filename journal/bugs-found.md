@@ -51,3 +51,5 @@ Every bug that a test, the simulation or a model found, and how.
   its secret, in place of its name, logged the command before refusing it. Names that hold a secret are now refused.
 - **A forged segment, a peer's query or a deep filter could stop a node, and nested W/n could run for ever**
   (reading the code to write the fuzzers): see [fuzzing](fuzzing.md).
+- **A repair of many pages failed like the attempt that it repaired** (the tampering test that holds pages back,
+  once pages were made small). The search ended as `incomplete`. A repair is now one frame.

@@ -4,6 +4,8 @@ The aim was the plain scheme, in which the coordinator streams its k-th best bac
 later reach 400 nodes at 10 ms of coordinator CPU a search. The argument for safety is in
 [docs/safety/searches.md](../docs/safety/searches.md).
 
+Reports and what a shard keeps have changed since: see [predicted cutoffs](predicted-cutoffs.md).
+
 ## What a shard counts
 
 The design had each shard end with "the number of hits that I sent". On paper that fails once any
