@@ -66,6 +66,15 @@ impl Isa {
         kinds.into_iter().filter(|&(_, present)| present).map(|(kind, _)| Self(kind))
     }
 
+    /// Whether [`Self::code_dots`] takes only queries in which codes `2i` and `2i + 1` add up to at
+    /// most 128 in size. It panics on others.
+    pub fn limits_pairs(self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        return self.0 == Kind::Avx2;
+        #[cfg(not(target_arch = "x86_64"))]
+        false
+    }
+
     /// Multiplies each of the chosen `rows` of `codes` with each query, exactly. The sum for query
     /// `q` and `rows[r]` goes to `sums[q * rows.len() + r]`.
     ///

@@ -29,7 +29,7 @@ pub struct Tiles<'a> {
     lines_per_row: usize,
     rows: &'a [u32],
     next: &'a [u32],
-    queries: &'a [&'a [i8]],
+    pub queries: &'a [&'a [i8]],
     sums: &'a mut [i32],
 }
 

@@ -1,5 +1,7 @@
 //! Every instruction set of this processor against the obvious loop.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tideline_kernels::{Isa, LINE_BYTES, MAX_CODE_BYTES};
@@ -14,8 +16,15 @@ fn check_code_dots(codes: &[u8], rows: &[u32], queries: &[&[i8]]) {
     };
     let expected: Vec<i64> =
         queries.iter().flat_map(|query| rows.iter().map(|&row| dot(query, row))).collect();
+    let is_small = |pair: &[i8]| (i32::from(pair[0]) + i32::from(pair[1])).abs() <= 128;
+    let has_small_pairs = queries.iter().all(|query| query.chunks(2).all(is_small));
     for isa in Isa::available() {
         let mut sums = vec![7; expected.len()];
+        if isa.limits_pairs() && !has_small_pairs {
+            let refused = AssertUnwindSafe(|| isa.code_dots(codes, rows, rows, queries, &mut sums));
+            assert!(catch_unwind(refused).is_err());
+            continue;
+        }
         isa.code_dots(codes, rows, rows, queries, &mut sums);
         assert_eq!(sums.into_iter().map(i64::from).collect::<Vec<_>>(), expected, "{isa:?}");
     }
@@ -38,8 +47,11 @@ proptest! {
         lines in 1..=3usize,
         offset in 0..LINE_BYTES,
     ) {
-        let queries: Vec<&[i8]> = queries.iter().map(|query| &query[..lines * LINE_BYTES]).collect();
-        check_code_dots(&bytes[offset..][..ROWS * lines * LINE_BYTES], &rows, &queries);
+        let halved = queries.iter().map(|query| query.iter().map(|code| code / 2).collect()).collect();
+        for queries in [queries, halved] {
+            let queries: Vec<&[i8]> = queries.iter().map(|query| &query[..lines * LINE_BYTES]).collect();
+            check_code_dots(&bytes[offset..][..ROWS * lines * LINE_BYTES], &rows, &queries);
+        }
     }
 
     #[test]
@@ -69,9 +81,10 @@ proptest! {
 
 #[test]
 fn the_largest_products_neither_saturate_nor_overflow() {
-    let queries = [i8::MIN, i8::MAX].map(|code| vec![code; MAX_CODE_BYTES]);
-    let codes = [u8::MAX, 0].map(|code| vec![code; MAX_CODE_BYTES]).concat();
-    check_code_dots(&codes, &[0, 1], &[&queries[0], &queries[1]]);
+    let codes = [[255, 255], [0, 0], [255, 0]].map(|pair| pair.repeat(MAX_CODE_BYTES / 2)).concat();
+    for pair in [[-128, -128], [127, 127], [127, 1], [127, 2], [-128, 0], [-128, -1], [-128, 127]] {
+        check_code_dots(&codes, &[0, 1, 2], &[&pair.repeat(MAX_CODE_BYTES / 2)]);
+    }
 }
 
 #[test]

@@ -32,7 +32,7 @@ use tideline_kernels::{Isa, LINE_BYTES, prefetch};
 
 use crate::codes::Block;
 use crate::layout::{CODE_BIAS, Measures};
-use crate::split::{Split, code_loss, split};
+use crate::split::{Role, Split, code_loss, split};
 
 /// Covers all `f64` errors 16 times over, and is a thirtieth of an `f32`'s precision.
 const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
@@ -60,7 +60,7 @@ pub struct Columns<const N: usize>([[f64; N]; 5]);
 
 /// Writes a row's biased codes and returns its measures.
 pub fn encode_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [u8]) -> Measures {
-    let split = split(isa, row, axis, |value| f64::from(value as f32), bytemuck::cast_slice_mut(codes));
+    let split = split(isa, row, axis, Role::Row, bytemuck::cast_slice_mut(codes));
     codes.iter_mut().for_each(|code| *code = code.wrapping_add(CODE_BIAS));
     Measures {
         along: split.along as f32,
@@ -84,8 +84,7 @@ impl Probe {
     fn with_loss(isa: Isa, query: &[f32], axis: &[f32]) -> (Self, Vec<f64>) {
         let mut lines = vec![Line::zeroed(); query.len().div_ceil(LINE_BYTES)];
         let codes = bytemuck::cast_slice_mut(&mut lines);
-        let Split { along, step, rest, lost, whole, loss, .. } =
-            split(isa, query, axis, |value| value, codes);
+        let Split { along, step, rest, lost, whole, loss, .. } = split(isa, query, axis, Role::Query, codes);
         (Self { bias: bias(codes), lines, along, step, rest, lost, whole }, loss)
     }
 

@@ -24,8 +24,15 @@ pub struct Split {
     pub loss: Vec<f64>,
 }
 
-/// `round` takes `along` and `step` to the precision in which they will be kept.
-pub fn split(isa: Isa, vector: &[f32], axis: &[f32], round: fn(f64) -> f64, codes: &mut [i8]) -> Split {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// `along` and `step` will be kept as `f32`, and the codes are the same on every processor.
+    Row,
+    Query,
+}
+
+pub fn split(isa: Isa, vector: &[f32], axis: &[f32], role: Role, codes: &mut [i8]) -> Split {
+    let round = |value: f64| if role == Role::Row { f64::from(value as f32) } else { value };
     let along = round(isa.exact_dot(vector, axis));
     let whole = isa.exact_dot(vector, vector).sqrt();
     isa.vectorize(
@@ -35,7 +42,8 @@ pub fn split(isa: Isa, vector: &[f32], axis: &[f32], round: fn(f64) -> f64, code
             let mut left = widen(vector);
             left.iter_mut().zip(&axis).for_each(|(x, u)| *x -= along * u);
             let (rest, skew) = (dot(&left, &left).sqrt(), dot(&left, &axis).abs());
-            let step = round(largest(&left) / MAX_CODE);
+            let step =
+                if role == Role::Row { round(largest(&left) / MAX_CODE) } else { query_step(isa, &left) };
             take_codes(&mut left, step, codes);
             let squares = codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(i32::from(code).pow(2)));
             let (kept, lost) = (step * f64::from(squares).sqrt(), dot(&left, &left).sqrt());
@@ -49,11 +57,22 @@ pub fn code_loss(isa: Isa, mut loss: Vec<f64>, codes: &mut [i8]) -> (f64, f64) {
     isa.vectorize(
         #[inline(always)]
         || {
-            let step = largest(&loss) / MAX_CODE;
+            let step = query_step(isa, &loss);
             take_codes(&mut loss, step, codes);
             (step, dot(&loss, &loss).sqrt())
         },
     )
+}
+
+/// Two codes that would add up to 127 unrounded add up to at most 128.
+#[inline(always)]
+fn query_step(isa: Isa, vector: &[f64]) -> f64 {
+    let mut size = largest(vector);
+    if isa.limits_pairs() {
+        let sums = vector.as_chunks().0.iter().map(|[a, b]| (a + b).abs().to_bits());
+        size = size.max(f64::from_bits(sums.fold(0, u64::max)));
+    }
+    size / MAX_CODE
 }
 
 /// Moves what it can of `left` into `codes`. No component of `left` grows.

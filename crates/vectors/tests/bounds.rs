@@ -42,20 +42,19 @@ fn check(rows: &[Row], queries: &[Vec<f32>], case: &str) -> f64 {
     let codes = Codes::new(&bytes, dimensions as u32, rows.len() as u32).unwrap();
     assert!((0..).zip(rows).all(|(number, row)| codes.has_vector(number) == row.is_some()), "{case}");
     let mut gaps = 0.0;
-    for (number, rows) in (0..).zip(rows.chunks(BLOCK_ROWS as usize)) {
-        let mut all = Isa::available().map(|isa| bounds(isa, codes.block(number), rows.len(), queries));
-        let first = all.next().unwrap();
-        assert!(all.all(|other| other == first), "{case}: instruction sets differ");
+    let blocks = (0..).zip(rows.chunks(BLOCK_ROWS as usize));
+    for (isa, (number, rows)) in Isa::available().flat_map(|isa| blocks.clone().map(move |it| (isa, it))) {
+        let all = bounds(isa, codes.block(number), rows.len(), queries);
         let pairs = queries.iter().flat_map(|query| rows.iter().map(move |row| (query, row)));
         for (i, (query, row)) in pairs.enumerate() {
-            let [lower, upper, close] = first.each_ref().map(|bounds| bounds[i]);
+            let [lower, upper, close] = all.each_ref().map(|bounds| bounds[i]);
             let score = row.as_ref().map_or(0.0, |row| score::vector(query, row).value());
             assert!(lower <= score && score <= upper, "{case}: {score:e} is outside {lower:e}..{upper:e}");
             assert!(score <= close, "{case}: {score:e} is above {close:e}");
             gaps += f64::from(upper - lower);
         }
     }
-    gaps / (rows.len() * queries.len()) as f64
+    gaps / (rows.len() * queries.len() * Isa::available().count()) as f64
 }
 
 fn uniform(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
