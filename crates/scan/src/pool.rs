@@ -95,13 +95,7 @@ impl Shared {
                     Some(Next::Ride) => self.light.board(job),
                     Some(Next::Patience) => self.heavy.add(job),
                 },
-                Ticket::Sweep(rides) => {
-                    let gives_way = is_thin(&rides);
-                    self.sweep(rides);
-                    if gives_way {
-                        std::thread::yield_now();
-                    }
-                }
+                Ticket::Sweep(rides) => self.sweep(rides),
                 Ticket::Circuit(_) => unreachable!("it is exchanged for a sweep when drawn"),
             }
         }
@@ -123,14 +117,6 @@ impl Shared {
         }
         rides.into_iter().for_each(|(job, _)| let_go(job));
     }
-}
-
-/// Sweeps take all the time that they are given, and with few riders most of it is spent waiting
-/// for memory. So after such a sweep the thread lets any other have the core, and more riders gather
-/// meanwhile. On an idle core that costs nothing. A lone rider has no company to wait for.
-fn is_thin(rides: &[Ride]) -> bool {
-    let is_long = |(job, place): &Ride| job.plan().slices[*place].documents > job.settings.slice_rows / 8;
-    (2..MAX_RIDERS / 2).contains(&rides.len()) && rides.iter().any(is_long)
 }
 
 /// Where a panic unwinds, the job's other threads must not answer without this part.
