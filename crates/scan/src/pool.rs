@@ -85,6 +85,13 @@ impl Shared {
         if job.is_heavy() { &self.heavy } else { &self.light }.add(job);
     }
 
+    /// With no light circuit to share, a heavy job rides among the heavy ones. There sweeps queue
+    /// behind rescoring, and fill up meanwhile; on threads of their own they would run half empty.
+    fn board(&self, job: Arc<Job>) {
+        let rides_heavy = job.is_heavy() && self.light.queue.lock().circuits.is_empty();
+        if rides_heavy { &self.heavy } else { &self.light }.board(job);
+    }
+
     fn work(&self, is_light: bool) {
         let pool = if is_light { &self.light } else { &self.heavy };
         while let Some(ticket) = pool.next_ticket() {
@@ -92,7 +99,7 @@ impl Shared {
                 Ticket::Job(job) => match guard(&job, || job.take_turn(is_light)) {
                     None | Some(Next::Turns(0)) => let_go(job),
                     Some(Next::Turns(turns)) => pool.requeue(job, turns),
-                    Some(Next::Ride) => self.light.board(job),
+                    Some(Next::Ride) => self.board(job),
                     Some(Next::Patience) => self.heavy.add(job),
                 },
                 Ticket::Sweep(rides) => self.sweep(rides),
