@@ -10,7 +10,8 @@ Rerun them with the examples `bound_rate` (vectors) and `scan_cost` (scan).
 
 ## What was chosen
 
-- 8 bits a dimension, with a step for each row: 788 bytes a row at 768 dimensions, coded in 2 to 3 µs.
+- 8 bits a dimension, with a step for each row: 788 bytes a row at 768 dimensions, coded in 2 to 3 µs. Marking
+  repeated rows later added 2 bytes and a hash, for 6.5 µs in one busy run.
 - Each block of 16,384 rows has an **axis**, the mean direction of its first 256. A row's part along
   the axis is kept as an `f32`, and only the rest is coded. The query is split the same way.
 - Rows lie one after another, not interleaved.
@@ -26,7 +27,7 @@ range and lengthens the query, and the radius is the product of the two. Subtrac
 usual cure, but a row of twice the usual length holds twice the mean, and keeps half of it. A
 projection takes out whatever multiple a row holds, and cannot lengthen anything. So a badly chosen
 axis costs nothing, which is what lets a builder choose it from a few rows and then stream.
-Plain centring was rejected on this argument and not measured.
+Plain centring was rejected on this argument, and measured only later (below).
 
 Vectors whose upper bound reaches the true k-th score, in multiples of k (500,000 × 768, median of 20
 queries). "No axis" is the same code with the axis set to zero.
@@ -39,7 +40,38 @@ queries). "No axis" is the same code with the axis set to zero.
 | | 10,000 | 1.9 | 1.0 |
 
 The price is 4 bytes a row and coding the query again for each block. A rotation could still help with
-outsize dimensions; at 1.2 k there was nothing left for it to win. Real embeddings are not measured yet.
+outsize dimensions; at 1.2 k there was nothing left for it to win.
+
+## Real embeddings
+
+100,000 paragraphs of the GCIDE dictionary, cut to 24 tokens and embedded by all-MiniLM-L6-v2 (384 dimensions).
+"Hardened" adds a mean, three outsize dimensions and uneven lengths. Survivors at the true cutoff in multiples of k,
+for k = 10, from a NumPy model of the bound:
+
+| | as given | centred | centred, rotated | axis | axis, rotated |
+|---|---|---|---|---|---|
+| real | 1.52 | 1.49 | 1.47 | 1.44 | 1.44 |
+| hardened | 1.22 | 1.19 | 1.11 | 1.07 | 1.03 |
+
+The axis beats centring, and a rotation would save 4% of the reads at most. It was not built.
+
+**A smaller first level lost.** The leading half of the principal axes holds 90% of the energy. Commit d776da2 built
+a first level from it, with the length of the rest as the bound, and the other half as a second level. Milliseconds a
+search for a million rows (the same rows ten times), one busy run, both schemes given the true cutoff:
+
+| k in 100,000 | pass the first level | alone: whole, halves | 48 together: whole, halves |
+|---|---|---|---|
+| 10 | 0.18% | 19.1, 12.6 | 1.62, 1.55 |
+| 100 | 1.7% | 18.3, 12.9 | 1.68, 2.19 |
+| 1,000 | 11% | 18.0, 17.7 | 2.21, 3.33 |
+
+It wins only for a search that shares nothing, and so only on a node with time to spare. In a shared sweep the costs
+for each pair don't halve, and the second level is not shared. The trial also left out turning every row and query,
+and a proof that covers that rounding. In the design's study of Gaussian data, which has no leading axes, every row passed.
+A corpus of far more distinct rows would let a smaller share through, so this may be worth another look there.
+
+Four bits were only modelled: 29 k survive for k = 10, and 2% of all rows for k = 100. They would halve the bytes
+but not the multiplications, so they too could help only a lone search.
 
 ## Rows one after another
 
@@ -67,7 +99,8 @@ four distant places 197 to 330, in a round where the code as it stands gave 220 
 machine. Prefetching 16 rows ahead in place of 8, or into the first-level cache, made no visible difference.
 
 In one earlier run AVX2 reached 74 at 48 queries, and portable code 8. AVX2's byte multiply saturates
-(2 × 255 × 127 does not fit 16 bits), so bytes are widened first.
+(2 × 255 × 127 does not fit 16 bits), so bytes were widened first. [Sharing the sweep](sharing-the-sweep.md) has
+what became of this and of the prefetching.
 
 ## The bound covers the rounded score
 
