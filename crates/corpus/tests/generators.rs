@@ -20,7 +20,7 @@ fn loaded(corpus: &Corpus) -> History {
 fn the_corpus_is_frozen() {
     let digests = [Shape::Plain, Shape::Hard, Shape::WinnersLast, Shape::WinnersInOneMatter]
         .map(|shape| corpus(shape).write(4_800..5_000).digest());
-    assert_eq!(format!("{:?}", Digest::of_set(digests)), "1469717bb61c");
+    assert_eq!(format!("{:?}", Digest::of_set(digests)), "252c3f441311");
 }
 
 #[test]
