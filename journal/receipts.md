@@ -38,11 +38,27 @@ busy machine.
 | text | 21 µs | 157 µs | 0.5 KB |
 | text and a 768-d vector | 31 µs | 169 µs | 4.6 KB |
 
-The default mix of `tideline bench` took 5.3 ms of CPU a search (50,000 documents, one node, the same busy
-machine), so receipts are about 0.6% of it. That is a quotient, not a run with and without them.
+From that we first calculated 0.6% for the default mix, dividing by 5.3 ms of CPU a search. **Measured, it is
+1.4%.** We sampled the three nodes of `tideline bench` (200,000 documents, a release build from about 55da500,
+a very busy machine) with `perf record -e cpu-clock -F 499 --call-graph dwarf`, and counted the samples whose
+stack holds the building, signing or serialising of a receipt.
 
-**The cheapest searches miss the 3%.** The least that any search costs is about 0.25 ms, of which a receipt is
-8%. Most of it is the signature: 15.7 µs with ed25519-dalek, 20.2 with ring's Ed25519 and 15.2 with ring's
+| traffic | CPU a search | samples | in receipts | share | a receipt |
+|---|---|---|---|---|---|
+| default mix, 600 a second | 6.2 ms | 17,060 | 232 | 1.4% | 84 µs |
+| the same, other requests | 5.9 ms | 18,381 | 249 | 1.4% | 80 µs |
+| default mix, 150 a second | 11.8 ms | 21,347 | 167 | 0.8% | 92 µs |
+| only text at k = 10, no writes, 1,500 a second | 1.4 ms | 10,327 | 347 | **3.4%** | 46 µs |
+
+The last column is the share times the CPU a search. It is two to three times the loop's figure. The loop
+keeps its fastest batch with warm caches, which a node between two scans doesn't have; we did not take the
+difference apart. The share rises with the load, since the rest of a search gets cheaper, and we did not
+sample at saturation. It leaves out the kernel's work for the longer reply, and any sample whose stack was
+lost before it reached such a frame. It is a share of CPU, not a run with and without receipts.
+
+**The cheapest searches miss the 3%**, as the last row shows. The least that any search costs is about 0.25 ms,
+of which even the loop's figure is 8%.
+Most of it is the signature: 15.7 µs with ed25519-dalek, 20.2 with ring's Ed25519 and 15.2 with ring's
 P-256, so no library saves it. Signing the root of a tree of concurrent receipts would. We did not build it:
 each receipt would carry hashes of other people's searches, and every future verifier would need the tree. If
-traffic is mostly searches under 0.7 ms, that is version 2.
+traffic is mostly searches under 1.5 ms, that is version 2.
