@@ -138,6 +138,29 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn scores_keep_their_bits_and_compare_by_value() {
+        let [low, high] = [-2.5f32, 1.5].map(|value| Score::try_from(value.to_bits()).unwrap());
+        assert_eq!([low, high].map(u32::from), [-2.5, 1.5].map(f32::to_bits));
+        assert!(low < Score::ZERO && Score::ZERO < high);
+        assert_eq!(Score::try_from((-0.0f32).to_bits()), Ok(Score::ZERO));
+        assert!(Score::try_from(f32::NAN.to_bits()).is_err());
+    }
+
+    #[test]
+    fn zeros_that_begin_only_the_first_id_are_no_shared_prefix() {
+        let keys = ["\0z", "ab"].map(|id| RankKey { score: Score::ZERO, id: id.into() });
+        assert_eq!(RankKey::order(&keys, |key| key), [0, 1]);
+    }
+
+    #[test]
+    fn a_head_is_eight_bytes_filled_up_with_zeros() {
+        for length in 0..10 {
+            let bytes = &b"tidelines"[..length];
+            assert_eq!(head(bytes).to_be_bytes(), [bytes, &[0; 8]].concat()[..8]);
+        }
+    }
+
     proptest! {
         #[test]
         fn ordering_by_integers_equals_comparing(

@@ -23,6 +23,8 @@ mod serve;
 mod settings;
 mod supervisor;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod write;
 
 use std::collections::BTreeMap;

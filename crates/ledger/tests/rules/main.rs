@@ -1,5 +1,7 @@
 //! Each rule of the ledger, told as a short story.
 
+mod edges;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_ledger::*;
