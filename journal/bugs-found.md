@@ -53,3 +53,6 @@ Every bug that a test, the simulation or a model found, and how.
   (reading the code to write the fuzzers): see [fuzzing](fuzzing.md).
 - **A repair of many pages failed like the attempt that it repaired** (the tampering test that holds pages back,
   once pages were made small). The search ended as `incomplete`. A repair is now one frame.
+- **Topping up a copy was not enough** (a staged test whose writes never stop). Where files grew faster than they could
+  be copied, the replica never served; a little slower, it served and at once had to copy again. Peers now keep their
+  queue for it, within a bound. See [fault runs](fault-runs.md#a-copy-under-writes-that-never-stop).

@@ -3,7 +3,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use tideline_host::Disk;
-use tideline_ledger::Backlog;
+use tideline_ledger::{Backlog, Shard};
 use tideline_model::{Error, Result};
 
 const MIB: u64 = 1 << 20;
@@ -33,6 +33,9 @@ pub struct Settings {
     pub max_lag: Backlog,
     /// A replica that falls further behind its peers' checkpoints has to copy one.
     pub keep_for_stragglers: Backlog,
+    /// Kept instead for a replica that may be copying, so that the copy is not out of date when it ends.
+    /// It stays short of the length at which a queue refuses writes.
+    pub keep_for_copies: Backlog,
     /// A replica checkpoints once it has applied more than this, or after `checkpoint_age`.
     pub checkpoint_after: Backlog,
     pub checkpoint_age: Duration,
@@ -60,6 +63,7 @@ impl Default for Settings {
             part_file_bytes: 64 * MIB,
             max_lag: Backlog { writes: 1024, bytes: 256 * MIB },
             keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
+            keep_for_copies: Backlog { writes: Shard::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
             checkpoint_after: Backlog { writes: 512, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
             chore_interval: Duration::from_millis(500),
@@ -82,6 +86,7 @@ impl Settings {
             part_file_bytes: 2048,
             max_lag: Backlog { writes: 16, bytes: 16 * MIB },
             keep_for_stragglers: Backlog { writes: 6, bytes: MIB },
+            keep_for_copies: Backlog { writes: 1024, bytes: 64 * MIB },
             checkpoint_after: Backlog { writes: 3, bytes: MIB },
             checkpoint_age: Duration::from_secs(2),
             chore_interval: Duration::from_millis(200),

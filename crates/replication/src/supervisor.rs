@@ -4,13 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_ledger::{Command, Incarnation, Ledger, Progress, ShardKey};
+use tideline_ledger::{Command, Incarnation, Ledger, Progress, Shard, ShardKey};
 use tideline_model::{Result, Snapshot};
 use tokio::time::sleep;
 
-use crate::Replication;
 use crate::parts::PartStore;
 use crate::replica::{self, Replica};
+use crate::{Replication, Settings};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -94,7 +94,7 @@ impl Replication {
         });
     }
 
-    /// Tells the log, in one command, of every checkpoint that it doesn't know.
+    /// Tells the log, of every checkpoint that it doesn't know.
     async fn report_progress(self: Arc<Self>, incarnation: Incarnation) {
         loop {
             self.progressed.notified().await;
@@ -106,16 +106,27 @@ impl Replication {
                     known.since == progress.since && known.durable < Some(progress.durable)
                 })
             };
-            let progress: Vec<_> =
-                self.replicas().iter().filter_map(|each| each.progress()).filter(is_news).collect();
-            if progress.is_empty() {
-                continue;
-            }
-            let keep = self.settings.keep_for_stragglers;
-            if self.log.commit(Command::Report { node, incarnation, progress, keep }).await.is_err() {
-                self.progressed.notify_one();
+            let (awaited, others): (Vec<_>, _) = (self.replicas().iter())
+                .filter_map(|each| each.progress())
+                .filter(is_news)
+                .partition(|progress| ledger.shard(progress.shard).is_some_and(|it| self.awaits_copy(it)));
+            let Settings { keep_for_copies, keep_for_stragglers, .. } = self.settings;
+            for (progress, keep) in [(awaited, keep_for_copies), (others, keep_for_stragglers)] {
+                if !progress.is_empty()
+                    && self.log.commit(Command::Report { node, incarnation, progress, keep }).await.is_err()
+                {
+                    self.progressed.notify_one();
+                }
             }
         }
+    }
+
+    /// Whether a peer has not reported since it started, or is alive and behind the queue.
+    fn awaits_copy(&self, shard: &Shard) -> bool {
+        let mut peers = shard.holders().filter(|holder| holder.node != self.me());
+        peers.any(|peer| {
+            peer.durable.is_none_or(|it| it < shard.trimmed.number && self.log.seems_alive(peer.node))
+        })
     }
 
     async fn do_chores(self: Arc<Self>) {

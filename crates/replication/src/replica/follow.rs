@@ -85,7 +85,14 @@ impl Follower {
         }
         let mut index = match self.open(goal).await? {
             Some(index) if index.applied() >= goal.shard.trimmed.number => index,
-            _ => self.copy(goal, goal.shard.trimmed.number).await?,
+            _ => {
+                let index = self.copy(goal, goal.shard.trimmed.number).await?;
+                // Once it serves, its peers stop keeping writes for it. So it aims at the newest goal first.
+                if self.replica.goal().is_some_and(|newest| !Arc::ptr_eq(&newest.shard, &goal.shard)) {
+                    return Ok(());
+                }
+                index
+            }
         };
         while let Some(missing) = self.replay(goal, &index).await? {
             if !missing.everywhere && self.failures < FAILURES_BEFORE_COPY {

@@ -195,6 +195,18 @@ impl Cluster {
         }
     }
 
+    /// Some 20 writes a second, up to `count`. Says whether `stops` ended them.
+    pub async fn write_steadily(&mut self, count: usize, stops: impl Fn(&Self) -> bool) -> bool {
+        for _ in 0..count {
+            self.write(1).await;
+            sleep(Duration::from_millis(50)).await;
+            if stops(self) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// As a search of the newest snapshot would ask.
     pub async fn view(&self, node: u32, shard: u32) -> Result<View> {
         let cases = self.collection("cases");

@@ -107,6 +107,22 @@ async fn a_copy_goes_on_where_a_restart_stopped_it() {
     cluster.check().await;
 }
 
+/// Files grow faster here than they can be copied, so topping up a copy would never end.
+#[tokio::test(start_paused = true)]
+async fn a_replica_catches_up_while_the_writes_go_on() {
+    for loses_disk in [true, false] {
+        let settings = Settings { copy_bytes_per_second: 8_000, chunk_bytes: 1024, ..Settings::small() };
+        let mut cluster = with_checkpoints(settings, 3).await;
+        let disk = cluster.kill(1);
+        cluster.write_steadily(300, |_| false).await;
+        cluster.start(1, if loses_disk { MemoryDisk::default() } else { disk });
+        let is_ready = |cluster: &Cluster| cluster.node(1).replication.is_ready();
+        assert!(cluster.write_steadily(1000, is_ready).await, "it never caught up");
+        assert!(!cluster.write_steadily(100, |cluster| !is_ready(cluster)).await, "it fell behind again");
+        cluster.check().await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_scrub_finds_damage_and_a_peer_repairs_it() {
     let cluster = with_checkpoints(Settings::small(), 3).await;
@@ -173,19 +189,27 @@ async fn a_false_report_of_damage_costs_only_a_check() {
     cluster.check().await;
 }
 
+/// Any majority of the old disks has the write. So has each single one, once it has had time to store it.
 #[tokio::test(start_paused = true)]
 async fn a_write_that_every_replica_has_lost_is_named() {
-    let mut cluster = Cluster::new().await;
-    cluster.write(1).await;
-    let disks = [1, 2, 3].map(|node| cluster.kill(node));
-    (1..=3).for_each(|node| cluster.start(node, MemoryDisk::default()));
-    sleep(Duration::from_secs(10)).await;
-    let error = cluster.view(1, 0).await.err().unwrap();
-    assert_eq!(error.code, ErrorCode::CorruptData);
-    assert!(error.message.ends_with(&cluster.collection("cases").last_write.to_string()), "{error}");
-    for (node, disk) in (1..=2).zip(disks) {
-        cluster.kill(node);
-        cluster.start(node, disk);
+    for found in [&[1, 2][..], &[1, 3], &[2, 3], &[1], &[2], &[3]] {
+        let mut cluster = Cluster::new().await;
+        cluster.write(1).await;
+        if found.len() == 1 {
+            sleep(Duration::from_millis(500)).await;
+        }
+        let disks = [1, 2, 3].map(|node| (node, cluster.kill(node)));
+        (1..=3).for_each(|node| cluster.start(node, MemoryDisk::default()));
+        sleep(Duration::from_secs(10)).await;
+        for (node, shard) in [1, 2, 3].into_iter().flat_map(|node| [(node, 0), (node, 1)]) {
+            let error = cluster.view(node, shard).await.err().unwrap();
+            assert_eq!(error.code, ErrorCode::CorruptData);
+            assert!(error.message.ends_with(&cluster.collection("cases").last_write.to_string()), "{error}");
+        }
+        for (node, disk) in disks.into_iter().filter(|(node, _)| found.contains(node)) {
+            cluster.kill(node);
+            cluster.start(node, disk);
+        }
+        cluster.check().await;
     }
-    cluster.check().await;
 }
