@@ -190,9 +190,13 @@ async fn former_voters_do_not_revive_their_old_group() {
     cluster.restart_on(3, old);
     cluster.start(1);
     sleep(A_WHILE).await;
-    assert_eq!(cluster.log(1).fresh().await.unwrap_err().code, ErrorCode::NoQuorum);
+    for node in 1..=3 {
+        assert_eq!(cluster.log(node).fresh().await.unwrap_err().code, ErrorCode::NoQuorum);
+        assert!(cluster.create(node, "forked").await.is_err());
+    }
     cluster.cut_off(&[]);
     cluster.expect_collections(1).await;
+    assert!(cluster.log(1).ledger().collection("kept").is_ok());
 }
 
 #[tokio::test(start_paused = true)]

@@ -70,6 +70,17 @@ const FAILING_MOVE: Scenario =
     Scenario { moves: 1, failures: 1, fails_by: &[LoseDisk(NODES[1])], saves_at_once: true, ..QUIET };
 const MOVE_AGAIN: Scenario = Scenario { moves: 2, late_report: true, saves_at_once: true, ..QUIET };
 
+/// What the scenarios above leave out, so that they are quick.
+#[test]
+#[ignore = "takes minutes"]
+fn wider_moves_are_safe() {
+    holds(Scenario { trims_eagerly: true, ..MOVE });
+    const FAILURES: [Step; 5] =
+        [LoseDisk(NODES[0]), LoseDisk(NODES[3]), Crash(NODES[0]), Crash(NODES[1]), Crash(NODES[3])];
+    FAILURES.chunks(1).for_each(|fails_by| holds(Scenario { fails_by, ..FAILING_MOVE }));
+    holds(Scenario { saves_at_once: false, ..FAILING_MOVE });
+}
+
 macro_rules! checks {
     ($($test:ident: $check:expr;)*) => {
         $(#[test]
