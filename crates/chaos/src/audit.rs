@@ -11,14 +11,18 @@ use tokio::time::{Instant, sleep};
 
 use crate::Load;
 use crate::caller::Caller;
+use crate::load::Collection;
 use crate::record::{Entry, Request};
 
 /// For each stage. It only ends a run that is stuck, and is no promise of speed.
 const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATS_AT_ONCE: usize = 16;
+/// Each one reads the whole archive.
+const VERIFIED_RECEIPTS: usize = 3;
 
-pub async fn run(Load { caller, collections, .. }: &Load) {
+pub async fn run(load: &Load) {
+    let Load { caller, collections, .. } = load;
     caller.note(Entry::Healed { at_us: caller.now_us() }).await;
     let nodes = 0..caller.nodes();
 
@@ -31,17 +35,31 @@ pub async fn run(Load { caller, collections, .. }: &Load) {
     let repeats = stream::iter(nodes.clone().cycle().zip(repeats));
     repeats.for_each_concurrent(REPEATS_AT_ONCE, |(node, write)| stage.insist(node, write)).await;
 
-    let include = Include { text: true, attributes: true, vector: true, highlights: false };
-    let everything = Search { count: true, include, ..Search::top(Search::MAX_K, Ranking::Listing) };
     let stage = Stage::begin(caller);
     for node in nodes {
         for collection in collections {
             stage.insist(node, collection.write(&format!("audit-{node}"))).await;
-            stage.insist(node, collection.search(&everything, &SearchOptions::default())).await;
-            let reruns = collection.to_rerun.lock().clone();
-            join_all(reruns.into_values().map(|rerun| stage.insist(node, rerun))).await;
+            stage.read_back(node, collection).await;
         }
     }
+    join_all(
+        collections.iter().zip(0..).map(|(each, n)| replace_from_archive(load, n % caller.nodes(), each)),
+    )
+    .await;
+}
+
+/// What was backed up under faults has to give the same answers, with no cluster and on other shards.
+async fn replace_from_archive(load: &Load, node: usize, collection: &Collection) {
+    load.back_up(node, &collection.name).await;
+    let reruns = collection.to_rerun.lock().clone();
+    for rerun in reruns.values().take(VERIFIED_RECEIPTS) {
+        if let Request::Rerun { receipt, .. } = rerun {
+            load.verify(receipt).await;
+        }
+    }
+    Stage::begin(&load.caller).insist(node, Request::Drop { collection: collection.name.clone() }).await;
+    load.restore(node, &collection.name).await;
+    Stage::begin(&load.caller).read_back(node, collection).await;
 }
 
 struct Stage<'a> {
@@ -52,6 +70,14 @@ struct Stage<'a> {
 impl<'a> Stage<'a> {
     fn begin(caller: &'a Caller) -> Self {
         Self { caller, deadline: Instant::now() + PATIENCE }
+    }
+
+    async fn read_back(&self, node: usize, collection: &Collection) {
+        let include = Include { text: true, attributes: true, vector: true, highlights: false };
+        let everything = Search { count: true, include, ..Search::top(Search::MAX_K, Ranking::Listing) };
+        self.insist(node, collection.search(&everything, &SearchOptions::default())).await;
+        let reruns = collection.to_rerun.lock().clone();
+        join_all(reruns.into_values().map(|rerun| self.insist(node, rerun))).await;
     }
 
     async fn insist(&self, node: usize, request: Request) {

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Url};
 use serde_json::json;
+use tideline_client::Client;
 use tideline_model::ErrorCode;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -21,6 +22,7 @@ const MAX_UNWRITTEN_ENTRIES: usize = 1024;
 pub struct Caller {
     http: reqwest::Client,
     urls: Vec<Url>,
+    clients: Vec<Client>,
     began: Instant,
     entries: mpsc::Sender<Entry>,
     writer: JoinHandle<Result<()>>,
@@ -28,6 +30,8 @@ pub struct Caller {
 
 impl Caller {
     pub fn new(urls: &[String], record: &Path) -> Result<Self> {
+        let client = |url: &String| anyhow::Ok(Client::new(url)?.with_patience(PATIENCE));
+        let clients = urls.iter().map(client).collect::<Result<_>>()?;
         let urls = urls.iter().map(|url| Url::parse(url)).collect::<Result<Vec<_>, _>>()?;
         ensure!(!urls.is_empty() && urls.iter().all(Url::has_host), "give URLs like http://host:port");
         let (entries, mut queue) = mpsc::channel(MAX_UNWRITTEN_ENTRIES);
@@ -39,11 +43,16 @@ impl Caller {
             file.finish()
         });
         let http = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?;
-        Ok(Self { http, urls, began: Instant::now(), entries, writer })
+        Ok(Self { http, urls, clients, began: Instant::now(), entries, writer })
     }
 
     pub fn nodes(&self) -> usize {
         self.urls.len()
+    }
+
+    /// For backups and for watching, which make their own entries.
+    pub fn client(&self, node: usize) -> &Client {
+        &self.clients[node]
     }
 
     pub fn now_us(&self) -> u64 {
@@ -103,6 +112,9 @@ impl Caller {
             }
             Request::Rerun { receipt, .. } => {
                 to(Method::POST, &["v1", "rerun"]).json(&json!({"receipt": receipt}))
+            }
+            Request::Purge { collection, id } => {
+                on(Method::POST, collection, &["purge"]).json(&json!({"ids": [id]}))
             }
             Request::Cancel { request_id } => to(Method::DELETE, &["v1", "searches", request_id]),
             Request::Ready => to(Method::GET, &["readyz"]),

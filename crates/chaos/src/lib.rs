@@ -1,4 +1,4 @@
-//! Checks Tideline's promises from outside, while nodes fail. `docs/faults.md` lists them.
+//! Checks Tideline's promises from outside, while nodes fail. `docs/promises.md` lists them.
 //!
 //! Three parts, which share nothing but the [record](record):
 //!
@@ -6,13 +6,16 @@
 //! - [`strike`], which hurts a local cluster meanwhile. Faults may come from elsewhere instead;
 //! - [`check`], which holds a record against the brute-force reference and the documented rules.
 
+mod archivist;
 mod audit;
 mod caller;
 mod check;
+mod client;
 mod disk;
 mod faults;
 mod load;
 pub mod record;
+mod watch;
 
 pub use check::{Breach, Report, check};
 pub use faults::{Fault, strike};

@@ -23,8 +23,12 @@ pub enum Entry {
     Began {
         urls: Vec<String>,
         collections: Vec<String>,
+        /// Only to line the record up with a log of faults.
+        unix_ms: u64,
     },
     Exchange(Box<Exchange>),
+    Archiving(Archiving),
+    Seen(Sighting),
     /// The load and the faults have ended. What follows is the audit.
     Healed {
         at_us: u64,
@@ -40,6 +44,47 @@ pub struct Exchange {
     /// Set for a request that is wrong on purpose.
     pub deserves: Option<ErrorCode>,
     pub reply: Reply,
+}
+
+/// One call of `tideline-archive`, which makes many requests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Archiving {
+    pub collection: String,
+    pub step: Step,
+    pub sent_us: u64,
+    pub ended_us: u64,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    Backup,
+    /// Of a receipt for this snapshot.
+    Verify(Snapshot),
+    Restore,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Reached(Snapshot),
+    /// The node was out of reach or kept refusing.
+    GaveUp,
+    Failed(String),
+}
+
+/// What a node said of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub node: String,
+    pub sent_us: u64,
+    pub ended_us: u64,
+    pub leads: bool,
+    pub silent: Vec<String>,
+    pub rejoins_moving_shard: bool,
+    /// Since it started.
+    pub merges: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +118,10 @@ pub enum Request {
         receipt: Box<Receipt>,
         original: SearchRequest,
     },
+    Purge {
+        collection: String,
+        id: DocId,
+    },
     Cancel {
         request_id: String,
     },
@@ -104,6 +153,7 @@ impl Request {
             Request::Search { .. } => "search",
             Request::Rerun { .. } => "rerun",
             Request::Fetch { .. } => "fetch",
+            Request::Purge { .. } => "purge",
             Request::Cancel { .. } => "cancel",
             Request::Ready => "ready",
         }

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use tideline_api::Receipt;
 use tideline_chaos::Breach::{self, *};
-use tideline_chaos::record::{Entry, Exchange, Reply, Writer};
+use tideline_chaos::record::{Archiving, Entry, Exchange, Reply, Step, Writer};
 
 /// Each step's name, request, status and reply. A document's vector is its score.
 fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
@@ -34,6 +34,11 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
         ("repeated", first, 200, json!({"snapshot": 5})),
         ("last", upserts("last", &[("d", 0.0)]), 200, json!({"snapshot": 9})),
         ("audit", search(json!({"k": 100_000})), 200, answer(9, &listed)),
+        ("restore", Value::Null, 200, json!({"reached": 9})),
+        ("restored", search(json!({"k": 100_000})), 200, answer(9, &listed)),
+        ("purge", json!({"purge": {"collection": "c", "id": "b"}}), 200, json!({"snapshot": 11})),
+        ("purged", search(json!({"vector": [1], "snapshot": 7})), 410, error("snapshot_purged")),
+        ("spared", search(json!({"vector": [1], "snapshot": 5})), 200, answer(5, &all[2..])),
     ]
 }
 
@@ -50,7 +55,7 @@ fn receipt() -> Receipt {
 }
 
 fn error(code: &str) -> Value {
-    let retryable = !["not_found", "corrupt_data"].contains(&code);
+    let retryable = !["not_found", "corrupt_data", "snapshot_purged"].contains(&code);
     json!({"error": {"code": code, "message": "why", "retryable": retryable}})
 }
 
@@ -58,12 +63,20 @@ fn error(code: &str) -> Value {
 fn breaches(tampered: &str, status: u16, body: Value) -> Vec<Breach> {
     let file = tempfile::NamedTempFile::new().unwrap();
     let mut record = Writer::create(file.path()).unwrap();
-    record.append(&Entry::Began { urls: vec!["http://one".into()], collections: vec!["c".into()] }).unwrap();
+    let (urls, collections) = (vec!["http://one".into()], vec!["c".into()]);
+    record.append(&Entry::Began { urls, collections, unix_ms: 0 }).unwrap();
     for (sent_us, (step, request, honest_status, honest_body)) in (0..).step_by(2).zip(honest_story()) {
         if step == "ready" {
             record.append(&Entry::Healed { at_us: sent_us }).unwrap();
         }
         let (status, body) = if step == tampered { (status, &body) } else { (honest_status, &honest_body) };
+        if step == "restore" {
+            let (collection, outcome) = ("c".into(), serde_json::from_value(body.clone()).unwrap());
+            let restore =
+                Archiving { collection, step: Step::Restore, sent_us, ended_us: sent_us + 1, outcome };
+            record.append(&Entry::Archiving(restore)).unwrap();
+            continue;
+        }
         let reply = Reply::Answered { status, has_retry_after: status > 500, body: body.to_string() };
         let request = serde_json::from_value(request).unwrap();
         let exchange = Exchange { node: 0, sent_us, ended_us: sent_us + 1, request, deserves: None, reply };
@@ -133,6 +146,22 @@ fn a_key_with_two_numbers() {
 #[test]
 fn an_answer_to_a_cancelled_search() {
     assert_eq!(breaches("cancel", 200, json!({})), [IgnoredCancel]);
+}
+
+#[test]
+fn a_purge_that_withholds_too_little_or_too_much() {
+    assert_eq!(breaches("purged", 200, answer(7, &[("c", 3.0), ("b", 2.0), ("a", 1.0)])), [IgnoredPurge]);
+    for step in ["spared", "rerun", "search"] {
+        assert_eq!(breaches(step, 410, error("snapshot_purged")), [BadRefusal]);
+    }
+}
+
+#[test]
+fn a_bad_archive() {
+    for outcome in [json!({"reached": 7}), json!("gave_up"), json!({"failed": "why"})] {
+        assert_eq!(breaches("restore", 200, outcome), [BadArchive]);
+    }
+    assert_eq!(breaches("restored", 200, answer(9, &[("a", 0.0)])), [LostWrite]);
 }
 
 #[test]

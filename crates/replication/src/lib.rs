@@ -28,6 +28,7 @@ mod tests;
 mod write;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -70,6 +71,7 @@ pub struct Replication {
     /// The bytes on their way to each peer, so that a paused one can't fill this node's memory.
     sending: Mutex<BTreeMap<NodeId, Budget>>,
     turns: Turns,
+    merges: AtomicU64,
 }
 
 /// The replicas on this node.
@@ -101,6 +103,8 @@ pub struct Status {
     pub replicas: Vec<ReplicaStatus>,
     /// The size of the log of parts.
     pub part_bytes: u64,
+    /// Merges of files since this start.
+    pub merges: u64,
 }
 
 impl Replication {
@@ -128,6 +132,7 @@ impl Replication {
                 merges: Semaphore::new(settings.cores.div_ceil(4)),
                 copies: Semaphore::new(settings::COPIES_AT_ONCE),
             },
+            merges: AtomicU64::new(0),
             settings,
         });
         tokio::spawn(node.clone().supervise());
@@ -176,6 +181,7 @@ impl Replication {
             incarnation,
             replicas: self.replicas().iter().map(|replica| replica.status()).collect(),
             part_bytes: self.parts.get().map_or(0, PartStore::bytes),
+            merges: self.merges.load(Relaxed),
         }
     }
 

@@ -132,6 +132,7 @@ impl Page {
             lag,
             "The most writes that a replica here has yet to apply",
         );
+        self.put("tideline_merges_total", status.merges, "Merges of replicas' files");
         self.put("tideline_part_log_bytes", status.part_bytes, "The size of the write-ahead log");
     }
 }

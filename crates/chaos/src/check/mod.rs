@@ -1,6 +1,8 @@
 //! Holds a record against the promises, in two passes. The first learns from the replies to writes
 //! what each snapshot must hold. The second judges every exchange by that.
 
+mod overlaps;
+mod purges;
 mod reads;
 mod refusals;
 mod report;
@@ -15,16 +17,19 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 pub use report::{Breach, Report};
 use tideline_model::{ErrorCode, Search};
 
+use self::overlaps::Overlaps;
 use self::writes::{Truth, Writes};
-use crate::record::{self, Entry, Exchange, Request};
+use crate::record::{self, Archiving, Entry, Exchange, Outcome, Request, Step};
 
 /// A breach, and the evidence for it.
 type Verdict = std::result::Result<(), (Breach, String)>;
 
 pub fn check(path: &Path) -> Result<Report> {
     let (mut run, mut writes, mut report) = (Run::default(), Writes::default(), Report::default());
+    let mut overlaps = Overlaps::default();
     for entry in record::read(path)? {
         let entry = entry?;
+        overlaps.learn(&entry);
         run.learn(&entry, &mut report);
         if let Entry::Exchange(exchange) = entry {
             writes.learn(*exchange);
@@ -32,6 +37,8 @@ pub fn check(path: &Path) -> Result<Report> {
     }
     let truth = writes.settle(&mut report)?;
     run.check_recovery(&mut report);
+    run.check_archives(&truth, &mut report);
+    report.overlaps = overlaps.count();
     let report = Mutex::new(report);
     record::read(path)?.par_bridge().try_for_each(|entry| {
         if let Entry::Exchange(exchange) = entry?
@@ -57,15 +64,26 @@ struct Run {
     is_ready: BTreeMap<usize, bool>,
     /// What each node has done since the faults ended, in the words of [`duties`].
     done: BTreeSet<(usize, String)>,
+    archivings: Vec<Archiving>,
+    /// The collections that were restored, and whether they have been listed since.
+    restored: BTreeMap<String, bool>,
 }
 
 impl Run {
     fn learn(&mut self, entry: &Entry, report: &mut Report) {
         match entry {
-            Entry::Began { urls, collections } => {
+            Entry::Began { urls, collections, .. } => {
                 (self.urls, self.collections) = (urls.clone(), collections.clone());
             }
             Entry::Healed { at_us } => self.healed_us = Some(*at_us),
+            Entry::Seen(_) => {}
+            Entry::Archiving(archiving) => {
+                report.count_archiving(archiving);
+                if let (Step::Restore, Outcome::Reached(_)) = (archiving.step, &archiving.outcome) {
+                    self.restored.insert(archiving.collection.clone(), false);
+                }
+                self.archivings.push(archiving.clone());
+            }
             Entry::Exchange(exchange) => {
                 report.count(exchange, self.is_ready.get(&exchange.node) == Some(&false));
                 if let Request::Ready = exchange.request {
@@ -92,6 +110,10 @@ impl Run {
             (Request::Search { collection, body }, Some(_))
                 if body.snapshot.is_none() && body.k == Some(Search::MAX_K) =>
             {
+                if let Some(is_listed) = self.restored.get_mut(collection) {
+                    *is_listed = true;
+                    return;
+                }
                 format!("list {collection}")
             }
             _ => return,
@@ -110,8 +132,32 @@ impl Run {
         }
     }
 
+    fn check_archives(&self, truth: &Truth, report: &mut Report) {
+        for archiving @ Archiving { collection, step, sent_us, outcome, .. } in &self.archivings {
+            let in_audit = self.healed_us.is_some_and(|healed_us| healed_us <= *sent_us);
+            let is_fine = match (*step, outcome) {
+                (Step::Verify(_), Outcome::Reached(_)) => true,
+                (Step::Verify(snapshot), Outcome::Failed(why)) => {
+                    why.starts_with("snapshot_purged") && purges::reach(&truth[collection], snapshot)
+                }
+                (_, Outcome::Reached(last)) => {
+                    *last >= truth[collection].acknowledged.highest_before(*sent_us)
+                }
+                (_, Outcome::GaveUp) => !in_audit,
+                (_, Outcome::Failed(_)) => false,
+            };
+            if !is_fine {
+                report.breach(Breach::BadArchive, format!("{archiving:?}"));
+            }
+        }
+        for name in self.collections.iter().filter(|&name| self.restored.get(name) != Some(&true)) {
+            report.breach(Breach::BadArchive, format!("{name} was not restored and listed"));
+        }
+    }
+
     fn judge(&self, exchange: &Exchange, truth: &Truth) -> Verdict {
         refusals::judge(exchange)?;
+        purges::judge(exchange, truth)?;
         let in_audit = self.healed_us.is_some_and(|healed_us| healed_us <= exchange.sent_us);
         let (succeeded, refusal) = (exchange.reply.is_success(), exchange.reply.refusal());
         let verdict = match &exchange.request {

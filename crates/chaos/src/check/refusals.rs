@@ -34,17 +34,19 @@ pub fn judge(Exchange { request, deserves, reply, .. }: &Exchange) -> Verdict {
 /// `corrupt_data` is never allowed: it says that no intact copy is left, and the faults leave one.
 fn may_get(request: &Request, code: ErrorCode) -> bool {
     use Request::*;
+    let is_read = matches!(request, Search { .. } | Rerun { .. } | Fetch { .. });
     match code {
         Overloaded | NoQuorum => true,
         ShardUnavailable | ShardRejoining => {
-            matches!(request, Write { .. } | Search { .. } | Rerun { .. } | Fetch { .. } | Ready)
+            matches!(request, Write { .. } | Purge { .. } | Ready) || is_read
         }
-        OutcomeUnknown | DiskFull => matches!(request, Write { .. } | Create { .. } | Drop { .. }),
-        Incomplete => matches!(request, Search { .. } | Rerun { .. } | Fetch { .. }),
+        OutcomeUnknown | DiskFull => {
+            matches!(request, Write { .. } | Purge { .. } | Create { .. } | Drop { .. })
+        }
+        // Whether a purge explains it is judged in `purges`.
+        Incomplete | SnapshotPurged => is_read,
         NotFound => matches!(request, Fetch { .. } | Cancel { .. }),
-        InvalidRequest | Unauthorized | Forbidden | Conflict | SnapshotPurged | TooLarge | CorruptData => {
-            false
-        }
+        InvalidRequest | Unauthorized | Forbidden | Conflict | TooLarge | CorruptData => false,
     }
 }
 

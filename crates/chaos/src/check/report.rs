@@ -1,7 +1,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::record::{Exchange, Reply, Request};
+use tideline_api::SearchResponse;
+
+use crate::load::DEEP_K;
+use crate::record::{Archiving, Exchange, Outcome, Reply, Request, Step};
 
 const EXAMPLES_OF_EACH: usize = 5;
 const EXAMPLE_CHARS: usize = 700;
@@ -22,6 +25,10 @@ pub enum Breach {
     RepeatedWrite,
     /// A search was answered although its cancellation was acknowledged.
     IgnoredCancel,
+    /// A document was read although its purge was acknowledged.
+    IgnoredPurge,
+    /// A backup was short or failed for good, or its archive did not verify or restore.
+    BadArchive,
     /// An error of the wrong shape or name, or none where one was due.
     BadRefusal,
     /// The cluster did not come back by itself.
@@ -42,6 +49,9 @@ pub struct Report {
     pub answered_while_unready: u64,
     /// From the start of the audit until every node was ready.
     pub recovery_us: u64,
+    /// Top-10,000 searches that had as many hits.
+    pub full_deep_answers: u64,
+    pub overlaps: Vec<(&'static str, usize)>,
 }
 
 impl Report {
@@ -65,6 +75,24 @@ impl Report {
         if node_is_unready && reply.is_success() && matches!(request, Request::Search { .. }) {
             self.answered_while_unready += 1;
         }
+        if matches!(request, Request::Search { body, .. } if body.k == Some(DEEP_K)) {
+            let hits = reply.success::<SearchResponse>().map(|answer| answer.hits.len());
+            self.full_deep_answers += u64::from(hits == Some(DEEP_K as usize));
+        }
+    }
+
+    pub(super) fn count_archiving(&mut self, Archiving { step, outcome, .. }: &Archiving) {
+        let kind = match step {
+            Step::Backup => "backup",
+            Step::Verify(_) => "verify",
+            Step::Restore => "restore",
+        };
+        let outcome = match outcome {
+            Outcome::Reached(_) => "Ok",
+            Outcome::GaveUp => "GaveUp",
+            Outcome::Failed(_) => "Failed",
+        };
+        *self.outcomes.entry(kind).or_default().entry(outcome.to_owned()).or_default() += 1;
     }
 }
 
@@ -78,6 +106,8 @@ impl fmt::Display for Report {
         writeln!(f, "{} writes took effect", self.writes)?;
         writeln!(f, "{} searches were answered by a node last seen unready", self.answered_while_unready)?;
         writeln!(f, "the last node to be ready took {:.1} s of the audit", self.recovery_us as f64 / 1e6)?;
+        writeln!(f, "{} top-10,000 searches had as many hits", self.full_deep_answers)?;
+        self.overlaps.iter().try_for_each(|(what, count)| writeln!(f, "{count} {what}"))?;
         for (breach, (count, examples)) in &self.breaches {
             writeln!(f, "BREACH: {count} x {breach:?}")?;
             examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use tideline_api::{WriteRequest, WriteResponse};
-use tideline_model::{Schema, Snapshot};
+use tideline_model::{DocId, Schema, Snapshot};
 use tideline_reference::History;
 
+use super::purges::Purge;
 use super::{Breach, Report};
 use crate::record::{Exchange, Request};
 
@@ -23,6 +24,7 @@ pub struct Collection {
     pub acknowledged: Acknowledged,
     /// When each write was first sent in a way that could take effect.
     pub began_us: BTreeMap<Snapshot, u64>,
+    pub purges: BTreeMap<DocId, Purge>,
 }
 
 /// When each number was acknowledged, keeping only those that raised the highest so far.
@@ -70,6 +72,12 @@ impl Writes {
                 tries
                     .acknowledged
                     .extend(reply.success().map(|WriteResponse { snapshot }| (ended_us, snapshot)));
+            }
+            // The load sends each purge once.
+            Request::Purge { collection, id } if !reply.rules_out_effect() => {
+                let acknowledged_us = if reply.is_success() { ended_us } else { u64::MAX };
+                let purge = Purge { began_us: sent_us, acknowledged_us };
+                self.truth.entry(collection).or_default().purges.insert(id, purge);
             }
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! Checkpoints, merges and the scrub. An idle replica has no timer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tideline_index::Shard as Index;
@@ -71,6 +72,7 @@ impl Replication {
             if !self.in_turn(&self.turns.merges, bytes, merge).await? {
                 break;
             }
+            self.merges.fetch_add(1, Relaxed);
         }
         Ok(())
     }

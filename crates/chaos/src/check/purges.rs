@@ -1,0 +1,80 @@
+//! What a purge must withhold, and what it must not.
+//!
+//! The load deletes a document before it purges it. So a purge changes no snapshot's content, and one
+//! that is in doubt needs no number: it only decides which reads are refused.
+
+use tideline_api::{SearchRequest, SearchResponse};
+use tideline_model::{DocId, ErrorCode, Query, Snapshot};
+
+use super::writes::{Collection, Truth};
+use super::{Breach, Verdict};
+use crate::record::{Exchange, Request};
+
+#[derive(Clone, Copy)]
+pub struct Purge {
+    pub began_us: u64,
+    /// When it was acknowledged; `u64::MAX` if never.
+    pub acknowledged_us: u64,
+}
+
+pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
+    if exchange.deserves.is_some() {
+        return Ok(());
+    }
+    let answer = || exchange.reply.success::<SearchResponse>();
+    match &exchange.request {
+        Request::Search { collection, body } => {
+            judge_read(exchange, &truth[collection], body.snapshot, |_| true, |_| true)
+        }
+        Request::Fetch { collection, id, snapshot } => {
+            judge_read(exchange, &truth[collection], *snapshot, |purged| purged == id, |purged| purged == id)
+        }
+        Request::Rerun { receipt, original } => {
+            let collection = &truth[&receipt.collection];
+            let is_hit = |id: &DocId| answer().is_some_and(|it| it.hits.iter().any(|hit| hit.id == *id));
+            let matters = |id: &DocId| may_matter(id, original, receipt.snapshot, collection);
+            judge_read(exchange, collection, Some(receipt.snapshot), is_hit, matters)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Of the purged documents that the snapshot showed, some `forbid` an answer, and some `excuse` a refusal.
+fn judge_read(
+    exchange: &Exchange,
+    collection: &Collection,
+    snapshot: Option<Snapshot>,
+    forbids: impl Fn(&DocId) -> bool,
+    excuses: impl Fn(&DocId) -> bool,
+) -> Verdict {
+    // A read of the newest snapshot can only meet a purge that overtook it.
+    let mut met = collection.purges.iter().filter(|(id, purge)| match snapshot {
+        Some(snapshot) => collection.history.document(id, snapshot).is_some(),
+        None => purge.acknowledged_us >= exchange.sent_us,
+    });
+    let kind = exchange.request.kind();
+    if exchange.reply.refusal() == Some(ErrorCode::SnapshotPurged) {
+        if !met.any(|(id, purge)| purge.began_us <= exchange.ended_us && excuses(id)) {
+            return Err((Breach::BadRefusal, format!("no purge explains refusing a {kind} at {snapshot:?}")));
+        }
+    } else if exchange.reply.is_success()
+        && let Some((id, _)) = met.find(|(id, purge)| purge.acknowledged_us < exchange.sent_us && forbids(id))
+    {
+        return Err((Breach::IgnoredPurge, format!("{id} was purged, yet a {kind} at {snapshot:?} read it")));
+    }
+    Ok(())
+}
+
+/// A rerun has to survive unless the document was a hit, or may have been counted or fused.
+fn may_matter(id: &DocId, request: &SearchRequest, snapshot: Snapshot, collection: &Collection) -> bool {
+    let search = request.clone().into_parts().and_then(|(search, _)| collection.schema.admit_search(search));
+    search.is_ok_and(|search| {
+        let is_hit = || collection.history.search(&search, snapshot).hits.iter().any(|hit| hit.id == *id);
+        search.count || matches!(search.query, Query::Rrf(_)) || is_hit()
+    })
+}
+
+/// Whether any purge reached back into this snapshot.
+pub fn reach(collection: &Collection, snapshot: Snapshot) -> bool {
+    collection.purges.keys().any(|id| collection.history.document(id, snapshot).is_some())
+}

@@ -1,0 +1,205 @@
+//! The errands, each as one client does it.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tideline_api::{
+    CollectionBody, CollectionSettings, SearchOptions, SearchRequest, SearchResponse, WriteResponse,
+};
+use tideline_corpus::Dice;
+use tideline_model::{Change, DocId, Document, ErrorCode, Query, Ranking, Search, Snapshot};
+use tokio::time::sleep;
+
+use crate::caller::Caller;
+use crate::load::{Collection, DEEP_K};
+use crate::record::Request;
+
+/// A write still in doubt after this many tries is left to the audit.
+const WRITE_TRIES: usize = 3;
+const MAX_KEPT_RECEIPTS: usize = 16;
+const WRITES_OF_A_LOAD: usize = 3;
+const RECEIPTS_OF_A_PURGE: usize = 4;
+/// Reruns start this far apart while a purge is under way.
+const RERUN_GAP: Duration = Duration::from_millis(2);
+
+pub struct Client<'a> {
+    pub caller: &'a Caller,
+    pub collection: &'a Collection,
+    pub dice: Dice,
+    /// Unique in the run.
+    pub label: String,
+}
+
+impl Client<'_> {
+    pub async fn write(&mut self) {
+        let request = self.collection.write(&self.label);
+        if self.send(request.clone()).await.is_some() {
+            self.follow_up(request).await;
+        }
+    }
+
+    pub async fn load_in_bulk(&mut self) {
+        for batch in 0..WRITES_OF_A_LOAD {
+            self.send(self.collection.bulk_write(&format!("{}-{batch}", self.label))).await;
+        }
+    }
+
+    async fn send(&mut self, request: Request) -> Option<Snapshot> {
+        let mut in_doubt = false;
+        for _ in 0..=self.dice.below(WRITE_TRIES as u64) {
+            let reply = self.caller.call(self.node(), request.clone()).await;
+            if let Some(WriteResponse { snapshot }) = reply.success() {
+                self.collection.snapshots.lock().push(snapshot);
+                return Some(snapshot);
+            }
+            in_doubt |= !reply.rules_out_effect();
+        }
+        if in_doubt {
+            self.collection.to_repeat.lock().push(request);
+        }
+        None
+    }
+
+    /// The moment after an acknowledgement is when another node is likeliest not to know of it.
+    async fn follow_up(&mut self, acknowledged: Request) {
+        let (node, collection) = (self.node(), self.collection.name.clone());
+        match self.dice.below(100) {
+            0..40 => self.search(None, None).await,
+            40..80 => {
+                let witness = Request::Fetch { collection, id: self.label.as_str().into(), snapshot: None };
+                self.caller.call(node, witness).await;
+            }
+            80..94 => drop(self.caller.call(node, acknowledged).await),
+            94..99 => {
+                let other = vec![Change::Delete(self.label.as_str().into())];
+                self.caller
+                    .provoke(node, self.collection.keyed(other, &self.label), ErrorCode::Conflict)
+                    .await;
+            }
+            _ => self.collection.to_repeat.lock().push(acknowledged),
+        }
+    }
+
+    pub async fn search(&mut self, snapshot: Option<Snapshot>, timeout: Option<Duration>) {
+        let search = Search { snapshot, ..self.collection.adversary.lock().search() };
+        let request = self.collection.search(&search, &SearchOptions { timeout, ..Default::default() });
+        let reply = self.caller.call(self.node(), request).await;
+        if self.dice.percent(4)
+            && let Some(answer) = reply.success::<SearchResponse>()
+        {
+            let rerun = self.keep_receipt(search, answer);
+            self.caller.call(self.node(), rerun).await;
+        }
+    }
+
+    /// Enters the receipt for the audit's draw, and returns its rerun.
+    fn keep_receipt(&mut self, search: Search, answer: SearchResponse) -> Request {
+        let search = Search { snapshot: Some(answer.snapshot), ..search };
+        let original = SearchRequest::new(&search, &SearchOptions::default());
+        let rerun = Request::Rerun { receipt: Box::new(answer.receipt), original };
+        let mut kept = self.collection.to_rerun.lock();
+        kept.insert(self.dice.roll(), rerun.clone());
+        if kept.len() > MAX_KEPT_RECEIPTS {
+            kept.pop_last();
+        }
+        rerun
+    }
+
+    pub async fn search_deep(&mut self) {
+        let mut query = self.collection.adversary.lock().search().query;
+        if let Query::Rrf(rrf) = &mut query {
+            rrf.window = DEEP_K;
+        }
+        let search = Search { query, ..Search::top(DEEP_K, Ranking::Listing) };
+        self.caller.call(self.node(), self.collection.search(&search, &SearchOptions::default())).await;
+    }
+
+    /// Writes a document, gets receipts at a snapshot that shows it, deletes it, and then purges it
+    /// while they are rerun.
+    pub async fn purge_during_reruns(&mut self) -> Option<()> {
+        let (caller, collection) = (self.caller, self.collection);
+        let id = DocId::from(format!("{}-secret", self.label));
+        let text = collection.adversary.lock().text();
+        let secret = Change::Upsert(Document { id: id.clone(), text, ..Document::default() });
+        let snapshot = Some(self.send(collection.keyed(vec![secret], &self.label)).await?);
+        self.send(collection.keyed(vec![Change::Delete(id.clone())], id.as_str())).await?;
+        let mut reads =
+            vec![Request::Fetch { collection: collection.name.clone(), id: id.clone(), snapshot }];
+        for _ in 0..RECEIPTS_OF_A_PURGE {
+            let search = Search { snapshot, ..collection.adversary.lock().search() };
+            let request = collection.search(&search, &SearchOptions::default());
+            if let Some(answer) = caller.call(self.node(), request.clone()).await.success() {
+                reads.extend([self.keep_receipt(search, answer), request]);
+            }
+        }
+        let purge = caller.call(self.node(), Request::Purge { collection: collection.name.clone(), id });
+        tokio::join!(purge, self.stagger(&reads));
+        self.stagger(&reads).await;
+        Some(())
+    }
+
+    async fn stagger(&mut self, requests: &[Request]) {
+        let caller = self.caller;
+        let calls = requests.iter().zip(0..).map(|(request, turn)| {
+            let node = self.node();
+            async move {
+                sleep(RERUN_GAP * turn).await;
+                caller.call(node, request.clone()).await
+            }
+        });
+        join_all(calls).await;
+    }
+
+    pub async fn search_and_cancel(&mut self) {
+        let request_id = format!("{}-{}", self.collection.name, self.label);
+        let options = SearchOptions { request_id: Some(request_id.clone()), ..Default::default() };
+        let request = self.collection.search(&self.collection.adversary.lock().search(), &options);
+        let (asked, told, delay) = (self.node(), self.node(), Duration::from_millis(self.dice.below(4)));
+        tokio::join!(self.caller.call(asked, request), async {
+            sleep(delay).await;
+            self.caller.call(told, Request::Cancel { request_id }).await
+        });
+    }
+
+    pub async fn fetch(&mut self) {
+        let id: DocId = self.collection.adversary.lock().id();
+        let snapshot = self.dice.percent(50).then(|| self.old_snapshot());
+        let request = Request::Fetch { collection: self.collection.name.clone(), id, snapshot };
+        self.caller.call(self.node(), request).await;
+    }
+
+    /// It stops at the first step that fails, since that step might still take effect later.
+    pub async fn drop_and_remake(&mut self) {
+        let (caller, collection) = (self.caller, format!("{}-{}", self.collection.name, self.label));
+        let settings = CollectionSettings { shards: Some(1), ..Default::default() };
+        let create = Request::Create { collection: collection.clone(), settings };
+        let describe = Request::Describe { collection: collection.clone() };
+        let remove = Request::Drop { collection: collection.clone() };
+        if let Some(first) = caller.call(self.node(), create.clone()).await.success::<CollectionBody>() {
+            caller.call(self.node(), describe.clone()).await;
+            if !caller.call(self.node(), remove.clone()).await.is_success() {
+                return;
+            }
+            caller.provoke(self.node(), describe, ErrorCode::NotFound).await;
+            if caller.call(self.node(), create).await.is_success() {
+                let request = listing_at(&collection, first.snapshot);
+                caller.provoke(self.node(), request, ErrorCode::SnapshotPurged).await;
+                caller.call(self.node(), remove).await;
+            }
+        }
+    }
+
+    pub fn old_snapshot(&mut self) -> Snapshot {
+        *self.dice.pick(&self.collection.snapshots.lock())
+    }
+
+    pub fn node(&mut self) -> usize {
+        self.dice.below(self.caller.nodes() as u64) as usize
+    }
+}
+
+pub fn listing_at(collection: &str, snapshot: Snapshot) -> Request {
+    let search = Search { snapshot: Some(snapshot), ..Search::top(1, Ranking::Listing) };
+    let body = SearchRequest::new(&search, &SearchOptions::default());
+    Request::Search { collection: collection.to_owned(), body }
+}
