@@ -2,7 +2,7 @@
 
 The simulation has a fake disk and network, one thread, and no HTTP. `tideline chaos` covers what that leaves out.
 Its load and checker were written from the contract and the documents, before reading the engine.
-[docs/faults.md](../docs/faults.md) lists the promises.
+[docs/promises.md](../docs/promises.md) lists the promises.
 
 ## Decisions
 
@@ -14,6 +14,9 @@ Its load and checker were written from the contract and the documents, before re
   within a second. One more document, which nothing overwrites, keeps the loss in sight until the audit.
 - **Errands start on a timer**, so one paused node can't stall all the clients.
 - **The record holds raw replies**, not the Rust client's types, which would drop a stray `hits` beside an error.
+- **A purged document is deleted first.** A purge has no key, so one in doubt never learns its number. This way it needs
+  none: it changes no snapshot's content, only what may be read.
+- **Overlaps are counted, not assumed,** from what each node says of itself ten times a second.
 - **A strict rule for cancelling.** If the cancellation got 200, the search must not. A complete answer would harm
   nobody, but the API says otherwise, and this was the one rule that the system broke.
 
@@ -86,5 +89,40 @@ keep for stragglers must be followed by another, and each came from the other pe
 began from nothing, and under steady writes they grew longer, from 1 s to over 20 s. The runs before had all ended
 with the load off, which hid it.
 
-Now a copy that is merely behind is topped up from the same peer. Seed 20 passed once with that, but a seed doesn't
-replay timing, and no test stages the case yet. Peers still don't hold back writes for a copy that is under way.
+So a copy that is merely behind is now topped up from the same peer. Seed 20 passed once with that, but a seed doesn't
+replay timing.
+
+## A copy under writes that never stop
+
+Staged on the paused clock: 350 KB to copy, while writes add some 20 KB a second.
+
+| a peer sends, KB/s | topping up alone | and the queue is kept |
+|---|---|---|
+| 100 | ready after 2.6 s, 416 KB copied | 2.2 s, 350 KB |
+| 30 | 23 s, 993 KB | 7.3 s, 350 KB |
+| 20 | 42 s, 1,428 KB, **and then unready again** | 11 s, 350 KB |
+| 10 | **not after 85 s** | 58 s, 765 KB |
+| 5 | not after 85 s | not after 85 s |
+
+In the last two rows a chunk takes about as long as its call may, which probably wastes much of it. With smaller chunks,
+`a_replica_catches_up_while_the_writes_go_on` passes at 8 KB/s, and fails if the queue is not kept.
+
+A report already says how much of the queue to keep, so the ledger's rules are unchanged: a node asks for more while a
+peer has not reported since its start, or is alive and behind. Our first try asked only for a peer that seemed alive, and
+let the replica serve at the goal that it had before the copy. It still copied twice. The queue is not kept without
+bound, since a full one refuses writes, nor across a purge.
+
+## Tests that their authors had changed
+
+Read by someone who had changed none of them.
+
+- **Since `baseline`** no fault test's limits, timing, load, seeds or assertions were loosened. One lost reach unasked:
+  `98cec71` made reports rare, and the model needed a third shard, which `7ca3c41` added, to stream a cutoff.
+- **`a_write_that_every_replica_has_lost_is_named`** puts back two disks of three. That is right, as a write needs only a
+  majority, but it tried one pair and asked one replica. It now tries every pair and every single disk, and asks all.
+- **The model's rule-removal tests** only have to find one counterexample, so narrowing them loosens nothing, as long as
+  the same scenario holds with all rules. Each does.
+- **The model's moves** were too narrow: no trim by a majority in a quiet move, and only a stayer's disk could fail. The
+  ignored `wider_moves_are_safe` adds those, a crash or lost disk of the leaver or the newcomer, and late checkpoints.
+- **`former_voters_do_not_revive_their_old_group`** was made stricter by its author, but asked one node for one read. It
+  now asks all three former voters to read and to commit, and looks for the collection by name.

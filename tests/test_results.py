@@ -54,6 +54,7 @@ def test_an_export_is_the_whole_ranking(cluster, cases, name, flags, query):
     assert summary["hits"] == summary["count"] == len(expected)
     pages = [cluster.client().rerun(receipt) for receipt in lines(summary["receipts"])]
     assert [(hit.id, hit.score) for page in pages for hit in page] == expected
+    assert [Path(file).stat().st_mode & 0o077 for file in (name, summary["receipts"])] == [0, 0]
 
 
 def test_parquet_keeps_types_and_gaps_and_can_be_imported(cluster, cases, empty):

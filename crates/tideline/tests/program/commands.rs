@@ -83,6 +83,22 @@ fn init_and_add_write_a_folder_for_each_host() {
     assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("lisen"));
 }
 
+#[test]
+fn a_flag_overrides_a_variable_which_overrides_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut init = Command::new(PROGRAM);
+    init.args(["cluster", "init", "a.example", "--folder"]).arg(folder.path());
+    assert!(init.output().unwrap().status.success());
+    // Neither is an address, so the node names the one that it took.
+    let complaint = |flags: &[&str]| {
+        let mut node = Command::new(PROGRAM);
+        node.args(["node", "--config"]).arg(folder.path().join("n1/node.toml")).args(flags);
+        String::from_utf8(node.env("TIDELINE_LISTEN", "from-variable").output().unwrap().stderr).unwrap()
+    };
+    assert!(complaint(&[]).contains("from-variable"));
+    assert!(complaint(&["--listen", "from-flag"]).contains("from-flag"));
+}
+
 #[tokio::test]
 async fn only_an_operators_word_brings_back_a_cluster_that_lost_most_of_its_logs() {
     let (_folder, mut cluster) = cluster_of(3).await;

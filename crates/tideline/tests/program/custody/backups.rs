@@ -7,7 +7,9 @@ use tideline_corpus::Adversary;
 use tideline_model::{ErrorCode, Ranking, Search, Write};
 use tokio::process::Command;
 
-use super::{files_under, outcome_of, require_reruns, save, small_cluster, tideline, verify, work};
+use super::{
+    copy_folder, files_under, outcome_of, require_reruns, save, small_cluster, tideline, verify, work,
+};
 use crate::support::{PROGRAM, Record, Serve, Workload, eventually, insist};
 
 #[tokio::test]
@@ -90,6 +92,35 @@ async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
     while old.client.write("cases", &adversary.write(), None).await.unwrap() < fork[0].snapshot {}
     assert!(operate("backup", &old.url).await.unwrap_err().contains("another history"));
     assert!(insist(|| old.client.rerun(&fork[0].receipt)).await.is_err());
+}
+
+#[tokio::test]
+async fn a_backup_that_is_cut_short_leaves_the_last_one_and_the_next_mends_the_archive() {
+    let (folder, serve) = Serve::fresh().await;
+    let (archive, clients) = (folder.path().join("archive"), std::slice::from_ref(&serve.client));
+    let backup = format!("backup --archive {} --url {}", archive.display(), serve.url);
+    let mut adversary = Adversary::new(36);
+    let mut record = Record::create(&serve.client, "cases", adversary.schema(), 3, 1).await;
+    work(&mut record, &mut adversary, clients, 4).await;
+    let early = super::ask(&serve.client, &adversary.search()).await;
+    tideline(&backup).await.unwrap();
+    work(&mut record, &mut adversary, clients, 4).await;
+    let late = super::ask(&serve.client, &adversary.search()).await;
+
+    // A rehearsal gives the name of the next file. A folder in its place then stops the backup.
+    let rehearsal = folder.path().join("rehearsal");
+    copy_folder(&archive, &rehearsal);
+    tideline(&format!("backup --archive {} --url {}", rehearsal.display(), serve.url)).await.unwrap();
+    let obstacle = archive.join(files_under(&rehearsal)[1].strip_prefix(&rehearsal).unwrap());
+    std::fs::create_dir(&obstacle).unwrap();
+    tideline(&backup).await.unwrap_err();
+    verify(folder.path(), &early, &archive).await.unwrap();
+    assert!(verify(folder.path(), &late, &archive).await.unwrap_err().contains("the archive ends"));
+
+    std::fs::remove_dir(&obstacle).unwrap();
+    std::fs::remove_file(&files_under(&archive)[0]).unwrap();
+    assert!(tideline(&backup).await.unwrap().contains("replacing 1"));
+    verify(folder.path(), &late, &archive).await.unwrap();
 }
 
 #[tokio::test]
