@@ -6,6 +6,7 @@ import os
 from rig import clone, output
 
 GROWTH_STEPS = 4
+MEMORY_AFTER_LOADING = "memory-after-loading"
 
 
 def plain(rig):
@@ -49,6 +50,7 @@ def loaded(rig, name, start, load):
         with rig.serve(folder, sorted(os.sched_getaffinity(0))) as node:
             load(node.url)
             node.settle()
+            (folder / MEMORY_AFTER_LOADING).write_text(str(node.memory_bytes()))
     return cached(rig, name, make)
 
 

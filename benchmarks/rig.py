@@ -124,6 +124,10 @@ class Node:
     def counter(self, file, name):
         return int(re.search(rf"^{name}:\s*(\d+)", Path(f"/proc/{self.pid}/{file}").read_text(), re.M)[1])
 
+    def memory_bytes(self):
+        """Beside mapped files."""
+        return self.counter("status", "RssAnon") * 1024
+
     def wait_for_merges(self):
         """Returns the time at which it fell idle."""
         def is_idle():

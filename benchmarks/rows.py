@@ -3,7 +3,9 @@
 Names end in their unit. `targets.py` turns figures into ratios.
 """
 
+import ctypes
 import json
+import mmap
 import os
 import re
 import subprocess
@@ -133,11 +135,12 @@ def meanwhile(rig, cores):
 
 
 def size(rig, cores):
-    """Memory is what the node holds beside mapped files, after it has served the default mix."""
+    """Memory is taken after a restart and some of the default mix, and was taken once after the load."""
     corpus = inputs.plain(rig)
     with rig.node(corpus, cores) as node:
         node.search(at_once=16)
-        yield "memory_bytes", node.counter("status", "RssAnon") * 1024 / rig.documents
+        yield "memory_bytes", node.memory_bytes() / rig.documents
+    yield "loaded/memory_bytes", int((corpus / inputs.MEMORY_AFTER_LOADING).read_text()) / rig.documents
     yield "disk_bytes", sum(path.stat().st_size for path in corpus.rglob("*")) / rig.documents
     yield "raw_bytes", rig.probe("raw-bytes")["bytes"] / rig.documents
 
@@ -159,17 +162,35 @@ def scale(rig, cores):
             with rig.node(corpus, cores) as node:
                 figures = node.search(kind, k, at_once)
                 yield f"{kind or 'mix'}/{k}/{documents}_ms", figures["cpu_ms"]
-                memory = node.counter("status", "RssAnon") * 1024 / documents
+                memory, cached = node.memory_bytes() / documents, cached_share(corpus)
         yield f"mix/p99/{documents}_ms", figures["p99_ms"]
         yield f"memory/{documents}_bytes", memory
+        yield f"mix/cached/{documents}_share", cached
 
 
-def evict(corpus):
-    """Drops the f32 vectors, which are each segment's first section, from the page cache."""
+def vector_sections(corpus):
+    """Each segment's file, and the size of its first section, which holds the f32 vectors."""
     for path in corpus.rglob("*.segment"):
         with open(path, "rb") as file:
             file.seek(-FOOTER_BYTES, os.SEEK_END)
-            os.posix_fadvise(file.fileno(), 0, int.from_bytes(file.read(8), "little") or 1, os.POSIX_FADV_DONTNEED)
+            if size := int.from_bytes(file.read(8), "little"):
+                yield file, size
+
+
+def evict(corpus):
+    for file, size in vector_sections(corpus):
+        os.posix_fadvise(file.fileno(), 0, size, os.POSIX_FADV_DONTNEED)
+
+
+def cached_share(corpus):
+    """Of the f32 vectors, in the page cache."""
+    pages = bytearray()
+    for file, size in vector_sections(corpus):
+        with mmap.mmap(file.fileno(), size, access=mmap.ACCESS_COPY) as mapped:
+            flags = ctypes.create_string_buffer(-(-size // mmap.PAGESIZE))
+            assert ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(mapped)), ctypes.c_size_t(size), flags) == 0
+        pages += flags.raw
+    return 1 - pages.count(0) / len(pages)
 
 
 class Row(NamedTuple):
