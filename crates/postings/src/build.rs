@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use tideline_model::analyzer;
 
+use crate::dictionary::sort_key;
 use crate::list_writer::Draft;
 use crate::postings::Writer;
 
@@ -11,13 +12,14 @@ pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
     let mut tokens = Tokens::default();
     texts.into_iter().for_each(|text| tokens.add(text));
     let (places, starts) = tokens.places_by_term();
-    let mut terms: Vec<(Box<str>, u32)> = tokens.numbers.into_iter().collect();
-    terms.sort_unstable();
+    let terms = tokens.numbers.iter().map(|(term, &number)| (sort_key(term.as_bytes()), term, number));
+    let mut terms: Vec<_> = terms.collect();
+    terms.sort_unstable_by_key(|term| term.0);
 
     let mut writer = Writer::new(tokens.lengths);
     let mut draft = Draft::default();
-    for (term, number) in &terms {
-        fill(&mut draft, &places[starts[*number as usize]..starts[*number as usize + 1]]);
+    for (_, term, number) in terms {
+        fill(&mut draft, &places[starts[number as usize]..starts[number as usize + 1]]);
         writer.add(term.as_bytes(), &draft);
     }
     writer.finish()
