@@ -9,6 +9,11 @@ use crate::Settings;
 const DOCUMENTS_PER_DEAD: u64 = 8;
 /// Merges in memory cost no IO, so they may be more eager than those on disk.
 const MAX_MEMORY_FAN_IN: usize = 4;
+/// Every segment costs every search some look-ups, however small it is. So those that small writes
+/// leave are merged in pairs: files up to this share of the largest merge, and in memory up to that.
+/// A load's are larger.
+const PAIRED_FILE_SHARE: u64 = 64;
+const PAIRED_MEMORY_SHARE: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Size {
@@ -30,14 +35,21 @@ pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usiz
         crowded_tier(alike, settings.fan_in, settings.smallest_tier_bytes, settings.max_segment_bytes)
     };
     let stale = || segments.iter().position(|&size| is_stale(size, settings)).map(|place| vec![place]);
-    tier(false).or_else(stale).or_else(|| tier(true)).unwrap_or_default()
+    let pair = || small_pair(segments, settings, settings.max_segment_bytes / PAIRED_FILE_SHARE);
+    pair().or_else(|| tier(false)).or_else(stale).or_else(|| tier(true)).unwrap_or_default()
 }
 
 /// The same for segments that are only in memory.
 pub(crate) fn recent_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
     let (fan_in, max_bytes) = (settings.fan_in.min(MAX_MEMORY_FAN_IN), settings.max_memory_merge_bytes);
-    crowded_tier(segments.iter().enumerate(), fan_in, settings.smallest_tier_bytes, max_bytes)
-        .unwrap_or_default()
+    let tier = || crowded_tier(segments.iter().enumerate(), fan_in, settings.smallest_tier_bytes, max_bytes);
+    small_pair(segments, settings, max_bytes / PAIRED_MEMORY_SHARE).or_else(tier).unwrap_or_default()
+}
+
+fn small_pair(segments: &[Size], settings: &Settings, below_bytes: u64) -> Option<Vec<usize>> {
+    let small =
+        segments.iter().enumerate().filter(|(_, size)| size.bytes < below_bytes && !size.is_history());
+    crowded_tier(small, 2, settings.smallest_tier_bytes, 4 * below_bytes)
 }
 
 /// Cuts what a checkpoint saves into runs that each fit one segment, or are one write.
@@ -90,10 +102,9 @@ mod tests {
         Size { bytes, documents: 10_000, dead: 0 }
     }
 
-    #[test]
-    fn a_full_shard_ends_in_few_segments_and_is_written_few_times() {
-        let (settings, checkpoint_bytes, checkpoints) = (Settings::default(), 5 << 20, 5_000);
-        let (mut segments, mut written, mut most) = (Vec::new(), 0, 0);
+    /// How often a byte is merged, and how many segments there are on average.
+    fn grow(checkpoint_bytes: u64, checkpoints: u64) -> (f64, f64) {
+        let (settings, mut segments, mut written, mut counted) = (Settings::default(), Vec::new(), 0, 0);
         for _ in 0..checkpoints {
             segments.push(live(checkpoint_bytes));
             while let places @ [_, ..] = &mut files_to_merge(&segments, &settings)[..] {
@@ -103,16 +114,27 @@ mod tests {
                 segments.push(live(bytes));
                 written += bytes;
             }
-            most = most.max(segments.len());
+            counted += segments.len();
         }
-        assert!(most <= 36, "{most} segments");
-        assert!(written <= 3 * checkpoints * checkpoint_bytes);
+        (written as f64 / (checkpoints * checkpoint_bytes) as f64, counted as f64 / checkpoints as f64)
+    }
+
+    #[test]
+    fn a_load_of_a_full_shard_is_merged_twice() {
+        let (merges, segments) = grow(80 << 20, 320);
+        assert!(merges <= 2.0 && segments <= 14.0, "{merges} merges, {segments} segments");
+    }
+
+    #[test]
+    fn a_trickle_of_writes_leaves_few_segments() {
+        let (merges, segments) = grow(1 << 20, 1_000);
+        assert!(merges <= 6.0 && segments <= 8.0, "{merges} merges, {segments} segments");
     }
 
     #[test]
     fn history_is_merged_only_with_history() {
-        let history = Size { dead: 10_000, ..live(100) };
-        let segments = [live(100), history, live(100), history];
+        let history = Size { dead: 10_000, ..live(1_000) };
+        let segments = [live(1_000), history, live(1_000), history];
         assert!(files_to_merge(&segments, &Settings::small()).is_empty());
     }
 
