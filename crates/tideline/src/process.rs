@@ -1,6 +1,7 @@
 //! What every subcommand needs of its process: a log, a runtime, and a way to end.
 
 use std::io::IsTerminal;
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
@@ -10,6 +11,7 @@ use tracing_subscriber::EnvFilter;
 const BLOCKING_THREADS_A_CORE: usize = 4;
 const SPARE_BLOCKING_THREADS: usize = 24;
 const DEFAULT_LOG_LEVELS: &str = "info,openraft=off";
+const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -49,10 +51,22 @@ pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) 
             .max_blocking_threads(SPARE_BLOCKING_THREADS + BLOCKING_THREADS_A_CORE * threads);
     }
     let runtime = builder.enable_all().build()?;
+    runtime.spawn(return_free_memory());
     let outcome = runtime.block_on(task);
     // A merge or a copy that is under way is as safe to abandon now as in a crash.
     runtime.shutdown_background();
     outcome
+}
+
+/// The allocator gives memory back only while it is being used, so a node that falls idle after a
+/// load or a start would keep what those freed.
+#[allow(unsafe_code)]
+async fn return_free_memory() {
+    loop {
+        tokio::time::sleep(RETURN_MEMORY_EVERY).await;
+        // SAFETY: any thread may call it at any time.
+        _ = tokio::task::spawn_blocking(|| unsafe { libmimalloc_sys::mi_collect(true) }).await;
+    }
 }
 
 /// Catches SIGINT and SIGTERM from this call on. The future ends at the first of them.
