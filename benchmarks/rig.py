@@ -15,6 +15,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 # A node checkpoints 20 s after a write at the latest, and merges after that.
 CHECKPOINT_SECONDS = 21
+RETURN_MEMORY_SECONDS = 6
 PATIENCE_SECONDS = 1800
 IDLE_CORES = 0.05
 
@@ -125,7 +126,8 @@ class Node:
         return int(re.search(rf"^{name}:\s*(\d+)", Path(f"/proc/{self.pid}/{file}").read_text(), re.M)[1])
 
     def memory_bytes(self):
-        """Beside mapped files."""
+        """Beside mapped files, and at rest: once it has given back what its last work freed."""
+        time.sleep(RETURN_MEMORY_SECONDS)
         return self.counter("status", "RssAnon") * 1024
 
     def wait_for_merges(self):

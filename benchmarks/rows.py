@@ -139,6 +139,7 @@ def size(rig, cores):
     corpus = inputs.plain(rig)
     with rig.node(corpus, cores) as node:
         node.search(at_once=16)
+        yield "busy/memory_bytes", node.counter("status", "RssAnon") * 1024 / rig.documents
         yield "memory_bytes", node.memory_bytes() / rig.documents
     yield "loaded/memory_bytes", int((corpus / inputs.MEMORY_AFTER_LOADING).read_text()) / rig.documents
     yield "disk_bytes", sum(path.stat().st_size for path in corpus.rglob("*")) / rig.documents
@@ -162,7 +163,8 @@ def scale(rig, cores):
             with rig.node(corpus, cores) as node:
                 figures = node.search(kind, k, at_once)
                 yield f"{kind or 'mix'}/{k}/{documents}_ms", figures["cpu_ms"]
-                memory, cached = node.memory_bytes() / documents, cached_share(corpus)
+                if not kind:
+                    cached, memory = cached_share(corpus), node.memory_bytes() / documents
         yield f"mix/p99/{documents}_ms", figures["p99_ms"]
         yield f"memory/{documents}_bytes", memory
         yield f"mix/cached/{documents}_share", cached

@@ -40,8 +40,8 @@ TARGETS = [
     *(Target("rewritten", f"{kind}: times fresh", f"rewritten/{kind}_ms", f"fresh/{kind}_ms", at_most=1.2) for kind in KINDS),
     Target("loading", "documents a second per core and replica", 1e6, "wall_us", at_least=4000),
     Target("meanwhile", "search p99 while loading: times without", "loading/p99_ms", "quiet/p99_ms", at_most=2),
-    Target("size", "bytes of memory a document, serving", "memory_bytes", 1, at_most=1200),
-    Target("size", "the same, just after loading", "loaded/memory_bytes", 1, at_most=1200),
+    Target("size", "bytes of memory a document, after a start and some searches", "memory_bytes", 1, at_most=1200),
+    Target("size", "the same, after loading it all", "loaded/memory_bytes", 1, at_most=1200),
     Target("size", "disk: times the raw data", "disk_bytes", "raw_bytes", at_most=1.3),
     Target("mix", "`tideline bench`: times the baseline", "now_per_core", "baseline_per_core", at_least=3),
 ]

@@ -72,8 +72,9 @@ pub struct Postings {
     pages: Pages,
     lists: Range<usize>,
     positions: Range<usize>,
-    /// Copies of the long lists, by their offsets, if the pages are mapped.
-    resident: BTreeMap<usize, Bytes>,
+    /// Copies of the long lists, if the pages are mapped, and where each starts, by its offset.
+    resident: Vec<u8>,
+    resident_starts: BTreeMap<usize, usize>,
 }
 
 impl Postings {
@@ -103,10 +104,12 @@ impl Postings {
     }
 
     fn with_long_lists(mut self) -> Result<Self> {
-        for (_, Entry { list, .. }) in self.dictionary.all() {
-            if list.len() >= RESIDENT_LIST_BYTES {
-                self.resident.insert(list.start, self.pages.keep(part_of(&self.lists, list))?);
-            }
+        let lists = self.dictionary.all().map(|(_, entry)| entry.list);
+        let long: Vec<Range<usize>> = lists.filter(|list| list.len() >= RESIDENT_LIST_BYTES).collect();
+        self.resident.reserve_exact(long.iter().map(Range::len).sum());
+        for list in long {
+            self.resident_starts.insert(list.start, self.resident.len());
+            self.resident.extend_from_slice(&self.pages.read(part_of(&self.lists, list))?);
         }
         // A file can be large, so no search should have to wait for this.
         self.dictionary.table();
@@ -127,7 +130,8 @@ impl Postings {
             return Err(Error::corrupt("postings: the sections do not fit their bytes"));
         }
         let (lengths, dictionary) = (pages.keep(lengths)?, Dictionary::open(pages.keep(dictionary)?)?);
-        Ok(Self { tokens, lengths, dictionary, pages, lists, positions, resident: BTreeMap::new() })
+        let (resident, resident_starts) = Default::default();
+        Ok(Self { tokens, lengths, dictionary, pages, lists, positions, resident, resident_starts })
     }
 
     pub fn documents(&self) -> u32 {
@@ -196,7 +200,7 @@ impl Postings {
 
     pub(crate) fn list_of(&self, entry: &Entry) -> Result<List<'_>> {
         let bytes = match self.pages.is_mapped() && entry.list.len() >= RESIDENT_LIST_BYTES {
-            true => Cow::Borrowed(&self.resident[&entry.list.start][..]),
+            true => Cow::Borrowed(&self.resident[self.resident_starts[&entry.list.start]..]),
             false => self.pages.read(part_of(&self.lists, entry.list.clone()))?,
         };
         Ok(List::new(entry, bytes))

@@ -25,7 +25,7 @@ thread_local! {
 
 /// Where each document's bytes lie in a section, and their CRC-32. These stay on the heap, apart
 /// from the bytes, so a sector that was written to the wrong place fails the check too.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Blobs {
     ends: Vec<usize>,
     checksums: Vec<u32>,

@@ -100,7 +100,8 @@ impl Segment {
     pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile, is_foreign: bool) -> Result<Self> {
         let open = || {
             let file = Mapped::open(disk, path, listed)?;
-            let rows: Rows = decode(&file.copy(disk, path, Section::Rows)?)?;
+            // Decoding leaves up to half of each vector spare, and a clone none.
+            let rows = decode::<Rows>(&file.copy(disk, path, Section::Rows)?)?.clone();
             if is_foreign && !rows.are_well_formed() {
                 return Err(Error::corrupt("malformed rows"));
             }

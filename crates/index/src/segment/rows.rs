@@ -12,7 +12,7 @@ use super::column::Column;
 use super::content::Blobs;
 
 /// Stored as it is declared, in postcard. A change here is a new version of the file.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
     pub dimensions: Option<u32>,
     /// End to end.
