@@ -16,6 +16,9 @@ use std::fmt;
 use crate::{Error, Filter, Match, Pattern, Result, analyzer};
 
 const WILDCARDS: [char; 2] = ['*', '?'];
+/// Other legal search tools read `fraud!` or `fraud~` as every form of the word. Dropping the mark as
+/// punctuation would silently find less.
+const FOREIGN_WILDCARDS: [char; 2] = ['!', '~'];
 /// Word processors curl the quotes of search terms that lawyers exchange.
 const QUOTES: [char; 3] = ['"', '“', '”'];
 
@@ -239,6 +242,9 @@ fn first_symbol(rest: &str) -> Result<(Symbol<'_>, usize)> {
             Ok(distance @ 1..=Match::MAX_DISTANCE) => Symbol::Within(distance),
             _ => return Err(Error::invalid(format!("the n of W/n must be 1 to {}", Match::MAX_DISTANCE))),
         },
+        _ if word.ends_with(FOREIGN_WILDCARDS) => {
+            return Err(Error::invalid("`!` and `~` are no wildcards: use `*`, or put the word in quotes"));
+        }
         _ => Symbol::Words(word),
     };
     Ok((symbol, word.len()))

@@ -29,6 +29,8 @@ fn errors_give_the_position() {
         ("a W/5 (b AND c)", 3),
         ("a OR *", 6),
         ("a OR --", 6),
+        ("bid OR fraud!", 8),
+        ("(fraud~)", 2),
     ];
     for (source, position) in examples {
         let message = Match::parse(source).unwrap_err().message;
