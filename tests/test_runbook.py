@@ -41,15 +41,18 @@ def force_recovery(cluster):
     cluster.wait_until_ready(0, 1, 2)
 
 
-def test_a_machine_that_is_gone_for_good(tmp_path, monkeypatch):
-    # A move ends with checkpoints, which otherwise wait for a timer.
-    monkeypatch.setenv("TIDELINE_SMALL_THRESHOLDS", "true")
+def test_a_machine_that_is_gone_for_good(tmp_path):
+    # With small thresholds a silent node is replaced after 10 s, which would hide a drain that does nothing.
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
         cases, answer = load(cluster)
         cluster.stop(0)
         cases.write([{"id": "once there is a leader again"}])
         cluster.run("cluster", "drain", "n1")
         cluster.run("cluster", "remove", "n1")
+        status = json.loads(cluster.run("status", "--json"))
+        assert [node["name"] for node in status["nodes"]] == ["n2", "n3", "n4"]
+        assert all(len(shard["replicas"]) == 3 for shard in status["shards"])
+        assert cases.ranking().count == 101
         assert cluster.client().rerun(answer.receipt).hits == answer.hits
 
 
