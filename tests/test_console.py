@@ -88,6 +88,16 @@ def test_a_refused_search_says_why_and_shows_no_hits(visit, cluster, cases):
     expect(page.locator("#results")).to_be_hidden()
 
 
+def test_in_a_narrow_window_the_answer_comes_into_view(visit, cluster, cases):
+    page = visit(cluster, cases)
+    page.set_viewport_size({"width": 390, "height": 600})
+    expect(page.locator("#query .primary")).to_be_in_viewport()
+    search(page, words="price")
+    expect(page.locator("#count")).to_be_in_viewport()
+    search(page, match="price!")
+    expect(page.locator("#search-error")).to_be_in_viewport()
+
+
 def test_more_like_this_ranks_by_the_documents_vector_and_plots_its_cutoff(visit, cluster, cases):
     page = visit(cluster, cases)
     search(page, words="audit")
@@ -110,6 +120,7 @@ def test_an_earlier_snapshot_and_a_saved_receipt_give_the_earlier_answer(visit, 
     assert shown(page) == ["new"]
     page.set_input_files("#rerun", receipt)
     expect(page.locator("#basis")).to_contain_text("Rerun")
+    expect(page.locator("#asked")).to_contain_text("price")
     assert shown(page) == ["old"]
     search(page, snapshot=then)
     assert shown(page) == ["old"]
@@ -154,3 +165,17 @@ def test_the_cluster_page_follows_a_node_that_dies_and_rejoins(visit, own_cluste
     own_cluster.wipe(2)
     own_cluster.start(2)
     expect(page.locator(".shard .serving")).to_have_count(12)
+
+
+def test_the_cluster_page_shows_no_health_that_it_does_not_know(visit, own_cluster):
+    own_cluster.client().create_collection("few", shards=4)
+    page = visit(own_cluster)
+    page.get_by_role("link", name="Cluster").click()
+    for index in (1, 2):
+        own_cluster.stop(index)
+    expect(page.locator("#tiles")).to_contain_text(
+        re.compile("1 of 3.?nodes alive.?0 of 4.?shards searchable")
+    )
+    own_cluster.stop(0)
+    expect(page.locator("#cluster-error")).to_contain_text("doesn't answer")
+    expect(page.locator("#tiles")).to_be_hidden()

@@ -27,10 +27,14 @@ function exactly(integer) {
 export async function call(path, body, signal) {
   const key = sessionStorage.getItem(KEY);
   const headers = { "content-type": "application/json", ...(key && { authorization: `Bearer ${key}` }) };
-  const response = await fetch(path, { method: body ? "POST" : "GET", headers, body: toJson(body), signal });
+  const request = { method: body ? "POST" : "GET", headers, body: toJson(body), signal };
+  const response = await fetch(path, request).catch(() => {
+    throw new Error("The node that served this page doesn't answer. Any other node has the same console.");
+  });
   const reply = fromJson(await response.text());
   if (response.ok) return reply;
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
+  if (response.status === 401 && !key) throw new Error("This cluster needs an API key.");
   throw Object.assign(new Error(reply.error.message), { code: reply.error.code });
 }
 

@@ -15,9 +15,13 @@ export async function watchCluster(signal) {
       const ask = (path) => call(path, undefined, signal);
       const [cluster, { nodes }] = await Promise.all([ask("v1/cluster"), ask("v1/cluster/replicas")]);
       show(cluster, nodes);
+      byId("overview").hidden = false;
       showError(byId("cluster-error"), cluster.waiting_for && { message: `${cluster.node} is waiting for ${cluster.waiting_for}` });
     } catch (error) {
-      if (!signal.aborted) showError(byId("cluster-error"), error);
+      if (signal.aborted) return;
+      // The last good report would pass for the present.
+      byId("overview").hidden = true;
+      showError(byId("cluster-error"), error);
     }
     await new Promise((wake) => setTimeout(wake, REFRESH_MS));
   }
@@ -34,7 +38,7 @@ function show(cluster, reports) {
     return { ...shard, replicas: holders.map(replica) };
   });
   const replicas = shards.flatMap((shard) => shard.replicas);
-  showTiles(cluster, shards, replicas);
+  showTiles(cluster, reports, shards, replicas);
   showNodes(cluster, reports, Map.groupBy(replicas, (replica) => replica.node));
   showCatchingUp(replicas.filter(({ state }) => state !== "serving" && state !== "unreachable"));
   showShards(shards);
@@ -47,13 +51,14 @@ function described(node, { collection, shard }, report, isReached) {
 
 const serves = ({ state }) => state === "serving" || state === "lagging";
 
-function showTiles({ nodes, leader }, shards, replicas) {
+function showTiles({ nodes, leader }, reports, shards, replicas) {
   const tile = (label, value, isFine) =>
     element("div", { className: `card tile ${isFine ? "" : "troubled"}` }, element("b", {}, value), label);
   const share = (label, all, isFine) => tile(label, `${number(all.filter(isFine).length)} of ${number(all.length)}`, all.every(isFine));
   byId("tiles").replaceChildren(
-    share("nodes alive", nodes, (node) => node.alive),
-    share("shards searchable", shards, (shard) => shard.replicas.some(serves)),
+    // Without a leader nobody keeps `alive` true to life, so the node must also have answered.
+    share("nodes alive", nodes, (node) => node.alive && Object.hasOwn(reports, node.name)),
+    share("shards searchable", shards, (shard) => leader && shard.replicas.some(serves)),
     share("replicas serving", replicas, serves),
     tile("leads the log", leader ?? "nobody", leader),
   );
@@ -72,11 +77,13 @@ function showNodes({ nodes, leader }, reports, replicasOf) {
   fillTable(byId("nodes"), ["Node", "State", "Role", "Replicas serving", "Lag", "Place", "Address"], nodes.map(row));
 }
 
+const mebibytes = (bytes) => (bytes / 2 ** 20).toFixed(1);
+
 function showCatchingUp(replicas) {
   const progress = ({ state, from, copied_bytes: value, total_bytes: max, cause, lag_writes }) =>
     state === "copying"
-      ? element("label", {}, `${(value / 2 ** 20).toFixed(0)} of ${(max / 2 ** 20).toFixed(0)} MiB from ${from}`, element("progress", { max, value }))
-      : (cause ?? `${plural(lag_writes, "write")} to replay`);
+      ? element("label", {}, `${mebibytes(value)} of ${mebibytes(max)} MiB from ${from}`, element("progress", { max, value }))
+      : (cause ?? (lag_writes > 0 ? `${plural(lag_writes, "write")} to replay` : "being checked, or waiting to copy"));
   const rows = replicas.map((it) => [it.node, `${it.collection} / ${it.shard}`, badge(it.state), progress(it)]);
   byId("catching-up").hidden = rows.length === 0;
   fillTable(byId("catching-up").querySelector("table"), ["Node", "Shard", "State", "Progress"], rows);

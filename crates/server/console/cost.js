@@ -7,8 +7,8 @@ const MARGIN = { left: 52, right: 16, top: 14, bottom: 26 };
 const TICKS = 4;
 
 export function showCost(details, profile) {
-  details.hidden = !profile;
-  if (!profile) return;
+  details.hidden = !profile?.hits_received;
+  if (details.hidden) return;
   const { hits_received: sent, hits_without_cutoff: unaided, cutoffs = [] } = profile;
   const saved = Math.max(0, unaided - sent);
   details.firstChild.textContent =
@@ -26,9 +26,10 @@ function plot(side, steps) {
   const scores = steps.map((step) => step.score);
   const [low, high] = [Math.min(...scores), Math.max(...scores)];
   const pad = (high - low || Math.abs(high) || 1) / 10;
-  const x = scale(0, steps.at(-1).ms * 1.05 || 1, MARGIN.left, WIDTH - MARGIN.right);
+  const x = scale(0, steps.at(-1).ms * 1.25 || 1, MARGIN.left, WIDTH - MARGIN.right);
   const y = scale(low - pad, high + pad, HEIGHT - MARGIN.bottom, MARGIN.top);
-  const path = steps.map(({ ms, score }, at) => (at ? `H${x.place(ms)}V` : `M${x.place(ms)},`) + y.place(score)).join("");
+  const [floor, rises] = [HEIGHT - MARGIN.bottom, steps.map(({ ms, score }) => `H${x.place(ms)}V${y.place(score)}`)];
+  const path = `M${x.place(steps[0].ms)},${floor}${rises.join("")}H${WIDTH - MARGIN.right}`;
   const dot = ({ ms, score, hits_received }) =>
     shape("circle", { cx: x.place(ms), cy: y.place(score), r: 3.5 },
       shape("title", {}, `${score.toPrecision(5)} after ${plural(hits_received, "candidate")}`));
@@ -40,9 +41,11 @@ function plot(side, steps) {
     shape("text", { x: x.place(ms), y: HEIGHT - 6, "text-anchor": "middle" }, `${Number(ms.toPrecision(2))} ms`);
   const picture = shape("svg", { viewBox: `0 0 ${WIDTH + 12} ${HEIGHT}`, role: "img" },
     ...y.ticks.flatMap(level), ...x.ticks.map(moment),
-    shape("path", { class: "area", d: `${path}V${HEIGHT - MARGIN.bottom}H${x.place(steps[0].ms)}Z` }),
+    shape("path", { class: "area", d: `${path}V${floor}Z` }),
     shape("path", { class: "line", d: path }), ...steps.map(dot));
-  return element("figure", {}, element("figcaption", {}, `The ${side} score that a document had to reach`), picture);
+  const caption = element("figcaption", {}, `The ${side} score that a document had to reach`);
+  const note = steps.length > 1 ? "" : "One step: it rises further only when several nodes report in turn.";
+  return element("figure", {}, caption, picture, element("p", { className: "hint" }, note));
 }
 
 function scale(from, to, start, end) {

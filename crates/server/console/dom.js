@@ -23,7 +23,8 @@ export function fillTable(table, headings, rows) {
 
 export function showError(box, error) {
   box.hidden = !error;
-  box.textContent = error ? [error.code, error.message].filter(Boolean).join(": ") : "";
+  box.replaceChildren();
+  if (error) box.append(error.message.replace(/^filter\S*match: /, "“Must match”, "), element("code", {}, error.code ?? ""));
 }
 
 export const number = (value) => value.toLocaleString("en");

@@ -4,7 +4,7 @@ import { element } from "./dom.js";
 
 const CONTEXT_CHARACTERS = 90;
 const PLAIN_EXCERPT_CHARACTERS = 280;
-const HIGHLIGHTS_IN_EXCERPT = 4;
+const HIGHLIGHTS_IN_EXCERPT = 6;
 
 export function hitCard(hit, findSimilar) {
   const pieces = split(hit.text ?? "", hit.highlights ?? []);
@@ -18,12 +18,13 @@ export function hitCard(hit, findSimilar) {
   const chip = ([name, value]) => element("span", { className: "chip" }, element("i", {}, name), String(value));
   const score = element("span", { className: "score", title: `bits ${hit.score_bits}` }, hit.score.toPrecision(5));
   const similar = element("button", { className: "quiet", onclick: () => findSimilar(hit.id) }, "More like this");
+  const actions = element("span", { className: "actions" }, toggle, similar);
   return element(
     "li",
     { className: "card hit" },
     element("div", { className: "row" }, element("h2", {}, hit.id), score),
     text,
-    element("div", { className: "row chips" }, ...Object.entries(hit.attributes ?? {}).map(chip), toggle, similar),
+    element("div", { className: "row chips" }, ...Object.entries(hit.attributes ?? {}).map(chip), actions),
   );
 }
 
@@ -37,12 +38,16 @@ function split(text, highlights) {
 
 const marked = (pieces) => pieces.map((piece, at) => (at % 2 ? element("mark", {}, piece) : piece));
 
-function excerpt(pieces) {
+function excerpt(whole) {
+  // Or a mail's subject would run on into its body.
+  const pieces = whole.map((piece) => piece.replace(/\r?\n(\r?\n)+/g, " ¶ "));
   if (pieces.length === 1) return [head(pieces[0], PLAIN_EXCERPT_CHARACTERS)];
   const shown = pieces.slice(0, 2 * HIGHLIGHTS_IN_EXCERPT + 1);
   const shorten = (piece, at) => {
     if (at === 0) return tail(piece);
-    if (at === shown.length - 1) return head(pieces.slice(at).join(""), CONTEXT_CHARACTERS);
+    if (at === pieces.length - 1) return head(piece, CONTEXT_CHARACTERS);
+    // It stops before the next highlight, which would look like no match if it were shown unmarked.
+    if (at === shown.length - 1) return head(piece, Math.min(CONTEXT_CHARACTERS, piece.length - 1));
     return at % 2 || piece.length <= 2 * CONTEXT_CHARACTERS ? piece : head(piece, CONTEXT_CHARACTERS) + tail(piece).slice(1);
   };
   return marked(shown.map(shorten));

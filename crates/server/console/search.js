@@ -23,7 +23,7 @@ export function openSearch() {
   if (collections.length > 0) return;
   attempt(async (signal) => {
     ({ collections } = await call("v1/collections", undefined, signal));
-    if (collections.length === 0) throw new Error("There is no collection yet. “tideline import” makes one.");
+    if (collections.length === 0) throw new Error("There is no collection yet. “tideline collection create” makes one.");
     byId("collection").replaceChildren(...collections.map(({ name }) => new Option(name)));
     chooseCollection();
   });
@@ -41,7 +41,15 @@ async function attempt(action) {
   showError(byId("search-error"), null);
   byId("search").ariaBusy = "true";
   await action(signal).catch((error) => signal.aborted || showError(byId("search-error"), error));
-  if (!signal.aborted) byId("search").ariaBusy = null;
+  if (signal.aborted) return;
+  byId("search").ariaBusy = null;
+  if (!byId("search-error").hidden) reveal();
+}
+
+// The form is long, and in a narrow window it stands above the answer.
+function reveal() {
+  const { top } = byId("outcome").getBoundingClientRect();
+  if (top < 0 || top > innerHeight / 2) byId("outcome").scrollIntoView();
 }
 
 async function search(signal) {
@@ -64,24 +72,39 @@ async function search(signal) {
 
 async function rerun(file, signal) {
   byId("results").hidden = true;
-  const saved = fromJson(await file.text());
-  const receipt = saved.receipt ?? saved;
+  const saved = await file.text().then(fromJson).catch(() => null);
+  const receipt = saved?.receipt ?? saved;
+  if (!receipt?.signature) throw new Error(`${file.name} is not one receipt. For a file of several, use “tideline rerun”.`);
   const answer = await call("v1/rerun", { receipt }, signal);
   const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores`;
-  show(receipt.collection, fromJson(receipt.request), answer, basis);
+  const request = fromJson(receipt.request);
+  show(receipt.collection, request, answer, basis);
+  // The form still shows another search.
+  const { text, vector, filter } = request;
+  const asked = [text && `the words “${text}”`, vector && "a vector", filter && `the filter ${toJson(filter)}`];
+  byId("asked").textContent = `It asked for ${asked.filter(Boolean).join(", ") || "every document"}`;
 }
 
 function show(collection, request, answer, basis) {
   const { snapshot, count, receipt } = answer;
   shown = { collection, request: { ...request, snapshot }, count, receipt };
-  byId("count").textContent =
-    count === undefined ? plural(answer.hits.length, "hit") : `${plural(count, "document")} ${count === 1 ? "matches" : "match"}`;
+  byId("count").textContent = headline(request, answer);
+  byId("asked").textContent = "";
   byId("basis").textContent = `${basis} · ${collection} at snapshot ${snapshot}`;
   showCost(byId("cost"), answer.profile);
   byId("hits").replaceChildren();
   addHits(answer.hits);
   byId("welcome").hidden = true;
   byId("results").hidden = false;
+  reveal();
+}
+
+function headline({ vector }, { count, hits }) {
+  if (count === undefined) return plural(hits.length, "hit");
+  if (count === 0) return "No document matches";
+  // A vector ranks every document, which is not to say that they are all alike.
+  if (vector) return `${plural(count, "document")}, the most alike first`;
+  return `${plural(count, "document")} ${count === 1 ? "matches" : "match"}`;
 }
 
 function addHits(hits) {
@@ -99,7 +122,6 @@ async function findSimilar(id, signal) {
     chooseCollection();
   }
   setLike(vector ? { vector } : { text: text.slice(0, LIKE_CHARACTERS).toWellFormed() }, id);
-  scrollTo(0, 0);
   await search(signal);
 }
 
