@@ -55,8 +55,14 @@ impl Failure {
 impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |cause| cause.source());
-        let story = causes.map(ToString::to_string).collect::<Vec<_>>().join(": ");
-        if error.is_connect() { Failure::NotSent(story) } else { Failure::NoAnswer(story) }
+        let causes: Vec<_> = causes.map(ToString::to_string).collect();
+        match (error.url(), causes.last()) {
+            (Some(url), Some(root)) if error.is_connect() => {
+                Failure::NotSent(format!("can't reach {}: {root}", url.origin().ascii_serialization()))
+            }
+            _ if error.is_connect() => Failure::NotSent(causes.join(": ")),
+            _ => Failure::NoAnswer(causes.join(": ")),
+        }
     }
 }
 

@@ -75,8 +75,23 @@ impl LocalCluster {
         let (folder, reservations) = if ClusterFolder::exists(folder) {
             reopen(folder, nodes)?
         } else {
-            found(folder, nodes, security)?
+            found(folder, nodes, security, None)?
         };
+        Self::launch_all(program, flags, folder, reservations).await
+    }
+
+    /// Founds a cluster whose first node has `port`, unless that is taken.
+    pub async fn found_on(program: &Path, folder: &Path, nodes: usize, port: u16) -> Result<Self> {
+        let (folder, reservations) = found(folder, nodes, Security::Loopback, Some(port))?;
+        Self::launch_all(program, &[], folder, reservations).await
+    }
+
+    async fn launch_all(
+        program: &Path,
+        flags: &[&str],
+        folder: ClusterFolder,
+        reservations: Vec<Reservation>,
+    ) -> Result<Self> {
         let (program, flags) = (std::path::absolute(program)?, flags.iter().map(PathBuf::from).collect());
         let mut cluster = Self { program, flags, folder, nodes: Vec::new(), processes: Vec::new() };
         cluster.withdraw_listing();
@@ -250,8 +265,14 @@ impl LocalNode {
     }
 }
 
-fn found(path: &Path, nodes: usize, security: Security) -> Result<(ClusterFolder, Vec<Reservation>)> {
-    let reservations = (0..nodes).map(|_| Reservation::any()).collect::<Result<Vec<_>>>()?;
+fn found(
+    path: &Path,
+    nodes: usize,
+    security: Security,
+    mut first_port: Option<u16>,
+) -> Result<(ClusterFolder, Vec<Reservation>)> {
+    let reservations =
+        (0..nodes).map(|_| Reservation::preferring(first_port.take())).collect::<Result<Vec<_>>>()?;
     let sites: Vec<_> = reservations.iter().map(|ports| ports.site(nodes)).collect();
     Ok((ClusterFolder::found(path, &sites, security)?, reservations))
 }

@@ -28,6 +28,11 @@ impl Reservation {
         tries.next().context("no loopback port is free")
     }
 
+    /// `wish` if that is free.
+    pub fn preferring(wish: Option<u16>) -> Result<Self> {
+        wish.and_then(Self::at).map_or_else(Self::any, Ok)
+    }
+
     pub fn at(first: u16) -> Option<Self> {
         let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, first)).ok()?;
         let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();

@@ -15,6 +15,7 @@ use tideline_reference::History;
 
 use crate::cluster::up::supervise;
 use crate::process::stop_signal;
+use crate::via::DEFAULT_PORT;
 
 const NODES: usize = 3;
 const SHARDS: u32 = 12;
@@ -43,18 +44,25 @@ pub async fn run(Arguments { documents, exit }: Arguments) -> Result<()> {
         cluster.stop().await;
         return Ok(());
     }
-    let url = &cluster.nodes()[0].url;
-    println!("\nThe cluster stays up until Ctrl-C, and its data is then deleted. Open {url} or try:\n");
-    println!("  curl {url}/v1/collections/{COLLECTION}/search -H 'content-type: application/json' \\");
-    println!(r#"    -d '{{"text": "dead fish", "k": 3, "include": ["text"]}}'"#);
-    let last = &cluster.nodes()[NODES - 1];
-    println!("\nThen `kill -9 {}` (node {}) and ask again: the answer is the same.", last.pid, last.name);
+    suggest(&cluster)?;
     supervise(cluster, stop).await
+}
+
+fn suggest(cluster: &LocalCluster) -> Result<()> {
+    let (url, last) = (&cluster.nodes()[0].url, &cluster.nodes()[NODES - 1]);
+    let program = std::env::current_exe()?;
+    let programs = program.parent().unwrap_or(&program).display();
+    println!("\nThe console is at {url}. Or try this, in another terminal:\n");
+    println!("  export PATH=\"{programs}:$PATH\" TIDELINE_URL={url}");
+    println!("  tideline search {COLLECTION} 'dead fish' --where privileged=false");
+    println!("\nThen `kill -9 {}` (node {}) and ask again: the answer is the same.", last.pid, last.name);
+    println!("The cluster stays up until Ctrl-C, and its data is then deleted.");
+    Ok(())
 }
 
 async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
     println!("Starting {NODES} nodes in {}", folder.display());
-    let cluster = LocalCluster::start(&std::env::current_exe()?, &folder, NODES).await?;
+    let cluster = LocalCluster::found_on(&std::env::current_exe()?, &folder, NODES, DEFAULT_PORT).await?;
     for node in cluster.nodes() {
         println!("  {}  {}  pid {}", node.name, node.url, node.pid);
     }

@@ -19,6 +19,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use tideline_client::Failure;
 
 use crate::process::{LogFormat, block_on};
 
@@ -89,6 +90,9 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             eprintln!("error: {error:#}");
+            if let Some(Failure::NotSent(_)) = error.downcast_ref() {
+                eprintln!("{}", via::HOW_TO_REACH);
+            }
             ExitCode::FAILURE
         }
     }

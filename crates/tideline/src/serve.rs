@@ -46,7 +46,7 @@ pub fn run(Arguments { data, listen, tuning, access }: Arguments) -> Result<()> 
         let node = Node::start(host, network.clone(), config);
         network.serve(node.clone());
         println!("Tideline {} at {url}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
-        println!("Next: curl -X PUT {url}/v1/collections/cases");
+        println!("Next, open that for the console, or run: tideline collection create cases --url {url}");
         tideline_server::serve(door, name, node, stop).await;
         Ok(())
     })

@@ -6,13 +6,17 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tideline_client::{Client, Failover, Secret};
 
+pub const DEFAULT_PORT: u16 = 7700;
 /// A node gives a search 30 seconds, so one that is silent for longer has failed.
 const NODE_PATIENCE: Duration = Duration::from_secs(40);
+
+pub const HOW_TO_REACH: &str =
+    "Name a running node with --url or TIDELINE_URL, and for HTTPS its authority with --ca or TIDELINE_CA.";
 
 #[derive(clap::Args)]
 pub struct Via {
     /// Any node of the cluster, or several with commas between, to fail over
-    #[arg(long, env = "TIDELINE_URL", default_value = "http://127.0.0.1:7700")]
+    #[arg(long, env = "TIDELINE_URL", default_value_t = format!("http://127.0.0.1:{DEFAULT_PORT}"))]
     pub url: String,
     #[command(flatten)]
     login: Login,

@@ -51,7 +51,8 @@ impl Fields {
         let guess =
             nearest(name, known.map(String::as_str)).map(|guess| format!(" (did you mean `{guess}`?)"));
         anyhow!(
-            "the collection has no attribute {name:?}{}; use --text-field, --vector-field or --ignore for it",
+            "the collection has no attribute {name:?}{}; create the collection with an --attribute for it, \
+             or name it in --text-field, --vector-field or --ignore",
             guess.unwrap_or_default()
         )
     }

@@ -49,8 +49,8 @@ pub async fn create(
         return Err(Error::invalid(format!("name: {name} is taken by a key in the configuration")).into());
     }
     if let Caller::Anyone = caller {
-        let message =
-            "a first key would lock everyone else out; start the nodes with a root key (`tideline key root`)";
+        let message = "a first key would lock everyone else out; start the nodes with a root key \
+            (`tideline cluster up --secure`, or `tideline key root`)";
         return Err(Error::new(ErrorCode::Conflict, message).into());
     }
     let secret = Secret::generate();

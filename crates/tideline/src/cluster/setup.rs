@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tideline_launcher::{ClusterFolder, Security, Site};
 
-const DEFAULT_PORT: u16 = 7700;
+use crate::via::DEFAULT_PORT;
 
 #[derive(clap::Args)]
 pub struct Arguments {

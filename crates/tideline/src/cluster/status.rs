@@ -68,6 +68,9 @@ fn trouble_rows(replicas: &ReplicasBody) -> impl Iterator<Item = [String; 4]> {
     let row = |node: &String, replica: &LocalReplica| {
         let why = match &replica.state {
             ReplicaState::Serving => return None,
+            ReplicaState::Rejoining if replica.lag_writes == 0 => {
+                "rejoining: being checked, or waiting to copy".into()
+            }
             ReplicaState::Rejoining => format!("rejoining, with {} writes to replay", replica.lag_writes),
             ReplicaState::Copying { from, copied_bytes, total_bytes } => {
                 format!("copying from {from}: {copied_bytes} of {total_bytes} bytes")

@@ -37,7 +37,9 @@ pub async fn run(Arguments { nodes, data, secure }: Arguments) -> Result<()> {
     } else {
         ensure!(!secure, "the cluster in {} was founded without keys", data.display());
     }
-    println!("Next: tideline cluster status --url {}", cluster.nodes()[0].url);
+    let urls: Vec<_> = cluster.nodes().iter().map(|node| node.url.as_str()).collect();
+    println!("Next, open {} for the console, or in another terminal:", urls[0]);
+    println!("  export TIDELINE_URL={}\n  tideline status", urls.join(","));
     supervise(cluster, stop).await
 }
 
@@ -46,7 +48,9 @@ pub async fn supervise(mut cluster: LocalCluster, stop: impl Future<Output = ()>
     let (mut stop, mut deaths) = (pin!(stop), signal(SignalKind::child())?);
     loop {
         for (node, status) in cluster.reap() {
-            tracing::warn!(node = node.name, log = %node.log.display(), "ended with {status}");
+            let command: Vec<_> = node.command.iter().map(|word| word.to_string_lossy()).collect();
+            let again = command.join(" ");
+            tracing::warn!(node = node.name, log = %node.log.display(), "ended with {status}; `{again}` restarts it");
         }
         tokio::select! {
             _ = deaths.recv() => {}

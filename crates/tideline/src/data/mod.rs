@@ -7,10 +7,10 @@ mod query;
 mod search;
 mod terms;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tideline_api::{SearchRequest, SearchResponse};
 use tideline_client::{CollectionBody, Failover};
-use tideline_model::Schema;
+use tideline_model::{ErrorCode, Schema};
 
 use crate::via::Via;
 
@@ -49,8 +49,13 @@ struct Remote {
 impl Remote {
     async fn open(via: &Via, name: &str) -> Result<Self> {
         let nodes = via.failover()?;
-        let CollectionBody { name, dimensions, metric, attributes, cluster_by, .. } =
-            nodes.insist(|node| async move { node.collection(name).await }).await?;
+        let found = nodes.insist(|node| async move { node.collection(name).await }).await;
+        if let Err(failure) = &found
+            && failure.code() == Some(ErrorCode::NotFound)
+        {
+            bail!("{failure}; `tideline collection` has `list` and `create`");
+        }
+        let CollectionBody { name, dimensions, metric, attributes, cluster_by, .. } = found?;
         Ok(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by } })
     }
 

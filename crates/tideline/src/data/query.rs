@@ -63,7 +63,8 @@ impl Query {
         let mut request = self.scope.request(&remote.schema)?;
         if let Some(path) = &self.vector {
             let read = || json(&std::fs::read_to_string(path)?);
-            request.vector = Some(read().with_context(|| path.display().to_string())?);
+            request.vector =
+                Some(read().with_context(|| format!("can't read a JSON array from {}", path.display()))?);
         }
         if let Some(id) = self.like {
             let (id, at) = (&DocId::from(id), request.snapshot);
