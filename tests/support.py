@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import threading
 import time
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -49,6 +50,17 @@ def eventually(what, probe):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
     return value
+
+
+@contextmanager
+def demo(*flags):
+    """`tideline demo`, once it has loaded its case. Gives the console's URL."""
+    with subprocess.Popen([PROGRAM, "demo", *flags], stdout=subprocess.PIPE, text=True) as child:
+        try:
+            yield next(line for line in child.stdout if "TIDELINE_URL=" in line).split("=")[-1].strip()
+        finally:
+            child.terminate()
+            child.communicate(timeout=PATIENCE_S)
 
 
 class Cluster:

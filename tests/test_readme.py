@@ -1,0 +1,42 @@
+"""The README's examples against the demo, and the links between pages."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support import PATIENCE_S, PROGRAM, ROOT, demo
+
+
+@pytest.fixture(scope="module")
+def url():
+    with demo("--documents=3000") as url:
+        yield url
+
+
+def examples(language, url):
+    readme = (ROOT / "README.md").read_text().replace("http://127.0.0.1:7700", url)
+    return "\n".join(re.findall(f"```{language}\n(.*?)```", readme, re.S))
+
+
+def test_the_shell_examples_run(url):
+    env = os.environ | {"PATH": f"{Path(PROGRAM).parent}:{os.environ['PATH']}", "TIDELINE_URL": url}
+    script = ["bash", "-e", "-c", examples("sh", url)]
+    said = subprocess.check_output(script, env=env | {"no_proxy": "*"}, text=True, timeout=PATIENCE_S)
+    assert '"id":"HRB-' in said
+    assert "\nVERIFIED" in said
+    assert "ABC-001" in Path("hits.csv").read_text()
+
+
+def test_the_python_example_runs(url):
+    names = {}
+    exec(examples("python", url), names)
+    assert names["answer"].count > 0
+
+
+def test_every_link_between_pages_leads_to_a_file():
+    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]:
+        for target in re.findall(r"\]\((?!https?:)([^)#\s]+)", page.read_text()):
+            assert (page.parent / target).exists(), f"{page} links to {target}"
