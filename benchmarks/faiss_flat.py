@@ -1,6 +1,6 @@
 """Times FAISS's IndexFlatIP on one thread, and prints milliseconds a search as JSON.
 
-    faiss_flat.py DOCUMENTS.f32 QUERIES.f32
+faiss_flat.py DOCUMENTS.f32 QUERIES.f32
 """
 
 import json

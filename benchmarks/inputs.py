@@ -15,7 +15,9 @@ def plain(rig):
 
 
 def hard(rig):
-    return loaded(rig, "hard", None, lambda url: output(rig.bench_command(url, "--load-only", "0/1", "--shape", "hard")))
+    return loaded(
+        rig, "hard", None, lambda url: output(rig.bench_command(url, "--load-only", "0/1", "--shape", "hard"))
+    )
 
 
 def rewritten(rig):
@@ -26,8 +28,10 @@ def growing(rig):
     """One shard on its way to five times the usual size, by its number of documents."""
     corpora, last, full = {}, None, 5 * rig.documents
     for step in range(GROWTH_STEPS):
-        def load(url):
+
+        def load(url, step=step):
             output(rig.bench_command(url, "--load-only", f"{step}/{GROWTH_STEPS}", documents=full))
+
         last = corpora[full * (step + 1) // GROWTH_STEPS] = loaded(rig, f"growing{step}", last, load)
     return corpora
 
@@ -40,6 +44,7 @@ def vectors(rig):
     def save(folder):
         folder.mkdir()
         rig.probe("vectors", folder / "documents", folder / "queries")
+
     return cached(rig, "vectors", save)
 
 
@@ -51,6 +56,7 @@ def loaded(rig, name, start, load):
             load(node.url)
             node.settle()
             (folder / MEMORY_AFTER_LOADING).write_text(str(node.memory_bytes()))
+
     return cached(rig, name, make)
 
 

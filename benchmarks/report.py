@@ -13,7 +13,7 @@ PAGE = ROOT / "docs/performance.md"
 
 def runs_of(figures, term):
     if isinstance(term, tuple):
-        return [sum(run) for run in zip(*(figures[name] for name in term))]
+        return [sum(run) for run in zip(*(figures[name] for name in term), strict=False)]
     return figures[term] if isinstance(term, str) else [term] * len(next(iter(figures.values())))
 
 
@@ -22,7 +22,7 @@ def measured(results):
     for target in TARGETS:
         if figures := results.get(target.row):
             over, under = runs_of(figures, target.over), runs_of(figures, target.under)
-            yield target, over, under, [a / b for a, b in zip(over, under)]
+            yield target, over, under, [a / b for a, b in zip(over, under, strict=False)]
 
 
 def is_met(target, ratio):
@@ -45,7 +45,9 @@ def table(results):
             met = sum(is_met(target, ratio) for ratio in ratios)
             verdict = {len(ratios): "met", 0: "**missed**"}.get(met, f"met in {met} of {len(ratios)}")
         spread = f"{short(min(ratios))} to {short(max(ratios))}"
-        lines.append(f"| `{target.row}` | {target.what} | {sides} | {short(median(ratios))} | {spread} | {goal} | {verdict} |")
+        lines.append(
+            f"| `{target.row}` | {target.what} | {sides} | {short(median(ratios))} | {spread} | {goal} | {verdict} |"
+        )
     return "\n".join(lines)
 
 
@@ -58,5 +60,7 @@ def save(results):
         lines = ",\n".join(f"  {json.dumps(name)}: {runs}" for name, runs in figures.items())
         (RESULTS / f"{row}.json").write_text(f"{{\n{lines}\n}}\n")
     everything = {path.stem: json.loads(path.read_text()) for path in RESULTS.glob("*.json")}
-    PAGE.write_text(re.sub(r"^\| row \|.*\n(\|.*\n)*", lambda _: table(everything) + "\n", PAGE.read_text(), 1, re.M))
+    PAGE.write_text(
+        re.sub(r"^\| row \|.*\n(\|.*\n)*", lambda _: table(everything) + "\n", PAGE.read_text(), count=1, flags=re.M)
+    )
     plots.draw(everything)

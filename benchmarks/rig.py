@@ -47,7 +47,9 @@ def wait_until(is_done):
 
 def clone(source, target):
     """Segments never change, so a copy may share them."""
-    shutil.copytree(source, target, copy_function=lambda a, b: (os.link if a.endswith(".segment") else shutil.copy)(a, b))
+    shutil.copytree(
+        source, target, copy_function=lambda a, b: (os.link if a.endswith(".segment") else shutil.copy)(a, b)
+    )
 
 
 @dataclass
@@ -91,7 +93,9 @@ class Rig:
     @contextlib.contextmanager
     def running(self, cores, *arguments):
         quiet = os.environ | {"TIDELINE_LOG": "error"}
-        with subprocess.Popen(pinned(cores, self.program, *arguments), stdout=subprocess.PIPE, text=True, env=quiet) as it:
+        with subprocess.Popen(
+            pinned(cores, self.program, *arguments), stdout=subprocess.PIPE, text=True, env=quiet
+        ) as it:
             try:
                 yield it
             finally:
@@ -132,11 +136,13 @@ class Node:
 
     def wait_for_merges(self):
         """Returns the time at which it fell idle."""
+
         def is_idle():
             nonlocal since
             since, before = time.monotonic(), self.cpu_seconds()
             time.sleep(1)
             return self.cpu_seconds() - before < IDLE_CORES and not any(self.folder.rglob("*.draft"))
+
         since = None
         wait_until(is_idle)
         return since

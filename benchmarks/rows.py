@@ -11,9 +11,10 @@ import re
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Callable, NamedTuple
+from typing import NamedTuple
 
 import inputs
 from rig import ROOT, Node, clone, output, pinned
@@ -125,7 +126,9 @@ def meanwhile(rig, cores):
 
         yield "searches_per_second", rate
         yield "quiet/p99_ms", p99_ms()
-        with subprocess.Popen(rig.bench_command(node.url, "--load-only", "1/2", documents=20 * rig.documents), stderr=subprocess.DEVNULL) as load:
+        with subprocess.Popen(
+            rig.bench_command(node.url, "--load-only", "1/2", documents=20 * rig.documents), stderr=subprocess.DEVNULL
+        ) as load:
             time.sleep(2)
             before, start = node.documents(), time.monotonic()
             figure = p99_ms()
@@ -190,7 +193,10 @@ def cached_share(corpus):
     for file, size in vector_sections(corpus):
         with mmap.mmap(file.fileno(), size, access=mmap.ACCESS_COPY) as mapped:
             flags = ctypes.create_string_buffer(-(-size // mmap.PAGESIZE))
-            assert ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(mapped)), ctypes.c_size_t(size), flags) == 0
+            assert (
+                ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(mapped)), ctypes.c_size_t(size), flags)
+                == 0
+            )
         pages += flags.raw
     return 1 - pages.count(0) / len(pages)
 

@@ -64,7 +64,9 @@ def main():
     everywhere = sorted(os.sched_getaffinity(0))
     split = max(1, len(everywhere) * 5 // 8)
     program = arguments.program or ROOT / "target/release/tideline"
-    rig = Rig(arguments.work.resolve(), program, arguments.baseline, arguments.documents, everywhere[split:] or everywhere)
+    rig = Rig(
+        arguments.work.resolve(), program, arguments.baseline, arguments.documents, everywhere[split:] or everywhere
+    )
     cores, results = Cores(everywhere[:split]), {name: {} for name in names}
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda make: make(rig), {make for name in names for make in ROWS[name].inputs}))

@@ -22,6 +22,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import pymysql
+
 from rig import CHECKPOINT_SECONDS, ROOT, cpu_seconds, output, pinned, wait_until
 
 PROGRAM = ROOT / "target/release/tideline"
@@ -80,7 +81,9 @@ def sphinx_configuration(work, node):
 def sphinx(work, documents):
     with contextlib.ExitStack() as stack:
         shards = [stack.enter_context(open(work / f"s{shard}.tsv", "w")) for shard in range(SHARDS)]
-        texts = subprocess.Popen([TEXTS, "documents", str(documents), str(documents)], stdout=subprocess.PIPE, text=True)
+        texts = subprocess.Popen(
+            [TEXTS, "documents", str(documents), str(documents)], stdout=subprocess.PIPE, text=True
+        )
         for number, text in enumerate(stack.enter_context(texts).stdout):
             shards[number % SHARDS].write(f"{number + 1}\t{text}")
     configurations = [sphinx_configuration(work, node) for node in range(NODES)]
@@ -92,7 +95,8 @@ def sphinx(work, documents):
 
 @contextlib.contextmanager
 def tideline(work, documents):
-    output([PROGRAM, "cluster", "init", "--insecure", "--folder", work / "t", *(f"127.0.0.1:{port(n)}" for n in range(NODES))])
+    hosts = [f"127.0.0.1:{port(number)}" for number in range(NODES)]
+    output([PROGRAM, "cluster", "init", "--insecure", "--folder", work / "t", *hosts])
     node = [PROGRAM, "node", "--threads", CORES // NODES, "--config"]
     bench = [PROGRAM, "bench", "--url", f"http://127.0.0.1:{port(0)}", "--documents", documents, "--dimensions", 0]
     with servers([*node, work / f"t/n{number + 1}/node.toml"] for number in range(NODES)) as pids:
@@ -160,7 +164,7 @@ def main():
     parser.add_argument("--documents", type=int, default=1_000_000)
     parser.add_argument("--seconds", type=float, default=8)
     arguments = parser.parse_args()
-    output(["cargo", "build", "-q", "--release", "-p", "tideline", "-p", "tideline-corpus", "--bins", "--example", "texts"], cwd=ROOT)
+    output("cargo build -q --release -p tideline -p tideline-corpus --bins --example texts".split(), cwd=ROOT)
     queries = output([TEXTS, "queries", str(arguments.documents), str(QUERIES)]).splitlines()
     for engine, client in ((sphinx, sphinx_client), (tideline, tideline_client)):
         with tempfile.TemporaryDirectory() as work, engine(Path(work), arguments.documents) as pids:

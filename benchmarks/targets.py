@@ -24,20 +24,37 @@ TARGETS = [
     Target("vectors", "alone on one core: times sooner than FAISS", "faiss/alone_ms", "alone_ms", at_least=4),
     Target("alone", "times sooner on four cores than on one", "1_ms", "4_ms"),
     *(
-        Target("text", f"{case.replace('+stop', ' with stop words').replace(' ', ' terms ', 1) + ' terms' * case.isdigit()}, "
-               f"k = {k:,}: times tantivy", f"tantivy/{case}/{k}_ms", f"{case}/{k}_ms", at_least=least)
-        for k, least in ((10, 1), (10_000, 2.5)) for case in TEXT_CASES
+        Target(
+            "text",
+            f"{case.replace('+stop', ' with stop words').replace(' ', ' terms ', 1) + ' terms' * case.isdigit()}, "
+            f"k = {k:,}: times tantivy",
+            f"tantivy/{case}/{k}_ms",
+            f"{case}/{k}_ms",
+            at_least=least,
+        )
+        for k, least in ((10, 1), (10_000, 2.5))
+        for case in TEXT_CASES
     ),
     *(
         Target("filters", f"1% by {by}, {how}: share of the CPU", f"{name}/{count}_ms", f"all/{count}_ms", at_most=most)
-        for count, how in AT_ONCE.items() for name, by, most in (("matter", "`cluster_by`", 0.03), ("dates", "date", 0.1))
+        for count, how in AT_ONCE.items()
+        for name, by, most in (("matter", "`cluster_by`", 0.03), ("dates", "date", 0.1))
     ),
     *(
-        Target("hybrid", f"{how}: times its two sides", f"sum/{count}_ms", (f"text/{count}_ms", f"vector/{count}_ms"), at_most=1.3)
+        Target(
+            "hybrid",
+            f"{how}: times its two sides",
+            f"sum/{count}_ms",
+            (f"text/{count}_ms", f"vector/{count}_ms"),
+            at_most=1.3,
+        )
         for count, how in AT_ONCE.items()
     ),
     *(Target("hard", f"{kind}: times easy data", f"hard/{kind}_ms", f"plain/{kind}_ms", at_most=2) for kind in KINDS),
-    *(Target("rewritten", f"{kind}: times fresh", f"rewritten/{kind}_ms", f"fresh/{kind}_ms", at_most=1.2) for kind in KINDS),
+    *(
+        Target("rewritten", f"{kind}: times fresh", f"rewritten/{kind}_ms", f"fresh/{kind}_ms", at_most=1.2)
+        for kind in KINDS
+    ),
     Target("loading", "documents a second per core and replica", 1e6, "wall_us", at_least=4000),
     Target("meanwhile", "search p99 while loading: times without", "loading/p99_ms", "quiet/p99_ms", at_most=2),
     Target("size", "bytes of memory a document, after a start and some searches", "memory_bytes", 1, at_most=1200),
