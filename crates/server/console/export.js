@@ -41,8 +41,9 @@ function csv(hits) {
 }
 
 // A spreadsheet runs a cell that begins like a formula, quoted or not. An apostrophe makes it text.
+// The rule is that of `tideline export`.
 function cell(value) {
   if (typeof value !== "string") return String(value);
-  const inert = /^[\t\r\n]|^\s*[=+\-@＝＋－＠]/.test(value) ? `'${value}` : value;
+  const inert = /^[\s\p{Cc}]*[=+\-@＝＋－＠']/u.test(value) ? `'${value}` : value;
   return `"${inert.replaceAll('"', '""')}"`;
 }
