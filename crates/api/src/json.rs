@@ -12,6 +12,8 @@ use tideline_model::{Error, Result};
 /// Errors quote the input, which may be one string of 64 MiB.
 const MAX_QUOTED_CHARS: usize = 400;
 const MAX_LABEL_BYTES: usize = 1024;
+/// A comparison takes the product of the two lengths, and a stranger may choose both.
+const MAX_MISSPELT_BYTES: usize = 256;
 
 /// Reads a request body. Nesting is bounded by `serde_json`, at 128 levels.
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
@@ -42,6 +44,9 @@ fn spelling_hint(message: &str) -> Option<String> {
 
 /// The valid spelling that `wrong` was probably meant to be.
 pub fn nearest<'a>(wrong: &str, valid: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
+    if wrong.len() > MAX_MISSPELT_BYTES {
+        return None;
+    }
     let wrong = wrong.to_lowercase();
     let likeness = valid.into_iter().map(|name| (strsim::jaro_winkler(&wrong, name), name));
     likeness.filter(|(likeness, _)| *likeness > 0.7).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, name)| name)

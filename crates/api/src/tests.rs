@@ -74,3 +74,10 @@ fn a_write_needs_only_ids() {
         .unwrap();
     assert!(matches!(write.changes[..], [Change::Upsert(_), Change::Delete(_)]) && key.is_none());
 }
+
+#[test]
+fn no_spelling_is_sought_for_a_long_name() {
+    let (short, long) = ("a".repeat(100), "a".repeat(60_000));
+    assert_eq!(nearest(&short, [&*short]), Some(&*short));
+    assert_eq!(nearest(&long, [&*long]), None);
+}
