@@ -27,6 +27,10 @@ pub fn highlights(text: &str, search: &Search) -> Vec<Range<usize>> {
                 marked.push(window[0].1.start..window[phrase.len() - 1].1.end);
             }
         }
+        // Thousands of phrases may each mark every token. Once merged, there is at most one for each.
+        if marked.len() > 2 * tokens.len() {
+            marked = merge_overlaps(marked);
+        }
     }
     merge_overlaps(marked)
 }

@@ -60,6 +60,15 @@ fn highlights_mark_terms_and_wanted_phrases() {
     assert_eq!(marked, ["CAFÉ", "rigged", "price  fixing", "list"]);
 }
 
+#[test]
+fn highlights_are_the_same_however_often_a_word_is_asked_for() {
+    let marked = |source: &str| {
+        let filter = Some(Filter::Match(Match::parse(source).unwrap()));
+        highlights("a a b c a", &Search { filter, ..Search::top(1, Ranking::Listing) })
+    };
+    assert_eq!(marked(&("a OR ".repeat(100) + "\"a b\"")), [0..1, 2..5, 8..9]);
+}
+
 proptest! {
     #[test]
     fn whatever_parses_is_written_back(source in r#"(a|É\*|東|\PC| |"|\(|\)| AND | OR | NOT | W/2 ){0,9}"#) {

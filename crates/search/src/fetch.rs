@@ -10,6 +10,7 @@ use tideline_model::{
     highlights,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::CancellationToken;
 
 use crate::coordinator::Coordinator;
 
@@ -95,7 +96,13 @@ impl Coordinator<'_> {
         if !search.include.highlights {
             return Ok(hits);
         }
+        // A blocking thread outlives a search that is dropped, and this may take minutes.
+        let dropped = CancellationToken::new();
+        let _guard = dropped.clone().drop_guard();
         let highlight = move |mut hit: Hit| {
+            if dropped.is_cancelled() {
+                return Err(Error::new(ErrorCode::Incomplete, "the search was cancelled"));
+            }
             hit.highlights = hit.document.iter().flat_map(|it| highlights(&it.text, &search)).collect();
             claim.grow(HIGHLIGHT_BYTES * hit.highlights.len()).map(|()| hit)
         };
