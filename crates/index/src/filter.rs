@@ -1,6 +1,6 @@
 //! Which of a segment's documents pass a filter.
 
-use tideline_model::{Filter, Result, Value};
+use tideline_model::{Error, ErrorCode, Filter, Result, Value};
 use tideline_postings::{DocSet, Postings};
 
 use crate::segment::Rows;
@@ -16,6 +16,10 @@ impl Sieve<'_> {
     pub fn passing(&self, filter: &Filter, within: &DocSet) -> Result<DocSet> {
         if within.bounds().is_empty() {
             return Ok(DocSet::default());
+        }
+        // Each of thousands of clauses may read every row.
+        if (self.is_cancelled)() {
+            return Err(Error::new(ErrorCode::Incomplete, "the search was cancelled"));
         }
         match filter {
             Filter::In { attribute, values } => {
@@ -54,6 +58,9 @@ impl Sieve<'_> {
             lists.push(if min == max { &holders[place(bounds.start)..place(bounds.end)] } else { holders });
         }
         lists.retain(|list| !list.is_empty());
+        // A value may be named a million times. A document has one, so it begins only that one's list.
+        lists.sort_unstable_by_key(|list| list[0]);
+        lists.dedup_by_key(|list| list[0]);
         match lists[..] {
             [list] if is_run(list) => within.within(list[0]..list[0] + list.len() as u32),
             _ => {

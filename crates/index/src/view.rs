@@ -242,7 +242,7 @@ impl SegmentView {
         rows.by_id[start..].iter().copied().filter(|&ordinal| rows.is_upsert(ordinal))
     }
 
-    /// The visible documents that pass. A `match` gives up with `incomplete` once `is_cancelled`.
+    /// The visible documents that pass. It gives up with `incomplete` once `is_cancelled`.
     pub fn passing(&self, filter: Option<&Filter>, is_cancelled: &dyn Fn() -> bool) -> Result<DocSet> {
         let Some(filter) = filter else { return Ok(self.visible.set.clone()) };
         let sieve = Sieve { rows: &self.segment.rows, postings: self.postings(), is_cancelled };

@@ -21,6 +21,7 @@ use crate::{Settings, listing, text};
 
 const MAX_TINY_LIMIT: u32 = 100;
 const MAX_TINY_ROWS: u64 = 1 << 16;
+const MAX_TINY_VALUES: usize = 256;
 /// A search for more hits than this, or with more terms, is heavy.
 const MAX_LIGHT_LIMIT: u32 = 1000;
 const MAX_LIGHT_TERMS: usize = 32;
@@ -89,7 +90,7 @@ impl Job {
         self.query.limit <= MAX_TINY_LIMIT
             && !self.has_vector()
             && !self.has_many_terms()
-            && matches!(self.query.filter, None | Some(Filter::Range { .. } | Filter::In { .. }))
+            && self.has_plain_filter()
             && views.iter().map(View::rows).sum::<u64>() <= MAX_TINY_ROWS
             && views.iter().all(View::is_in_memory)
     }
@@ -189,6 +190,14 @@ impl Job {
 
     fn has_vector(&self) -> bool {
         matches!(self.query.ranking, Ranking::Vector(_) | Ranking::Sum { .. })
+    }
+
+    fn has_plain_filter(&self) -> bool {
+        match &self.query.filter {
+            None | Some(Filter::Range { .. }) => true,
+            Some(Filter::In { values, .. }) => values.len() <= MAX_TINY_VALUES,
+            Some(_) => false,
+        }
     }
 
     fn has_many_terms(&self) -> bool {

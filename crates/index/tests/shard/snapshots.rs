@@ -105,6 +105,23 @@ fn small_writes_leave_few_segments_and_a_matter_is_a_range_in_each() {
 }
 
 #[test]
+fn a_value_that_is_named_again_counts_once_and_any_filter_can_be_cancelled() {
+    let (schema, shard) = clustered();
+    shard.apply(Snapshot(1), prepare(&schema, &(0..70).map(upsert).collect::<Vec<_>>())).unwrap();
+    let any_of = |values: &[i64]| Filter::In {
+        attribute: "matter".into(),
+        values: values.iter().copied().map(Value::Integer).collect(),
+    };
+    let view = shard.view(Snapshot(1));
+    let [segment] = view.segments().unwrap() else { panic!("one write makes one segment") };
+    // Only a single list of holders becomes a range; several are copied into a bitset.
+    assert!(segment.passing(Some(&any_of(&[3; 1000])), &|| false).unwrap().is_range());
+    assert_eq!(segment.passing(Some(&any_of(&[5, 3, 5, 9, 3])), &|| false).unwrap().len(), 20);
+    let cancelled = segment.passing(Some(&any_of(&[3])), &|| true);
+    assert_eq!(cancelled.err().map(|error| error.code), Some(ErrorCode::Incomplete));
+}
+
+#[test]
 fn the_present_does_not_scan_a_corpus_that_was_rewritten() {
     let (schema, shard) = clustered();
     for number in 0..40 {
