@@ -67,11 +67,16 @@ impl Host {
             }
             return work();
         }
-        match spawn_sized(bytes, work).await {
-            Ok(value) => value,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down and is about to drop this task too.
-            Err(_) => std::future::pending().await,
-        }
+        joined(spawn_sized(bytes, work)).await
+    }
+}
+
+/// What a task that nobody aborts returns. Its panic becomes the caller's.
+pub async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and is about to drop this task too.
+        Err(_) => std::future::pending().await,
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, BodyDataStream};
 use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
-use tideline_host::spawn_sized;
+use tideline_host::{joined, spawn_sized};
 use tideline_model::{Error, ErrorCode, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -110,15 +110,6 @@ pub async fn discard(chunks: &mut BodyDataStream) {
 /// Runs `work` on about `bytes` of JSON, off the async threads unless it is small.
 pub async fn sized<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
     if bytes <= INLINE_BYTES { work() } else { joined(tokio::task::spawn_blocking(work)).await }
-}
-
-pub async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
-    match task.await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down and is about to drop this task too.
-        Err(_) => std::future::pending().await,
-    }
 }
 
 #[cfg(test)]

@@ -8,13 +8,13 @@ use tideline_api::{
     ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, MAX_RESTORE_BYTES,
     RestoreRequest, Seal, parse,
 };
+use tideline_host::joined;
 use tideline_ledger::{CollectionSpec, Origin};
 use tideline_model::{Error, HistoryPage, Result, Snapshot};
 use utoipa::IntoParams;
 
 use super::Shared;
 use super::collections::{check_name, described};
-use crate::body::joined;
 use crate::extract::{Path, Query};
 use crate::gate::Caller;
 use crate::reply::{Reply, json};
