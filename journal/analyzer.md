@@ -59,6 +59,6 @@ could overflow the stack just by being dropped.
 
 ## The score bits
 
-The golden score bits were produced by an independent NumPy implementation of the contract, not by
+The golden score bits were produced by an independent NumPy implementation of the formulas, not by
 this code. Once, the reference was also compared with it on 1,000 searches of the default mix, over
 3,000 plain and 3,000 hard documents of 100 dimensions: all 36,048 hits and all counts were equal.

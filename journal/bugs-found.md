@@ -28,8 +28,6 @@ Every bug that a test, the simulation or a model found, and how.
 - **A cancelled search was answered** (`tideline chaos`, 5 times in seeds 8 and 9). A cancellation that came
   during the search's last step was acknowledged, and the search returned its whole answer anyway. The
   coordinator now leaves the table of running searches first, and only then looks whether it was cancelled.
-- **Under steady writes a rejoin could copy for ever** (`tideline chaos`, seed 20). Not yet fixed: see
-  [the fault runs](fault-runs.md).
 - **Voters that could not find each other** (simulation, seeds 112047, 133333, 199546, of 100,000). A vote had
   moved to a node that is no seed, one voter missed that and another lost its disk. Both then asked only
   the seeds, for ever. While there is no leader, each voter now tells the members of its log about each other.
@@ -56,3 +54,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **Topping up a copy was not enough** (a staged test whose writes never stop). Where files grew faster than they could
   be copied, the replica never served; a little slower, it served and at once had to copy again. Peers now keep their
   queue for it, within a bound. See [fault runs](fault-runs.md#a-copy-under-writes-that-never-stop).
+- **One search could take all of a node's memory, in two ways, and a stranger its async threads** (reading the path
+  of a request): see [reading the whole tree](reading-the-tree.md).

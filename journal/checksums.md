@@ -28,7 +28,8 @@ A file that is cut short, or a read error, under a live map kills the process wi
 time and no answer, and the next open or read reports `corrupt_data`. A folder without a manifest but
 with segments is corrupt, not empty; so an empty manifest is written before the first segment.
 
-Checksums catch accidents. A file forged with valid checksums can still make the reader panic.
+Checksums catch accidents. A file forged with valid checksums could make the reader panic, until
+[fuzzing](fuzzing.md) added a walk over each file that the process did not write.
 
 ## Do the tests bite?
 

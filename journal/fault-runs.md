@@ -1,7 +1,7 @@
 # Real processes and real machines under faults
 
 The simulation has a fake disk and network, one thread, and no HTTP. `tideline chaos` covers what that leaves out.
-Its load and checker were written from the contract and the documents, before reading the engine.
+Its load and checker were written from the specification and the documents, before reading the engine.
 [docs/promises.md](../docs/promises.md) lists the promises.
 
 ## Decisions

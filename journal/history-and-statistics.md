@@ -63,4 +63,4 @@ The first idea was an order-free sum of the changes' hashes, kept for each segme
 be compared with a peer. `View::digest` instead recomputes the shard's hash chain from the rows, so a
 replica is checked against the log even when no peer is alive. It sorts all of history: 169 ms for
 800,000 versions and 308 ms for twice that. It trusts each row's stored digest; that the content
-matches is the business of the checksums, and of `View::changes`, which hashes what it exports.
+matches is the business of the checksums, and of `View::history`, which hashes what it exports.

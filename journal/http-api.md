@@ -20,7 +20,7 @@ So a body is read plainly, and again with tracking only if it fails. A document 
 array as with base64, which is what the Rust client sends. Writing 10,000 hits takes 1.8 ms. Anything above
 32 KiB goes to a blocking thread; that threshold was not tuned.
 
-Scores and vectors are written as the f64 that equals the f32, not as the f32's shortest decimal. The contract
+Scores and vectors are written as the f64 that equals the f32, not as the f32's shortest decimal. The API
 reads numbers through f64, and a short decimal rounded twice need not come back as the same bits.
 
 ## The first bound on memory was not one
@@ -37,19 +37,19 @@ parsed body is about the size of its text. Peak resident memory of a fresh node,
 | `and` of long `match` expressions | 2.5 GB |
 | `text` of 9 million distinct tokens | 1.1 GB |
 
-A limit on the number of changes would have been simplest, but the contract allows any body up to 64 MiB. So
+A limit on the number of changes would have been simplest, but the API promises to take any body up to 64 MiB. So
 each chunk is now weighed as it arrives: a write by its quotes and braces, a search at 40 times its size. One
 body is charged at most three quarters of its 1 GiB budget, so that the heaviest legal body still gets in,
 alone among its kind. Eight of the first row at once: 15.0 GB before; 2.3 GB and seven 429s after (d587d8c).
 
-Still open: the heaviest body overdraws its share threefold, and answers are bounded one by one (1 GiB of
-content), not in sum. Nothing limits the number of idle connections.
+Still open: the heaviest body overdraws its share threefold. Connections (d3ec4a6) and all answers together
+(1655076) were bounded later; [SECURITY.md](../SECURITY.md) has the limits.
 
 ## Smaller choices
 
 - A refused body is still read and thrown away, for up to 10 s. A client that sends everything before it reads
   would otherwise see a broken pipe, not the 413 or 429.
-- A wrong method is 404 `not_found` with an `Allow` header. 405 would be the one status with no code in the contract.
+- A wrong method is 404 `not_found` with an `Allow` header. 405 would be the one status with no error code.
 - Admission was first planned in the handlers. But a collection can be dropped and made again, with other
   dimensions, between that check and the work, and an unfit vector would panic a scan and abort the node. It
   now happens inside search and replication, against the very collection that they use.

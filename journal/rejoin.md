@@ -36,8 +36,8 @@ from starting a wiped node until all were ready:
 | about 1 GiB in 4 shards, during a bulk load | 2.97 s |
 | 1,000 collections of 4 shards and one document | 3.83 s |
 
-**Left open.** One copy fetches 4 MiB at a time with nothing in flight meanwhile, so on a long link only
-the four copies that run at once fill it. If more than 4,096 writes reach a shard during its copy, the
+**Left open.** A copy fetched 4 MiB at a time with nothing in flight meanwhile; since bb533b3 three chunks
+are on their way. If more than 4,096 writes reach a shard during its copy, the
 replica copies again, reusing the files that its peer has not merged since.
 
 ## The model check

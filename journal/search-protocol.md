@@ -69,7 +69,8 @@ node is down. These numbers are reasoned, not tuned.
 On five real processes (a busy machine, 120,000 documents, one client, hybrid searches with a median of
 about 20 ms), each node in turn was paused for 3 s. No search failed, and each time exactly one was
 slow: 415 to 419 ms four times, and 1,445 ms once, probably when the node led the log. After a kill,
-none was. With many clients, every search begun in those first 400 ms is slow; hedging is the cure.
+none was. With many clients, every search begun in those first 400 ms is slow; hedging (79fcf97)
+was added for that.
 
 Statistics and documents travel as frames through the same machinery, not as calls. They get failover
 for nothing, and the design's measurement of 95 µs for a stream against 6 µs for a batched frame rules

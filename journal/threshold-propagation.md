@@ -40,4 +40,4 @@ it takes the threshold out of the argument for correctness.
 4. A threshold means something only under one set of statistics, so the check covers those too.
 5. The k-th best so far is worth little once a round trip is as long as the scan, which for keyword
    searches it often is. Predicting the threshold from the binomial spread of winners over shards needs
-   no round trip. That is the next step, and it needs no change to the proof.
+   no round trip. It needs no change to the proof, and became the [quota](predicted-cutoffs.md).

@@ -7,7 +7,7 @@ simulation must be able to replace the network.
 **Decision.** Cluster code sees a trait with two verbs: `call`, a request with a reply, and `send`, a
 frame that may be lost. Both promise almost nothing: a call may be handled twice, and a frame may be
 late or repeated. TCP does better, but code that never relies on it needs no special case for a
-reconnect, and the simulation is free to be as hostile as the contract.
+reconnect, and the simulation is free to be as hostile as the trait allows.
 
 The real network is tonic over mutual TLS.
 
@@ -23,7 +23,8 @@ The real network is tonic over mutual TLS.
   address can't answer for the node that had it.
 - Payloads are postcard inside protobuf `bytes`. The messages are Rust enums that the pure state
   machines use directly; a second, generated set of types would double them. The cost: there is no
-  schema evolution, so a change to a message needs all nodes restarted together.
+  schema evolution, so a change to a message needs all nodes restarted together. Since
+  [an upgrade went wrong](runbook.md#upgrades), every call names its release, and any other is refused.
 
 **One distinction was worth exposing.** `NotSent` means that no connection was made, so a write can be
 refused as `no_quorum`. Anything else is `Lost`, and makes its outcome unknown.

@@ -1,0 +1,66 @@
+# The journal
+
+Each entry is about one decision: the problem, what was tried, the numbers, and what went wrong. An entry tells
+how things stood when it was written; [ARCHITECTURE.md](../ARCHITECTURE.md) and `docs/` tell how they stand now.
+Commits are named so that what lost can still be read. "The design" is the plan that came before the code. It and
+its throwaway experiments are not in this repository, so their figures can't be reproduced from here.
+
+## Searching across shards
+
+- [What others do about thresholds](threshold-propagation.md): reading notes, and five things taken from them.
+- [The search protocol](search-protocol.md): floors, probes, and a wrong answer that needed two faults.
+- [Predicted cutoffs](predicted-cutoffs.md): six policies were built; a quota and the k-th best stayed.
+- [The fixed cost of a search](fixed-cost.md): one scan for each node, and fewer changes of thread.
+
+## Scanning one shard
+
+- [Scanning a shard](scanning-a-shard.md): the one place that withholds, and the first, plain scan.
+- [Sharing the sweep](sharing-the-sweep.md): many searches on one pass over the codes, and vectors read late.
+- [The vector code and its bound](vector-code-and-bound.md): eight bits and an axis, and the codes that lost.
+- [Skipping text](block-max-skipping.md): block-max MaxScore in integers, measured against tantivy.
+- [Tokens that never move](analyzer.md): pinned Unicode, the rule for CJK, and `match` expressions.
+
+## Storage
+
+- [How a shard is laid out](segment-layout.md): segments that hold only changes, and where the bytes go.
+- [Exact statistics at every snapshot](history-and-statistics.md): a log of removals, and three ways to count.
+- [Checksums](checksums.md): why a flipped bit can't change an answer, even under a memory map.
+
+## Writes and the cluster
+
+- [The write path](write-path.md): indexing before the commit, and one log of parts for each node.
+- [The ledger](ledger.md): state in place of events, and commands that may arrive twice.
+- [The log's store](log-store.md): torn or damaged, and disks that fail or are slow.
+- [Voter recovery](voter-recovery.md): Raft with voters that forget, and the tree of followers.
+- [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers.
+- [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
+
+## Custody and access
+
+- [Receipts](receipts.md): who signs, what is signed, and what it costs.
+- [Purges](purges.md): erasing a document while hash chains and reruns still hold.
+- [Archives](archives.md): backups of writes, restored under their old numbers.
+- [Keys, walls and the audit log](access.md): revoking at once, filters on writes, and what leaks.
+
+## What users touch
+
+- [The HTTP API](http-api.md): strict reading, and a bound on memory that at first was none.
+- [Import and export](import-and-export.md): imports that resume, and exports that are never short.
+- [File formats](file-formats.md): Parquet without Arrow, .npy, and CSV that is safe to open.
+- [The console](console.md): one offline page that shows hostile text.
+- [Local clusters](local-clusters.md): choosing ports, and a pause that is not immediate.
+- [Walking the runbook](runbook.md): what happened when each procedure was tried.
+
+## Finding bugs
+
+- [Bugs found](bugs-found.md): every one, and what found it.
+- [Simulating the cluster](simulation.md): real nodes on one thread, replayed from a seed.
+- [Fault runs](fault-runs.md): real processes and machines, failing under load.
+- [Planted pruning bugs](planted-pruning-bugs.md): other engines' bugs, put into ours to try the tests.
+- [Fuzzing](fuzzing.md): forged segments, hostile peers and nested `W/n`.
+- [Reading the whole tree](reading-the-tree.md): small requests that took a whole node, and what to redesign.
+
+## Measuring
+
+- [A benchmark that can't flatter](bench.md): open loop, and answers checked beside writes.
+- [Synthetic corpora](corpus.md): what they imitate, and what they don't.
