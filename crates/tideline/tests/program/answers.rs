@@ -1,4 +1,4 @@
-//! What one process answers, against the reference and against the contract's own examples.
+//! What one process answers: the same as the reference, in the documented shape.
 
 use serde_json::json;
 use tideline_corpus::{Adversary, Limits};

@@ -1,4 +1,4 @@
-//! Section 4 of the contract: what the commands leave behind, and how they end.
+//! What the commands leave behind, and how they end.
 
 use std::fs;
 use std::path::Path;
