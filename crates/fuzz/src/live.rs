@@ -52,9 +52,11 @@ async fn start() -> Live {
         engine: Engine::inline(),
         settings: Settings::default(),
     };
-    let network = LocalHub::default().join(ME);
-    let tap = Arc::new(Tap::new(network.clone()));
-    let node = Node::start(Host::simulated(Arc::new(MemoryDisk::default()), 0), tap.clone(), config);
+    let tap = Arc::new(Tap::default());
+    let its_tap = tap.clone();
+    let network =
+        LocalHub::default().join(ME).intercepted(move |plain, to, frame| its_tap.carry(plain, to, frame));
+    let node = Node::start(Host::simulated(Arc::new(MemoryDisk::default()), 0), network.clone(), config);
     network.serve(node.clone());
     while !node.is_ready() {
         tokio::time::sleep(Duration::from_millis(100)).await;

@@ -19,11 +19,12 @@ pub struct LocalNetwork {
     me: NodeId,
     hub: LocalHub,
     runtime: Handle,
+    intercept: Option<Box<dyn Fn(NodeId, Bytes) + Send + Sync>>,
 }
 
 impl LocalHub {
     pub fn join(&self, me: NodeId) -> Arc<LocalNetwork> {
-        Arc::new(LocalNetwork { me, hub: self.clone(), runtime: Handle::current() })
+        Arc::new(LocalNetwork { me, hub: self.clone(), runtime: Handle::current(), intercept: None })
     }
 
     fn handler(&self, node: NodeId) -> Option<Arc<dyn Handler>> {
@@ -34,6 +35,17 @@ impl LocalHub {
 impl LocalNetwork {
     pub fn serve(&self, handler: Arc<dyn Handler>) {
         self.hub.0.write().insert(self.me, handler);
+    }
+
+    /// The same way out, but for its frames. Those go to `intercept`, which is also given this
+    /// network, to send them on late, changed or not at all.
+    pub fn intercepted(
+        self: &Arc<Self>,
+        intercept: impl Fn(&Arc<Self>, NodeId, Bytes) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (plain, hub, runtime) = (self.clone(), self.hub.clone(), self.runtime.clone());
+        let intercept = Box::new(move |to, frame| intercept(&plain, to, frame));
+        Arc::new(Self { me: self.me, hub, runtime, intercept: Some(intercept) })
     }
 }
 
@@ -59,6 +71,9 @@ impl Network for LocalNetwork {
     }
 
     fn send(&self, to: NodeId, frame: Bytes) {
+        if let Some(intercept) = &self.intercept {
+            return intercept(to, frame);
+        }
         // On another task, as over a socket: the sender may hold a lock that the handler takes.
         if let Some(handler) = self.hub.handler(to) {
             let from = self.me;

@@ -13,7 +13,7 @@ use tideline_node::{Config, Node, Settings};
 use tideline_scan::Engine;
 use tideline_wire::LocalHub;
 
-use crate::channel::{Channel, ChannelNetwork};
+use crate::channel::Channel;
 
 pub const COLLECTION: &str = "cutoffs";
 const SCAN_THREADS: usize = 8;
@@ -35,10 +35,11 @@ impl Cluster {
         let (hub, engine, folder) = (LocalHub::default(), Engine::new(SCAN_THREADS), tempfile::tempdir()?);
         let (mut nodes, channel) = (Vec::new(), Arc::new(RwLock::new(Channel::PLAIN)));
         for id in (1..=size).map(NodeId) {
-            let (inner, host) = (hub.join(id), Host::real(folder.path().join(id.to_string()))?);
-            let network = Arc::new(ChannelNetwork { inner: inner.clone(), channel: channel.clone() });
-            let node = Node::start(host, network, config(id, engine.clone()));
-            inner.serve(node.clone());
+            let (host, channel) = (Host::real(folder.path().join(id.to_string()))?, channel.clone());
+            let network =
+                hub.join(id).intercepted(move |plain, to, frame| channel.read().carry(plain, to, frame));
+            let node = Node::start(host, network.clone(), config(id, engine.clone()));
+            network.serve(node.clone());
             nodes.push(node);
         }
         while !nodes.iter().all(|node| node.is_ready()) {

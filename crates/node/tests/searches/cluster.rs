@@ -2,7 +2,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_corpus::{Adversary, Limits};
@@ -14,7 +13,7 @@ use tideline_node::{Config, Node, Settings};
 use tideline_reference::History;
 use tideline_scan::Engine;
 use tideline_search::Options;
-use tideline_wire::{LocalHub, LocalNetwork, Network, NoReply, Service, decode, encode};
+use tideline_wire::{LocalHub, LocalNetwork, Network, decode, encode};
 
 pub const CASES: &str = "cases";
 pub const SHARDS: u32 = 7;
@@ -39,40 +38,16 @@ impl Packet {
     }
 }
 
-struct TamperedNetwork {
-    inner: Arc<LocalNetwork>,
-    tamper: Arc<Mutex<Tamper>>,
-}
-
-#[async_trait]
-impl Network for TamperedNetwork {
-    fn me(&self) -> NodeId {
-        self.inner.me()
-    }
-
-    fn introduce(&self, _: NodeId, _: &str) {}
-
-    async fn call(
-        &self,
-        to: NodeId,
-        service: Service,
-        request: Bytes,
-        timeout: Duration,
-    ) -> Result<Bytes, NoReply> {
-        self.inner.call(to, service, request, timeout).await
-    }
-
-    fn send(&self, to: NodeId, frame: Bytes) {
-        let packet = Packet { from: self.me(), to, frame: decode(&frame).unwrap() };
-        for (delay, frame) in self.tamper.lock()(packet) {
-            let inner = self.inner.clone();
-            tokio::spawn(async move {
-                if !delay.is_zero() {
-                    tokio::time::sleep(delay).await;
-                }
-                inner.send(to, frame);
-            });
-        }
+fn send_tampered(tamper: &Mutex<Tamper>, network: &Arc<LocalNetwork>, to: NodeId, frame: &[u8]) {
+    let packet = Packet { from: network.me(), to, frame: decode(frame).unwrap() };
+    for (delay, frame) in tamper.lock()(packet) {
+        let network = network.clone();
+        tokio::spawn(async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            network.send(to, frame);
+        });
     }
 }
 
@@ -168,9 +143,9 @@ fn start_node(id: NodeId, hub: &LocalHub, tamper: Arc<Mutex<Tamper>>) -> Arc<Nod
         engine: Engine::inline(),
         settings: Settings { search: tideline_search::Settings::small(), ..Settings::default() },
     };
-    let inner = hub.join(id);
+    let network = hub.join(id).intercepted(move |plain, to, frame| send_tampered(&tamper, plain, to, &frame));
     let host = Host::simulated(Arc::new(MemoryDisk::default()), id.0.into());
-    let node = Node::start(host, Arc::new(TamperedNetwork { inner: inner.clone(), tamper }), config);
-    inner.serve(node.clone());
+    let node = Node::start(host, network.clone(), config);
+    network.serve(node.clone());
     node
 }
