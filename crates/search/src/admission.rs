@@ -1,7 +1,7 @@
 //! Refuses searches that could only be answered late, before they cost any shard anything.
 //!
 //! By Little's law, the searches at work over those that end each second is how long a new one
-//! will take, wherever in the cluster the queue is. Nothing is refused until that nears the goal
+//! will take, wherever in the cluster the queue is. Nothing is refused until that passes the goal
 //! and a search really has taken that long. From then on the queue is held short, until demand falls.
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 const ALWAYS_ADMITTED: usize = 16;
 /// Shares of the goal: the expected latency at which shedding begins, and the one that it keeps.
 /// The dearest searches take several times the mean.
-const SHED_FROM: f64 = 0.65;
+const SHED_FROM: f64 = 1.0;
 const SHED_TO: f64 = 0.4;
 /// These count in goals. Shedding ends after this long without a refusal.
 const CALM_AFTER: u32 = 1;
@@ -30,8 +30,8 @@ struct State {
     working: usize,
     /// Searches that have ended, fading so that it holds about one goal's worth, and as of when.
     ended: (f64, Instant),
-    /// Whether the last to end was nearly late. While the log has no leader, none ends.
-    was_slow: bool,
+    /// Whether the last to end was late. While the log has no leader, none ends.
+    was_late: bool,
     refused_at: Option<Instant>,
     leader: Option<NodeId>,
     elected_at: Option<Instant>,
@@ -47,7 +47,7 @@ impl Admission {
     pub fn new(goal: Duration) -> Self {
         let ended = (0.0, Instant::now());
         let state =
-            State { working: 0, ended, was_slow: false, refused_at: None, leader: None, elected_at: None };
+            State { working: 0, ended, was_late: false, refused_at: None, leader: None, elected_at: None };
         Self { goal, state: Mutex::new(state) }
     }
 
@@ -61,7 +61,7 @@ impl Admission {
         let exceeds = |share| state.working as f64 >= share * self.ended(&state, now);
         let is_full = match is_within(CALM_AFTER, state.refused_at) {
             true => exceeds(SHED_TO),
-            false => exceeds(SHED_FROM) && state.was_slow,
+            false => exceeds(SHED_FROM) && state.was_late,
         };
         if is_full && state.working >= ALWAYS_ADMITTED && !is_within(ELECTION_GRACE, state.elected_at) {
             state.refused_at = Some(now);
@@ -83,7 +83,7 @@ impl Drop for Working<'_> {
         let (mut state, now) = (self.admission.state.lock(), Instant::now());
         state.working -= 1;
         state.ended = (self.admission.ended(&state, now) + 1.0, now);
-        state.was_slow = now - self.began > self.admission.goal.mul_f64(SHED_FROM);
+        state.was_late = now - self.began > self.admission.goal.mul_f64(SHED_FROM);
     }
 }
 
