@@ -85,3 +85,18 @@ impl<'a> Frontier<'a> {
         units.max().unwrap_or(0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frontier_is_the_unbeaten_pairs_in_order() {
+        let mut frontier = FrontierBuilder::default();
+        frontier.add_block(&[0, 1, 2, 3], &[1, 2, 3, 2], &[10, 30, 30, 20]);
+        assert_eq!(frontier.0, [(1, 10), (2, 20), (3, 30)]);
+        frontier.add(2, 15);
+        frontier.add(4, 30);
+        assert_eq!(frontier.0, [(1, 10), (2, 15), (4, 30)]);
+    }
+}
