@@ -21,9 +21,13 @@ what is wrong at any size, and not what is merely quadratic.
 Two kinds of work also outlived their search. Highlighting kept a thread busy after the deadline, and now stops at
 the next hit. A filter without `match` could not be cancelled within a segment, and now can be between clauses.
 
+And two kinds of reply escaped the budget for answers, which we saw but did not provoke. A receipt repeats its
+request, of up to 64 MiB, and only the hits were charged. A refusal could quote as much, and is now cut at 8 KiB.
+
 ## Seen and left
 
 - Highlighting one document takes its tokens times the filter's words, and can't be stopped halfway.
+- A token has no greatest length, and neither can the test of one wildcard against one token be stopped.
 - The frames that wait for a peer are bounded by their number, not their bytes.
 - A page of history holds whole writes, and is outside the budget for answers. Only admins can ask for one.
 - `archive`, `bench` and `client::Failover` each have a retry loop. They differ in how long they try and in what

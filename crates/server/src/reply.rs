@@ -12,6 +12,8 @@ use crate::audit::Touched;
 pub type Reply = Result<Response, Refusal>;
 
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
+/// A message may quote the request, and a refusal has no share of the budget for answers.
+const MAX_MESSAGE_BYTES: usize = 8 << 10;
 
 pub fn json(body: &impl Serialize) -> Response {
     encoded(to_json(body).into())
@@ -35,7 +37,11 @@ pub fn at(collection: String, snapshot: Snapshot, mut response: Response) -> Res
 pub struct Refusal(Error);
 
 impl From<Error> for Refusal {
-    fn from(error: Error) -> Self {
+    fn from(mut error: Error) -> Self {
+        if error.message.len() > MAX_MESSAGE_BYTES {
+            error.message =
+                format!("{}...", &error.message[..error.message.floor_char_boundary(MAX_MESSAGE_BYTES)]);
+        }
         Self(error)
     }
 }
@@ -72,5 +78,16 @@ fn status_of(code: ErrorCode) -> StatusCode {
         Incomplete => StatusCode::GATEWAY_TIMEOUT,
         CorruptData => StatusCode::INTERNAL_SERVER_ERROR,
         DiskFull => StatusCode::INSUFFICIENT_STORAGE,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_message_is_cut_between_characters() {
+        let Refusal(error) = Error::invalid("東".repeat(MAX_MESSAGE_BYTES)).into();
+        assert_eq!(error.message, "東".repeat(MAX_MESSAGE_BYTES / 3) + "...");
     }
 }

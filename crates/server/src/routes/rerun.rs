@@ -41,7 +41,8 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     let include = search.include;
     let _candidates = app.answers.reserve(&search)?;
     let answer = answer_again(&app.node, &receipt, search, Options { timeout, request_id: None }).await?;
-    let (name, snapshot, bytes) = (receipt.collection.clone(), receipt.snapshot, answer_bytes(&answer));
+    let (name, snapshot, bytes) =
+        (receipt.collection.clone(), receipt.snapshot, answer_bytes(&answer, receipt.request.len()));
     Ok(at(
         name,
         snapshot,

@@ -29,16 +29,16 @@ pub async fn search(
     let asker = caller.clone();
     let read = move |json: &[u8]| {
         let request = asker.wall().into_iter().fold(parse(json)?, SearchRequest::within);
-        Ok((request.essentials(), request.into_parts()?))
+        Ok((request.essentials(), request.into_parts()?, json.len()))
     };
-    let ((request, (search, asked)), _share) = app.other_bodies.read(body, read).await?;
+    let ((request, (search, asked), request_bytes), _share) = app.other_bodies.read(body, read).await?;
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let (include, options) = (search.include, Options { timeout, request_id });
     let _candidates = app.answers.reserve(&search)?;
     let answer = app.node.searcher.search(&name, search, options).await?;
     let key = app.node.notary.key().await?;
-    let (collection, snapshot, bytes) = (name.clone(), answer.snapshot, answer_bytes(&answer));
+    let (collection, snapshot, bytes) = (name.clone(), answer.snapshot, answer_bytes(&answer, request_bytes));
     let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
         receipt.asked_by = caller.name().map(str::to_owned);
