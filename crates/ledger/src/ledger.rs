@@ -97,6 +97,15 @@ impl Ledger {
         self.shards().filter(move |(_, shard)| shard.holder(node).is_some())
     }
 
+    /// How many shards each node holds or is being given. One with none is absent.
+    pub fn replicas_by_node(&self) -> BTreeMap<NodeId, usize> {
+        let mut held = BTreeMap::new();
+        for replica in self.shards().flat_map(|(_, shard)| shard.holders()) {
+            *held.entry(replica.node).or_default() += 1;
+        }
+        held
+    }
+
     /// The snapshot that a request reads: the one it `asked` for, or else the newest. Only a fresh
     /// ledger can tell that a snapshot doesn't exist yet, or which is the newest.
     pub fn snapshot_for(&self, collection: &Collection, asked: Option<Snapshot>) -> Result<Snapshot> {

@@ -1,5 +1,3 @@
-use std::collections::BTreeMap;
-
 use tideline_model::NodeId;
 
 use crate::{Ledger, Node};
@@ -19,10 +17,7 @@ struct Candidate<'a> {
 
 impl<'a> Placer<'a> {
     pub fn new(ledger: &'a Ledger) -> Self {
-        let mut held = BTreeMap::<NodeId, usize>::new();
-        for replica in ledger.shards().flat_map(|(_, shard)| shard.holders()) {
-            *held.entry(replica.node).or_default() += 1;
-        }
+        let held = ledger.replicas_by_node();
         let candidate = |node: &'a Node| Candidate {
             node,
             given: 0,

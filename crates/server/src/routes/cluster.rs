@@ -1,5 +1,3 @@
-use std::collections::BTreeMap;
-
 use axum::extract::State;
 use tideline_api::{
     ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
@@ -17,10 +15,7 @@ use crate::reply::{Reply, json};
 #[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterBody)))]
 pub async fn status(State(app): Shared) -> Reply {
     let (ledger, log) = (app.node.log.ledger(), app.node.log.status());
-    let mut held = BTreeMap::<NodeId, usize>::new();
-    for replica in ledger.shards().flat_map(|(_, shard)| shard.holders()) {
-        *held.entry(replica.node).or_default() += 1;
-    }
+    let held = ledger.replicas_by_node();
     let nodes = ledger.nodes().map(|node| NodeBody {
         name: node.spec.name.clone(),
         url: node.spec.url.clone(),
