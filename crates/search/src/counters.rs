@@ -15,9 +15,9 @@ pub struct Counters {
 }
 
 #[derive(Default)]
-pub(crate) struct Tally(Mutex<Counters>);
+pub(crate) struct Totals(Mutex<Counters>);
 
-impl Tally {
+impl Totals {
     pub fn add(&self, profile: &Profile) {
         let mut totals = self.0.lock();
         totals.repairs += u64::from(profile.repairs);

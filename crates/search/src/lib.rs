@@ -31,7 +31,7 @@ use tideline_wire::{Network, decode};
 use admission::Admission;
 use coordinator::Coordinator;
 pub use counters::Counters;
-use counters::Tally;
+use counters::Totals;
 pub use past::Salvage;
 use requests::Requests;
 use rounds::{Rounds, Trace};
@@ -108,7 +108,7 @@ pub struct Searcher {
     room: fetch::Room,
     rounds: Rounds,
     worker: Arc<Worker>,
-    tally: Tally,
+    totals: Totals,
 }
 
 impl Searcher {
@@ -129,7 +129,7 @@ impl Searcher {
             host,
             network,
             log,
-            tally: Tally::default(),
+            totals: Totals::default(),
         })
     }
 
@@ -170,7 +170,7 @@ impl Searcher {
         };
         let answer = self.supervise(&trace, options, work).await;
         let profile = trace.into_profile();
-        self.tally.add(&profile);
+        self.totals.add(&profile);
         answer.map(|answer| Answer { profile, ..answer })
     }
 
@@ -201,7 +201,7 @@ impl Searcher {
     }
 
     pub fn counters(&self) -> Counters {
-        self.tally.read(self.requests.running(), self.worker.running())
+        self.totals.read(self.requests.running(), self.worker.running())
     }
 
     /// Answers a call to `Service::Search`.
