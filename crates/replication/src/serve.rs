@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use tideline_host::BULK_BYTES;
 use tideline_index::{Listing, prepare};
 use tideline_ledger::{Incarnation, ShardKey};
@@ -51,6 +51,9 @@ impl Replication {
         if let Some(lagging) = replicas.find(|replica| replica.lags_by(self.settings.max_lag)) {
             return Err(lagging.reason_for_lag());
         }
+        let bulk =
+            parts.iter().filter(|part| part.size() >= BULK_BYTES).filter_map(|part| self.replica(part.shard));
+        join_all(bulk.map(|replica| replica.await_checkpoints(&self.settings))).await;
         let index = |part: &Part| {
             self.prepared.fill(part.name, part.size(), self.index_part(schema.clone(), part.clone()))
         };

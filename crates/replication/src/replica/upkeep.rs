@@ -11,9 +11,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Replica;
 use crate::Replication;
-use crate::settings::require_room;
+use crate::settings::{Settings, require_room};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+const UNSAVED_CHECKPOINTS_OF_A_LOAD: u64 = 3;
 
 impl Replication {
     pub(super) async fn keep_checkpointing(self: Arc<Self>, replica: Arc<Replica>) {
@@ -111,6 +112,15 @@ impl Replication {
 }
 
 impl Replica {
+    /// Holds a load back while it outruns the disk. If it were let in, applying would have to stop
+    /// later, when its writes are committed and every search waits for them.
+    pub(crate) async fn await_checkpoints(self: Arc<Self>, settings: &Settings) {
+        let (mut states, deadline) = (self.state.subscribe(), Instant::now() + settings.call_timeout);
+        let limit = settings.checkpoint_after.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD;
+        let is_behind = || self.index().is_some_and(|index| index.unsaved_bytes() > limit);
+        while is_behind() && timeout_at(deadline, states.changed()).await.is_ok() {}
+    }
+
     fn is_checkpoint_due(&self, limit: Backlog) -> bool {
         let (Some(index), Some(goal)) = (self.index(), self.goal()) else { return false };
         is_checkpoint_due(&goal.shard, index.durable(), index.applied(), limit)
