@@ -92,10 +92,9 @@ class Rig:
 
     @contextlib.contextmanager
     def running(self, cores, *arguments):
-        quiet = os.environ | {"TIDELINE_LOG": "error"}
-        with subprocess.Popen(
-            pinned(cores, self.program, *arguments), stdout=subprocess.PIPE, text=True, env=quiet
-        ) as it:
+        # A closed loop that fills one core must not be refused.
+        quiet = os.environ | {"TIDELINE_LOG": "error", "TIDELINE_LATENCY_GOAL_MS": "60000"}
+        with subprocess.Popen(pinned(cores, self.program, *arguments), stdout=subprocess.PIPE, text=True, env=quiet) as it:
             try:
                 yield it
             finally:

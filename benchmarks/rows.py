@@ -118,10 +118,11 @@ def meanwhile(rig, cores):
     """The default mix at a steady rate, without and with a load into the same collection."""
     with rig.node(inputs.plain(rig), cores) as node:
         rate = SEARCH_LOAD * 1e3 / node.search(at_once=4 * len(cores))["wall_ms"]
-        options = ["--skip-load", "--rate", rate, "--seconds", 30, "--checks", 0, "--class-ms", 0]
+        options = ["--skip-load", "--rate", rate, "--seconds", 20, "--checks", 0, "--class-ms", 0]
 
         def p99_ms():
             report = subprocess.run(rig.bench_command(node.url, *options), stdout=subprocess.PIPE, text=True).stdout
+            print(re.search(r"^offered.*", report, re.M)[0], file=sys.stderr)
             return float(re.search(r"^offered .* p99 +([\d.]+|) ", report, re.M)[1] or "inf")
 
         yield "searches_per_second", rate
