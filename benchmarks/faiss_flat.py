@@ -12,7 +12,7 @@ import numpy as np
 import threadpoolctl
 
 DIMENSIONS = 768
-BATCHES = (64, 256, 1024)
+BATCHES = (32, 128, 512)
 
 
 def milliseconds_each(index, queries, k):

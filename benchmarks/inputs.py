@@ -5,7 +5,7 @@ import os
 
 from rig import clone, output
 
-GROWTH_STEPS = 4
+GROWTH_STEPS = 3
 MEMORY_AFTER_LOADING = "memory-after-loading"
 
 

@@ -94,7 +94,9 @@ class Rig:
     def running(self, cores, *arguments):
         # A closed loop that fills one core must not be refused.
         quiet = os.environ | {"TIDELINE_LOG": "error", "TIDELINE_LATENCY_GOAL_MS": "60000"}
-        with subprocess.Popen(pinned(cores, self.program, *arguments), stdout=subprocess.PIPE, text=True, env=quiet) as it:
+        with subprocess.Popen(
+            pinned(cores, self.program, *arguments), stdout=subprocess.PIPE, text=True, env=quiet
+        ) as it:
             try:
                 yield it
             finally:

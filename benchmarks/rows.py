@@ -160,18 +160,14 @@ def mix(rig, cores):
 
 
 def scale(rig, cores):
-    """One shard grows to five times the usual size. Its f32 vectors start each measurement on the disk."""
+    """One shard grows to five times the usual size. Its f32 vectors start on the disk."""
     for documents, corpus in inputs.growing(rig).items():
-        for kind, k, at_once in (("text", 10, 16), ("vector", 10, 192), ("vector", 1000, 192), (None, 10, 64)):
-            evict(corpus)
-            with rig.node(corpus, cores) as node:
-                figures = node.search(kind, k, at_once)
-                yield f"{kind or 'mix'}/{k}/{documents}_ms", figures["cpu_ms"]
-                if not kind:
-                    cached, memory = cached_share(corpus), node.memory_bytes() / documents
-        yield f"mix/p99/{documents}_ms", figures["p99_ms"]
-        yield f"memory/{documents}_bytes", memory
-        yield f"mix/cached/{documents}_share", cached
+        evict(corpus)
+        with rig.node(corpus, cores) as node:
+            for kind in ("vector", "text", None):
+                yield f"{kind or 'mix'}/{documents}_ms", node.search(kind, at_once=SEARCHES_AT_ONCE)["cpu_ms"]
+            yield f"cached/{documents}_share", cached_share(corpus)
+            yield f"memory/{documents}_bytes", node.memory_bytes() / documents
 
 
 def vector_sections(corpus):
@@ -218,8 +214,8 @@ ROWS = {
     "rewritten": Row(rewritten, 1, (inputs.rewritten,)),
     "filters": Row(filters, 1),
     "hybrid": Row(hybrid, 1),
-    "size": Row(size, 2),
+    "size": Row(size, 1),
     "alone": Row(alone, 4),
     "mix": Row(mix, 8, ()),
-    "scale": Row(scale, 8, (inputs.growing,)),
+    "scale": Row(scale, 4, (inputs.growing,)),
 }

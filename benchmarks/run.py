@@ -12,6 +12,7 @@ remove it after a change to the format.
 import argparse
 import json
 import os
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -62,7 +63,7 @@ def main():
         build()
     arguments.work.mkdir(parents=True, exist_ok=True)
     everywhere = sorted(os.sched_getaffinity(0))
-    split = max(1, len(everywhere) * 5 // 8)
+    split = max(1, len(everywhere) * 3 // 4)
     program = arguments.program or ROOT / "target/release/tideline"
     rig = Rig(
         arguments.work.resolve(), program, arguments.baseline, arguments.documents, everywhere[split:] or everywhere
@@ -71,9 +72,15 @@ def main():
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda make: make(rig), {make for name in names for make in ROWS[name].inputs}))
 
+    failures = []
+
     def measure(name):
         row = ROWS[name]
-        for key, figure in cores.run(row.cores, lambda taken: list(row.measure(rig, taken))):
+        try:
+            figures = cores.run(row.cores, lambda taken: list(row.measure(rig, taken)))
+        except Exception as error:
+            return failures.append(f"{name} failed: {error!r}")
+        for key, figure in figures:
             results[name].setdefault(key, []).append(float(f"{figure:.4g}"))
 
     for _ in range(arguments.runs):
@@ -82,7 +89,8 @@ def main():
     print(json.dumps(results))
     print(report.table(results))
     if arguments.save:
-        report.save(results)
+        report.save({name: figures for name, figures in results.items() if figures})
+    sys.exit("\n".join(failures) or None)
 
 
 if __name__ == "__main__":
