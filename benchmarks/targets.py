@@ -13,7 +13,11 @@ class Target(NamedTuple):
     at_most: float | None = None
 
 
-TEXT_CASES = [f"{words}{stop}" for stop in ("", "+stop") for words in (2, 5, 12)]
+TEXT_CASES = {
+    f"{count}{suffix}": f"{count} terms{words}"
+    for suffix, words in (("", ""), ("+stop", " with stop words"))
+    for count in (2, 5, 12)
+}
 AT_ONCE = {1: "alone", 48: "48 at once"}
 KINDS = ("text", "vector", "mix")
 
@@ -26,14 +30,13 @@ TARGETS = [
     *(
         Target(
             "text",
-            f"{case.replace('+stop', ' with stop words').replace(' ', ' terms ', 1) + ' terms' * case.isdigit()}, "
-            f"k = {k:,}: times tantivy",
+            f"{terms}, k = {k:,}: times tantivy",
             f"tantivy/{case}/{k}_ms",
             f"{case}/{k}_ms",
             at_least=least,
         )
         for k, least in ((10, 1), (10_000, 2.5))
-        for case in TEXT_CASES
+        for case, terms in TEXT_CASES.items()
     ),
     *(
         Target("filters", f"1% by {by}, {how}: share of the CPU", f"{name}/{count}_ms", f"all/{count}_ms", at_most=most)

@@ -57,11 +57,11 @@ ever refused. A limit on expansions would have made refusals depend on how segme
 merged. The price: each `W/n` evaluates its sides in both orders, so on very repetitive text time can
 double with each level of nesting. The search's deadline bounds that.
 
-**Only positions have checksums of their own.** The rest is copied to memory once verified. Positions
-are two fifths of the bytes and ranking never reads them, so they stay mapped, and each block's CRC
-is checked when a phrase or a merge reads it.
+**Most of the index stays mapped**, and is checked as it is read: see [checksums](checksums.md).
 
 ## Against tantivy
+
+These first figures flattered us: see [keyword speed](keyword-speed.md) for those through the real engine.
 
 One segment of 1 million documents of the synthetic corpus (200 words on average), one thread, in
 process. Queries are the first distinct words of 40 documents, with or without the 100 commonest
@@ -120,4 +120,4 @@ taken with it in place.)
 ## Not tried yet
 
 Bitmaps for the blocks of stop words, so that a probe needs no unpacking. Probing from the filter's
-side when it is sparse. Wider SIMD for the two divisions. Checking a phrase's rarest word first.
+side when it is sparse. Checking a phrase's rarest word first.

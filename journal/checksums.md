@@ -8,12 +8,13 @@ map at once. A scrub finds that in the end, but until then a wrong code drops a 
 
 The table at the top of `crates/index/src/lib.rs` is the reference. The reasoning:
 
-- **What every search reads is copied to the heap** and checked there: ids, columns, codes, term lists.
-  Checking them on each read would mean a CRC over all that a scan touches. Codes had to be in memory
-  anyway. Term lists did not, and they are why memory misses its target ([layout](segment-layout.md)).
-- **What is read piecemeal stays mapped and is checked on each read**: f32 rows, records, positions. A
-  row or record is copied first and the copy is checked, so it cannot change between check and use. Its
-  CRC is on the heap, not beside it, so a sector that holds some other valid row fails too.
+- **What every search reads is copied to the heap** and checked there: ids, columns, codes, terms and the
+  long lists. Checking them on each read would mean a CRC over all that a scan touches.
+- **What is read piecemeal stays mapped and is checked on each read**: f32 rows, records, positions, and
+  lists under 4 KiB. It is copied first and the copy is checked, so it cannot change between check and
+  use. Its CRC is on the heap, not beside it, so a sector that holds some other valid row fails too.
+  For postings those CRCs are not even stored: the pass that verifies the section at open notes one for
+  every 512 bytes. At first all lists were on the heap, and [memory missed its target](loading-and-size.md).
 - **Segments with nothing live give their copies up**, or history would fill the memory. At first they
   were checked whenever a view needed them, and then read through the map. That left a gap: damage that
   reached a page while a view of an old snapshot held it. Our test held only a view of the present; made

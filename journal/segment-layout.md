@@ -5,7 +5,8 @@ leaving a search hundreds of segments, fit in 1.3 times its raw size, and surviv
 
 Unless said otherwise, figures are from `cargo run --release -p tideline-index --example costs --
 800000` (768 dimensions, 200 words, one thread, no HTTP and no replication). They are single runs on
-a 32-core machine whose load average was 30 to 40 from other work. Five million was not run.
+a 32-core machine whose load average was 30 to 40 from other work. They are of the first version:
+[loading and size](loading-and-size.md) has what changed, and later figures.
 
 ## Segments hold changes and nothing else
 

@@ -1,0 +1,66 @@
+"""Draws the plots of docs/performance.md."""
+
+from statistics import median
+
+import matplotlib.pyplot as plt
+from report import RESULTS, is_met, measured
+from targets import TEXT_CASES
+
+MET, MISSED, OURS, THEIRS = "#2a7f62", "#c0392b", "#1f5f8b", "#aaaaaa"
+
+
+def draw(results):
+    plt.switch_backend("agg")
+    plt.rcParams.update({"font.size": 9, "axes.spines.top": False, "axes.spines.right": False})
+    for name, plot in (("targets", targets), ("text", text), ("scale", scale)):
+        if name == "targets" or name in results:
+            plot(results).savefig(RESULTS / f"{name}.png", dpi=90, bbox_inches="tight")
+
+
+def spread(runs):
+    """As matplotlib takes error bars."""
+    return [[median(it) - min(it) for it in runs], [max(it) - median(it) for it in runs]]
+
+
+def targets(results):
+    rows = [(it, ratios) for it, _, _, ratios in measured(results) if it.at_least or it.at_most]
+    margins = [[ratio / it.at_least if it.at_least else it.at_most / ratio for ratio in runs] for it, runs in rows]
+    figure, axes = plt.subplots(figsize=(6, 0.22 * len(rows)))
+    axes.barh(
+        [f"{it.row}: {it.what}".replace("`", "") for it, _ in rows],
+        [median(runs) - 1 for runs in margins],
+        left=1,
+        xerr=spread(margins),
+        color=[MET if is_met(it, median(runs)) else MISSED for it, runs in rows],
+    )
+    axes.axvline(1, color="black", linewidth=0.8)
+    axes.set(xscale="log", xlabel="times better than the target (median and range)", ylim=(len(rows), -1))
+    axes.set_xticks([0.25, 0.5, 1, 2, 4], ["1/4", "1/2", "1", "2", "4"])
+    axes.minorticks_off()
+    return figure
+
+
+def text(results):
+    figure, panels = plt.subplots(1, 2, figsize=(9, 3))
+    for axes, k in zip(panels, (10, 10_000), strict=True):
+        for shift, prefix, label, color in ((-0.2, "", "Tideline", OURS), (0.2, "tantivy/", "tantivy", THEIRS)):
+            runs = [results["text"][f"{prefix}{case}/{k}_ms"] for case in TEXT_CASES]
+            places = [place + shift for place in range(len(runs))]
+            axes.bar(places, [median(it) for it in runs], 0.4, yerr=spread(runs), label=label, color=color)
+        axes.set_xticks(range(len(TEXT_CASES)), list(TEXT_CASES))
+        axes.set(title=f"k = {k:,}", xlabel="terms", ylabel="ms a search")
+    panels[0].legend(frameon=False)
+    return figure
+
+
+def scale(results):
+    figure, panels = plt.subplots(1, 3, figsize=(9, 2.6), layout="tight")
+    for axes, kind in zip(panels, ("vector", "text", "mix"), strict=True):
+        points = {name: runs for name, runs in results["scale"].items() if name.startswith(f"{kind}/")}
+        millions = [int(name.split("/")[1].removesuffix("_ms")) / 1e6 for name in points]
+        costs = [median(runs) for runs in points.values()]
+        axes.axline((0, 0), (millions[0], costs[0]), color=THEIRS, linestyle="--", label="in proportion")
+        axes.errorbar(millions, costs, spread(points.values()), marker="o", color=OURS, label="measured")
+        axes.set(title=kind, xlabel="million documents", ylabel="CPU ms a search", xlim=0, ylim=0)
+    panels[0].legend(frameon=False)
+    return figure
