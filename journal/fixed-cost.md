@@ -48,3 +48,8 @@ The default mix at its highest rate, at `48dc71b`, on 32 quiet cores with AVX2 o
 
 The crates `search` and `cutoff` themselves have 1%. Wake-ups, the first suspect, mostly vanish at
 full load, when threads have no time to fall asleep.
+
+That commit served 173 searches a second per core, against the baseline's 41 on the same machine. We also tried,
+once each, four async threads a node (155), half of all threads (211) and an allocator that keeps its memory (214).
+But those three ran on a restarted cluster and the 173 did not, so there was no control, and nothing was changed.
+The last two deserve a proper run.

@@ -24,7 +24,7 @@ cutoff and every shard sends its best k.
 
 Nor was there much left to win. The model counts documents that pass the cutoff, but a vector scan costs
 what its codes cost, and exact vectors are now read late, best first. Given the *final* cutoff with the
-request, a vector search took from 14% less to 11% more CPU than with its quota alone, which is about the noise.
+request, a vector search took from 12% less to 11% more CPU than with its quota alone, which is about the noise.
 
 ## The quota
 
@@ -36,7 +36,7 @@ almost never happen. It is summed from the likeliest count outwards, with no fac
 
 On top of quotas it cut hits at k = 10 by half on 16 nodes and to a fourteenth on 400, with no change
 in CPU that we could measure. At k = 10,000 it saved no hit, since the k-th best of half the corpus ranks
-near 2k and the quotas are tighter than that. And it made keyword searches 30 to 60% dearer, probably for
+near 2k and the quotas are tighter than that. And it made keyword searches 40 to 60% dearer, probably for
 keeping the leaders. So a node reports only if its quota is over twice its expected share. The limit of
 262,144 rows is reasoned, not tuned: on shards of 10,000 documents the frames cost keyword searches about
 10% more CPU.
@@ -62,3 +62,4 @@ reason: a repair's pages were as late as the first attempt's. A repair is now on
 When reports became conditional, the model check silently stopped seeing any honest cutoff, and its states
 fell from 157,000 to 15,000. It has a third shard now, in a case that asserts that a cutoff is sent. Other new
 cases scan both shards on one node, with and without statistics, and a new fault cuts a quota to one hit.
+All three pass with any two faults as well (75 million states, 58 CPU minutes).
