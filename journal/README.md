@@ -48,6 +48,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Import and export](import-and-export.md): imports that resume, and exports that are never short.
 - [File formats](file-formats.md): Parquet without Arrow, .npy, and CSV that is safe to open.
 - [The console](console.md): one offline page that shows hostile text.
+- [First use](first-use.md): where we stumbled as newcomers, and a search term that silently found less.
 - [Local clusters](local-clusters.md): choosing ports, and a pause that is not immediate.
 - [Walking the runbook](runbook.md): what happened when each procedure was tried.
 

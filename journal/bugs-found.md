@@ -56,3 +56,5 @@ Every bug that a test, the simulation or a model found, and how.
   queue for it, within a bound. See [fault runs](fault-runs.md#a-copy-under-writes-that-never-stop).
 - **One search could take all of a node's memory, in two ways, and a stranger its async threads** (reading the path
   of a request): see [reading the whole tree](reading-the-tree.md).
+- **`fraud!` silently found less than a lawyer means by it, and the console called shards searchable with no leader**
+  (using it as a newcomer): see [first use](first-use.md).

@@ -46,9 +46,8 @@ pub struct Signers {
 pub async fn rerun(Rerun { receipt, via }: Rerun) -> Result<()> {
     let client = via.client()?;
     for receipt in read_receipts(&receipt)? {
-        let answer = client.rerun(&receipt).await?;
-        print_json(&answer)?;
-        eprintln!("The same {} hits, order and scores as at {}", answer.hits.len(), receipt.asked_at);
+        print_json(&client.rerun(&receipt).await?)?;
+        eprintln!("The same documents, order and scores as at {}", receipt.asked_at);
     }
     Ok(())
 }

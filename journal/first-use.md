@@ -1,0 +1,45 @@
+# First use
+
+**Problem.** Every command had tests, written by people who knew what to type. So we used Tideline as a newcomer
+would: the demo, then 100,000 paragraphs of the GCIDE dictionary with 384-dimensional MiniLM embeddings, through the
+command line, Python and Chromium. We went on to a term report, exports, receipts, a backup and its verification, a
+key with a filter, and a node that was killed and emptied. After the mending we followed the new README from a clean
+clone. We are not real newcomers, and no lawyer has tried it.
+
+On a busy 32-core machine a release build of our own crates took 2 to 3 minutes, or about 14 of CPU. The
+demo was then ready in 3.6 s. Importing the dictionary into three nodes took 9 s, and an emptied node was back in 3 to 4 s.
+
+## What misled
+
+| stumble | mended |
+|---|---|
+| `fraud!` found 46 documents, and `fraud*` 68. Other legal search tools read `!` or `~` as "every form of the word"; we dropped it as punctuation. | Refused, unless quoted. Making it a wildcard would have been a guess, since those tools differ. |
+| With two of three nodes dead, the console said "4 of 4 shards searchable". Every search was refused. | It needs a leader to say so. |
+| When its own node died, the cluster page kept its last healthy report under the error (seen in the code). | The report is hidden. |
+| After four highlights an excerpt went on unmarked, so a match looked like none. | It stops before the next one. |
+| *More like this* said "100,000 documents match". | "100,000 documents, the most alike first". |
+| A rerun stood beside a form that showed another search. | It says what the receipt asked for. |
+| An emptied replica had "0 writes to replay" while it waited to copy. | It says that it waits. |
+
+## What was in the way
+
+| stumble | mended |
+|---|---|
+| The first command after the demo failed. The demo took a random port, and the commands look at 7700. | It takes 7700 if that is free. `cluster up` keeps random ports, since tests run many at once, and prints a line to paste. |
+| That failure was four nested causes, and no advice. | The address, the last cause, and the flags that change it. |
+| The empty console said that `import` makes a collection. It doesn't, and `import` didn't say what does. | Both name `collection create`. |
+| A field that was no attribute got three remedies, but not the usual one: to declare it. | It comes first. |
+| `key create` on the demo didn't mention `cluster up --secure`; `--vector` with a .npy file complained of UTF-8; `rerun` printed JSON and no verdict. | Each says so. |
+| Restarting a killed node meant reading `cluster.json`. | The command is printed when it dies. |
+| With five attributes the Search button was off the screen, and after scrolling to it, the count was. In a narrow window the whole answer was. | The button stays in view, and the answer comes into view. |
+| The cutoff's plot was one dot. A small cluster scans all shards on one or two nodes, which report once. | It is drawn as a step, and says why there is one. |
+| `tideline-cluster/`, with its keys, was not ignored by git. | It is. |
+
+## Left as it is
+
+- A forgotten attribute or `--dimensions` means dropping the collection. `import` could guess the settings from the first
+  records, but none can change later, and a rare attribute may first appear in the millionth. `import --check` finds it.
+- A key whose filter misspells an attribute is made without complaint, since it may be for a future collection. Its
+  first search fails and gives the right spelling, but its name is then used up.
+- Words can't be searched by meaning from the console or the command line: that needs the user's model.
+- In the demo we saw no cutoff rise in more than one step. [Quotas and cutoffs](../docs/cutoffs.md) says when one does.
