@@ -111,3 +111,29 @@ pub fn reaches<'a>(key: &RankKey, score: Score, id: impl FnOnce() -> &'a str) ->
 fn higher(a: Option<RankKey>, b: Option<RankKey>) -> Option<RankKey> {
     a.into_iter().chain(b).min()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tideline_host::MemoryDisk;
+    use tideline_index::{Settings, Shard, prepare};
+    use tideline_model::{Change, Document, Schema, Snapshot};
+
+    use super::*;
+
+    #[test]
+    fn no_more_than_twice_the_limit_is_held() {
+        let schema = Schema::default();
+        let shard =
+            Shard::open(Arc::new(MemoryDisk::default()), "shard", schema.clone(), Settings::small()).unwrap();
+        let upsert = |id: u32| Change::Upsert(Document { id: id.to_string().into(), ..Document::default() });
+        shard.apply(Snapshot(1), prepare(&schema, &Vec::from_iter((0..8).map(upsert)))).unwrap();
+        let (view, mut top) = (shard.view(Snapshot(1)), Top::new(3));
+        let held = (0..8).map(|ordinal| {
+            top.add(&[Found { score: Score::ZERO, segment: 0, ordinal }], view.segments().unwrap());
+            top.found.len()
+        });
+        assert_eq!(Vec::from_iter(held), [1, 2, 3, 4, 5, 6, 3, 4]);
+    }
+}
