@@ -32,7 +32,8 @@ request, of up to 64 MiB, and only the hits were charged. A refusal could quote 
 - A page of history holds whole writes, and is outside the budget for answers. Only admins can ask for one.
 - `archive`, `bench` and `client::Failover` each have a retry loop. They differ in how long they try and in what
   they make of a node that was never there, so joining them changes behaviour.
-- Three functions estimate a document's size, for three budgets, each with its own allowances.
+- Beside `Document::total_bytes`, answers and pages of history each estimate a document's size in their own way.
+- `index` and `postings` use two versions of `hashbrown`.
 
 ## What we would do differently
 

@@ -58,6 +58,14 @@ impl Document {
         self.text.len() + self.vector.as_deref().map_or(0, size_of_val)
     }
 
+    /// With the id and the attributes.
+    pub fn total_bytes(&self) -> usize {
+        let value_bytes =
+            |value: &Value| if let Value::Keyword(word) = value { word.len() } else { size_of::<i64>() };
+        let attributes = self.attributes.iter().map(|(name, value)| name.len() + value_bytes(value));
+        self.id.as_str().len() + self.content_bytes() + attributes.sum::<usize>()
+    }
+
     /// Frozen: hash chains in receipts and archives are built from it.
     pub fn digest(&self) -> Digest {
         upsert_digest(&self.id, self.content_digest())

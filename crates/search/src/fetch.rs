@@ -6,8 +6,7 @@ use std::sync::Arc;
 use tideline_cutoff::Task;
 use tideline_index::View;
 use tideline_model::{
-    DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, Value,
-    highlights,
+    DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -129,7 +128,7 @@ impl Coordinator<'_> {
             for (shard, page) in pages {
                 let ids = wanted.entry(shard).or_default();
                 ids.truncate(ids.len().saturating_sub(page.len()));
-                claim.grow(page.iter().flatten().map(content_bytes).sum())?;
+                claim.grow(page.iter().flatten().map(Document::total_bytes).sum())?;
                 documents.extend(page.into_iter().flatten().map(|document| (document.id.clone(), document)));
             }
             wanted.retain(|_, ids| !ids.is_empty());
@@ -142,13 +141,6 @@ impl Coordinator<'_> {
         let shard = id.shard(self.collection.shard_count());
         Error::new(ErrorCode::ShardUnavailable, format!("a replica of shard {shard} lacks {id}")).at([shard])
     }
-}
-
-fn content_bytes(Document { id, text, vector, attributes }: &Document) -> usize {
-    let value_bytes =
-        |value: &Value| if let Value::Keyword(word) = value { word.len() } else { size_of::<i64>() };
-    let attributes: usize = attributes.iter().map(|(name, value)| name.len() + value_bytes(value)).sum();
-    id.as_str().len() + text.len() + vector.as_deref().map_or(0, size_of_val) + attributes
 }
 
 /// The included fields of the first of `ids`: at least one document, and about `bytes` at most.
@@ -166,7 +158,7 @@ pub(crate) fn page(
             vector: document.vector.filter(|_| include.vector),
             attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
         });
-        size += document.as_ref().map_or(1, content_bytes);
+        size += document.as_ref().map_or(1, Document::total_bytes);
         page.push(document);
         if size >= bytes {
             break;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use tideline_files::{Fields, Reader};
-use tideline_model::{Change, Digest, Document, Schema, Value, Write};
+use tideline_model::{Change, Digest, Document, Schema, Write};
 
 use crate::table::progress_bar;
 
@@ -60,7 +60,7 @@ impl Batches {
             && bytes < BATCH_BYTES
             && let Some(document) = self.next_document()?
         {
-            bytes += bytes_of(&document);
+            bytes += document.total_bytes();
             documents.insert(document.id.clone(), Change::Upsert(document));
         }
         let write = Write { changes: documents.into_values().collect() };
@@ -100,12 +100,4 @@ impl Batches {
         }
         Ok(None)
     }
-}
-
-fn bytes_of(Document { id, text, vector, attributes }: &Document) -> usize {
-    let attributes = attributes.iter().map(|(name, value)| match value {
-        Value::Keyword(word) => name.len() + word.len(),
-        Value::Integer(_) | Value::Boolean(_) => name.len() + size_of::<i64>(),
-    });
-    id.as_str().len() + text.len() + vector.as_deref().map_or(0, size_of_val) + attributes.sum::<usize>()
 }
