@@ -142,8 +142,8 @@ def size(rig, cores):
     """Memory is taken after a restart and some of the default mix, and was taken once after the load."""
     corpus = inputs.plain(rig)
     with rig.node(corpus, cores) as node:
+        yield "started/memory_bytes", node.memory_bytes() / rig.documents
         node.search(at_once=16)
-        yield "busy/memory_bytes", node.counter("status", "RssAnon") * 1024 / rig.documents
         yield "memory_bytes", node.memory_bytes() / rig.documents
     yield "loaded/memory_bytes", int((corpus / inputs.MEMORY_AFTER_LOADING).read_text()) / rig.documents
     yield "disk_bytes", sum(path.stat().st_size for path in corpus.rglob("*")) / rig.documents

@@ -33,7 +33,7 @@ tantivy breaks ties by position, and returns positions. We can't: replicas merge
 3. **Score in the widest registers.** Rust's saturating cast from `f32` to `u64` does not vectorise, so the
    scorer shifts the digits itself. The bits are the same.
 4. **Prefetch the ids, trim at 2k, and find a dense window's candidates in one pass over its sums.** Each
-   took a hot spot out of the profile, but the row shows no gain: on that machine we could not tell them
+   was aimed at a hot spot of the profile, but the row shows no gain: on that machine we could not tell them
    from noise, and we did not get to measure them alone on a quiet one.
 
 Steps 1 to 3 were measured together. All four are commit af1f6e4.
@@ -59,7 +59,7 @@ then the true final cutoff, which no guess can beat. Time, as a share of the sca
 | k = 10,000, the final cutoff | 0.87 | 0.88 | 0.90 | 0.75 | 0.73 | 0.73 |
 
 Slices are visited in a spread order, so a shard's own cutoff is soon near its last. The guess would save
-about 7% of the scan, less its own cost, and it ignores filters and dead versions. This was one shard; among
+about 8% of the scan, less its own cost, and it ignores filters and dead versions. This was one shard; among
 hundreds, each shard's own cutoff is further from the final one, and a guess may be worth more.
 
 ## The fixed cost of small segments
