@@ -44,6 +44,9 @@ pub struct SearchRequest {
     pub timeout_ms: Option<u32>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub profile: bool,
+    /// Have nodes report as they scan even where that doesn't pay, so that `profile` shows the cutoff rising.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub watch: bool,
     /// A name to cancel this search by, through any node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,
@@ -135,6 +138,7 @@ impl SearchRequest {
             include: listed(search.include),
             timeout_ms: options.timeout.map(|timeout| timeout.as_millis().try_into().unwrap_or(u32::MAX)),
             profile: options.profile,
+            watch: false,
             request_id: options.request_id.clone(),
         }
     }
@@ -143,7 +147,7 @@ impl SearchRequest {
     pub fn essentials(&self) -> Self {
         let copy = self.clone();
         let vector = copy.vector.map(|vector| Vector::Packed(vector.into()));
-        Self { vector, timeout_ms: None, profile: false, request_id: None, ..copy }
+        Self { vector, timeout_ms: None, profile: false, watch: false, request_id: None, ..copy }
     }
 
     /// The same search, of only what `wall` admits.

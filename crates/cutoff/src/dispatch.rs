@@ -49,6 +49,7 @@ pub trait Round {
 pub struct Plan {
     pub round: RoundId,
     pub lineage: Lineage,
+    pub is_watched: bool,
     pub collection: CollectionId,
     pub snapshot: Snapshot,
     /// An encoded [`Task`](crate::Task).
@@ -100,14 +101,14 @@ pub struct Dispatch {
 
 impl Dispatch {
     pub(crate) fn new(plan: Plan, pruning: Pruning) -> Self {
-        let Plan { round, lineage, collection, snapshot, task, targets } = plan;
+        let Plan { round, lineage, is_watched, collection, snapshot, task, targets } = plan;
         let assign = |Target { part, replicas }| {
             (part.shard, Assignment { part, replicas: Replicas::new(replicas), asked: None })
         };
         let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
         Self {
             round,
-            ask: Ask { lineage, collection, snapshot, task, pruning, parts: Vec::new() },
+            ask: Ask { lineage, is_watched, collection, snapshot, task, pruning, parts: Vec::new() },
             unasked: shards.keys().copied().collect(),
             shards,
             attempts: BTreeMap::new(),

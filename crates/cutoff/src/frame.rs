@@ -48,6 +48,8 @@ pub struct Ask {
     /// A [`Task`], encoded once for all nodes.
     pub task: Bytes,
     pub pruning: Pruning,
+    /// Progress is wanted even if no cutoff could save anything.
+    pub is_watched: bool,
     pub parts: Vec<Part>,
 }
 

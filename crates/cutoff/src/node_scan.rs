@@ -12,6 +12,9 @@ const REPORT_GROWTH: u8 = 4;
 /// fewer through leave a cutoff nothing to save.
 const LAST_CUTOFF_EXCESS: f64 = 2.0;
 
+/// Each report carries this many scores at most, when it is only for someone to watch.
+const MAX_WATCHED_HITS: u32 = 1000;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct NodeScan {
     attempt: AttemptId,
@@ -29,8 +32,8 @@ impl NodeScan {
             Pruning::Proven(_) => 1.0,
         };
         let limit = quota(k, share);
-        let first =
-            ask.parts.first().filter(|_| f64::from(limit) > LAST_CUTOFF_EXCESS * f64::from(k) * share);
+        let could_pay = f64::from(limit) > LAST_CUTOFF_EXCESS * f64::from(k) * share;
+        let first = ask.parts.first().filter(|_| could_pay || ask.is_watched && limit <= MAX_WATCHED_HITS);
         let report = first.map(|part| (part.shard, Progress { shards, ..Progress::default() }));
         Self { attempt, pruning: ask.pruning.clone(), limit, report }
     }

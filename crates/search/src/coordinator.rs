@@ -185,7 +185,15 @@ impl<'a> Coordinator<'a> {
     fn plan(&self, task: &Task, targets: Vec<Target>) -> Plan {
         let (collection, snapshot) = (self.collection.id, self.snapshot);
         let (round, lineage) = (self.searcher.rounds.new_id(), self.searcher.log.lineage());
-        Plan { round, lineage, collection, snapshot, task: encode(task), targets }
+        Plan {
+            round,
+            lineage,
+            is_watched: self.trace.is_watched,
+            collection,
+            snapshot,
+            task: encode(task),
+            targets,
+        }
     }
 }
 

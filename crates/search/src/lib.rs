@@ -91,11 +91,13 @@ pub struct Options {
     pub timeout: Duration,
     /// The name to cancel it by.
     pub request_id: Option<String>,
+    /// Someone wants to see the cutoff rise, so nodes report even where that doesn't pay.
+    pub is_watched: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(30), request_id: None }
+        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false }
     }
 }
 
@@ -161,7 +163,8 @@ impl Searcher {
         options: Options,
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
-        let trace = Trace::default();
+        let mut trace = Trace::default();
+        trace.is_watched = options.is_watched;
         let work = async {
             let _working = self.admission.admit(self.log.leader())?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;

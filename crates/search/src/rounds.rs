@@ -36,6 +36,7 @@ pub(crate) struct Rounds {
 
 /// What a search's rounds leave behind, also when they are dropped halfway.
 pub(crate) struct Trace {
+    pub is_watched: bool,
     began: Instant,
     profile: Mutex<Profile>,
     abandoned: Mutex<BTreeSet<ShardId>>,
@@ -168,7 +169,12 @@ impl<R: Round> Drop for Running<'_, R> {
 
 impl Default for Trace {
     fn default() -> Self {
-        Self { began: Instant::now(), profile: Mutex::default(), abandoned: Mutex::default() }
+        Self {
+            is_watched: false,
+            began: Instant::now(),
+            profile: Mutex::default(),
+            abandoned: Mutex::default(),
+        }
     }
 }
 

@@ -202,7 +202,8 @@ impl Shift {
     async fn scan_together(&self, members: &[Member], query: &ShardQuery) -> Result<()> {
         let Worker { engine, settings, .. } = &*self.worker;
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
-        let reports = views.iter().map(View::rows).sum::<u64>() >= settings.reporting_rows;
+        let reports =
+            self.ask.is_watched || views.iter().map(View::rows).sum::<u64>() >= settings.reporting_rows;
         let advice = Arc::new(Advice { line: self.line.clone(), reports });
         let results = engine.search_together(views, query.clone(), advice).await?;
         for (Member { key, view, share }, result) in members.iter().zip(results) {

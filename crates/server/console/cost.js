@@ -44,7 +44,7 @@ function plot(side, steps) {
     shape("path", { class: "area", d: `${path}V${floor}Z` }),
     shape("path", { class: "line", d: path }), ...steps.map(dot));
   const caption = element("figcaption", {}, `The ${side} score that a document had to reach`);
-  const note = steps.length > 1 ? "" : "One step: it rises further only when several nodes report in turn.";
+  const note = steps.length > 1 ? "" : "One step: the scan was over before it had found enough to report.";
   return element("figure", {}, caption, picture, element("p", { className: "hint" }, note));
 }
 

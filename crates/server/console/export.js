@@ -12,7 +12,7 @@ export async function exportAll({ collection, request, count }, format, onProgre
     throw new Error(`a browser exports at most ${number(MAX_HITS)} documents; use “tideline export” for more`);
   }
   const k = Math.min(PAGE, request.fusion?.rrf?.window ?? PAGE);
-  const paged = { ...request, k, count: true, profile: false, include: ["text", "attributes"] };
+  const paged = { ...request, k, count: true, profile: false, watch: false, include: ["text", "attributes"] };
   const hits = [];
   const receipts = [];
   let page;

@@ -64,6 +64,7 @@ async function search(signal) {
     k: PAGE,
     count: true,
     profile: true,
+    watch: true,
     include: ["text", "attributes", "highlights"],
   };
   const collection = byId("collection").value;

@@ -223,7 +223,7 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
             Reply::Written(node.replication.write(COLLECTION, write, Some(&key.to_string())).await?)
         }
         Request::Search { search, .. } => Reply::Found(
-            node.searcher.search(COLLECTION, search, Options { timeout, request_id: None }).await?,
+            node.searcher.search(COLLECTION, search, Options { timeout, ..Options::default() }).await?,
         ),
     })
 }

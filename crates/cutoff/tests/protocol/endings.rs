@@ -13,7 +13,15 @@ fn at(score: u8) -> RankKey {
 
 fn scan(pruning: Pruning, advice: &[u8]) -> NodeScan {
     let (lineage, collection, task) = Default::default();
-    let ask = Ask { lineage, collection, snapshot: SNAPSHOT, task, pruning, parts: vec![Part::default()] };
+    let ask = Ask {
+        lineage,
+        is_watched: false,
+        collection,
+        snapshot: SNAPSHOT,
+        task,
+        pruning,
+        parts: vec![Part::default()],
+    };
     let mut scan = NodeScan::new(Default::default(), &ask, 10);
     advice.iter().for_each(|&score| scan.advise(&at(score)));
     scan

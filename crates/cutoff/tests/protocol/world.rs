@@ -126,7 +126,15 @@ impl World {
         };
         let targets = (0..corpus.shards.len() as u32).map(target).collect();
         let (collection, task) = (CollectionId(1), Default::default());
-        let plan = Plan { round, lineage: Default::default(), collection, snapshot: SNAPSHOT, task, targets };
+        let plan = Plan {
+            round,
+            lineage: Default::default(),
+            is_watched: false,
+            collection,
+            snapshot: SNAPSHOT,
+            task,
+            targets,
+        };
         let ranker = Ranker::new(plan, Goal { k: corpus.k, sums: sums.clone(), side: Side::Text });
         let desks = (0..corpus.nodes).map(|node| (NodeId(node), Desk::new(64))).collect();
         let mut world = Self { corpus, sums, ranker, desks, in_flight: Vec::new(), outcome: None };

@@ -40,7 +40,7 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     let timeout = timeout_ms.map_or(Options::default().timeout, |ms| Duration::from_millis(ms.into()));
     let include = search.include;
     let _candidates = app.answers.reserve(&search)?;
-    let answer = answer_again(&app.node, &receipt, search, Options { timeout, request_id: None }).await?;
+    let answer = answer_again(&app.node, &receipt, search, Options { timeout, ..Options::default() }).await?;
     let (name, snapshot, bytes) =
         (receipt.collection.clone(), receipt.snapshot, answer_bytes(&answer, receipt.request.len()));
     Ok(at(

@@ -29,12 +29,13 @@ pub async fn search(
     let asker = caller.clone();
     let read = move |json: &[u8]| {
         let request = asker.wall().into_iter().fold(parse(json)?, SearchRequest::within);
-        Ok((request.essentials(), request.into_parts()?, json.len()))
+        Ok((request.essentials(), request.watch, request.into_parts()?, json.len()))
     };
-    let ((request, (search, asked), request_bytes), _share) = app.other_bodies.read(body, read).await?;
+    let ((request, is_watched, (search, asked), request_bytes), _share) =
+        app.other_bodies.read(body, read).await?;
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
-    let (include, options) = (search.include, Options { timeout, request_id });
+    let (include, options) = (search.include, Options { timeout, request_id, is_watched });
     let _candidates = app.answers.reserve(&search)?;
     let answer = app.node.searcher.search(&name, search, options).await?;
     let key = app.node.notary.key().await?;
