@@ -3,6 +3,7 @@
 from statistics import median
 
 import matplotlib.pyplot as plt
+
 from report import RESULTS, is_met, measured
 from targets import TEXT_CASES
 
