@@ -83,6 +83,8 @@ and it started with them, empty and with no mark. It joined the cluster, and fou
 | | 18, 19, 21 to 23 | 100 | 245 | 0 |
 | | 20 | 100 | | **a node was not ready after 120 s** |
 | with the fix for that | 20, 22 | 100 | 95 | 0 |
+| `c5d4c4f`, or just before; with purges and backups | 300 | 45 | 33 | 0 |
+| | 301, 302, 304 | 100 | 146 | 0 |
 
 Seed 20 showed that the slow copies on the nine machines were not only slow. A copy that outlasts what the peers
 keep for stragglers must be followed by another, and each came from the other peer, whose files all differ. So each
@@ -118,11 +120,14 @@ Read by someone who had changed none of them.
 
 - **Since `baseline`** no fault test's limits, timing, load, seeds or assertions were loosened. One lost reach unasked:
   `98cec71` made reports rare, and the model needed a third shard, which `7ca3c41` added, to stream a cutoff.
+- **`207a29e`** stopped requiring equal *bounds* from every instruction set, since AVX2 now codes queries otherwise. Each
+  set's bounds are held against the exact scores instead, which is what an answer needs. **`e32f8b5`** made its test stricter.
 - **`a_write_that_every_replica_has_lost_is_named`** puts back two disks of three. That is right, as a write needs only a
   majority, but it tried one pair and asked one replica. It now tries every pair and every single disk, and asks all.
 - **The model's rule-removal tests** only have to find one counterexample, so narrowing them loosens nothing, as long as
   the same scenario holds with all rules. Each does.
 - **The model's moves** were too narrow: no trim by a majority in a quiet move, and only a stayer's disk could fail. The
   ignored `wider_moves_are_safe` adds those, a crash or lost disk of the leaver or the newcomer, and late checkpoints.
+  It passes, with 1.6 million states.
 - **`former_voters_do_not_revive_their_old_group`** was made stricter by its author, but asked one node for one read. It
   now asks all three former voters to read and to commit, and looks for the collection by name.
