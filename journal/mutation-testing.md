@@ -8,20 +8,20 @@ on each. [.cargo/mutants.toml](../.cargo/mutants.toml) lists the files and the e
 
 | code | mutants | caught | missed | timed out | unviable | after: caught | missed | excused |
 |---|---|---|---|---|---|---|---|---|
-| the proof, and a scan's ending | 45 | 18 | 6 | 15 | 6 | 23 | 0 | 1 |
+| the proof, and a scan's ending | 45 | 18 | 6 | 15 | 6 | 27 | 0 | 1 |
 | a scan's top and collector | 50 | 33 | 7 | 1 | 9 | 37 | 0 | 3 |
 | the vector bound | 86 | 81 | 1 | 0 | 4 | 82 | 0 | 0 |
 | frontiers and `least_units` | 40 | 29 | 6 | 4 | 1 | 34 | 0 | 1 |
 | the rank key | 63 | 40 | 13 | 2 | 8 | 47 | 0 | 6 |
 | the ledger's rules, shards and idempotency keys | 154 | 106 | 24 | 0 | 24 | 130 | 0 | 0 |
 | leases and the tally | 30 | 19 | 4 | 2 | 5 | 23 | 0 | 0 |
-| all | 468 | 326 | 61 | 24 | 57 | 376 | 0 | 11 |
+| all | 468 | 326 | 61 | 24 | 57 | 380 | 0 | 11 |
 
 The first run was at 397ed19 for the rank key and the ledger, and at 42ebec7 for the rest; the second at 801758b.
-For the rank key, the ledger and the vector bound the second run was whole. Elsewhere it took only the survivors,
-and "after" adds them to those caught before. An unviable mutant doesn't compile.
+For the proof, the rank key, the ledger and the vector bound the second run was whole. Elsewhere it took only the
+survivors, and "after" adds them to those caught before. 20 still time out. An unviable mutant doesn't compile.
 
-The machine was very busy, so a timeout might have hidden a survivor. We read all 24: in 17 a test had already
+The machine was very busy, so a timeout might have hidden a survivor. We checked the first 24: in 17 a test had already
 failed, and in 7 the mutated line makes a loop endless.
 
 ## What the survivors showed
@@ -32,7 +32,7 @@ No mutant of `proof.rs` survived. These did, and would have mattered:
   3 / 2 = 3 % 2. With five replicas, two copies would have committed a write. Now one to five are tried.
 - **No commit in the ledger's tests had two parts**, so the check that they name each shard once was free to
   change. The check for overtaken writes had no test there either; one landed while the run went on.
-- **A lease could outlast its trim**, and nothing told parts from before a purge from later ones.
+- **Nothing told parts from before a purge from later ones**, which decides whether a node sweeps its files again.
 - **Sorting by integers could take an id's leading zero bytes for a prefix that all share**, which gives a wrong
   order. The property test does draw such ids, but too seldom.
 - **A scan could stop trimming**, and give right answers from memory without bound.
@@ -44,7 +44,7 @@ and 4 change only speed.
 
 ## What went wrong
 
-- With all of the model's tests unoptimised a mutant took 31 s, and with all of the scan's about 19. The script now
+- All of the model's tests took 31 s unoptimised, and all of the scan's 19, for each mutant. The script now
   picks the tests and the optimisation for each crate, and takes about 20 minutes with three jobs.
 - `keys.rs` was renamed between the runs, and its mutants dropped out without a word. We saw it only because 20
   survivors were tried again, not 24. The script now fails on a missing file.
