@@ -58,3 +58,5 @@ Every bug that a test, the simulation or a model found, and how.
   of a request): see [reading the whole tree](reading-the-tree.md).
 - **`fraud!` silently found less than a lawyer means by it, and the console called shards searchable with no leader**
   (using it as a newcomer): see [first use](first-use.md).
+- **The wire fuzzer leaked each node that it replaced** (LeakSanitizer, on running the fuzzers again). A tidy-up had
+  moved it to `LocalHub`, which holds the nodes that hold it. A real node lives as long as its process.

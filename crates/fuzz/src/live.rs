@@ -27,6 +27,13 @@ thread_local! {
 pub struct Live {
     pub node: Arc<Node>,
     pub tap: Arc<Tap>,
+    hub: LocalHub,
+}
+
+impl Drop for Live {
+    fn drop(&mut self) {
+        self.hub.disband();
+    }
 }
 
 pub fn with_node(work: impl AsyncFnOnce(&Live)) {
@@ -54,8 +61,8 @@ async fn start() -> Live {
     };
     let tap = Arc::new(Tap::default());
     let its_tap = tap.clone();
-    let network =
-        LocalHub::default().join(ME).intercepted(move |plain, to, frame| its_tap.carry(plain, to, frame));
+    let hub = LocalHub::default();
+    let network = hub.join(ME).intercepted(move |plain, to, frame| its_tap.carry(plain, to, frame));
     let node = Node::start(Host::simulated(Arc::new(MemoryDisk::default()), 0), network.clone(), config);
     network.serve(node.clone());
     while !node.is_ready() {
@@ -67,5 +74,5 @@ async fn start() -> Live {
     for write in sample::writes() {
         node.replication.write(COLLECTION, write, None).await.expect("nothing fails here");
     }
-    Live { node, tap }
+    Live { node, tap, hub }
 }

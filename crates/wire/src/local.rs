@@ -27,6 +27,11 @@ impl LocalHub {
         Arc::new(LocalNetwork { me, hub: self.clone(), runtime: Handle::current(), intercept: None })
     }
 
+    /// The hub and its nodes hold each other, so until this call none of them is ever freed.
+    pub fn disband(&self) {
+        self.0.write().clear();
+    }
+
     fn handler(&self, node: NodeId) -> Option<Arc<dyn Handler>> {
         self.0.read().get(&node).cloned()
     }
