@@ -26,6 +26,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [How a shard is laid out](segment-layout.md): segments that hold only changes, and where the bytes go.
 - [Exact statistics at every snapshot](history-and-statistics.md): a log of removals, and three ways to count.
 - [Checksums](checksums.md): why a flipped bit can't change an answer, even under a memory map.
+- [Loading, and what a document takes](loading-and-size.md): memory, the rate of a load, and searches beside it.
 
 ## Writes and the cluster
 
