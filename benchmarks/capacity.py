@@ -5,7 +5,7 @@
     benchmarks/capacity.py --documents 20e6 --machines 400 --cores 2
 
 Every search visits every shard, so a machine's work for one search is a fixed part and a part for
-each document. docs/scale.md says where the constants come from, and how far they were tested.
+each document. With small shards on 400 machines it was too hopeful: see docs/scale.md.
 """
 
 import argparse

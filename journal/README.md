@@ -36,6 +36,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Voter recovery](voter-recovery.md): Raft with voters that forget, and the tree of followers.
 - [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
+- [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
+- [400 machines](many-machines.md): the log, threads and packets, and what went wrong in the large run.
 
 ## Custody and access
 

@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""Boils runs of `tideline bench --record` down to a line a second, and plots such lines.
+
+benchmarks/timeline.py reduce FOLDER/searches.csv > benchmarks/results/scale/NAME.csv
+benchmarks/timeline.py plot docs/plots/NAME.png benchmarks/results/scale/NAME.csv...
+"""
+
+import csv
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+LATE_MS = 1000
+OUTCOMES = {"in_time": "#2a7f62", "late": "#e0a030", "refused": "#aaaaaa", "failed": "#c0392b"}
+
+
+def outcome(search):
+    if search["failure"]:
+        return "refused" if search["failure"] == "Overloaded" else "failed"
+    return "in_time" if float(search["ms"]) < LATE_MS else "late"
+
+
+def reduce(path):
+    with open(path) as file:
+        searches = list(csv.DictReader(file))
+    start, seconds = min(int(search["due_unix_ms"]) for search in searches), defaultdict(list)
+    for search in searches:
+        seconds[(int(search["due_unix_ms"]) - start) // 1000].append(search)
+    print("second", *OUTCOMES, "p50_ms", "p99_ms", sep=",")
+    for second, due in sorted(seconds.items()):
+        outcomes = [outcome(search) for search in due]
+        times = sorted(float(search["ms"]) for search in due if not search["failure"]) or [float("nan")]
+        percentiles = (times[len(times) * percent // 100] for percent in (50, 99))
+        print(second, *map(outcomes.count, OUTCOMES), *percentiles, sep=",")
+
+
+def plot(target, *paths):
+    import matplotlib.pyplot as plt
+
+    figure, panels = plt.subplots(2, len(paths), figsize=(10, 4.5), sharex="col", squeeze=False)
+    for path, counts, times in zip(paths, *panels, strict=True):
+        with open(path) as file:
+            lines = list(csv.DictReader(file))
+        column = {name: [float(line[name]) for line in lines] for name in lines[0]}
+        stacked = [column[name] for name in OUTCOMES]
+        counts.stackplot(column["second"], stacked, labels=OUTCOMES, colors=OUTCOMES.values())
+        counts.set(title=Path(path).stem.replace("-", " "), ylabel="searches due")
+        for name in ("p50_ms", "p99_ms"):
+            times.plot(column["second"], column[name], label=name[:3])
+        times.set(xlabel="second", ylabel="ms to an answer", ylim=0)
+    for axes in panels[:, 0]:
+        axes.legend(loc="upper left", ncols=2, fontsize=7)
+    figure.tight_layout()
+    figure.savefig(target, dpi=80)
+
+
+if __name__ == "__main__":
+    {"reduce": reduce, "plot": plot}[sys.argv[1]](*sys.argv[2:])
