@@ -44,3 +44,7 @@ Each ran for 10 minutes on one core of a very busy machine, with no panic, hang 
 
 The sanitizer makes `segment` ten times slower, hence its second run. These are short runs, and `wire` and `segment`
 were still finding new paths when they ended.
+
+They ran again for 10 minutes each on the last code (`83b37dc`, and `a6d72ec` for `wire`), all with the sanitizer, on
+258,069, 290,106, 177,577 and 15,931 inputs. The only finding was [a leak in the `wire` harness](bugs-found.md), before
+its fix.
