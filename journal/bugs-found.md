@@ -60,3 +60,6 @@ Every bug that a test, the simulation or a model found, and how.
   (using it as a newcomer): see [first use](first-use.md).
 - **The wire fuzzer leaked each node that it replaced** (LeakSanitizer, on running the fuzzers again). A tidy-up had
   moved it to `LocalHub`, which holds the nodes that hold it. A real node lives as long as its process.
+- **A purged note outlived its purge in a file that no manifest named** (simulation, seed 295992). The disk's syncs were
+  failing when the shard was opened, so its leftover files were not removed, and no later commit swept them. An erasure
+  now ends only once they are gone. No answer was affected.

@@ -119,13 +119,27 @@ impl Folder {
 
     /// Removes what a crash left behind. A copy in progress stays, so that it can be resumed.
     pub fn tidy(&self, listing: &Listing) {
-        let is_leftover =
-            |name: &str| name.ends_with(DRAFT) || name.ends_with(SEGMENT) && !listing.names(name, SEGMENT);
-        let any = self.disk.list(&self.path).is_ok_and(|names| names.iter().any(|name| is_leftover(name)));
-        // After a failed commit, the manifest that we read may not yet be the one on the disk.
-        if any && self.disk.sync_folder(&self.path).is_ok() {
-            self.sweep(is_leftover);
+        self.sweep(|name| name.ends_with(DRAFT));
+        // If this fails they only waste room, until a commit or an erasure removes them.
+        let _ = self.remove_strays(listing);
+    }
+
+    /// Removes the segments that are neither in the manifest nor `in_use`. No commit may be under way.
+    pub fn remove_strays(&self, in_use: &Listing) -> Result<()> {
+        let (saved, mut names) =
+            (self.listing()?, self.disk.list(&self.path).map_err(unwritable(&self.path))?);
+        names.retain(|name| {
+            name.ends_with(SEGMENT) && !saved.names(name, SEGMENT) && !in_use.names(name, SEGMENT)
+        });
+        if names.is_empty() {
+            return Ok(());
         }
+        // After a failed commit, the manifest that we read may not yet be the one on the disk.
+        self.disk.sync_folder(&self.path).map_err(unwritable(&self.path))?;
+        names
+            .iter()
+            .try_for_each(|name| self.disk.remove(&self.path_of(name)))
+            .map_err(unwritable(&self.path))
     }
 
     /// A file that cannot be removed only wastes room until the next sweep.

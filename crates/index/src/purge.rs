@@ -82,6 +82,7 @@ impl Shard {
             ordinals.dedup();
             return self.rewrite_without(&state.segments[place as usize], &ordinals);
         }
+        self.remove_strays()?;
         self.erased_through.fetch_max(state.durable.0, Ordering::Relaxed);
         Ok(())
     }

@@ -93,6 +93,14 @@ impl Shard {
         claim.commit(vec![output], Snapshot::default())
     }
 
+    /// A crash or a failed commit can leave files that no rewrite would reach.
+    pub(crate) fn remove_strays(&self) -> Result<()> {
+        let _writing = self.writing.read();
+        check_open(&self.closed)?;
+        let _committing = self.committing.lock();
+        self.folder.remove_strays(&self.state().listing())
+    }
+
     /// The caller holds `changing`.
     pub(crate) fn merge_recent(&self) -> Result<()> {
         while !self.closed.load(Ordering::Relaxed) {

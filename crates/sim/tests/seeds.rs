@@ -35,3 +35,8 @@ fn a_voter_that_is_no_seed_is_found() {
 fn a_founder_whose_disk_fails_is_not_left_empty() {
     pass(&[131_604, 153_884, 178_140]);
 }
+
+#[test]
+fn a_file_that_a_crash_left_does_not_keep_what_was_purged() {
+    pass(&[295_992]);
+}
