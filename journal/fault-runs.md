@@ -65,7 +65,38 @@ and it started with them, empty and with no mark. It joined the cluster, and fou
   4 KiB at a time, and over reordered links and disks of 60 operations a second one shard took more than a minute.
   We put it down to that, since each run ended with every node ready. Seed 20, below, says otherwise.
 - The corpus is some 30,000 documents. Nothing here says how long a large shard takes to rejoin.
-- Neither run reran receipts, which came to the load later. No run has purges or restores.
+- Neither run had receipts, purges or restores, which came to the load later.
+
+## The last run on separate machines
+
+Nine machines of 4 cores and one for the clients, the release build, 140 errands a second, seed 103, eight minutes.
+It began on `8849137`. After five minutes all nodes were killed and started on `801e8e9`, which mends what the
+[simulation](simulation.md) had just found.
+
+| faults that struck | 194, of which 87 on `801e8e9` |
+|---|---|
+| old disks, empty disks, flipped bits | 21, 10, 4; one more was skipped |
+| power loss of one machine, of all nine | 11, 7 |
+| kills (of the leader), of all nine | 28 (14), 1 |
+| pauses (of the leader) | 38 (15) |
+| partitions, one-way partitions, spells of bad links | 5, 5, 6 |
+| full disks, slow disks | 16, 3 |
+| clock jumps, drains | 30, 9 |
+
+| overlaps, as the record shows them | |
+|---|---|
+| rejoins of a shard that was moving | 13 |
+| leaders lost during a bulk load | 21 |
+| top-10,000 searches during a partition | 52. In the whole run, 704 had as many hits |
+| purges during a rerun | 228 |
+| backups while some node merged | 116 of 231 |
+
+**No breach**, in 12,541 writes, 36,580 answered searches, 3,425 reruns and 228 purges. No node ended by itself. All four
+collections were then restored from their archive onto other shards and listed, and 12 receipts verified. The stale voter
+was staged again, at position 50,657 against 50,881: every node said `no_quorum` until the partition healed.
+
+We had planned 12 minutes and 200 faults, and time ran out. No machine was replaced this time, and the whole run was not
+repeated on `801e8e9`. The largest collection had some 20,000 documents. The count of leaders includes any change of leader.
 
 ## On one machine
 
@@ -85,6 +116,7 @@ and it started with them, empty and with no mark. It joined the cluster, and fou
 | with the fix for that | 20, 22 | 100 | 95 | 0 |
 | `c5d4c4f`, or just before; with purges and backups | 300 | 45 | 33 | 0 |
 | | 301, 302, 304 | 100 | 146 | 0 |
+| `8849137` | 305 | 60 | | 0 |
 
 Seed 20 showed that the slow copies on the nine machines were not only slow. A copy that outlasts what the peers
 keep for stragglers must be followed by another, and each came from the other peer, whose files all differ. So each

@@ -28,12 +28,18 @@ A test checks that a seed replays to the same trace of deliveries.
 |---|---|---|---|---|---|---|
 | `3bcccab` | 0 to 1,563 | 31,148 | 207,851 | 215,953 | 0 | 4 |
 | `70202c0` | 100,000 to 199,999 | 2,032,853 | 13,197,465 | 14,395,487 | 0 | 6 |
+| `8849137` | 200,000 to 299,999 | 2,032,643 | 13,131,034 | 14,384,469 | 0 | 0, but see below |
+| `801e8e9` | 97,375 of 400,000 to 499,999 | 1,977,924 | 12,821,328 | 14,032,451 | 0 | 0 |
 
 The totals are of the runs that passed. [Bugs found](bugs-found.md) has each failure.
 
+On `8849137` one seed, 295992, failed in a third way: a purged note stayed on a disk, in a file that no manifest named.
+`801e8e9` mends that. The seed fails before the fix and passes after it, but the case has no staged test yet. The last
+run was stopped for time with 2,625 seeds unfinished; none of the others failed.
+
 ## What we learnt
 
-- We expected wrong answers and got none. Every failure was a cluster that stayed safe and never came back,
+- We expected wrong answers and got none. But for that note, every failure was a cluster that stayed safe and never came back,
   and every one was in voter recovery, the part that adds most to Raft. Requiring progress found them all.
 - The two causes behind the last six each struck once in 33,000 runs. The 300 seeds in CI would never show them.
 - **A seed is a weak regression test.** Any change to the timing of messages makes it another run. Seeds that
