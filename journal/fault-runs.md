@@ -98,6 +98,8 @@ was staged again, at position 50,657 against 50,881: every node said `no_quorum`
 We had planned 12 minutes and 200 faults, and time ran out. No machine was replaced this time, and the whole run was not
 repeated on `801e8e9`. The largest collection had some 20,000 documents. The count of leaders includes any change of leader.
 
+On one machine, `801e8e9` then passed `tideline chaos run --seconds 100` on seeds 301 to 306: 353 faults, no breach.
+
 ## On one machine
 
 `tideline chaos run`, 3, 5 or 7 nodes, small thresholds for even seeds. The machine was very busy with other work.
