@@ -80,7 +80,7 @@ impl From<SearchResponse> for Answer {
 
 impl HitBody {
     fn new(hit: Hit, include: Include) -> Self {
-        let Document { text, vector, attributes, .. } = hit.document.unwrap_or_default();
+        let Document { text, vector, attributes, .. } = hit.document.map(|it| *it).unwrap_or_default();
         let highlights = (hit.highlights.into_iter()).map(|span| Highlight {
             start: span.start,
             end: span.end,
@@ -107,7 +107,7 @@ impl From<HitBody> for Hit {
             attributes: converted(attributes.unwrap_or_default()),
         });
         let highlights = highlights.into_iter().flatten().map(|span| span.start..span.end).collect();
-        Self { key: RankKey { score: score_bits.0, id }, document, highlights }
+        Self { key: RankKey { score: score_bits.0, id }, document: document.map(Box::new), highlights }
     }
 }
 

@@ -88,7 +88,7 @@ async fn revisions(target: &Target, snapshot: Snapshot) -> Result<BTreeMap<DocId
         Some(&Value::Integer(revision)) => Some((document.id, revision as u64)),
         _ => None,
     };
-    let revisions: Option<_> = answer.hits.into_iter().map(|hit| revision(hit.document?)).collect();
+    let revisions: Option<_> = answer.hits.into_iter().map(|hit| revision(*hit.document?)).collect();
     revisions.context("WRONG ANSWER: a listing of revised documents holds one without a revision")
 }
 

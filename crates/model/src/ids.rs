@@ -1,5 +1,6 @@
 use std::fmt;
 
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 macro_rules! number {
@@ -39,12 +40,15 @@ number! {
 }
 
 /// A document's id. Ordered by its UTF-8 bytes, which is the order of ties.
+///
+/// One of up to 24 bytes needs no allocation, and a deep search makes and drops tens of thousands.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct DocId(Box<str>);
+pub struct DocId(CompactString);
 
 impl DocId {
     pub const MAX_BYTES: usize = 256;
 
+    #[inline]
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -58,6 +62,7 @@ impl DocId {
 }
 
 impl From<&str> for DocId {
+    #[inline]
     fn from(id: &str) -> Self {
         Self(id.into())
     }
@@ -65,7 +70,7 @@ impl From<&str> for DocId {
 
 impl From<String> for DocId {
     fn from(id: String) -> Self {
-        Self(id.into())
+        id.as_str().into()
     }
 }
 

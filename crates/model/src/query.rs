@@ -146,7 +146,7 @@ pub struct Answer {
 pub struct Hit {
     pub key: RankKey,
     /// Present if anything was included. Its text is filled for highlights too.
-    pub document: Option<Document>,
+    pub document: Option<Box<Document>>,
     /// The bytes of the text that matched, ascending and disjoint.
     pub highlights: Vec<Range<usize>>,
 }

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::DocId;
 
+/// Fewer keys are sorted sooner by comparing them.
+const MIN_RADIX_SORTED: usize = 32;
+
 /// An f32 that is never NaN and never -0, so equal scores have equal bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "u32", into = "u32")]
@@ -15,23 +18,33 @@ impl Score {
     pub const ZERO: Score = Score(0);
 
     /// Panics on NaN, which no formula gives on admitted input.
+    #[inline]
     pub fn new(value: f32) -> Self {
         assert!(!value.is_nan(), "a score is never NaN");
         Self((value + 0.0).to_bits())
     }
 
+    #[inline]
     pub fn value(self) -> f32 {
         f32::from_bits(self.0)
     }
 
+    #[inline]
     pub fn bits(self) -> u32 {
         self.0
+    }
+
+    /// A number that is the less, the higher the score is.
+    #[inline]
+    pub fn descending(self) -> u32 {
+        if self.0 > i32::MAX as u32 { self.0 } else { i32::MAX as u32 - self.0 }
     }
 }
 
 impl TryFrom<u32> for Score {
     type Error = crate::Error;
 
+    #[inline]
     fn try_from(bits: u32) -> crate::Result<Self> {
         let value = f32::from_bits(bits);
         if value.is_nan() { Err(crate::Error::invalid("a score is never NaN")) } else { Ok(Self::new(value)) }
@@ -39,6 +52,7 @@ impl TryFrom<u32> for Score {
 }
 
 impl From<Score> for u32 {
+    #[inline]
     fn from(score: Score) -> u32 {
         score.0
     }
@@ -46,12 +60,14 @@ impl From<Score> for u32 {
 
 /// By value: the higher score is the greater.
 impl Ord for Score {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         self.value().total_cmp(&other.value())
     }
 }
 
 impl PartialOrd for Score {
+    #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
@@ -72,38 +88,53 @@ impl RankKey {
     }
 
     /// The rank order, for callers that hold a score and an id but no key.
+    #[inline]
     pub fn compare(a: (Score, &str), b: (Score, &str)) -> Ordering {
         b.0.cmp(&a.0).then_with(|| a.1.cmp(b.1))
     }
 
     /// The indexes of the items, in the order of their keys, and several times as fast as comparing
-    /// those when many tie. It sorts integers: the score, and eight bytes of the id from where
-    /// the ids begin to differ.
+    /// those when many tie. It sorts integers: the score, and the first bits in which the ids differ.
     pub fn order<T>(items: &[T], key_of: impl Fn(&T) -> &Self) -> Vec<usize> {
-        let ids = || items.iter().map(|item| key_of(item).id.as_str().as_bytes());
-        let (mut shared, mut heads) = (0, Vec::from_iter(ids().map(head)));
-        let shortest = ids().map(<[u8]>::len).min().unwrap_or(0);
-        loop {
-            let differing = heads.iter().fold(0, |bits, head| bits | head ^ heads[0]);
-            let more = (differing.leading_zeros() as usize / 8).min(shortest - shared);
-            if more == 0 {
-                break;
-            }
-            shared += more;
-            heads.iter_mut().zip(ids()).for_each(|(it, id)| *it = head(&id[shared..]));
+        if items.len() < MIN_RADIX_SORTED {
+            let mut order = Vec::from_iter(0..items.len());
+            order.sort_unstable_by_key(|&index| key_of(&items[index]));
+            return order;
         }
-        let key = |(index, (item, head)): (u32, (&T, u64))| {
-            let score = key_of(item).score;
-            let descending = if score.value() < 0.0 { score.bits() } else { i32::MAX as u32 - score.bits() };
-            u128::from(descending) << 96 | u128::from(head) << 32 | u128::from(index)
-        };
-        let mut keys: Vec<u128> = (0..).zip(items.iter().zip(heads)).map(key).collect();
-        keys.sort_unstable();
-        for alike in keys.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|alike| alike.len() > 1) {
-            alike.sort_unstable_by_key(|&key| key_of(&items[key as u32 as usize]));
+        let sketches = sketches(items.iter().map(|item| key_of(item).id.as_str().as_bytes()));
+        let key =
+            |(index, (item, sketch)): (u32, (&T, u32))| (key_of(item).score.descending(), sketch, index);
+        let mut keys: Vec<(u32, u32, u32)> = (0..).zip(items.iter().zip(sketches)).map(key).collect();
+        let number = |key: &(u32, u32, u32)| u64::from(key.0) << 32 | u64::from(key.1);
+        radsort::sort_by_key(&mut keys, number);
+        for alike in keys.chunk_by_mut(|a, b| number(a) == number(b)).filter(|alike| alike.len() > 1) {
+            alike.sort_unstable_by_key(|key| key_of(&items[key.2 as usize]));
         }
-        keys.into_iter().map(|key| key as u32 as usize).collect()
+        keys.into_iter().map(|key| key.2 as usize).collect()
     }
+}
+
+/// For each id, the first 32 of the bits that are not the same in all, such as four of each digit.
+/// If two sketches differ, they order as the ids do.
+fn sketches<'a>(ids: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> Vec<u32> {
+    let (mut sketches, mut room) = (vec![0u32; ids.len()], u32::BITS);
+    for start in (0..ids.clone().map(<[u8]>::len).max().unwrap_or(0)).step_by(8) {
+        let heads = Vec::from_iter(ids.clone().map(|id| head(id.get(start..).unwrap_or_default())));
+        let differing = heads.iter().fold(0, |bits, head| bits | head ^ heads[0]);
+        for (byte, bits) in (1..).zip(differing.to_be_bytes()).filter(|&(_, bits)| bits != 0) {
+            let width = u8::BITS - bits.leading_zeros();
+            let taken = width.min(room);
+            let (shift, mask) = (u64::BITS - 8 * byte + width - taken, (1 << taken) - 1);
+            for (sketch, head) in sketches.iter_mut().zip(&heads) {
+                *sketch = *sketch << taken | (head >> shift) as u32 & mask;
+            }
+            room -= taken;
+            if room == 0 {
+                return sketches;
+            }
+        }
+    }
+    sketches
 }
 
 /// The first eight bytes, filled up with zeros. If two heads differ, they order as the wholes do.
@@ -120,12 +151,14 @@ fn head(bytes: &[u8]) -> u64 {
 }
 
 impl Ord for RankKey {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         Self::compare((self.score, self.id.as_str()), (other.score, other.id.as_str()))
     }
 }
 
 impl PartialOrd for RankKey {
+    #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
@@ -148,9 +181,11 @@ mod tests {
     }
 
     #[test]
-    fn zeros_that_begin_only_the_first_id_are_no_shared_prefix() {
-        let keys = ["\0z", "ab"].map(|id| RankKey { score: Score::ZERO, id: id.into() });
-        assert_eq!(RankKey::order(&keys, |key| key), [0, 1]);
+    fn a_sketch_is_the_first_bits_that_differ() {
+        let sketch = |ids: [&str; 2]| sketches(ids.iter().map(|id| id.as_bytes()));
+        assert_eq!(sketch(["DOC-000010-x9", "DOC-000030-x2"]), [0x19, 0x32]);
+        assert_eq!(sketch(["\0z", "az"]), [0, 0x61]);
+        assert_eq!(sketch(["", "\x7f\x7f\x7f\x7fa\x7f"]), [0, 0xffff_fffc]);
     }
 
     #[test]
@@ -165,7 +200,7 @@ mod tests {
         #[test]
         fn ordering_by_integers_equals_comparing(
             stem in "[ab]{0,10}",
-            hits in vec((prop_oneof![Just(0.0), Just(-1.0), any::<f32>()], "(a{8})?[\0aé]{0,5}"), 0..40),
+            hits in vec((prop_oneof![Just(0.0), Just(-1.0), any::<f32>()], "(a{8})?[\0aé]{0,5}"), 0..99),
         ) {
             let key = |(score, end)| RankKey { score: Score::new(score), id: format!("{stem}{end}").into() };
             let keys: Vec<RankKey> = hits.into_iter().map(key).collect();

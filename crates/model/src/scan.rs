@@ -63,9 +63,9 @@ pub trait Advisor: Send + Sync {
     /// Documents that rank strictly after this key may be withheld. It may rise or fall.
     fn cutoff(&self) -> Option<RankKey>;
 
-    /// `found` holds candidates that were not reported before, and `done` is the share of the
-    /// scan that is over, from 0 to 1.
-    fn report(&self, found: &mut dyn Iterator<Item = (Score, &str)>, done: f32);
+    /// `found` holds the scores of candidates that were not reported before, and `done` is the share
+    /// of the scan that is over, from 0 to 1.
+    fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32);
 
     fn is_cancelled(&self) -> bool;
 }
@@ -77,7 +77,7 @@ impl Advisor for NoAdvice {
         None
     }
 
-    fn report(&self, _: &mut dyn Iterator<Item = (Score, &str)>, _: f32) {}
+    fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {}
 
     fn is_cancelled(&self) -> bool {
         false

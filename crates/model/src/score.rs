@@ -44,6 +44,7 @@ impl Bm25 {
     }
 }
 
+#[inline]
 pub fn text(units: u64) -> Score {
     Score::new((units as f64 / UNITS_PER_POINT) as f32)
 }

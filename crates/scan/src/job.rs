@@ -155,7 +155,7 @@ impl Job {
     /// Takes in newly found candidates and gives out the cutoff.
     pub fn exchange(&self, found: &[Found], segments: &[SegmentView]) -> Option<RankKey> {
         if !found.is_empty() {
-            self.advisor.report(&mut found.iter().map(|found| found.place(segments)), self.share_done());
+            self.advisor.report(&mut found.iter().map(|found| found.score), self.share_done());
         }
         let advice = self.advisor.cutoff();
         let mut top = self.top.lock();

@@ -90,7 +90,7 @@ impl Coordinator<'_> {
         let mut hits = Vec::with_capacity(keys.len());
         for key in keys {
             let document = documents.remove(&key.id).ok_or_else(|| self.vanished(&key.id))?;
-            hits.push(hit(key, Some(document)));
+            hits.push(hit(key, Some(Box::new(document))));
         }
         if !search.include.highlights {
             return Ok(hits);

@@ -49,9 +49,9 @@ impl Advisor for Advice {
         self.line.scan.lock().cutoff().cloned()
     }
 
-    fn report(&self, found: &mut dyn Iterator<Item = (Score, &str)>, done: f32) {
+    fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
         if self.reports {
-            let report = self.line.scan.lock().report(found.map(|(score, _)| score), done);
+            let report = self.line.scan.lock().report(found, done);
             report.into_iter().for_each(|reply| self.line.send(reply));
         }
     }

@@ -67,7 +67,7 @@ impl Answers {
 /// Its receipt repeats the request, which can be far larger than the hits.
 pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
     let hits = answer.hits.iter().map(|hit| {
-        let content = hit.document.as_ref().map_or(0, document_bytes);
+        let content = hit.document.as_deref().map_or(0, document_bytes);
         HIT_BYTES + hit.key.id.as_str().len() + content + HIGHLIGHT_BYTES * hit.highlights.len()
     });
     request_bytes + hits.sum::<usize>()

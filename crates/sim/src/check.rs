@@ -111,7 +111,7 @@ impl Record {
         }
         let include = search.include;
         for hit in answer.hits.iter().filter(|_| include.text && include.attributes && include.vector) {
-            if hit.document.as_ref() != history.document(&hit.key.id, answer.snapshot) {
+            if hit.document.as_deref() != history.document(&hit.key.id, answer.snapshot) {
                 return Err(format!("gave another version of {}", hit.key.id));
             }
         }

@@ -114,7 +114,7 @@ async fn show_search(client: &Client, mut search: Search, reference: &History) -
     let options = SearchOptions { profile: true, ..SearchOptions::default() };
     let Answer { hits, snapshot, profile, .. } = client.search(COLLECTION, &search, &options).await?;
     for hit in hits.iter().take(HITS_SHOWN) {
-        let excerpt = hit.document.as_ref().map(excerpt).unwrap_or_default();
+        let excerpt = hit.document.as_deref().map(excerpt).unwrap_or_default();
         println!("  {:>8.4}  {}  {excerpt}", hit.key.score.value(), hit.key.id);
     }
     let expected = reference.search(&litigation::schema().admit_search(search)?, snapshot).hits;

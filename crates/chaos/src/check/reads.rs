@@ -67,7 +67,7 @@ fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> 
 fn is_exact(hit: HitBody, key: &RankKey, document: &Document, include: Include) -> bool {
     let score = hit.score;
     let Hit { key: got, document: included, .. } = hit.into();
-    let included = Document { id: key.id.clone(), ..included.unwrap_or_default() };
+    let included = Document { id: key.id.clone(), ..*included.unwrap_or_default() };
     let mut wanted = Document { id: key.id.clone(), ..Document::default() };
     if include.text {
         wanted.text.clone_from(&document.text);

@@ -159,7 +159,7 @@ async fn winners_come_with_their_documents_in_any_weather() {
         for search in [search, deep] {
             for hit in cluster.check(0, &search).await.hits {
                 let document = cluster.history.document(&hit.key.id, snapshot).unwrap();
-                assert_eq!(hit.document.as_ref(), Some(document));
+                assert_eq!(hit.document.as_deref(), Some(document));
                 assert_eq!(hit.highlights, tideline_model::highlights(&document.text, &search));
             }
         }

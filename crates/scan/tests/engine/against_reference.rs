@@ -18,7 +18,7 @@ use crate::twin::{Case, Twin, engines};
 struct Fickle {
     cutoffs: Vec<Option<RankKey>>,
     dice: Mutex<Dice>,
-    reported: Mutex<Vec<RankKey>>,
+    reported: Mutex<Vec<Score>>,
 }
 
 impl Advisor for Fickle {
@@ -26,9 +26,9 @@ impl Advisor for Fickle {
         self.dice.lock().pick(&self.cutoffs).clone()
     }
 
-    fn report(&self, found: &mut dyn Iterator<Item = (Score, &str)>, done: f32) {
+    fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
         assert!((0.0..=1.0).contains(&done));
-        self.reported.lock().extend(found.map(|(score, id)| RankKey { score, id: id.into() }));
+        self.reported.lock().extend(found);
     }
 
     fn is_cancelled(&self) -> bool {
@@ -58,13 +58,12 @@ pub async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, labe
         "{label}: a floor too high"
     );
     let mut reported = std::mem::take(&mut *advisor.reported.lock());
-    reported.sort();
-    assert!(reported.is_sorted_by(|a, b| a < b), "{label}: reported twice");
-    assert!(reported.iter().all(|key| case.all.hits.binary_search(key).is_ok()), "{label}: a false report");
-    assert!(
-        answer.hits.iter().all(|hit| reported.binary_search(hit).is_ok()),
-        "{label}: a hit went unreported"
-    );
+    reported.sort_by(|a, b| b.cmp(a));
+    let (mut all, mut rest) = (case.all.hits.iter(), reported.iter());
+    let are_true = reported.iter().all(|&score| all.any(|key| key.score == score));
+    assert!(are_true, "{label}: a report is false or repeated");
+    let are_reported = answer.hits.iter().all(|hit| rest.any(|&score| score == hit.score));
+    assert!(are_reported, "{label}: a hit went unreported");
 }
 
 /// Checks the search, and the page after one of its own hits.

@@ -25,7 +25,7 @@ impl<F: Fn(u32) -> bool + Send + Sync> Advisor for Watcher<F> {
         None
     }
 
-    fn report(&self, _: &mut dyn Iterator<Item = (Score, &str)>, _: f32) {
+    fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {
         self.cancelled.fetch_or((self.on_report)(self.reports.fetch_add(1, SeqCst)), SeqCst);
     }
 
@@ -134,7 +134,7 @@ async fn a_slow_filter_starts_again_among_the_heavy_searches() {
             None
         }
 
-        fn report(&self, _: &mut dyn Iterator<Item = (Score, &str)>, _: f32) {}
+        fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {}
 
         fn is_cancelled(&self) -> bool {
             if !self.0.fetch_or(std::thread::current().name() == Some("scan-heavy"), SeqCst) {

@@ -87,7 +87,7 @@ async fn ask(client: &Client, collection: &str, search: &Search) -> Result<Answe
 
 fn check_content(hit: &Hit, stored: &Document, search: &Search) {
     let Include { text, attributes, vector, .. } = search.include;
-    let got = hit.document.clone().unwrap_or_default();
+    let got = *hit.document.clone().unwrap_or_default();
     assert_eq!(got.text, if text { &*stored.text } else { "" });
     assert_eq!(got.attributes, if attributes { stored.attributes.clone() } else { Default::default() });
     assert_eq!(got.vector.as_ref(), stored.vector.as_ref().filter(|_| vector));
