@@ -96,6 +96,9 @@ impl RankKey {
     /// The indexes of the items, in the order of their keys, and several times as fast as comparing
     /// those when many tie. It sorts integers: the score, and the first bits in which the ids differ.
     pub fn order<T>(items: &[T], key_of: impl Fn(&T) -> &Self) -> Vec<usize> {
+        if items.is_sorted_by_key(&key_of) {
+            return Vec::from_iter(0..items.len());
+        }
         if items.len() < MIN_RADIX_SORTED {
             let mut order = Vec::from_iter(0..items.len());
             order.sort_unstable_by_key(|&index| key_of(&items[index]));
