@@ -1,5 +1,4 @@
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use tideline_model::{RankKey, score};
 
 /// Reciprocal rank fusion of two proven lists, each best first: all of their documents, best first.

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{RankKey, ShardId, Snapshot, Statistics};
 
-use crate::{AttemptId, Basis, Ending};
+use crate::{AttemptId, Basis, Ending, KeySet};
 
 /// All that arrived from one shard in its latest attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Testimony {
     pub attempt: AttemptId,
-    pub hits: BTreeSet<RankKey>,
+    pub hits: KeySet,
     /// Of every frame. Two runs of a repeated request share an attempt, so the ending of one can't
     /// speak for the hits of the other.
     pub bases: BTreeSet<Basis>,
@@ -37,8 +37,7 @@ pub fn prove<'a>(
 ) -> Result<Vec<&'a RankKey>, Doubt> {
     let basis = Basis::new(snapshot, sums);
     let sound = testimonies.values().filter(|testimony| testimony.ending_on(basis).is_some());
-    let mut top = best(k, sound.flat_map(|testimony| &testimony.hits));
-    top.sort_unstable();
+    let top = best(k, sound.flat_map(|testimony| testimony.hits.keys()).collect());
     let kth = top.last().copied().filter(|_| top.len() == k);
 
     let mut shares = Statistics::default();
@@ -70,22 +69,14 @@ impl Testimony {
     /// Only hits up to the floor are counted. One beyond it, sent by a second run of a repeated
     /// request, must not stand in for one that was lost.
     pub(crate) fn lacks_hits(&self) -> bool {
-        self.ending
-            .as_ref()
-            .is_some_and(|ending| self.hits_through(ending.floor.as_ref()).count() < ending.hits as usize)
-    }
-
-    fn hits_through(&self, last: Option<&RankKey>) -> impl Iterator<Item = &RankKey> + use<'_> {
-        last.map_or_else(|| self.hits.range::<RankKey, _>(..), |last| self.hits.range(..=last))
+        self.ending.as_ref().is_some_and(|ending| {
+            let is_within = |hit: &RankKey| ending.floor.as_ref().is_none_or(|floor| hit <= floor);
+            self.hits.keys().partition_point(is_within) < ending.hits as usize
+        })
     }
 }
 
-/// The best `k` of `keys`, in no order.
-fn best<'a>(k: usize, keys: impl Iterator<Item = &'a RankKey>) -> Vec<&'a RankKey> {
-    let mut keys: Vec<&RankKey> = keys.collect();
-    if keys.len() > k {
-        keys.select_nth_unstable(k);
-        keys.truncate(k);
-    }
-    keys
+/// The best `k` of `keys`, best first.
+fn best(k: usize, keys: Vec<&RankKey>) -> Vec<&RankKey> {
+    RankKey::order(&keys, |key| key).into_iter().take(k).map(|index| keys[index]).collect()
 }

@@ -1,7 +1,7 @@
 //! The coordinator's end of a scan: it holds the only ranked list, passes cutoffs on, and asks again
 //! until the proof holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tideline_model::{NodeId, Profile, RankKey, Result, Rise, Score, ShardId, Side, Snapshot, Statistics};
 
@@ -70,8 +70,7 @@ impl Ranker {
         }
         testimony.bases.insert(basis);
         self.hits_received += hits.len() as u64;
-        // A page is in order, so this takes linear time.
-        testimony.hits.append(&mut BTreeSet::from_iter(hits));
+        testimony.hits.add(hits);
         testimony
     }
 
