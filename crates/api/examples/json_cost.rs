@@ -26,13 +26,11 @@ fn main() {
         id: format!("DOC-{rank:09}").into(),
     };
     let hits = (0..HITS).map(|rank| Hit { key: key(rank), document: None, highlights: Vec::new() }).collect();
-    let response = SearchResponse::new(
-        Answer { hits, ..Answer::default() },
-        Default::default(),
-        Include::default(),
-        false,
-    );
-    time(&format!("write {HITS} hits"), || serde_json::to_vec(&response).unwrap());
+    let answer = Answer { hits, ..Answer::default() };
+    let write = || SearchResponse::write(answer.clone(), Default::default(), Include::default(), false);
+    time(&format!("copy and write {HITS} hits"), write);
+    let json = write();
+    time("  read them", || Answer::from(serde_json::from_slice::<SearchResponse>(&json).unwrap()));
 }
 
 fn document(number: usize, form: fn(Vec<f32>) -> Vector) -> DocumentBody {

@@ -9,6 +9,10 @@ use utoipa::ToSchema;
 use crate::document::converted;
 use crate::{Attribute, Receipt, Vector};
 
+/// In JSON, about.
+const RECEIPT_BYTES: usize = 1024;
+const BARE_HIT_BYTES: usize = 88;
+
 /// A complete and exact result.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SearchResponse {
@@ -58,13 +62,47 @@ pub struct Highlight {
 pub struct ScoreBits(pub Score);
 
 impl SearchResponse {
-    pub fn new(answer: Answer, receipt: Receipt, include: Include, profile: bool) -> Self {
-        Self {
-            snapshot: answer.snapshot,
-            hits: answer.hits.into_iter().map(|hit| HitBody::new(hit, include)).collect(),
-            count: answer.count,
-            receipt,
-            profile: profile.then_some(answer.profile),
+    /// The JSON of the response to `answer`. Its hits are written one by one, and never all held twice.
+    pub fn write(answer: Answer, receipt: Receipt, include: Include, profile: bool) -> Vec<u8> {
+        let Answer { snapshot, hits, count, .. } = answer;
+        let profile = profile.then_some(answer.profile);
+        let mut json =
+            Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + BARE_HIT_BYTES * hits.len());
+        append(&mut json, &Self { snapshot, hits: Vec::new(), count, receipt, profile });
+        let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
+        if include == Include::default() {
+            append_bare_hits(&mut json, &hits);
+        } else {
+            for hit in hits {
+                append(&mut json, &HitBody::new(hit, include));
+                json.push(b',');
+            }
+        }
+        json.pop_if(|byte| *byte == b',');
+        json.extend(end);
+        json
+    }
+}
+
+fn append(json: &mut Vec<u8>, value: &impl Serialize) {
+    serde_json::to_writer(json, value).expect("responses have only strings for keys");
+}
+
+/// What [`HitBody`] would give, with a comma after each. Hits that tie share the spelling of their score.
+fn append_bare_hits(json: &mut Vec<u8>, hits: &[Hit]) {
+    let mut tail = Vec::new();
+    for tied in hits.chunk_by(|a, b| a.key.score == b.key.score) {
+        let score = tied[0].key.score;
+        tail.clear();
+        tail.extend_from_slice(br#","score":"#);
+        append(&mut tail, &f64::from(score.value()));
+        tail.extend_from_slice(br#","score_bits":""#);
+        tail.extend_from_slice(&ScoreBits(score).digits());
+        tail.extend_from_slice(br#""},"#);
+        for hit in tied {
+            json.extend_from_slice(br#"{"id":"#);
+            append(json, &hit.key.id);
+            json.extend_from_slice(&tail);
         }
     }
 }
@@ -111,9 +149,15 @@ impl From<HitBody> for Hit {
     }
 }
 
+impl ScoreBits {
+    fn digits(self) -> [u8; 8] {
+        std::array::from_fn(|place| b"0123456789abcdef"[(self.0.bits() >> (28 - 4 * place)) as usize % 16])
+    }
+}
+
 impl Serialize for ScoreBits {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        output.collect_str(&format_args!("{:08x}", self.0.bits()))
+        output.serialize_str(str::from_utf8(&self.digits()).expect("digits are ASCII"))
     }
 }
 
@@ -136,5 +180,34 @@ impl Visitor<'_> for HexDigits {
         let bits = u32::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 8 && !hex.starts_with('+'));
         let bits = bits.ok_or_else(|| E::invalid_value(Unexpected::Str(hex), &self))?;
         Score::try_from(bits).map(ScoreBits).map_err(E::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_written_is_what_serde_would_write() {
+        let hits = [(2.5, "a"), (0.1, "]\"\n\\"), (0.1, "東"), (-1e-30, "d")].map(|(score, id)| Hit {
+            key: RankKey { score: Score::new(score), id: id.into() },
+            document: None,
+            highlights: Vec::new(),
+        });
+        for include in [Include::default(), Include { text: true, ..Include::default() }] {
+            for hits in [&hits[..], &[]] {
+                let bodies = hits.iter().map(|hit| HitBody::new(hit.clone(), include)).collect();
+                let (snapshot, count, receipt) = (Snapshot(7), Some(9), Receipt::default());
+                let expected = SearchResponse { snapshot, hits: bodies, count, receipt, profile: None };
+                let answer = Answer { snapshot, hits: hits.to_vec(), count, ..Answer::default() };
+                let json = SearchResponse::write(answer, Receipt::default(), include, false);
+                assert_eq!(String::from_utf8(json).unwrap(), serde_json::to_string(&expected).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn score_bits_are_eight_small_hex_digits() {
+        assert_eq!(&ScoreBits(Score::try_from(0x01ab_cdef).unwrap()).digits(), b"01abcdef");
     }
 }

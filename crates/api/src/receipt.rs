@@ -160,10 +160,10 @@ impl Receipt {
 
 /// Laid out first and hashed in one piece, since BLAKE3 is fastest on long inputs.
 fn digest_of<'a>(hits: impl Iterator<Item = &'a RankKey>) -> Digest {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(hits.size_hint().0 * size_of::<RankKey>());
     for RankKey { score, id } in hits {
-        bytes.extend(score.bits().to_le_bytes());
-        bytes.extend((id.as_str().len() as u32).to_le_bytes());
+        bytes.extend_from_slice(&score.bits().to_le_bytes());
+        bytes.extend_from_slice(&(id.as_str().len() as u32).to_le_bytes());
         bytes.extend_from_slice(id.as_str().as_bytes());
     }
     Digest::of(&bytes)

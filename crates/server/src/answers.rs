@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::response::Response;
-use serde::Serialize;
 use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search, Value};
 use tokio::sync::Semaphore;
 
 use crate::body::{Share, sized};
-use crate::reply::{encoded, to_json};
+use crate::reply::encoded;
 
 const BUDGET_BYTES: usize = 3 << 30;
 /// Every legal answer must get out, and the largest must leave room for ordinary ones.
@@ -43,15 +42,15 @@ impl Answers {
         self.charge(search.k.min(Search::MAX_K) as usize * HIT_BYTES)
     }
 
-    /// `make` gives a body of about `bytes` in JSON. It is in memory twice while it is written.
-    pub async fn send<T: Serialize>(
+    /// `make` gives about `bytes` of JSON. They are in memory twice while they are written.
+    pub async fn send(
         &self,
         bytes: usize,
-        make: impl FnOnce() -> T + Send + 'static,
+        make: impl FnOnce() -> Vec<u8> + Send + 'static,
     ) -> Result<Response> {
         let mut share = self.charge(2 * bytes)?;
         let write = move || {
-            let json = to_json(&make());
+            let json = make();
             drop(share.split(share.num_permits().saturating_sub(json.len())));
             encoded(Bytes::from_owner(Held { json, _share: share }))
         };
@@ -87,7 +86,7 @@ mod tests {
     #[tokio::test]
     async fn an_answer_keeps_its_share_until_its_bytes_are_dropped() {
         let answers = Answers(Arc::new(Semaphore::new(2500)));
-        let send = || answers.send(1000, || "x".repeat(998));
+        let send = || answers.send(1000, || vec![b' '; 1000]);
         let unsent = axum::body::to_bytes(send().await.unwrap().into_body(), usize::MAX).await.unwrap();
         assert_eq!(send().await.unwrap_err().code, ErrorCode::Overloaded);
         drop(unsent);

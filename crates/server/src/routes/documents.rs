@@ -13,7 +13,7 @@ use crate::App;
 use crate::answers::document_bytes;
 use crate::extract::{Path, Query};
 use crate::gate::Caller;
-use crate::reply::{Reply, at, json};
+use crate::reply::{Reply, at, json, to_json};
 
 /// Write documents
 ///
@@ -94,6 +94,8 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
     Ok(at(
         name.to_owned(),
         snapshot,
-        app.answers.send(document_bytes(&document), || DocumentBody::new(document, Vector::Numbers)).await?,
+        app.answers
+            .send(document_bytes(&document), || to_json(&DocumentBody::new(document, Vector::Numbers)))
+            .await?,
     ))
 }

@@ -46,7 +46,7 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     Ok(at(
         name,
         snapshot,
-        app.answers.send(bytes, move || SearchResponse::new(answer, receipt, include, false)).await?,
+        app.answers.send(bytes, move || SearchResponse::write(answer, receipt, include, false)).await?,
     ))
 }
 

@@ -45,7 +45,7 @@ pub async fn search(
         receipt.asked_by = caller.name().map(str::to_owned);
         // They would tell whether any word at all occurs on the other side.
         receipt.statistics.take_if(|_| caller.wall().is_some());
-        SearchResponse::new(answer, receipt.signed(&key), include, asked.profile)
+        SearchResponse::write(answer, receipt.signed(&key), include, asked.profile)
     };
     Ok(at(collection, snapshot, app.answers.send(bytes, body).await?))
 }
