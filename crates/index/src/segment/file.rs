@@ -27,7 +27,9 @@ const VERSION: u32 = 1;
 const SECTIONS: usize = 5;
 const FOOTER_BYTES: usize = SECTIONS * 12 + MAGIC.len() + 8;
 const ALIGNMENT: usize = 64;
-const WRITE_BYTES: usize = 1 << 20;
+/// Writes are whole multiples of a huge page, so that Linux can cache and map them as such. A scattered
+/// read then seldom waits for the page tables.
+const WRITE_BYTES: usize = 2 << 20;
 /// Smaller files are mapped once: a process has only so many maps, and reading ahead costs them little.
 const SECOND_MAP_BYTES: usize = 16 << 20;
 /// A large merge syncs as it goes, or its dirty pages would delay the syncs that clients wait for.
@@ -96,9 +98,10 @@ impl<'a> Draft<'a> {
     }
 
     fn flush(&mut self, is_last: bool) -> Result<()> {
-        self.file.append(&self.buffer).map_err(unwritable(self.path))?;
-        self.whole.update(&self.buffer);
-        self.buffer.clear();
+        let length = self.buffer.len() - if is_last { 0 } else { self.buffer.len() % WRITE_BYTES };
+        self.file.append(&self.buffer[..length]).map_err(unwritable(self.path))?;
+        self.whole.update(&self.buffer[..length]);
+        self.buffer.drain(..length);
         if is_last || self.whole.count() - self.synced >= SYNC_BYTES {
             self.file.sync().map_err(unwritable(self.path))?;
             self.synced = self.whole.count();
