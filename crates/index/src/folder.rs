@@ -157,7 +157,11 @@ impl Folder {
 }
 
 pub(crate) fn verify(bytes: &[u8], checksum: u32) -> Result<()> {
-    if crc32fast::hash(bytes) == checksum { Ok(()) } else { Err(Error::corrupt("checksum mismatch")) }
+    compare(crc32fast::hash(bytes), checksum)
+}
+
+pub(crate) fn compare(checksum: u32, expected: u32) -> Result<()> {
+    if checksum == expected { Ok(()) } else { Err(Error::corrupt("checksum mismatch")) }
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {

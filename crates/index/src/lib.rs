@@ -18,9 +18,10 @@
 //! | f32 vectors, stored text, short lists, positions | mapped | each row or page, on each read |
 //! | every byte of every file | | by [`Shard::scrub`] and by [`Import`], past the page cache |
 //!
-//! What is checked is always a copy, never the map. So damage to a file cannot change an answer,
-//! whenever it happens. A file that is cut short or unreadable while it is mapped kills the process,
-//! and is reported at the next open or read. Faults of the memory itself are left to the hardware.
+//! What is checked is always a copy, never the map; for a vector that is scored, a copy in registers.
+//! So damage to a file cannot change an answer, whenever it happens. A file that is cut short or
+//! unreadable while it is mapped kills the process, and is reported at the next open or read. Faults of
+//! the memory itself are left to the hardware.
 
 mod copy;
 mod filter;

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::{Arc, OnceLock};
 
+use tideline_kernels::Isa;
 use tideline_model::{
     Change, Digest, DocId, Document, Filter, HistoryPage, Result, Schema, Snapshot, Statistics, TextQuery,
     Value, Write,
@@ -258,13 +259,9 @@ impl SegmentView {
         self.readers.codes(&self.segment.rows)
     }
 
-    /// Where [`Self::vector`] will read, for hints to the processor and the disk.
-    pub fn vector_place(&self, ordinal: u32) -> &[u8] {
-        self.segment.unchecked_vector(ordinal)
-    }
-
-    /// Puts the document's checked f32 vector in `out`. False if it has none.
-    pub fn vector(&self, ordinal: u32, out: &mut Vec<f32>) -> Result<bool> {
-        self.segment.vector(ordinal, out)
+    /// The exact dot product of `query` with each document's checked f32 vector, or 0 if it has none.
+    /// It is fastest for many ordinals that ascend.
+    pub fn dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
+        self.segment.dots(isa, query, ordinals)
     }
 }

@@ -11,8 +11,10 @@ mod avx512;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod portable;
+mod reading;
 mod tiles;
 
+pub use reading::{READ_ROWS, Reading};
 use tiles::Tiles;
 
 /// Codes are padded to a multiple of this many bytes: one cache line, and the widest register.

@@ -2,7 +2,7 @@
 
 use crate::tiles::{Kernel, Line, TILE_ROWS, Tile, Tiles};
 
-const LANES: usize = 16;
+pub const LANES: usize = 16;
 
 struct Portable;
 
@@ -45,7 +45,7 @@ pub fn exact_dot(a: &[f32], b: &[f32]) -> f64 {
 /// Adds what did not fill the lanes, and then the lanes. Apart, or the compiler keeps the lanes of
 /// the loop above in memory and adds them one by one.
 #[inline(never)]
-fn end_dot(mut lanes: [f64; LANES], a: &[f32], b: &[f32]) -> f64 {
+pub fn end_dot(mut lanes: [f64; LANES], a: &[f32], b: &[f32]) -> f64 {
     let (a_rest, b_rest) = (a.as_chunks::<LANES>().1, b.as_chunks::<LANES>().1);
     for (lane, (&a, &b)) in lanes.iter_mut().zip(a_rest.iter().zip(b_rest)) {
         *lane += f64::from(a) * f64::from(b);

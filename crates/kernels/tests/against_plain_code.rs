@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tideline_kernels::{Isa, LINE_BYTES, MAX_CODE_BYTES};
+use tideline_kernels::{Isa, LINE_BYTES, MAX_CODE_BYTES, READ_ROWS};
 use tideline_model::{Score, score};
 
 const ROWS: usize = 9;
@@ -38,6 +38,11 @@ fn component() -> impl Strategy<Value = f32> {
     ]
 }
 
+/// One for each row that is read. The last has any bits, as a forged file may.
+fn components() -> impl Strategy<Value = [f32; READ_ROWS]> {
+    (component(), component(), component(), any::<u32>().prop_map(f32::from_bits)).prop_map(Into::into)
+}
+
 proptest! {
     #[test]
     fn code_dots_are_exact_for_any_rows_and_alignment(
@@ -61,6 +66,26 @@ proptest! {
             let mut visited = Vec::new();
             isa.reaching(&values, values[place], |i| visited.push(i));
             prop_assert_eq!(&visited, &expected, "{:?}", isa);
+        }
+    }
+
+    #[test]
+    fn a_reading_has_the_dot_checksum_and_largest_size_of_its_row(
+        columns in vec((component(), components()), 0..100),
+        offset in 0..LINE_BYTES,
+    ) {
+        let query: Vec<f32> = columns.iter().map(|column| column.0).collect();
+        let rows: [Vec<f32>; READ_ROWS] = std::array::from_fn(|i| columns.iter().map(|it| it.1[i]).collect());
+        let padded = rows.each_ref().map(|row| [&vec![0; offset], bytemuck::cast_slice(row)].concat());
+        let bytes = padded.each_ref().map(|row| &row[offset..]);
+        for isa in Isa::available() {
+            for (row, reading) in rows.iter().zip(isa.read_rows(&query, bytes, bytes)) {
+                let dot = isa.exact_dot(&query, row);
+                prop_assert!(reading.dot.to_bits() == dot.to_bits() || dot.is_nan(), "{:?}", isa);
+                prop_assert_eq!(reading.checksum, crc32fast::hash(bytemuck::cast_slice(row)), "{:?}", isa);
+                let largest = row.iter().map(|x| x.abs()).max_by(f32::total_cmp).unwrap_or(0.0);
+                prop_assert_eq!(reading.largest.to_bits(), largest.to_bits(), "{:?}", isa);
+            }
         }
     }
 

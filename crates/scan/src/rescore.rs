@@ -10,10 +10,7 @@
 //!
 //! A round is read in the order of the file, by any number of threads, and ends before the next.
 
-use std::time::{Duration, Instant};
-
 use tideline_index::SegmentView;
-use tideline_kernels::{LINE_BYTES, prefetch};
 use tideline_model::{Ranking, Result, Score, score};
 use tideline_vectors::BLOCK_ROWS;
 
@@ -31,9 +28,6 @@ const MAX_WAITING_PER_HIT: usize = 8;
 const READS_PER_TURN: usize = 256;
 /// A read in the time that this many documents take to scan alone.
 const DOCUMENTS_PER_READ: u32 = 16;
-/// A read that takes this long went to the disk.
-const DISK_READ: Duration = Duration::from_micros(40);
-const PREFETCHED_READS: usize = 2;
 /// Fewer reads in one block do not pay for coding the query again.
 const MIN_SIFTED: usize = 8;
 
@@ -158,25 +152,8 @@ impl Job {
         let survivors: Vec<&Survivor> = survivors.iter().filter(admitted).collect();
         let reads: Vec<_> = survivors.chunk_by(|a, b| a.alike == b.alike).collect();
         let reads = self.sift(segment, &reads, collector.least_score());
-        let places: Vec<_> = reads.iter().map(|copies| segment.vector_place(copies[0].alike)).collect();
-        let place = |number: usize| places.get(number).copied().unwrap_or_default();
-        let (mut vector, mut is_read_ahead) = (Vec::new(), false);
-        for (number, copies) in reads.iter().enumerate() {
-            // Far ahead only each end, which has the processor look up the pages. Nearer, half before
-            // this read and half after it, since a processor stalls once too many fetches are open.
-            let (far, near) = (place(number + 4 * PREFETCHED_READS), place(number + PREFETCHED_READS));
-            far.first().into_iter().chain(far.last()).for_each(prefetch);
-            let (front, back) = near.split_at(near.len() / 2);
-            front.iter().step_by(LINE_BYTES).for_each(prefetch);
-            // Asking for pages that are in memory costs more than reading them, so time tells.
-            let start = (!is_read_ahead && number % 16 < 2).then(Instant::now);
-            let has_vector = segment.vector(copies[0].alike, &mut vector)?;
-            if start.is_some_and(|start| start.elapsed() > DISK_READ) {
-                places[number + 1..].iter().for_each(|place| tideline_host::read_ahead(place));
-                is_read_ahead = true;
-            }
-            back.iter().step_by(LINE_BYTES).for_each(prefetch);
-            let dot = if has_vector { self.settings.isa.exact_dot(self.vector(), &vector) } else { 0.0 };
+        let ordinals: Vec<u32> = reads.iter().map(|copies| copies[0].alike).collect();
+        for (copies, dot) in reads.iter().zip(segment.dots(self.settings.isa, self.vector(), &ordinals)?) {
             copies.iter().for_each(|copy| collector.offer(copy.ordinal, self.blend(copy.text, dot as f32)));
         }
         collector.refresh()

@@ -53,7 +53,20 @@ impl Blobs {
         out.clear();
         out.extend(self.unchecked(section, ordinal)?.as_chunks().0.iter().copied().map(f32::from_ne_bytes));
         verify(bytemuck::cast_slice(out), self.checksums[ordinal as usize])?;
-        Document::can_score(out).then_some(()).ok_or_else(|| Error::corrupt("a vector is out of range"))
+        Document::can_score(out).then_some(()).ok_or_else(out_of_range)
+    }
+
+    pub fn checksum(&self, ordinal: u32) -> u32 {
+        self.checksums[ordinal as usize]
+    }
+
+    /// For blobs that have `size` bytes or none. Mostly all have, and then finding one misses no cache.
+    #[inline]
+    pub fn unchecked_of_size<'a>(&self, section: &'a [u8], ordinal: u32, size: usize) -> Result<&'a [u8]> {
+        let (start, are_full) =
+            (ordinal as usize * size, self.ends.last() == Some(&(self.ends.len() * size)));
+        let bytes = section.get(start..start + size).filter(|_| are_full);
+        bytes.map_or_else(|| self.unchecked(section, ordinal), Ok)
     }
 
     pub fn unchecked<'a>(&self, section: &'a [u8], ordinal: u32) -> Result<&'a [u8]> {
@@ -61,6 +74,10 @@ impl Blobs {
             .get(span(&self.ends, ordinal as usize))
             .ok_or_else(|| Error::corrupt("a row is out of bounds"))
     }
+}
+
+pub(super) fn out_of_range() -> Error {
+    Error::corrupt("a vector is out of range")
 }
 
 pub(crate) struct RecordEncoder(Compressor<'static>);

@@ -6,6 +6,7 @@
 mod build;
 mod column;
 mod content;
+mod dots;
 mod file;
 mod merge;
 mod rows;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_host::Disk;
+use tideline_kernels::Isa;
 use tideline_model::{Change, Document, Error, Result};
 use tideline_postings::Postings;
 use tideline_vectors::Codes;
@@ -171,19 +173,14 @@ impl Segment {
         self.ids.versions_of(&self.rows, id)
     }
 
-    /// False, and `out` empty, if the document has no vector.
-    pub fn vector(&self, ordinal: u32, out: &mut Vec<f32>) -> Result<bool> {
-        self.rows.vectors.read_floats(&self.vectors, ordinal, out).map_err(|error| self.blame(error))?;
-        Ok(!out.is_empty())
-    }
-
-    pub fn unchecked_vector(&self, ordinal: u32) -> &[u8] {
-        self.rows.vectors.unchecked(&self.vectors, ordinal).unwrap_or_default()
+    pub fn dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
+        self.rows.vectors.dots(&self.vectors, isa, query, ordinals).map_err(|error| self.blame(error))
     }
 
     pub fn document(&self, ordinal: u32) -> Result<Document> {
         let mut vector = Vec::new();
-        let vector = self.vector(ordinal, &mut vector)?.then_some(vector);
+        self.rows.vectors.read_floats(&self.vectors, ordinal, &mut vector).map_err(|it| self.blame(it))?;
+        let vector = Some(vector).filter(|vector| !vector.is_empty());
         let record = self.rows.records.read(&self.records, ordinal);
         let stored = record.and_then(|record| content::decode_record(&record));
         let (attributes, text) = stored.map_err(|error| self.blame(error))?;

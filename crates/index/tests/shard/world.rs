@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tideline_corpus::{Adversary, Limits};
 use tideline_host::{Disk, MemoryDisk};
 use tideline_index::{Export, Import, Settings, Shard, View, prepare};
+use tideline_kernels::Isa;
 use tideline_model::{Digest, DocId, Filter, Ranking, Result, Search, Snapshot, TextQuery, Write};
 use tideline_reference::{History, passes};
 
@@ -99,23 +100,26 @@ impl World {
     }
 
     fn check_filter(&self, view: &View, filter: &Filter) -> Result<()> {
-        let (mut found, mut vector) = (Vec::new(), Vec::new());
+        let mut found = Vec::new();
+        let query = Vec::from_iter((0..view.schema().dimensions.unwrap_or(0)).map(|i| 0.7 + i as f32));
         for segment in view.segments()? {
             let passing = segment.passing(Some(filter), &|| false)?;
             let in_id_order: Vec<u32> = segment.by_id("").filter(|&it| passing.contains(it)).collect();
             assert!(in_id_order.is_sorted_by_key(|&ordinal| segment.id(ordinal)));
             assert_eq!(in_id_order.len(), passing.len() as usize);
-            for ordinal in in_id_order {
-                let has_vector = segment.vector(ordinal, &mut vector)?;
-                assert_eq!(segment.codes().unwrap().has_vector(ordinal), has_vector);
+            let dots = segment.dots(Isa::best(), &query, &in_id_order)?;
+            for (ordinal, dot) in in_id_order.into_iter().zip(dots) {
+                let has_vector = segment.codes().unwrap().has_vector(ordinal);
+                assert!(has_vector || dot == 0.0);
                 let (id, length) = (DocId::from(segment.id(ordinal)), segment.postings().length(ordinal));
-                found.push((id, length as usize, has_vector.then(|| vector.clone())));
+                found.push((id, length as usize, has_vector.then_some(dot)));
             }
         }
         found.sort_by(|a, b| a.0.cmp(&b.0));
         let expected = self.history.live(view.snapshot()).filter(|document| passes(filter, document));
-        let expected =
-            expected.map(|it| (it.document.id.clone(), it.tokens.len(), it.document.vector.clone()));
+        let dot = |vector: &Vec<f32>| Isa::best().exact_dot(&query, vector);
+        let expected = expected
+            .map(|it| (it.document.id.clone(), it.tokens.len(), it.document.vector.as_ref().map(dot)));
         assert_eq!(found, expected.collect::<Vec<_>>(), "at {}, {filter:?}", view.snapshot());
         Ok(())
     }

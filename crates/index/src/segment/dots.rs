@@ -1,0 +1,79 @@
+//! Exact scores of scattered rows, each checked by the pass that scores it.
+
+use std::time::{Duration, Instant};
+
+use tideline_kernels::{Isa, READ_ROWS, prefetch};
+use tideline_model::{Document, Result};
+
+use super::content::{Blobs, out_of_range};
+use crate::folder::compare;
+
+/// Both ends of a row are asked for this far ahead, which has the processor look up their pages.
+const LOOKED_UP_ROWS: usize = 4 * READ_ROWS;
+/// Asking for pages that are in memory costs more than reading them, so time tells where they are:
+/// this many rows that take this long came from the disk.
+const TIMED_ROWS: usize = 4 * READ_ROWS;
+const DISK_READ: Duration = Duration::from_micros(40);
+/// The thread may only have lost its core, so the first slow read asks for no more rows than this.
+const FIRST_READ_AHEAD: usize = 64;
+
+struct Row<'a> {
+    bytes: &'a [u8],
+    checksum: u32,
+    /// Among the ordinals that were asked for.
+    place: usize,
+}
+
+impl Blobs {
+    /// The dot product of `query` with the vector of each of `ordinals`, or 0 where there is none.
+    pub fn dots(&self, section: &[u8], isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
+        let mut rows = Vec::with_capacity(ordinals.len());
+        for (place, &ordinal) in ordinals.iter().enumerate() {
+            let bytes = self.unchecked_of_size(section, ordinal, size_of_val(query))?;
+            if !bytes.is_empty() {
+                rows.push(Row { bytes, checksum: self.checksum(ordinal), place });
+            }
+        }
+        // The last row stands in for those beyond it.
+        let group = |first: usize| std::array::from_fn(|i| rows[(first + i).min(rows.len() - 1)].bytes);
+        let (mut dots, mut disk) = (vec![0.0; ordinals.len()], ReadAhead::new());
+        for (first, some) in (0..).step_by(READ_ROWS).zip(rows.chunks(READ_ROWS)) {
+            for far in group(first + LOOKED_UP_ROWS) {
+                far.first().into_iter().chain(far.last()).for_each(prefetch);
+            }
+            for (row, reading) in
+                some.iter().zip(isa.read_rows(query, group(first), group(first + READ_ROWS)))
+            {
+                compare(reading.checksum, row.checksum)?;
+                Document::can_score(&[reading.largest]).then_some(()).ok_or_else(out_of_range)?;
+                dots[row.place] = reading.dot;
+            }
+            if first.is_multiple_of(TIMED_ROWS) {
+                disk.ask_if_slow(&rows, first + some.len());
+            }
+        }
+        Ok(dots)
+    }
+}
+
+struct ReadAhead {
+    timed: Instant,
+    /// The rows before this one were read or asked for. 0 until a read was slow.
+    asked: usize,
+}
+
+impl ReadAhead {
+    fn new() -> Self {
+        Self { timed: Instant::now(), asked: 0 }
+    }
+
+    fn ask_if_slow(&mut self, rows: &[Row], read: usize) {
+        let before = std::mem::replace(&mut self.timed, Instant::now());
+        if self.timed - before > DISK_READ {
+            let count = if self.asked == 0 { FIRST_READ_AHEAD } else { rows.len() };
+            let first = self.asked.max(read);
+            rows.iter().skip(first).take(count).for_each(|row| tideline_host::read_ahead(row.bytes));
+            (self.timed, self.asked) = (Instant::now(), first + count);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Scores stored vectors and takes their CRC-32 in one pass.
+//!
+//! A mapped row can change under its reader, so what is checked must be what is scored. Each 64 bytes
+//! are loaded once, and both sums are fed from that register. Four rows go side by side while the next
+//! four are fetched: one row alone keeps too few fetches open, and its additions wait for each other.
+//!
+//! The CRC is folded as in Gopal et al., "Fast CRC computation for generic polynomials using PCLMULQDQ
+//! instruction" (2009), until 64 bytes are left that have the CRC of all before. A library does those.
+
+#[cfg(target_arch = "x86_64")]
+mod folding;
+
+use crate::{Isa, LINE_BYTES, prefetch};
+
+/// Rows that are read at a time.
+pub const READ_ROWS: usize = 4;
+
+/// Of one and the same sight of a row's bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    /// As [`Isa::exact_dot`] gives it.
+    pub dot: f64,
+    pub checksum: u32,
+    /// The size of its largest component, or NaN if one is.
+    pub largest: f32,
+}
+
+impl Isa {
+    /// Each of `rows` is little-endian `f32`, as many as the query has. The `next` rows are those of the
+    /// next call, which this one starts to fetch.
+    pub fn read_rows(self, query: &[f32], rows: Rows, next: Rows) -> [Reading; READ_ROWS] {
+        assert!(rows.iter().all(|row| row.len() == size_of_val(query)), "rows are as long as the query");
+        #[cfg(target_arch = "x86_64")]
+        if let Some(readings) = folding::read_rows(self, query, rows, next) {
+            return readings;
+        }
+        let mut copy = Vec::with_capacity(query.len());
+        std::array::from_fn(|place| {
+            // In two halves, since a processor stalls once too many fetches are open.
+            let (front, back) = next[place].split_at(next[place].len() / 2);
+            front.iter().step_by(LINE_BYTES).for_each(prefetch);
+            copy.clear();
+            copy.extend(floats(rows[place]));
+            let checksum = crc32fast::hash(bytemuck::cast_slice(&copy));
+            back.iter().step_by(LINE_BYTES).for_each(prefetch);
+            let largest = self.vectorize(|| largest(&copy));
+            Reading { dot: self.exact_dot(query, &copy), checksum, largest }
+        })
+    }
+}
+
+type Rows<'a> = [&'a [u8]; READ_ROWS];
+
+fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
+    bytes.as_chunks().0.iter().copied().map(f32::from_ne_bytes)
+}
+
+/// Sizes order as their bits do, with NaN above all.
+#[inline(always)]
+fn largest(values: &[f32]) -> f32 {
+    f32::from_bits(values.iter().fold(0, |largest, value| largest.max(value.abs().to_bits())))
+}
