@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::stream::{BoxStream, StreamExt};
 use tideline_model::NodeId;
 use tokio::net::TcpListener;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::outbound::{CONNECTION_WINDOW_BYTES, SENDER_HEADER, STREAM_WINDOW_BYTES};
+use crate::outbound::{CONNECTION_WINDOW_BYTES, Links, SENDER_HEADER, STREAM_WINDOW_BYTES};
 use crate::proto::peer_server::{Peer, PeerServer};
 use crate::proto::{Batch, Question, Reply};
 use crate::tls::{self, Credentials};
@@ -21,12 +22,8 @@ use crate::{Handler, MAX_MESSAGE_BYTES, Service, dispatch};
 const TCP_KEEPALIVE: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(crate) fn listen(
-    listener: TcpListener,
-    credentials: &Credentials,
-    handler: Arc<dyn Handler>,
-) -> io::Result<()> {
-    let service = PeerServer::new(Inbound(handler)).max_decoding_message_size(MAX_MESSAGE_BYTES);
+pub(crate) fn listen(listener: TcpListener, credentials: &Credentials, inbound: Inbound) -> io::Result<()> {
+    let service = PeerServer::new(inbound).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE));
     let server = Server::builder()
         .tls_config(credentials.as_server().timeout(HANDSHAKE_TIMEOUT))
@@ -42,7 +39,10 @@ pub(crate) fn listen(
     Ok(())
 }
 
-struct Inbound(Arc<dyn Handler>);
+pub(crate) struct Inbound {
+    pub handler: Arc<dyn Handler>,
+    pub links: Arc<Links>,
+}
 
 fn sender<T>(request: &Request<T>) -> Result<NodeId, Status> {
     crate::release::check(request)?;
@@ -55,23 +55,26 @@ fn sender<T>(request: &Request<T>) -> Result<NodeId, Status> {
 
 #[async_trait]
 impl Peer for Inbound {
+    type FramesStream = BoxStream<'static, Result<Batch, Status>>;
+
     async fn call(&self, request: Request<Question>) -> Result<Response<Reply>, Status> {
         let from = sender(&request)?;
         let Question { service, payload } = request.into_inner();
         let service = Service::ALL.into_iter().find(|known| *known as u32 == service);
         let service = service.ok_or_else(|| Status::unimplemented("unknown service"))?;
-        match dispatch(self.0.clone(), from, service, payload).await {
+        match dispatch(self.handler.clone(), from, service, payload).await {
             Ok(payload) => Ok(Response::new(Reply { payload })),
             Err(_) => Err(Status::aborted("no reply")),
         }
     }
 
-    async fn frames(&self, request: Request<Streaming<Batch>>) -> Result<Response<Reply>, Status> {
-        let from = sender(&request)?;
-        let mut batches = request.into_inner();
-        while let Some(batch) = batches.message().await.inspect_err(|_| self.0.link_lost(from))? {
-            batch.frames.into_iter().for_each(|frame| self.0.frame(from, frame));
-        }
-        Ok(Response::new(Reply::default()))
+    async fn frames(
+        &self,
+        request: Request<Streaming<Batch>>,
+    ) -> Result<Response<Self::FramesStream>, Status> {
+        let (from, handler) = (sender(&request)?, self.handler.clone());
+        let (end, batches) = self.links.accept(from);
+        tokio::spawn(async move { end.listen(from, async { Ok(request.into_inner()) }, &*handler).await });
+        Ok(Response::new(batches.map(Ok).boxed()))
     }
 }

@@ -4,7 +4,9 @@
 mod inbound;
 mod local;
 mod outbound;
+mod pace;
 mod release;
+mod stream;
 pub mod tls;
 
 mod proto {
@@ -115,4 +117,9 @@ pub fn encode(message: &impl Serialize) -> Bytes {
 
 pub fn decode<Message: DeserializeOwned>(bytes: &[u8]) -> Option<Message> {
     postcard::from_bytes(bytes).ok()
+}
+
+/// The message that `bytes` begin with, and the rest of them.
+pub fn decode_first<Message: DeserializeOwned>(bytes: &[u8]) -> Option<(Message, &[u8])> {
+    postcard::take_from_bytes(bytes).ok()
 }

@@ -13,14 +13,17 @@ use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio::time::Instant;
 use tonic::transport::{Channel, Endpoint};
-use tonic::{Request, Status};
+use tonic::{Request, Response, Status};
 
+use crate::inbound::{self, Inbound};
+use crate::pace::Pace;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::{Batch, Question};
+use crate::stream::End;
 use crate::tls::Credentials;
-use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch, inbound};
+use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch};
 
 pub(crate) const SENDER_HEADER: &str = "tideline-sender";
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -31,11 +34,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// for minutes after a partition.
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
-/// An unused stream is closed, so that an idle cluster sends no pings.
-const STREAM_IDLE_LIMIT: Duration = Duration::from_secs(20);
-/// Frames beyond this many waiting for one peer are dropped.
-const MAX_QUEUED_FRAMES: usize = 16_384;
-const BATCH_BYTES: usize = 256 << 10;
 
 pub struct TlsNetwork {
     me: NodeId,
@@ -43,7 +41,13 @@ pub struct TlsNetwork {
     runtime: Handle,
     listener: Mutex<Option<TcpListener>>,
     handler: OnceLock<Arc<dyn Handler>>,
+    links: Arc<Links>,
+}
+
+/// What the two halves share.
+pub(crate) struct Links {
     peers: Mutex<HashMap<NodeId, Peer>>,
+    pace: Arc<Mutex<Pace>>,
 }
 
 #[derive(Default)]
@@ -51,7 +55,27 @@ struct Peer {
     address: String,
     /// By [`lane`].
     connections: [Option<PeerClient<Channel>>; 3],
-    frames: Option<mpsc::Sender<Bytes>>,
+    /// Our ends of the latest streams that we opened, and that it did.
+    ours: Option<Arc<End>>,
+    theirs: Option<Arc<End>>,
+}
+
+impl Peer {
+    /// If both have opened a stream, both use that of the lower id, and the other falls idle.
+    fn stream(&self, has_lower_id: bool) -> Option<&Arc<End>> {
+        let ours = || self.ours.as_ref().filter(|end| end.is_open());
+        let theirs = || self.theirs.as_ref().filter(|end| end.is_trusted());
+        if has_lower_id { theirs().or_else(ours) } else { ours().or_else(theirs) }
+    }
+}
+
+impl Links {
+    /// Our end of a stream that `from` has opened, and what we send on it.
+    pub fn accept(&self, from: NodeId) -> (Arc<End>, impl Stream<Item = Batch> + use<>) {
+        let end = Arc::<End>::default();
+        self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
+        (end.clone(), end.batches(self.pace.clone()))
+    }
 }
 
 /// Which connection a service uses. Small urgent messages never wait behind a bulk load or a copy.
@@ -71,19 +95,15 @@ impl TlsNetwork {
 
     pub fn on(me: NodeId, listener: TcpListener, credentials: Credentials) -> Arc<Self> {
         let (listener, runtime) = (Mutex::new(Some(listener)), Handle::current());
-        Arc::new(Self {
-            me,
-            credentials,
-            runtime,
-            listener,
-            handler: OnceLock::new(),
-            peers: Mutex::default(),
-        })
+        let pace = Arc::new(Mutex::new(Pace::new(runtime.metrics().num_workers(), Instant::now())));
+        let links = Arc::new(Links { peers: Mutex::default(), pace });
+        Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
     pub fn serve(&self, handler: Arc<dyn Handler>) -> io::Result<()> {
         let listener = self.listener.lock().take().expect("a network is served once");
-        inbound::listen(listener, &self.credentials, self.handler.get_or_init(|| handler).clone())
+        let handler = self.handler.get_or_init(|| handler).clone();
+        inbound::listen(listener, &self.credentials, Inbound { handler, links: self.links.clone() })
     }
 
     fn connection(&self, to: NodeId, peer: &mut Peer, service: Service) -> Option<PeerClient<Channel>> {
@@ -119,7 +139,8 @@ impl TlsNetwork {
         if to == self.me {
             return dispatch(self.handler.get().ok_or(NoReply::NotSent)?.clone(), to, service, payload).await;
         }
-        let connection = self.peers.lock().get_mut(&to).and_then(|peer| self.connection(to, peer, service));
+        let connection =
+            self.links.peers.lock().get_mut(&to).and_then(|peer| self.connection(to, peer, service));
         let question = self.signed(Question { service: service as u32, payload });
         match connection.ok_or(NoReply::NotSent)?.call(question).await {
             Ok(reply) => Ok(reply.into_inner().payload),
@@ -128,49 +149,20 @@ impl TlsNetwork {
         }
     }
 
-    /// Starts the task that carries frames to `to` until the stream breaks or falls idle.
-    fn open_stream(&self, to: NodeId, peer: &mut Peer) -> Option<mpsc::Sender<Bytes>> {
-        let handler = self.handler.get()?.clone();
-        let (sender, mut queue) = mpsc::channel(MAX_QUEUED_FRAMES);
+    /// Starts the task that keeps a stream to `to` until it breaks or falls idle.
+    fn open_stream(&self, to: NodeId, peer: &mut Peer) -> Option<Arc<End>> {
+        let (handler, end) = (self.handler.get()?.clone(), Arc::<End>::default());
+        let its_end = end.clone();
         if to == self.me {
-            self.runtime.spawn(async move {
-                while let Some(frame) = queue.recv().await {
-                    handler.frame(to, frame);
-                }
-            });
-            return Some(sender);
+            self.runtime.spawn(async move { its_end.loop_back(to, &*handler).await });
+            return Some(end);
         }
         let mut connection = self.connection(to, peer, Service::Search)?;
-        let request = self.signed(batches(queue));
-        self.runtime.spawn(async move {
-            if connection.frames(request).await.is_err() {
-                handler.link_lost(to);
-            }
-        });
-        Some(sender)
+        let request = self.signed(end.clone().batches(self.links.pace.clone()));
+        let batches = async move { connection.frames(request).await.map(Response::into_inner) };
+        self.runtime.spawn(async move { its_end.listen(to, batches, &*handler).await });
+        Some(end)
     }
-}
-
-/// Everything that is waiting goes in one batch, so batches grow with the load and add no delay.
-fn batches(queue: mpsc::Receiver<Bytes>) -> impl Stream<Item = Batch> + Send {
-    futures::stream::unfold(queue, |mut queue| async move {
-        let first = match tokio::time::timeout(STREAM_IDLE_LIMIT, queue.recv()).await {
-            Ok(frame) => frame?,
-            Err(_) => {
-                queue.close();
-                queue.recv().await?
-            }
-        };
-        let mut bytes = first.len();
-        let mut frames = vec![first];
-        while bytes < BATCH_BYTES
-            && let Ok(frame) = queue.try_recv()
-        {
-            bytes += frame.len();
-            frames.push(frame);
-        }
-        Some((Batch { frames }, queue))
-    })
 }
 
 fn failed_to_connect(status: &Status) -> bool {
@@ -185,7 +177,7 @@ impl Network for TlsNetwork {
     }
 
     fn introduce(&self, node: NodeId, address: &str) {
-        let mut peers = self.peers.lock();
+        let mut peers = self.links.peers.lock();
         let peer = peers.entry(node).or_default();
         if peer.address != address {
             *peer = Peer { address: address.to_owned(), ..Peer::default() };
@@ -204,18 +196,20 @@ impl Network for TlsNetwork {
             .unwrap_or(Err(NoReply::Lost))
     }
 
-    fn send(&self, to: NodeId, mut frame: Bytes) {
-        let mut peers = self.peers.lock();
+    fn send(&self, to: NodeId, frame: Bytes) {
+        let mut peers = self.links.peers.lock();
         let peer = peers.entry(to).or_default();
-        if let Some(stream) = &peer.frames {
-            match stream.try_send(frame) {
-                Ok(()) | Err(TrySendError::Full(_)) => return,
-                Err(TrySendError::Closed(unsent)) => frame = unsent,
+        let unsent = match peer.stream(to < self.me) {
+            Some(end) => end.push(frame),
+            None => Err(frame),
+        };
+        if let Err(frame) = unsent {
+            if !peer.ours.as_ref().is_some_and(|end| end.is_open()) {
+                peer.ours = self.open_stream(to, peer);
             }
-        }
-        peer.frames = self.open_stream(to, peer);
-        if let Some(stream) = &peer.frames {
-            _ = stream.try_send(frame);
+            if let Some(end) = &peer.ours {
+                _ = end.push(frame);
+            }
         }
     }
 }

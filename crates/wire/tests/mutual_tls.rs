@@ -99,3 +99,19 @@ async fn a_call_that_reaches_the_wrong_node_is_known_to_be_unsent() {
         );
     }
 }
+
+#[tokio::test]
+async fn replies_come_back_on_the_stream_that_the_asker_opened() {
+    let authority = Authority::generate().unwrap();
+    let (mut one, mut two) = pair(&authority, authority.issue(ONE).unwrap()).await;
+    // Node 2 has no address for node 1. Should it be too late to trust the stream, it is asked again.
+    for _ in 0..10 {
+        one.network.send(TWO, "an order".into());
+        assert_eq!(two.heard.recv().await, Some(Heard::Frame(ONE, "an order".into())));
+        two.network.send(ONE, "a reply".into());
+        if let Ok(heard) = tokio::time::timeout(PATIENCE / 10, one.heard.recv()).await {
+            return assert_eq!(heard, Some(Heard::Frame(ONE, "a reply".into())));
+        }
+    }
+    panic!("no reply came");
+}
