@@ -144,6 +144,11 @@ impl Dispatch {
         self.abandon(|attempt| attempt.node == node, &Fault::Unreachable);
     }
 
+    /// The relay to `nodes` has failed. That is no fault of theirs, so they are asked again.
+    pub fn relay_lost(&mut self, nodes: &[NodeId]) {
+        self.abandon(|attempt| nodes.contains(&attempt.node), &Fault::Lost);
+    }
+
     /// Moves the shards that are still at their first replica to their second. That can't change
     /// the answer, and happens to a shard only once, so it can't keep a round from ending.
     pub fn hedge(&mut self) {

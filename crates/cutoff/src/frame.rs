@@ -4,9 +4,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Include, Lineage, RankKey, Score, ShardId, ShardQuery, Snapshot,
-    Statistics, TextQuery,
+    CollectionId, Digest, DocId, Error, Include, Lineage, NodeId, RankKey, Score, ShardId, ShardQuery,
+    Snapshot, Statistics, TextQuery,
 };
+
+use crate::Spread;
 
 /// Never used twice, not even by a coordinator that restarts with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +29,16 @@ pub struct AttemptId {
 pub enum Frame {
     Order(AttemptId, Order),
     Reply(AttemptId, Reply),
+    /// The rest of the bytes are an order or a reply that travels through a relay. The relay reads no
+    /// further, and sends the same bytes on.
+    Relayed {
+        from: NodeId,
+        to: NodeId,
+    },
+    /// To a relay, which passes each of the orders on.
+    Spread(Spread),
+    /// From a relay: its link to this node broke.
+    Unreachable(NodeId),
 }
 
 /// From the coordinator. Each one also renews the attempt's lease.

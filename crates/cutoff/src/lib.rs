@@ -30,6 +30,7 @@ mod proof;
 mod quota;
 mod ranker;
 mod replicas;
+mod spread;
 
 pub use desk::{Desk, Job};
 pub use dispatch::{Dispatch, Plan, Round, TICK, Target};
@@ -41,3 +42,4 @@ pub use node_scan::NodeScan;
 pub use proof::{Doubt, Testimony, prove};
 pub use ranker::{Goal, Ranked, Ranker};
 pub use replicas::{Fault, name_shards};
+pub use spread::Spread;

@@ -44,6 +44,7 @@ fn frame(message: &[u8]) {
             _ = search(live, searches[attempt.number as usize % searches.len()].clone()).await;
             *live.tap.forged_reply() = None;
         }),
+        Some(_) => with_node(async |live| live.node.frame(ME, Bytes::copy_from_slice(message))),
         None => {}
     }
 }

@@ -2,7 +2,8 @@
 //! network, a clock, replicas and a scan engine.
 //!
 //! Every node has one [`Searcher`], which both coordinates the searches sent to the node
-//! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`).
+//! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`). In a large
+//! cluster it also passes on the frames of others (`relay`, on the grid of `routes`).
 
 mod admission;
 mod choice;
@@ -10,10 +11,13 @@ mod coordinator;
 mod counters;
 mod fetch;
 mod line;
+mod outbox;
 mod past;
 mod peers;
+mod relay;
 mod requests;
 mod rounds;
+mod routes;
 mod worker;
 
 use std::sync::Arc;
@@ -26,15 +30,17 @@ use tideline_host::Host;
 use tideline_model::{Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
-use tideline_wire::{Network, decode};
+use tideline_wire::{Network, decode, decode_first};
 
 use admission::Admission;
 use coordinator::Coordinator;
 pub use counters::Counters;
 use counters::Totals;
 pub use past::Salvage;
+use relay::{Origin, Relay};
 use requests::Requests;
 use rounds::{Rounds, Trace};
+use routes::Way;
 use worker::Worker;
 
 #[derive(Clone, Debug)]
@@ -54,6 +60,8 @@ pub struct Settings {
     pub page_hits: usize,
     /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
     pub reporting_rows: u64,
+    /// In a cluster of more nodes than this, frames go through relays.
+    pub direct_nodes: usize,
 }
 
 impl Default for Settings {
@@ -66,6 +74,7 @@ impl Default for Settings {
             content_bytes: 1 << 30,
             page_hits: 1024,
             reporting_rows: 1 << 18,
+            direct_nodes: 32,
         }
     }
 }
@@ -80,6 +89,7 @@ impl Settings {
             content_bytes: 32 << 20,
             page_hits: 4,
             reporting_rows: 0,
+            direct_nodes: 3,
             ..Self::default()
         }
     }
@@ -109,6 +119,7 @@ pub struct Searcher {
     admission: Admission,
     room: fetch::Room,
     rounds: Rounds,
+    relay: Relay,
     worker: Arc<Worker>,
     totals: Totals,
 }
@@ -126,7 +137,8 @@ impl Searcher {
             room: fetch::Room::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
             admission: Admission::new(settings.latency_goal),
-            rounds: Rounds::new(host.random(), network.clone(), log.clone()),
+            rounds: Rounds::new(host.random(), network.clone(), log.clone(), settings.direct_nodes),
+            relay: Relay::new(network.clone()),
             worker: Worker::start(host.clone(), network.clone(), log.clone(), replication, engine, &settings),
             host,
             network,
@@ -212,16 +224,31 @@ impl Searcher {
         self.requests.handle(request)
     }
 
-    pub fn frame(&self, from: NodeId, frame: &[u8]) {
-        match decode(frame) {
-            Some(Frame::Order(attempt, order)) => self.worker.obey(from, attempt, order),
-            Some(Frame::Reply(attempt, reply)) => self.rounds.deliver(from, attempt, reply, frame.len()),
-            None => tracing::debug!(%from, "dropped a search frame that does not decode"),
+    pub fn frame(&self, peer: NodeId, bytes: &[u8]) {
+        let direct = Origin { node: peer, way: Way::Direct };
+        let (origin, frame) = match decode_first(bytes) {
+            Some((Frame::Relayed { from, to }, _)) if from == peer && to != self.network.me() => {
+                return self.relay.pass(to, bytes);
+            }
+            Some((Frame::Relayed { from, to }, rest)) if to == self.network.me() => {
+                (Origin { node: from, way: Way::Via(peer) }, decode(rest))
+            }
+            other => (direct, other.map(|(frame, _)| frame)),
+        };
+        match frame {
+            Some(Frame::Order(attempt, order)) => self.worker.obey(origin, attempt, order),
+            Some(Frame::Reply(attempt, reply)) => {
+                self.rounds.deliver(origin.node, attempt, reply, bytes.len())
+            }
+            Some(Frame::Spread(spread)) => self.relay.spread(peer, spread),
+            Some(Frame::Unreachable(node)) => self.rounds.unreachable(node, Way::Via(peer)),
+            Some(Frame::Relayed { .. }) | None => tracing::debug!(%peer, "dropped a malformed search frame"),
         }
     }
 
     pub fn link_lost(&self, peer: NodeId) {
         self.rounds.link_lost(peer);
+        self.relay.link_lost(peer);
     }
 
     /// Runs `work` if there is room for it, until it ends, is cancelled or runs out of time.

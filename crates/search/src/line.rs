@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tideline_cutoff::{AttemptId, Frame, NodeScan, Reply};
-use tideline_model::{Advisor, NodeId, RankKey, Score};
-use tideline_wire::{Network, encode};
+use tideline_model::{Advisor, RankKey, Score};
+use tideline_wire::Network;
+
+use crate::relay::Origin;
 
 pub(crate) struct Line {
     network: Arc<dyn Network>,
-    pub coordinator: NodeId,
+    pub coordinator: Origin,
     pub attempt: AttemptId,
     pub scan: Mutex<NodeScan>,
     cancelled: AtomicBool,
@@ -24,7 +26,7 @@ pub(crate) struct Advice {
 }
 
 impl Line {
-    pub fn new(network: Arc<dyn Network>, coordinator: NodeId, attempt: AttemptId, scan: NodeScan) -> Self {
+    pub fn new(network: Arc<dyn Network>, coordinator: Origin, attempt: AttemptId, scan: NodeScan) -> Self {
         Self { network, coordinator, attempt, scan: Mutex::new(scan), cancelled: AtomicBool::new(false) }
     }
 
@@ -39,7 +41,7 @@ impl Line {
     pub fn send(&self, reply: Reply) {
         // A cancelled scan may have stopped short, so nothing that it found may leave the node.
         if !self.is_cancelled() {
-            self.network.send(self.coordinator, encode(&Frame::Reply(self.attempt, reply)));
+            self.coordinator.reply(&*self.network, &Frame::Reply(self.attempt, reply));
         }
     }
 }

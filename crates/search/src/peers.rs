@@ -100,6 +100,10 @@ impl Peers {
         (nodes.iter().map(judge).collect(), to_probe)
     }
 
+    pub fn is_mute(&self, node: NodeId) -> bool {
+        self.0.lock().get(&node).is_some_and(|peer| peer.mute.is_some())
+    }
+
     pub fn blame(&self, node: NodeId, fault: &Fault) {
         let mut peers = self.0.lock();
         let peer = peers.entry(node).or_default();

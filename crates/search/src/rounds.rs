@@ -6,29 +6,39 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
-use tideline_cutoff::{AttemptId, Fault, Frame, Order, Reply, Round, RoundId, TICK, Target};
+use tideline_cutoff::{AttemptId, Fault, Order, Reply, Round, RoundId, TICK, Target};
 use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
-use tideline_wire::{Network, encode};
+use tideline_wire::Network;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use crate::choice::{Aim, Holders};
+use crate::outbox::Outbox;
 use crate::peers::{Debts, Peers};
+use crate::routes::Way;
 
 /// A frame that finds its round's inbox full is lost, like any other.
 const INBOX_EVENTS: usize = 65_536;
 const EVENTS_A_STEP: usize = 256;
 
 enum Event {
-    Reply { from: NodeId, attempt: AttemptId, reply: Box<Reply>, bytes: usize },
-    LinkLost(NodeId),
+    Reply {
+        from: NodeId,
+        attempt: AttemptId,
+        reply: Box<Reply>,
+        bytes: usize,
+    },
+    /// The last link of that way to the node broke.
+    Unreachable(NodeId, Way),
+    RelayLost(NodeId),
 }
 
 /// The rounds that this node coordinates.
 pub(crate) struct Rounds {
     life: u64,
     begun: AtomicU64,
-    network: Arc<dyn Network>,
+    me: NodeId,
+    outbox: Outbox,
     log: Arc<Log>,
     peers: Peers,
     inboxes: Mutex<BTreeMap<RoundId, mpsc::Sender<Event>>>,
@@ -48,15 +58,24 @@ struct Running<'a, R: Round> {
     trace: &'a Trace,
     debts: Debts<'a>,
     round: R,
+    /// By attempt. All its frames take one way, so a probe's answer doesn't overtake an ending.
+    paths: Vec<Path>,
+}
+
+struct Path {
+    node: NodeId,
+    /// `None` once it has broken.
+    way: Option<Way>,
 }
 
 impl Rounds {
     /// `life` tells this start of the node from all others.
-    pub fn new(life: u64, network: Arc<dyn Network>, log: Arc<Log>) -> Self {
+    pub fn new(life: u64, network: Arc<dyn Network>, log: Arc<Log>, direct_nodes: usize) -> Self {
         Self {
             life,
             begun: AtomicU64::new(0),
-            network,
+            me: network.me(),
+            outbox: Outbox::new(network, log.clone(), direct_nodes),
             log,
             peers: Peers::default(),
             inboxes: Mutex::default(),
@@ -71,17 +90,34 @@ impl Rounds {
     pub fn prefer_replicas(&self, targets: &mut [Target], aim: Aim) {
         let (holders, seems_alive) = (Holders::of(targets), |node| self.log.seems_alive(node));
         let (standings, to_probe) = self.peers.judge(&holders.nodes, seems_alive);
-        holders.choose(targets, &standings, aim, self.network.me());
-        for node in to_probe {
-            let nobodys = AttemptId { round: self.new_id(), number: 0 };
-            self.network.send(node, encode(&Frame::Order(nobodys, Order::Probe)));
+        holders.choose(targets, &standings, aim, self.me);
+        self.probe(&to_probe);
+    }
+
+    /// Sends the probes that no search waits for: to `mute` nodes, and along ways that failed.
+    fn probe(&self, mute: &[NodeId]) {
+        let (mut routes, now) = (self.outbox.routes(), Instant::now());
+        let [trial, nobodys] = [self.new_id(), self.new_id()].map(|round| AttemptId { round, number: 0 });
+        let trials = routes.trials(trial.round, now).into_iter();
+        let mut probes = Vec::from_iter(trials.map(|(node, way)| (way, node, trial, Order::Probe)));
+        for &node in mute {
+            routes.still_mute(node, now);
+            probes.push((
+                routes.way_to(node, |relay| self.log.seems_alive(relay)),
+                node,
+                nobodys,
+                Order::Probe,
+            ));
         }
+        drop(routes);
+        self.outbox.send(probes);
     }
 
     pub async fn run<R: Round>(&self, trace: &Trace, mut round: R) -> Result<R::Output> {
         let (sender, mut inbox) = mpsc::channel(INBOX_EVENTS);
         self.inboxes.lock().insert(round.dispatch().round(), sender);
-        let mut running = Running { rounds: self, trace, debts: self.peers.debts(), round };
+        let mut running =
+            Running { rounds: self, trace, debts: self.peers.debts(), round, paths: Vec::new() };
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
@@ -104,21 +140,53 @@ impl Rounds {
         let inbox = self.inboxes.lock().get(&attempt.round).cloned();
         if let Some(inbox) = inbox {
             inbox.try_send(Event::Reply { from, attempt, reply: Box::new(reply), bytes }).ok();
+        } else if let Reply::Running(_) = reply {
+            self.outbox.routes().probe_answered(from, attempt.round, Instant::now());
         }
     }
 
     pub fn link_lost(&self, peer: NodeId) {
-        self.peers.blame(peer, &Fault::Unreachable);
-        for inbox in self.inboxes.lock().values() {
-            inbox.try_send(Event::LinkLost(peer)).ok();
+        self.outbox.routes().relay_lost(peer, Instant::now());
+        self.tell_all(|| Event::RelayLost(peer));
+        self.unreachable(peer, Way::Direct);
+    }
+
+    pub fn unreachable(&self, node: NodeId, way: Way) {
+        if self.outbox.routes().way_to(node, |relay| self.log.seems_alive(relay)) == way {
+            self.blame(node, Some(way), &Fault::Unreachable);
         }
+        self.tell_all(|| Event::Unreachable(node, way));
+    }
+
+    fn tell_all(&self, event: impl Fn() -> Event) {
+        for inbox in self.inboxes.lock().values() {
+            inbox.try_send(event()).ok();
+        }
+    }
+
+    /// There is no telling a relay's silence from that of a node behind it, so both are doubted.
+    fn blame(&self, node: NodeId, way: Option<Way>, fault: &Fault) {
+        if let (Some(way), Fault::Slow | Fault::Silent | Fault::Unreachable) = (way, fault) {
+            let may_go_direct = *fault != Fault::Slow && self.peers.is_mute(node);
+            self.outbox.routes().failed(node, way, may_go_direct, Instant::now());
+        }
+        self.peers.blame(node, fault);
     }
 }
 
 impl<R: Round> Running<'_, R> {
     fn take(&mut self, event: Event) {
         match event {
-            Event::LinkLost(node) => self.round.dispatch().link_lost(node),
+            Event::Unreachable(node, way) => {
+                if self.latest_way_to(node) == Some(way) {
+                    self.round.dispatch().link_lost(node);
+                }
+            }
+            Event::RelayLost(relay) => {
+                let broken = self.paths.iter_mut().filter(|path| path.way == Some(Way::Via(relay)));
+                let behind = Vec::from_iter(broken.filter_map(|path| path.way.take().map(|_| path.node)));
+                self.round.dispatch().relay_lost(&behind);
+            }
             Event::Reply { from, attempt, reply, bytes } => {
                 self.trace.profile().bytes_received += bytes as u64;
                 if matches!(*reply, Reply::Ended(..) | Reply::Answer(..) | Reply::Refused(..)) {
@@ -141,18 +209,40 @@ impl<R: Round> Running<'_, R> {
             let ms = self.trace.began.elapsed().as_secs_f32() * 1000.0;
             self.trace.profile().cutoffs.push(Rise { ms, ..rise });
         }
-        for (node, fault) in self.round.dispatch().take_faults() {
+        let mut faults = self.round.dispatch().take_faults();
+        faults.dedup();
+        for (node, fault) in faults {
             tracing::debug!(%node, ?fault, "a replica gave no answer");
-            self.rounds.peers.blame(node, &fault);
+            self.rounds.blame(node, self.latest_way_to(node), &fault);
         }
-        for (node, attempt, order) in self.round.dispatch().take_orders() {
-            match &order {
-                Order::Ask(ask) => self.debts.asked(node, ask.parts.len() as u32),
+        let orders = self.round.dispatch().take_orders();
+        if !orders.is_empty() {
+            self.send(orders);
+        }
+    }
+
+    fn send(&mut self, orders: Vec<(NodeId, AttemptId, Order)>) {
+        let Rounds { outbox, log, .. } = self.rounds;
+        let routes = outbox.routes();
+        for (node, _, order) in &orders {
+            match order {
+                Order::Ask(ask) => {
+                    self.debts.asked(*node, ask.parts.len() as u32);
+                    let way = Some(routes.way_to(*node, |relay| log.seems_alive(relay)));
+                    self.paths.push(Path { node: *node, way });
+                }
                 Order::Cutoff(_) => self.trace.profile().cutoffs_sent += 1,
                 Order::Probe | Order::Cancel => {}
             }
-            self.rounds.network.send(node, encode(&Frame::Order(attempt, order)));
         }
+        drop(routes);
+        // An attempt whose way has broken is left to its lease.
+        let way_of = |attempt: AttemptId| self.paths[attempt.number as usize].way;
+        outbox.send(orders.into_iter().filter_map(|(node, id, order)| Some((way_of(id)?, node, id, order))));
+    }
+
+    fn latest_way_to(&self, node: NodeId) -> Option<Way> {
+        self.paths.iter().rfind(|path| path.node == node)?.way
     }
 }
 

@@ -12,7 +12,7 @@ use tideline_cutoff::{Ask, AttemptId, Basis, Desk, Frame, Job, NodeScan, Order, 
 use tideline_host::Host;
 use tideline_index::View;
 use tideline_ledger::ShardKey;
-use tideline_model::{Error, ErrorCode, NodeId, RankKey, Result, ShardQuery, Statistics, TextQuery};
+use tideline_model::{Error, ErrorCode, RankKey, Result, ShardQuery, Statistics, TextQuery};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
 use tideline_wire::{Network, decode, encode};
@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use crate::line::{Advice, Line};
+use crate::relay::Origin;
 use crate::{Settings, fetch, past};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
@@ -90,12 +91,12 @@ impl Worker {
         self.running.load(Ordering::Relaxed)
     }
 
-    pub fn obey(self: &Arc<Self>, from: NodeId, attempt: AttemptId, order: Order) {
+    pub fn obey(self: &Arc<Self>, from: Origin, attempt: AttemptId, order: Order) {
         // A request's vector is decoded before the lock is taken.
         let task = if let Order::Ask(ask) = &order { decode(&ask.task) } else { None };
         let start = |ask| Some(self.start_job(from, attempt, ask, task?));
-        let replies = self.desk.lock().obey(from, attempt, order, start);
-        replies.into_iter().for_each(|reply| self.network.send(from, encode(&Frame::Reply(attempt, reply))));
+        let replies = self.desk.lock().obey(from.node, attempt, order, start);
+        replies.into_iter().for_each(|reply| from.reply(&*self.network, &Frame::Reply(attempt, reply)));
     }
 
     async fn expire_leases(self: Arc<Self>) {
@@ -108,7 +109,7 @@ impl Worker {
         }
     }
 
-    fn start_job(self: &Arc<Self>, coordinator: NodeId, attempt: AttemptId, ask: Ask, task: Task) -> Started {
+    fn start_job(self: &Arc<Self>, coordinator: Origin, attempt: AttemptId, ask: Ask, task: Task) -> Started {
         self.has_work.notify_one();
         let k = if let Task::Scan(query) | Task::ScanWhole(query) = &task { query.limit } else { 0 };
         let scan = NodeScan::new(attempt, &ask, k);
@@ -217,8 +218,9 @@ impl Shift {
 
     async fn view(&self, part: &Part) -> Result<View> {
         let Worker { log, replication, .. } = &*self.worker;
-        let view =
-            replication.view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator).await?;
+        let view = replication
+            .view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator.node)
+            .await?;
         if log.lineage() != self.ask.lineage {
             let why = "one of the two nodes has run since before the log was recovered by force";
             return Err(Error::new(ErrorCode::ShardUnavailable, why));
@@ -243,7 +245,7 @@ impl Drop for Shift {
     fn drop(&mut self) {
         let Self { worker, line, ask } = self;
         if !line.is_cancelled() {
-            worker.desk.lock().finish(line.coordinator, line.attempt);
+            worker.desk.lock().finish(line.coordinator.node, line.attempt);
         }
         worker.running.fetch_sub(ask.parts.len(), Ordering::Relaxed);
     }

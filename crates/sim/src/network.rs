@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_corpus::Dice;
-use tideline_cutoff::{Frame, Order};
+use tideline_cutoff::{Frame, Order, Spread};
 use tideline_model::{Digest, NodeId, RankKey, Score};
 use tideline_wire::{Handler, Network, NoReply, Service, decode, encode};
 use tokio::sync::mpsc;
@@ -112,9 +112,13 @@ impl SimulatedNetwork {
 
     /// Turns a cutoff or a probe into a cutoff that the coordinator never sent.
     fn forge(&mut self, frame: &mut Bytes) {
-        let Some(Frame::Order(attempt, Order::Cutoff(_) | Order::Probe)) = decode(frame) else { return };
-        let score = Score::new(*self.dice.pick(&[f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY]));
-        *frame = encode(&Frame::Order(attempt, Order::Cutoff(RankKey { score, id: "d2".into() })));
+        let mut forged = decode(frame);
+        let Some(Frame::Order(_, order) | Frame::Spread(Spread { order, .. })) = &mut forged else { return };
+        if let Order::Cutoff(_) | Order::Probe = order {
+            let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
+            *order = Order::Cutoff(RankKey { score: Score::new(*self.dice.pick(&scores)), id: "d2".into() });
+            *frame = encode(&forged.expect("it has an order"));
+        }
     }
 
     fn happens(&mut self, in_a_thousand: u64) -> bool {

@@ -149,7 +149,7 @@ impl World {
                 self.ranker.receive(node, attempt, reply);
                 self.advance();
             }
-            Frame::Reply(..) => {}
+            _ => {}
         }
     }
 

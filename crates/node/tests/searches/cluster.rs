@@ -13,7 +13,7 @@ use tideline_node::{Config, Node, Settings};
 use tideline_reference::History;
 use tideline_scan::Engine;
 use tideline_search::Options;
-use tideline_wire::{LocalHub, LocalNetwork, Network, decode, encode};
+use tideline_wire::{LocalHub, LocalNetwork, Network, decode_first, encode};
 
 pub const CASES: &str = "cases";
 pub const SHARDS: u32 = 7;
@@ -23,6 +23,8 @@ pub struct Packet {
     pub from: NodeId,
     pub to: NodeId,
     pub frame: Frame,
+    /// What follows a `Frame::Relayed`.
+    rest: Vec<u8>,
 }
 
 /// Decides what arrives in place of a frame, and after how long.
@@ -30,7 +32,7 @@ type Tamper = Box<dyn FnMut(Packet) -> Vec<(Duration, Bytes)> + Send>;
 
 impl Packet {
     pub fn after(&self, delay: Duration) -> Vec<(Duration, Bytes)> {
-        vec![(delay, encode(&self.frame))]
+        vec![(delay, [&encode(&self.frame)[..], &self.rest].concat().into())]
     }
 
     pub fn pass(self) -> Vec<(Duration, Bytes)> {
@@ -39,7 +41,8 @@ impl Packet {
 }
 
 fn send_tampered(tamper: &Mutex<Tamper>, network: &Arc<LocalNetwork>, to: NodeId, frame: &[u8]) {
-    let packet = Packet { from: network.me(), to, frame: decode(frame).unwrap() };
+    let (frame, rest) = decode_first(frame).unwrap();
+    let packet = Packet { from: network.me(), to, frame, rest: rest.to_vec() };
     for (delay, frame) in tamper.lock()(packet) {
         let network = network.clone();
         tokio::spawn(async move {
@@ -51,7 +54,7 @@ fn send_tampered(tamper: &Mutex<Tamper>, network: &Arc<LocalNetwork>, to: NodeId
     }
 }
 
-/// Three nodes that hold a nasty corpus, and the same corpus on one machine.
+/// Nodes that hold a nasty corpus, and the same corpus on one machine.
 pub struct Cluster {
     pub nodes: Vec<Arc<Node>>,
     pub adversary: Adversary,
@@ -62,9 +65,13 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(seed: u64, replicas: u32) -> Self {
+        Self::of(3, seed, replicas).await
+    }
+
+    pub async fn of(nodes: u32, seed: u64, replicas: u32) -> Self {
         let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
         let hub = LocalHub::default();
-        let nodes: Vec<_> = (1..=3).map(|id| start_node(NodeId(id), &hub, tamper.clone())).collect();
+        let nodes: Vec<_> = (1..=nodes).map(|id| start_node(NodeId(id), &hub, tamper.clone())).collect();
         while !nodes.iter().all(|node| node.is_ready()) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }

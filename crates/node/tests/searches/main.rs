@@ -3,5 +3,6 @@
 
 mod cluster;
 mod failover;
+mod relays;
 mod stopping;
 mod tampering;

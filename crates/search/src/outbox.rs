@@ -1,0 +1,53 @@
+//! Sends a coordinator's orders, each by its node's way, and keeps the ways up to date.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tideline_consensus::Log;
+use tideline_cutoff::{AttemptId, Frame, Order, Spread};
+use tideline_ledger::Ledger;
+use tideline_model::NodeId;
+use tideline_wire::{Network, encode};
+
+use crate::routes::{Routes, Way};
+
+pub(crate) struct Outbox {
+    network: Arc<dyn Network>,
+    log: Arc<Log>,
+    direct_nodes: usize,
+    /// With the ledger whose nodes they were laid out for.
+    routes: Mutex<(Routes, Arc<Ledger>)>,
+}
+
+impl Outbox {
+    pub fn new(network: Arc<dyn Network>, log: Arc<Log>, direct_nodes: usize) -> Self {
+        let routes = Mutex::new((Routes::new(network.me()), Arc::default()));
+        Self { network, log, direct_nodes, routes }
+    }
+
+    pub fn routes(&self) -> MappedMutexGuard<'_, Routes> {
+        let ledger = self.log.ledger();
+        MutexGuard::map(self.routes.lock(), |(routes, known)| {
+            if !ledger.shares_nodes_with(known) {
+                routes.lay_out(ledger.nodes().map(|node| node.spec.id).collect(), self.direct_nodes);
+            }
+            *known = ledger;
+            routes
+        })
+    }
+
+    /// Each relay gets one frame for all like orders.
+    pub fn send(&self, orders: impl IntoIterator<Item = (Way, NodeId, AttemptId, Order)>) {
+        let mut spreads = BTreeMap::new();
+        for (way, node, attempt, order) in orders {
+            match way {
+                Way::Direct => self.network.send(node, encode(&Frame::Order(attempt, order))),
+                Way::Via(relay) => Spread::add(spreads.entry(relay).or_default(), node, attempt, order),
+            }
+        }
+        for (relay, spreads) in spreads {
+            spreads.into_iter().for_each(|spread| self.network.send(relay, encode(&Frame::Spread(spread))));
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The way from a coordinator to each node. A large cluster is laid out as a square grid, and a node
+//! talks only to its row and its column. So it has about 2 √N links, which all searches share.
+//!
+//! Any other node is reached through a relay, at one of the two corners of the rectangle between
+//! them. The coordinator names the relay and replies retrace the path, so nodes need not agree on the
+//! grid. After a failure it takes the other corner, and then goes direct.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tideline_cutoff::RoundId;
+use tideline_model::NodeId;
+use tokio::time::Instant;
+
+/// How often the usual way is probed while a node is reached by another.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
+/// A probe that takes longer than this does not bring the usual way back.
+const TRIAL_LIMIT: Duration = Duration::from_millis(150);
+/// How long a node may leave probes unanswered before they take the next way.
+const PROBING_PATIENCE: Duration = Duration::from_secs(1);
+/// Once this many nodes behind a relay have failed, the fault is taken to be the relay's.
+const FAILURES_TO_SHUN: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Way {
+    Direct,
+    Via(NodeId),
+}
+
+pub(crate) struct Routes {
+    me: NodeId,
+    /// Row by row, ascending. Empty if all frames go direct.
+    grid: Vec<NodeId>,
+    width: usize,
+    my_place: usize,
+    detours: BTreeMap<NodeId, Detour>,
+}
+
+struct Detour {
+    way: Way,
+    since: Instant,
+    /// When the usual way was last tried, and the name of that probe if it is unanswered.
+    tried_at: Instant,
+    trial: Option<RoundId>,
+}
+
+impl Routes {
+    pub fn new(me: NodeId) -> Self {
+        Self { me, grid: Vec::new(), width: 1, my_place: 0, detours: BTreeMap::new() }
+    }
+
+    /// `nodes` ascend. A cluster of no more than `direct_nodes` gets no grid.
+    pub fn lay_out(&mut self, nodes: Vec<NodeId>, direct_nodes: usize) {
+        let my_place = nodes.binary_search(&self.me).ok().filter(|_| nodes.len() > direct_nodes);
+        let grid = if my_place.is_some() { nodes } else { Vec::new() };
+        if grid != self.grid {
+            let (width, my_place) = (grid.len().saturating_sub(1).isqrt() + 1, my_place.unwrap_or(0));
+            *self = Self { grid, width, my_place, ..Self::new(self.me) };
+        }
+    }
+
+    pub fn way_to(&self, node: NodeId, seems_alive: impl Fn(NodeId) -> bool) -> Way {
+        let is_open = |way: &Way| !matches!(*way, Way::Via(relay) if !seems_alive(relay));
+        let detour = self.detours.get(&node).map(|detour| detour.way);
+        detour.into_iter().chain(self.ways_to(node)).find(is_open).unwrap_or(Way::Direct)
+    }
+
+    /// An attempt that took `way` failed. A node that was merely late is not worth a connection of
+    /// its own, or a busy cluster would make them all.
+    pub fn failed(&mut self, node: NodeId, way: Way, may_go_direct: bool, now: Instant) {
+        if !self.turn_from(node, way, may_go_direct, now) {
+            return;
+        }
+        let turned = self.detours.keys().filter(|&&other| self.usual_way_to(other) == way);
+        if way != Way::Direct && turned.count() >= FAILURES_TO_SHUN {
+            self.shun(way, false, now);
+        }
+    }
+
+    pub fn relay_lost(&mut self, relay: NodeId, now: Instant) {
+        self.shun(Way::Via(relay), true, now);
+    }
+
+    /// A node that has answered nothing is about to be probed again.
+    pub fn still_mute(&mut self, node: NodeId, now: Instant) {
+        match self.detours.get(&node) {
+            Some(detour) if now < detour.since + PROBING_PATIENCE => {}
+            _ => _ = self.turn_from(node, self.way_to(node, |_| true), true, now),
+        }
+    }
+
+    /// The probes to send, all named `round`, so that no search has to find out if a way is back.
+    pub fn trials(&mut self, round: RoundId, now: Instant) -> Vec<(NodeId, Way)> {
+        let mut due = Vec::new();
+        for (&node, detour) in self.detours.iter_mut().filter(|(_, it)| now >= it.tried_at + TRIAL_INTERVAL) {
+            (detour.tried_at, detour.trial) = (now, Some(round));
+            due.push(node);
+        }
+        due.into_iter().map(|node| (node, self.usual_way_to(node))).collect()
+    }
+
+    pub fn probe_answered(&mut self, node: NodeId, round: RoundId, now: Instant) {
+        if self
+            .detours
+            .get(&node)
+            .is_some_and(|it| it.trial == Some(round) && now <= it.tried_at + TRIAL_LIMIT)
+        {
+            self.detours.remove(&node);
+        }
+    }
+
+    /// Along this node's row and then down a column, the other way round, and direct.
+    fn ways_to(&self, node: NodeId) -> impl Iterator<Item = Way> + Clone {
+        let cell = |place: usize| (place / self.width, place % self.width);
+        let (my_row, my_column) = cell(self.my_place);
+        let far =
+            self.grid.binary_search(&node).map(cell).ok().filter(|it| it.0 != my_row && it.1 != my_column);
+        let corners = far.into_iter().flat_map(move |(row, column)| [(my_row, column), (row, my_column)]);
+        // The last row may be short of a corner.
+        let relays = corners.filter_map(|(row, column)| self.grid.get(row * self.width + column));
+        relays.map(|&relay| Way::Via(relay)).chain([Way::Direct])
+    }
+
+    fn usual_way_to(&self, node: NodeId) -> Way {
+        self.ways_to(node).next().unwrap_or(Way::Direct)
+    }
+
+    /// Takes the way after `failed`, and says whether that is a change.
+    fn turn_from(&mut self, node: NodeId, failed: Way, may_go_direct: bool, now: Instant) -> bool {
+        let ways = self.ways_to(node);
+        let later = ways.clone().skip_while(|&way| way != failed).chain(ways);
+        let mut others = later.filter(|&way| way != failed && (may_go_direct || way != Way::Direct));
+        let Some(way) = others.next() else { return false };
+        drop(others);
+        let before = self.detours.insert(node, Detour { way, since: now, tried_at: now, trial: None });
+        before.is_none_or(|before| before.way != way)
+    }
+
+    fn shun(&mut self, way: Way, may_go_direct: bool, now: Instant) {
+        let behind = self.grid.iter().copied().filter(|&node| self.way_to(node, |_| true) == way);
+        for node in behind.collect::<Vec<_>>() {
+            self.turn_from(node, way, may_go_direct, now);
+        }
+    }
+}
