@@ -58,6 +58,11 @@ impl NodeScan {
         }
     }
 
+    /// Whether [`Self::report`] can give anything.
+    pub fn reports(&self) -> bool {
+        self.report.is_some()
+    }
+
     /// Takes the exact scores of new candidates, and the share of the scan that is `done`.
     pub fn report(&mut self, found: impl Iterator<Item = Score>, done: f32) -> Option<Reply> {
         let (shard, progress) = self.report.as_mut()?;

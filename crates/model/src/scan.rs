@@ -67,6 +67,11 @@ pub trait Advisor: Send + Sync {
     /// of the scan that is over, from 0 to 1.
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32);
 
+    /// Whether early reports are of use. If not, a scan need not go out of its way to make them.
+    fn listens(&self) -> bool {
+        true
+    }
+
     fn is_cancelled(&self) -> bool;
 }
 
@@ -78,6 +83,10 @@ impl Advisor for NoAdvice {
     }
 
     fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {}
+
+    fn listens(&self) -> bool {
+        false
+    }
 
     fn is_cancelled(&self) -> bool {
         false

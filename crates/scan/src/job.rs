@@ -174,6 +174,10 @@ impl Job {
         self.scanned.fetch_add(slice.documents.into(), Relaxed);
     }
 
+    pub fn is_listened_to(&self) -> bool {
+        self.advisor.listens()
+    }
+
     pub fn report_progress(&self) {
         self.advisor.report(&mut std::iter::empty(), self.share_done());
     }

@@ -3,16 +3,14 @@
 //! A read costs as much as two hundred bounds, and most early survivors are pushed out later. So
 //! they wait, and are read in rounds, the most promising first:
 //!
-//! - at a few milestones, only as many as are likely to be among the final hits, so that the
-//!   advisor hears of the leaders;
+//! - if the advisor listens, at a few milestones, as many as are likely to be among the final hits;
 //! - when too many wait, as with a million duplicates;
 //! - at the end, until none can reach the cutoff.
 //!
-//! A round is read in the order of the file, by any number of threads, and ends before the next.
+//! A round is read block by block, by any number of threads, and ends before the next.
 
-use tideline_index::SegmentView;
 use tideline_model::{Ranking, Result, Score, score};
-use tideline_vectors::BLOCK_ROWS;
+use tideline_vectors::{BLOCK_ROWS, Codes};
 
 use crate::collector::Collector;
 use crate::job::Job;
@@ -25,14 +23,14 @@ const MAX_MILESTONE_GAP: f64 = 1.0 / 4.0;
 /// A job may keep this many survivors waiting, and so many more for each hit that it wants.
 const MAX_WAITING: usize = 16_384;
 const MAX_WAITING_PER_HIT: usize = 8;
-const READS_PER_TURN: usize = 256;
+const READS_PER_TURN: usize = 1024;
 /// A read in the time that this many documents take to scan alone.
-const DOCUMENTS_PER_READ: u32 = 16;
+const DOCUMENTS_PER_READ: u32 = 8;
 /// Fewer reads in one block do not pay for coding the query again.
 const MIN_SIFTED: usize = 8;
 
-/// Survivors with one vector, which one read serves.
-type Copies<'a> = &'a [&'a Survivor];
+/// Survivors with one vector, which one read serves, each after the first ordinal that has it.
+type Copies<'a> = &'a [(u32, &'a Survivor)];
 
 pub struct Backlog {
     limit: usize,
@@ -67,11 +65,11 @@ impl Backlog {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.waiting.len() + self.due.len() + self.readers == 0
+        self.waiting.is_empty() && self.due.len() + self.readers == 0
     }
 
     fn is_overfull(&self) -> bool {
-        self.waiting.len() + self.due.len() > MAX_WAITING + MAX_WAITING_PER_HIT * self.limit
+        self.waiting.pruned_len() + self.due.len() > MAX_WAITING + MAX_WAITING_PER_HIT * self.limit
     }
 
     /// Starts a round if the last has ended and it is time for one. Returns whether it did.
@@ -81,19 +79,17 @@ impl Backlog {
         }
         self.share_rescored = self.share_taken;
         let share = job.share_scanned();
-        let milestone = self.share_taken + self.share_taken.min(MAX_MILESTONE_GAP);
-        if share < milestone.clamp(FIRST_MILESTONE, 1.0) && !self.is_overfull() {
-            return false;
-        }
-        self.waiting.raise(job.tightest_cutoff().map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value()));
-        let total = match share == 1.0 || self.is_overfull() {
+        let milestone = (self.share_taken + self.share_taken.min(MAX_MILESTONE_GAP)).max(FIRST_MILESTONE);
+        let total = if share == 1.0 || self.is_overfull() {
             // Enough for a cutoff of exact scores, and then ever more at a time.
-            true => (self.limit + 1).max(2 * self.taken),
-            false => likely_hits(self.limit, share),
+            (self.limit + 1).max(2 * self.taken)
+        } else if share >= milestone && job.is_listened_to() {
+            likely_hits(self.limit, share)
+        } else {
+            return false;
         };
-        self.due = self.waiting.take_best(total.saturating_sub(self.taken));
-        self.due
-            .sort_unstable_by_key(|survivor| u64::from(survivor.segment) << 32 | u64::from(survivor.alike));
+        let least = job.tightest_cutoff().map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
+        self.due = self.waiting.take_best(total.saturating_sub(self.taken), least);
         self.taken += self.due.len();
         self.share_taken = share;
         if self.due.is_empty() {
@@ -126,7 +122,7 @@ impl Job {
 
     /// Reads a part of the round, if one is due, and returns the cost in documents scanned.
     pub fn rescore_some(&self) -> Result<Option<u32>> {
-        let part = {
+        let mut part = {
             let mut backlog = self.backlog.lock();
             if backlog.due.is_empty() {
                 return Ok(None);
@@ -135,6 +131,7 @@ impl Job {
             let rest = backlog.due.len().saturating_sub(READS_PER_TURN);
             backlog.due.split_off(rest)
         };
+        part.sort_by_key(|survivor| survivor.segment);
         part.chunk_by(|a, b| a.segment == b.segment).try_for_each(|survivors| self.rescore(survivors))?;
         let mut backlog = self.backlog.lock();
         backlog.readers -= 1;
@@ -144,36 +141,44 @@ impl Job {
         Ok(Some(part.len() as u32 * DOCUMENTS_PER_READ))
     }
 
-    /// `survivors` are of one segment, and those with the same vector are neighbours.
+    /// `survivors` are of one segment.
     fn rescore(&self, survivors: &[Survivor]) -> Result<()> {
         let segment = &self.segments()[survivors[0].segment as usize];
+        let codes = segment.codes().expect("the plan checked the dimensions");
         let mut collector = Collector::new(self, self.segments(), survivors[0].segment);
-        let admitted = |survivor: &&Survivor| collector.admits(survivor.ordinal, Score::new(survivor.upper));
-        let survivors: Vec<&Survivor> = survivors.iter().filter(admitted).collect();
-        let reads: Vec<_> = survivors.chunk_by(|a, b| a.alike == b.alike).collect();
-        let reads = self.sift(segment, &reads, collector.least_score());
-        let ordinals: Vec<u32> = reads.iter().map(|copies| copies[0].alike).collect();
+        let mut admitted = Vec::with_capacity(survivors.len());
+        for survivors in survivors.chunk_by(|a, b| a.ordinal / BLOCK_ROWS == b.ordinal / BLOCK_ROWS) {
+            let (number, start) = (survivors[0].ordinal / BLOCK_ROWS, admitted.len());
+            let (block, base) = (codes.block(number), number * BLOCK_ROWS);
+            let survivors = survivors.iter().filter(|it| collector.admits(it.ordinal, Score::new(it.upper)));
+            admitted.extend(survivors.map(|it| (base + block.first_alike(it.ordinal - base), it)));
+            admitted[start..].sort_unstable_by_key(|it| it.0);
+        }
+        let reads: Vec<_> = admitted.chunk_by(|a, b| a.0 == b.0).collect();
+        let reads = self.sift(codes, &reads, collector.least_score());
+        let ordinals: Vec<u32> = reads.iter().map(|copies| copies[0].0).collect();
         for (copies, dot) in reads.iter().zip(segment.dots(self.settings.isa, self.vector(), &ordinals)?) {
-            copies.iter().for_each(|copy| collector.offer(copy.ordinal, self.blend(copy.text, dot as f32)));
+            copies
+                .iter()
+                .for_each(|(_, copy)| collector.offer(copy.ordinal, self.blend(copy.text, dot as f32)));
         }
         collector.refresh()
     }
 
     /// Drops the reads that a closer look at their codes shows to be needless.
-    fn sift<'a>(&self, segment: &SegmentView, reads: &[Copies<'a>], least: Score) -> Vec<Copies<'a>> {
-        let codes = segment.codes().expect("the plan checked the dimensions");
+    fn sift<'a>(&self, codes: Codes, reads: &[Copies<'a>], least: Score) -> Vec<Copies<'a>> {
         let mut kept = Vec::with_capacity(reads.len());
-        for reads in reads.chunk_by(|a, b| a[0].alike / BLOCK_ROWS == b[0].alike / BLOCK_ROWS) {
+        for reads in reads.chunk_by(|a, b| a[0].0 / BLOCK_ROWS == b[0].0 / BLOCK_ROWS) {
             if reads.len() < MIN_SIFTED || least.value() == f32::NEG_INFINITY {
                 kept.extend(reads);
                 continue;
             }
-            let rows: Vec<u32> = reads.iter().map(|copies| copies[0].alike % BLOCK_ROWS).collect();
-            let block = codes.block(reads[0][0].alike / BLOCK_ROWS);
+            let rows: Vec<u32> = reads.iter().map(|copies| copies[0].0 % BLOCK_ROWS).collect();
+            let block = codes.block(reads[0][0].0 / BLOCK_ROWS);
             for (copies, upper) in
                 reads.iter().zip(block.close_uppers(self.settings.isa, self.vector(), &rows))
             {
-                if copies.iter().any(|copy| self.blend(copy.text, upper) >= least) {
+                if copies.iter().any(|(_, copy)| self.blend(copy.text, upper) >= least) {
                     kept.push(*copies);
                 }
             }

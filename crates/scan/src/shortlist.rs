@@ -4,10 +4,15 @@
 //! `least`, no document that surely scores less is kept. **The floor covers those** with no help.
 //! Each of the `limit + 1` is either withheld by some other cutoff, which is then at least `least`,
 //! or it is found. And if all are found, the limit withholds one, and the last hit is the floor.
+//!
+//! A deep search lists twenty documents for each hit, and whether one stays is a coin toss. So
+//! nothing here branches on that: an item is written in any case, and counted if it stays.
+
+use std::cmp::Ordering;
 
 use tideline_model::Score;
 
-/// Tightening a shorter list would cost more than it saves.
+/// Tightening or pruning a shorter list would cost more than it saves.
 const MIN_TIGHTENED: usize = 64;
 
 #[derive(Clone, Copy)]
@@ -17,14 +22,14 @@ pub struct Survivor {
     pub text: Score,
     pub segment: u32,
     pub ordinal: u32,
-    /// The ordinal of a document with the same vector, often its own.
-    pub alike: u32,
 }
 
 pub struct Shortlist {
     limit: usize,
     least: f32,
+    /// In the order that they came in. Some may have fallen below `least` since they were pruned.
     survivors: Vec<Survivor>,
+    pruned_len: usize,
     /// Of distinct candidates, also those that were taken out for reading.
     lowers: Vec<f32>,
 }
@@ -32,7 +37,7 @@ pub struct Shortlist {
 impl Shortlist {
     /// `least` is a cutoff that the floor already covers.
     pub fn new(limit: u32, least: f32) -> Self {
-        Self { limit: limit as usize, least, survivors: Vec::new(), lowers: Vec::new() }
+        Self { limit: limit as usize, least, survivors: Vec::new(), pruned_len: 0, lowers: Vec::new() }
     }
 
     /// A document whose upper bound is below this may be left out.
@@ -41,60 +46,93 @@ impl Shortlist {
         self.least
     }
 
-    pub fn len(&self) -> usize {
-        self.survivors.len()
+    pub fn is_empty(&self) -> bool {
+        self.survivors.is_empty()
+    }
+
+    /// How many were left when it was last pruned. It holds about twice as many at most.
+    pub fn pruned_len(&self) -> usize {
+        self.pruned_len
     }
 
     /// `lower` is minus infinity for a document that may turn out to lie on an earlier page.
     #[inline]
     pub fn push(&mut self, survivor: Survivor, lower: f32) {
         self.survivors.push(survivor);
-        if lower > self.least {
-            self.lowers.push(lower);
-            self.tighten_if_due();
+        self.lowers.push(lower);
+        self.lowers.truncate(self.lowers.len() - usize::from(lower <= self.least));
+        if self.is_loose() {
+            self.tighten();
         }
     }
 
     pub fn append(&mut self, mut other: Self) {
-        self.survivors.append(&mut other.survivors);
         self.lowers.append(&mut other.lowers);
         self.least = self.least.max(other.least);
-        self.tighten_if_due();
-    }
-
-    /// Drops all that score below `least`, a cutoff that the floor already covers.
-    pub fn raise(&mut self, least: f32) {
-        self.least = self.least.max(least);
-        let least = self.least;
-        keep(&mut self.survivors, |survivor| survivor.upper >= least);
-    }
-
-    /// Takes out the `count` most promising, in no order.
-    pub fn take_best(&mut self, count: usize) -> Vec<Survivor> {
-        let rest = self.survivors.len().saturating_sub(count);
-        if rest > 0 && count > 0 {
-            self.survivors.select_nth_unstable_by(rest, |a, b| a.upper.total_cmp(&b.upper));
+        if self.is_loose() {
+            self.tighten();
         }
-        self.survivors.split_off(rest)
+        self.survivors.append(&mut other.survivors);
+        if self.survivors.len() > MIN_TIGHTENED + 2 * self.pruned_len {
+            self.prune();
+        }
+    }
+
+    /// Takes out the `count` most promising that reach `least`, a cutoff that the floor already covers.
+    /// They keep their order.
+    pub fn take_best(&mut self, count: usize, least: f32) -> Vec<Survivor> {
+        self.least = self.least.max(least);
+        self.prune();
+        if count >= self.survivors.len() {
+            self.pruned_len = 0;
+            return std::mem::take(&mut self.survivors);
+        }
+        let mut uppers: Vec<f32> = self.survivors.iter().map(|survivor| survivor.upper).collect();
+        let first_left = nth_highest(&mut uppers, count);
+        let mut ties = uppers[..count].iter().filter(|&&upper| upper == first_left).count();
+        let (mut best, mut taken) = (vec![self.survivors[0]; count + 1], 0);
+        keep(&mut self.survivors, |survivor| {
+            let is_tie = survivor.upper == first_left && ties > 0;
+            let is_taken = (survivor.upper > first_left) | is_tie;
+            best[taken] = survivor;
+            (taken, ties) = (taken + usize::from(is_taken), ties - usize::from(is_tie));
+            !is_taken
+        });
+        self.pruned_len = self.survivors.len();
+        best.truncate(taken);
+        best
     }
 
     #[inline]
-    fn tighten_if_due(&mut self) {
-        if self.lowers.len() > MIN_TIGHTENED + self.limit + self.limit / 2 {
-            let (_, &mut last, _) = self.lowers.select_nth_unstable_by(self.limit, |a, b| b.total_cmp(a));
-            self.lowers.truncate(self.limit + 1);
-            self.raise(last);
-        }
+    fn is_loose(&self) -> bool {
+        self.lowers.len() > MIN_TIGHTENED + self.limit + self.limit / 2
+    }
+
+    fn tighten(&mut self) {
+        self.least = self.least.max(nth_highest(&mut self.lowers, self.limit));
+        self.lowers.truncate(self.limit + 1);
+    }
+
+    fn prune(&mut self) {
+        let least = self.least;
+        keep(&mut self.survivors, |survivor| survivor.upper >= least);
+        self.pruned_len = self.survivors.len();
     }
 }
 
-/// Like `retain`, but without a branch, which would be mispredicted half of the time.
-fn keep(survivors: &mut Vec<Survivor>, is_kept: impl Fn(&Survivor) -> bool) {
-    let mut kept = 0;
-    for place in 0..survivors.len() {
-        let survivor = survivors[place];
-        survivors[kept] = survivor;
-        kept += usize::from(is_kept(&survivor));
+/// Counting from 0. The higher values end up before it. None is NaN.
+fn nth_highest(values: &mut [f32], place: usize) -> f32 {
+    *values.select_nth_unstable_by(place, |a, b| b.partial_cmp(a).unwrap_or(Ordering::Equal)).1
+}
+
+/// Like `retain`.
+#[inline]
+fn keep<T: Copy>(items: &mut Vec<T>, mut is_kept: impl FnMut(T) -> bool) {
+    let (all, mut kept) = (items.as_mut_slice(), 0);
+    for place in 0..all.len() {
+        let item = all[place];
+        all[kept] = item;
+        kept += usize::from(is_kept(item));
     }
-    survivors.truncate(kept);
+    items.truncate(kept);
 }

@@ -89,8 +89,8 @@ impl<'a> Rider<'a> {
                 lower = Score::new(f32::NEG_INFINITY);
             }
         }
-        let (segment, alike) = (self.slice.segment, self.base + self.block.first_alike(row));
-        shortlist.push(Survivor { upper: upper.value(), text, segment, ordinal, alike }, lower.value());
+        let survivor = Survivor { upper: upper.value(), text, segment: self.slice.segment, ordinal };
+        shortlist.push(survivor, lower.value());
     }
 
     /// Hands the catch to the job. Returns whether the caller must see to it that the job gets a turn.

@@ -58,6 +58,10 @@ impl Advisor for Advice {
         }
     }
 
+    fn listens(&self) -> bool {
+        self.reports && self.line.scan.lock().reports()
+    }
+
     fn is_cancelled(&self) -> bool {
         self.line.is_cancelled()
     }
