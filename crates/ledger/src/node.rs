@@ -29,3 +29,12 @@ pub struct Node {
     /// Tells a repeat of the latest registration from a rival one.
     pub(crate) nonce: u64,
 }
+
+impl Node {
+    /// Nodes in this zone only vote or coordinate, so that no scan delays the log.
+    const ZONE_WITHOUT_REPLICAS: &str = "no-replicas";
+
+    pub(crate) fn takes_replicas(&self) -> bool {
+        !self.draining && self.spec.zone != Self::ZONE_WITHOUT_REPLICAS
+    }
+}

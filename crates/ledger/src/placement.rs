@@ -23,10 +23,13 @@ impl<'a> Placer<'a> {
             given: 0,
             held: held.get(&node.spec.id).copied().unwrap_or(0),
         };
-        Self { ledger, candidates: ledger.nodes().filter(|node| !node.draining).map(candidate).collect() }
+        Self {
+            ledger,
+            candidates: ledger.nodes().filter(|node| node.takes_replicas()).map(candidate).collect(),
+        }
     }
 
-    /// The best `usable` node, not draining, for one more replica of a shard that is on `beside`.
+    /// The best `usable` node that takes replicas, for one more replica of a shard that is on `beside`.
     pub fn place(&mut self, beside: &[NodeId], usable: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let is_free = |id| !beside.contains(&id) && usable(id);
         let free = self.candidates.iter_mut().filter(|candidate| is_free(candidate.node.spec.id));

@@ -101,7 +101,8 @@ impl<'a> Planner<'a> {
                 .filter(is_staying)
                 .for_each(|node| *load.entry(node).or_default() += 1);
         }
-        let takers = ids().filter(|&id| health[&id] == Health::Alive && !is_leaving(ledger, id));
+        let takers = ledger.nodes().filter(|node| node.takes_replicas()).map(|node| node.spec.id);
+        let takers = takers.filter(|&id| health[&id] == Health::Alive && !is_leaving(ledger, id));
         let lightest = takers.map(|id| load[&id]).min().unwrap_or(usize::MAX);
         Self { ledger, placer: Placer::new(ledger), health, load, lightest }
     }
@@ -217,6 +218,18 @@ mod tests {
         let mut ledger = cluster(3);
         add_nodes(&mut ledger, 4..=5);
         assert_eq!(settle(&mut ledger, |_| Health::Alive), [6, 6, 12, 6, 6]);
+    }
+
+    #[test]
+    fn the_zone_without_replicas_is_given_none() {
+        let mut ledger = Ledger::default();
+        let apart = NodeSpec { id: NodeId(9), zone: "no-replicas".into(), ..NodeSpec::default() };
+        apply(&mut ledger, Command::AddNodes(vec![apart]));
+        add_nodes(&mut ledger, 1..=2);
+        let spec = CollectionSpec { name: "cases".into(), shards: Some(12), ..CollectionSpec::default() };
+        apply(&mut ledger, Command::CreateCollection { spec, seen: Snapshot(0) });
+        assert_eq!(ledger.replicas_by_node().get(&NodeId(9)).unwrap_or(&0), &0);
+        assert!(plan_moves(&ledger, with(Health::Dead, &[1]), 12).is_empty());
     }
 
     #[test]

@@ -142,7 +142,7 @@ impl Ledger {
 
     /// The numbers of shards and of replicas.
     fn layout_for(&self, spec: &CollectionSpec) -> Result<(u32, u32), Error> {
-        let nodes = self.nodes().filter(|node| !node.draining).count() as u32;
+        let nodes = self.nodes().filter(|node| node.takes_replicas()).count() as u32;
         let shards = spec.shards.unwrap_or(nodes.clamp(*DEFAULT_SHARDS.start(), *DEFAULT_SHARDS.end()));
         let replicas = spec.replicas.unwrap_or(nodes.min(DEFAULT_REPLICAS));
         if !(1..=Collection::MAX_SHARDS).contains(&shards) {
