@@ -3,12 +3,13 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use crate::tiles::{Kernel, Line, TILE_ROWS, Tile, Tiles};
+use crate::LINE_BYTES;
+use crate::query::{PIECE_BYTES, Piece};
+use crate::tiles::{Kernel, TILE_ROWS, Tile, Tiles};
 
-/// 24 sums, four rows and a query fill 29 of the 32 registers.
-const TILE_QUERIES: usize = 6;
+const LINE_PIECES: usize = LINE_BYTES / PIECE_BYTES;
 
-struct Avx512;
+pub struct Avx512;
 
 pub fn is_available() -> bool {
     is_x86_feature_detected!("avx512f")
@@ -24,9 +25,9 @@ pub fn vectorize<T>(work: impl FnOnce() -> T) -> T {
 }
 
 #[target_feature(enable = "avx512f,avx512vnni")]
-pub fn code_dots(tiles: Tiles) {
+pub fn multiply(tiles: Tiles) {
     // SAFETY: this function requires what the kernel does.
-    unsafe { tiles.run::<Avx512, TILE_QUERIES>() }
+    unsafe { tiles.run::<Avx512>() }
 }
 
 #[target_feature(enable = "avx512f")]
@@ -39,41 +40,50 @@ pub fn reaching(values: &[f32; 64], least: f32) -> u64 {
 }
 
 impl Kernel for Avx512 {
+    const PACKED: usize = 4;
+    const PACKS: usize = 4;
+    type Lanes = __m512i;
+
     #[inline]
     #[target_feature(enable = "avx512f,avx512vnni")]
-    unsafe fn multiply<const N: usize>(tile: &Tile, queries: [&[Line<i8>]; N]) -> [[i32; TILE_ROWS]; N] {
-        let mut sums = [[_mm512_setzero_si512(); TILE_ROWS]; N];
-        for line in 0..queries[0].len() {
-            let mut rows = [_mm512_setzero_si512(); TILE_ROWS];
-            for (i, row) in rows.iter_mut().enumerate() {
-                // SAFETY: the caller gave rows as long as the queries, and a line is 64 bytes.
-                *row = unsafe { _mm512_loadu_si512(tile.rows[i].as_ptr().add(line).cast()) };
-            }
-            for (sums, query) in sums.iter_mut().zip(&queries) {
+    unsafe fn multiply<const N: usize>(
+        tile: &Tile,
+        packs: [&[Piece]; N],
+        fetch: impl Fn(usize),
+    ) -> [[__m512i; TILE_ROWS]; N] {
+        // SAFETY: the caller gave aligned packs, with the pieces that `Query::near` makes for such rows.
+        let load = |piece: usize| packs.map(|pack| unsafe { *pack.as_ptr().cast::<__m512i>().add(piece) });
+        let add_products = |sums: &mut [[__m512i; TILE_ROWS]; N], piece: usize| {
+            let queries = load(1 + piece);
+            for (number, row) in tile.iter().enumerate() {
                 // SAFETY: as above.
-                let query = unsafe { _mm512_loadu_si512(query.as_ptr().add(line).cast()) };
-                for (sum, row) in sums.iter_mut().zip(&rows) {
-                    *sum = _mm512_dpbusd_epi32(*sum, *row, query);
+                let row = unsafe { _mm_loadu_si128(row.as_ptr().cast::<__m128i>().add(piece)) };
+                for (sums, query) in sums.iter_mut().zip(queries) {
+                    sums[number] = _mm512_dpbusd_epi32(sums[number], _mm512_broadcast_i32x4(row), query);
                 }
             }
+        };
+        let mut sums = load(0).map(|start| [start; TILE_ROWS]);
+        // With one pack, a second set of sums, or each product would wait for the one before.
+        let mut odd = [[_mm512_setzero_si512(); TILE_ROWS]; N];
+        for line in 0..tile[0].len() {
+            fetch(line);
+            for piece in [0, 2].map(|piece| line * LINE_PIECES + piece) {
+                add_products(&mut sums, piece);
+                add_products(if N == 1 { &mut odd } else { &mut sums }, piece + 1);
+            }
         }
-        let mut totals = [[0; TILE_ROWS]; N];
-        for (totals, sums) in totals.iter_mut().zip(sums) {
-            *totals = add_lanes(sums);
-        }
-        totals
+        sums[0].iter_mut().zip(odd[0]).for_each(|(sum, odd)| *sum = _mm512_add_epi32(*sum, odd));
+        sums
     }
-}
 
-/// Interleaves while it adds, so that four totals take 13 instructions rather than 32.
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn add_lanes([a, b, c, d]: [__m512i; TILE_ROWS]) -> [i32; TILE_ROWS] {
-    let ab = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
-    let cd = _mm512_add_epi32(_mm512_unpacklo_epi32(c, d), _mm512_unpackhi_epi32(c, d));
-    let quarters = _mm512_add_epi32(_mm512_unpacklo_epi64(ab, cd), _mm512_unpackhi_epi64(ab, cd));
-    let halves = _mm256_add_epi32(_mm512_castsi512_si256(quarters), _mm512_extracti64x4_epi64::<1>(quarters));
-    let totals = _mm_add_epi32(_mm256_castsi256_si128(halves), _mm256_extracti128_si256::<1>(halves));
-    // SAFETY: both types are 16 bytes of plain integers.
-    unsafe { transmute(totals) }
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    unsafe fn add_lanes([a, b, c, d]: [__m512i; 4]) -> impl AsRef<[[i32; 4]]> {
+        let ab = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+        let cd = _mm512_add_epi32(_mm512_unpacklo_epi32(c, d), _mm512_unpackhi_epi32(c, d));
+        let totals = _mm512_add_epi32(_mm512_unpacklo_epi64(ab, cd), _mm512_unpackhi_epi64(ab, cd));
+        // SAFETY: both types are 64 bytes of plain integers.
+        unsafe { transmute::<__m512i, [[i32; 4]; 4]>(totals) }
+    }
 }

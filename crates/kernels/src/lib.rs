@@ -11,26 +11,36 @@ mod avx512;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod portable;
+mod query;
 mod reading;
 mod tiles;
 
+pub use query::Query;
 pub use reading::{READ_ROWS, Reading};
-use tiles::Tiles;
+pub use tiles::Multiplier;
+use tiles::{Kernel, Tiles};
 
 /// Codes are padded to a multiple of this many bytes: one cache line, and the widest register.
 pub const LINE_BYTES: usize = 64;
 /// The longest code whose sum of products cannot overflow an `i32`.
-pub const MAX_CODE_BYTES: usize = 1 << 16;
+pub const MAX_CODE_BYTES: usize = 1 << 13;
+/// Added to a row's codes, since the processor multiplies unsigned bytes with signed ones.
+pub const CODE_BIAS: u8 = 128;
 
 /// Starts to fetch the cache line where `value` begins. It never faults, even if its page is on disk.
 #[inline(always)]
-#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
 pub fn prefetch<T>(value: &T) {
+    prefetch_address(value);
+}
+
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+fn prefetch_address<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a hint, which every such processor has.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
     }
 }
 
@@ -68,34 +78,30 @@ impl Isa {
         kinds.into_iter().filter(|&(_, present)| present).map(|(kind, _)| Self(kind))
     }
 
-    /// Whether [`Self::code_dots`] takes only queries in which codes `2i` and `2i + 1` add up to at
-    /// most 128 in size. It panics on others.
-    pub fn limits_pairs(self) -> bool {
-        #[cfg(target_arch = "x86_64")]
-        return self.0 == Kind::Avx2;
-        #[cfg(not(target_arch = "x86_64"))]
-        false
+    fn packed_queries(self) -> usize {
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx512Vnni => avx512::Avx512::PACKED,
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx2 => avx2::Avx2::PACKED,
+            #[cfg(target_arch = "aarch64")]
+            Kind::Neon => neon::Neon::PACKED,
+            Kind::Portable => portable::Portable::PACKED,
+        }
     }
 
-    /// Multiplies each of the chosen `rows` of `codes` with each query, exactly. The sum for query
-    /// `q` and `rows[r]` goes to `sums[q * rows.len() + r]`.
-    ///
-    /// A row is as long as a query, a multiple of [`LINE_BYTES`]. Each is read from memory once,
-    /// however many queries there are, and rows that were not chosen are not read at all. The
-    /// `next` rows are those of the next call, which this one starts to fetch.
-    pub fn code_dots(self, codes: &[u8], rows: &[u32], next: &[u32], queries: &[&[i8]], sums: &mut [i32]) {
-        let Some(tiles) = Tiles::new(codes, rows, next, queries, sums) else { return };
+    fn multiply(self, tiles: Tiles) {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
-            Kind::Avx512Vnni => unsafe { avx512::code_dots(tiles) },
+            Kind::Avx512Vnni => unsafe { avx512::multiply(tiles) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
-            Kind::Avx2 => unsafe { avx2::code_dots(tiles) },
+            Kind::Avx2 => unsafe { avx2::multiply(tiles) },
             #[cfg(target_arch = "aarch64")]
             // SAFETY: as above.
-            Kind::Neon => unsafe { neon::code_dots(tiles) },
-            Kind::Portable => portable::code_dots(tiles),
+            Kind::Neon => unsafe { neon::multiply(tiles) },
+            Kind::Portable => portable::multiply(tiles),
         }
     }
 
@@ -117,6 +123,9 @@ impl Isa {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
             (Kind::Avx512Vnni, Some(values)) => unsafe { avx512::reaching(values, least) },
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: as above.
+            (Kind::Avx2, Some(values)) => unsafe { avx2::reaching(values, least) },
             _ => portable::reaching(values, least),
         }
     }

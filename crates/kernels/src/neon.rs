@@ -1,46 +1,59 @@
-//! NEON with the dot product extension. It multiplies signed bytes only, so a row's byte `x` is
-//! taken as `x - 128`, and 128 times the query's sum is added back.
+//! NEON with the dot product extension. It multiplies signed bytes only, so it takes the bias out of
+//! each row's codes, and its sums start from 0.
 
 use std::arch::aarch64::*;
 use std::arch::asm;
 
 use crate::LINE_BYTES;
-use crate::tiles::{Kernel, Line, TILE_ROWS, Tile, Tiles};
+use crate::query::{PIECE_BYTES, Piece};
+use crate::tiles::{Kernel, TILE_ROWS, Tile, Tiles};
 
-/// Twenty sums, four rows, a query and two constants fill 27 of the 32 registers.
-const TILE_QUERIES: usize = 4;
-const STEP_BYTES: usize = 16;
-
-struct Neon;
+pub struct Neon;
 
 #[target_feature(enable = "dotprod")]
-pub fn code_dots(tiles: Tiles) {
+pub fn multiply(tiles: Tiles) {
     // SAFETY: this function requires what the kernel does.
-    unsafe { tiles.run::<Neon, TILE_QUERIES>() }
+    unsafe { tiles.run::<Neon>() }
 }
 
 impl Kernel for Neon {
+    const PACKED: usize = 1;
+    const PACKS: usize = 4;
+    type Lanes = int32x4_t;
+
     #[inline]
     #[target_feature(enable = "dotprod")]
-    unsafe fn multiply<const N: usize>(tile: &Tile, queries: [&[Line<i8>]; N]) -> [[i32; TILE_ROWS]; N] {
+    unsafe fn multiply<const N: usize>(
+        tile: &Tile,
+        packs: [&[Piece]; N],
+        _fetch: impl Fn(usize),
+    ) -> [[int32x4_t; TILE_ROWS]; N] {
         let mut sums = [[vdupq_n_s32(0); TILE_ROWS]; N];
-        let mut query_sums = [vdupq_n_s32(0); N];
-        for at in (0..queries[0].len() * LINE_BYTES).step_by(STEP_BYTES) {
+        for piece in 0..tile[0].len() * LINE_BYTES / PIECE_BYTES {
             let mut rows = [vdupq_n_s8(i8::MIN); TILE_ROWS];
-            for (row, lines) in rows.iter_mut().zip(&tile.rows) {
-                // SAFETY: the caller gave rows as long as the queries, which steps divide evenly.
-                *row = veorq_s8(*row, unsafe { vld1q_s8(lines.as_ptr().byte_add(at).cast()) });
+            for (row, lines) in rows.iter_mut().zip(tile) {
+                // SAFETY: the caller gave rows of one length.
+                *row =
+                    veorq_s8(*row, unsafe { vld1q_s8(lines.as_ptr().byte_add(piece * PIECE_BYTES).cast()) });
             }
-            for i in 0..N {
-                // SAFETY: as above.
-                let query = unsafe { vld1q_s8(queries[i].as_ptr().byte_add(at).cast()) };
-                query_sums[i] = add_products(query_sums[i], query, vdupq_n_s8(1));
-                for (sum, row) in sums[i].iter_mut().zip(&rows) {
+            for (sums, pack) in sums.iter_mut().zip(packs) {
+                // SAFETY: the caller gave the pieces that `Query::near` makes for such rows.
+                let query = unsafe { vld1q_s8(pack.as_ptr().add(1 + piece).cast()) };
+                for (sum, row) in sums.iter_mut().zip(&rows) {
                     *sum = add_products(*sum, *row, query);
                 }
             }
         }
-        std::array::from_fn(|i| sums[i].map(|sum| vaddvq_s32(sum) + 128 * vaddvq_s32(query_sums[i])))
+        sums
+    }
+
+    #[inline]
+    #[target_feature(enable = "dotprod")]
+    unsafe fn add_lanes([a, b, c, d]: [int32x4_t; 4]) -> impl AsRef<[[i32; 4]]> {
+        // SAFETY: both types are 16 bytes of plain integers.
+        [unsafe {
+            std::mem::transmute::<int32x4_t, [i32; 4]>(vpaddq_s32(vpaddq_s32(a, b), vpaddq_s32(c, d)))
+        }]
     }
 }
 

@@ -1,25 +1,42 @@
 //! Plain Rust, for any processor.
 
-use crate::tiles::{Kernel, Line, TILE_ROWS, Tile, Tiles};
+use bytemuck::{cast, cast_slice};
+
+use crate::query::Piece;
+use crate::tiles::{Kernel, TILE_ROWS, Tile, Tiles};
 
 pub const LANES: usize = 16;
 
-struct Portable;
+pub struct Portable;
 
-pub fn code_dots(tiles: Tiles) {
+pub fn multiply(tiles: Tiles) {
     // SAFETY: this kernel needs no special instructions.
-    unsafe { tiles.run::<Portable, 2>() }
+    unsafe { tiles.run::<Portable>() }
 }
 
 impl Kernel for Portable {
-    unsafe fn multiply<const N: usize>(tile: &Tile, queries: [&[Line<i8>]; N]) -> [[i32; TILE_ROWS]; N] {
-        queries.map(|query| tile.rows.map(|row| code_dot(row.as_flattened(), query.as_flattened())))
+    const PACKED: usize = 1;
+    const PACKS: usize = 1;
+    type Lanes = i32;
+
+    unsafe fn multiply<const N: usize>(
+        tile: &Tile,
+        packs: [&[Piece]; N],
+        fetch: impl Fn(usize),
+    ) -> [[i32; TILE_ROWS]; N] {
+        (0..tile[0].len()).for_each(fetch);
+        packs.map(|query| tile.map(|row| code_dot(row.as_flattened(), query)))
+    }
+
+    unsafe fn add_lanes(rows: [i32; 4]) -> impl AsRef<[[i32; 4]]> {
+        [rows]
     }
 }
 
-fn code_dot(row: &[u8], query: &[i8]) -> i32 {
+fn code_dot(row: &[u8], query: &[Piece]) -> i32 {
+    let ([start, ..], codes): ([i32; 4], &[i8]) = (cast(query[0]), cast_slice(&query[1..]));
     // Never wraps, given `MAX_CODE_BYTES`; a check for it would keep the loop from being vectorized.
-    row.iter().zip(query).fold(0, |sum, (&x, &q)| sum.wrapping_add(i32::from(x) * i32::from(q)))
+    row.iter().zip(codes).fold(start, |sum, (&x, &q)| sum.wrapping_add(i32::from(x) * i32::from(q)))
 }
 
 pub fn reaching(values: &[f32], least: f32) -> u64 {

@@ -1,129 +1,221 @@
 //! Cuts rows by queries into tiles whose sums fit in registers.
+//!
+//! A register holds a piece of each query of a *pack*, and is multiplied with copies of one piece of
+//! a row. So rows stay whole in memory, and yet a sum spreads over only four lanes.
+//!
+//! A tile takes its four rows from the four quarters of the list. The processor then sees four steady
+//! streams, and fetches them almost twice as fast as four neighbouring rows read side by side.
 
 use std::array;
+use std::mem::MaybeUninit;
+use std::ops::Range;
 
-use crate::{LINE_BYTES, MAX_CODE_BYTES, prefetch};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+
+use crate::query::Piece;
+use crate::{Isa, LINE_BYTES, Query, prefetch_address};
 
 pub const TILE_ROWS: usize = 4;
-/// How far ahead rows are fetched. The processor cannot guess the rows that a filter passes.
-const PREFETCH_ROWS: usize = 16;
+/// Tiles that stay in the first-level cache while all queries pass by.
+const GROUP_TILES: usize = 4;
+/// The next group is fetched during this many rounds. Any further ones are spared the trouble.
+const MAX_FETCHING_ROUNDS: usize = 3;
 
-pub type Line<T> = [T; LINE_BYTES];
-
-/// Rows that are multiplied together, each as long as the queries.
-pub struct Tile<'a> {
-    pub rows: [&'a [Line<u8>]; TILE_ROWS],
-}
+pub type Line = [u8; LINE_BYTES];
+/// Rows that are multiplied together.
+pub type Tile<'a> = [&'a [Line]; TILE_ROWS];
+type Group<'a> = [Tile<'a>; GROUP_TILES];
 
 pub trait Kernel {
-    /// The sum of products of each query with each row.
+    /// Queries in a pack.
+    const PACKED: usize;
+    /// Packs that are multiplied at once, at most four.
+    const PACKS: usize;
+    /// Four `i32` for each query of a pack.
+    type Lanes: Copy;
+
+    /// For each pack and row, lanes that add up to the sums of products. Calls `fetch` with the number
+    /// of each line before it is multiplied.
     ///
     /// # Safety
-    /// The processor has this kernel's instruction set, and all rows and queries have one length.
-    unsafe fn multiply<const N: usize>(tile: &Tile, queries: [&[Line<i8>]; N]) -> [[i32; TILE_ROWS]; N];
+    /// The processor has this kernel's instruction set. The packs are aligned to their registers, and
+    /// are of queries that were made for it and for rows of this length.
+    unsafe fn multiply<const N: usize>(
+        tile: &Tile,
+        packs: [&[Piece]; N],
+        fetch: impl Fn(usize),
+    ) -> [[Self::Lanes; TILE_ROWS]; N];
+
+    /// Makes lane `i` of each query the total of its lanes in `rows[i]`.
+    ///
+    /// # Safety
+    /// The processor has this kernel's instruction set.
+    unsafe fn add_lanes(rows: [Self::Lanes; GROUP_TILES]) -> impl AsRef<[[i32; GROUP_TILES]]>;
 }
 
-/// The checked arguments of [`crate::Isa::code_dots`].
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Aligned(Line);
+
+/// Multiplies rows of codes with a set of queries, exactly.
+pub struct Multiplier {
+    isa: Isa,
+    row_lines: usize,
+    packs: usize,
+    pack_pieces: usize,
+    packed: Vec<Aligned>,
+    /// For each query, those of the latest rows and some padding.
+    sums: Vec<Aligned>,
+    rows: usize,
+}
+
+/// The arguments of [`Multiplier::multiply`].
 pub struct Tiles<'a> {
-    codes: &'a [Line<u8>],
-    lines_per_row: usize,
+    codes: &'a [Line],
     rows: &'a [u32],
     next: &'a [u32],
-    pub queries: &'a [&'a [i8]],
-    sums: &'a mut [i32],
+    multiplier: &'a mut Multiplier,
+}
+
+impl Multiplier {
+    pub fn new(isa: Isa) -> Self {
+        Self { isa, row_lines: 0, packs: 0, pack_pieces: 0, packed: Vec::new(), sums: Vec::new(), rows: 0 }
+    }
+
+    /// Takes other queries, which have one length. That costs about as much as eight rows do.
+    pub fn load(&mut self, queries: &[&Query]) {
+        let (bytes, pieces) = queries.first().map_or((0, 0), |it| (it.code_bytes, it.pieces.len()));
+        assert!(queries.iter().all(|it| it.isa == self.isa && it.code_bytes == bytes), "queries are alike");
+        let width = self.isa.packed_queries();
+        (self.row_lines, self.packs) = (bytes / LINE_BYTES, queries.len().div_ceil(width));
+        self.pack_pieces = pieces * width;
+        let packed = resized::<Piece>(&mut self.packed, self.packs * self.pack_pieces);
+        for (pack, queries) in packed.chunks_mut(self.pack_pieces.max(1)).zip(queries.chunks(width)) {
+            for (place, query) in queries.iter().enumerate() {
+                pack.chunks_exact_mut(width).zip(&query.pieces).for_each(|(to, piece)| to[place] = *piece);
+            }
+        }
+    }
+
+    /// Each of the chosen `rows` of `codes` is read from memory once, however many queries there are,
+    /// and others not at all. The `next` rows are those of the next call, which this one starts to fetch.
+    pub fn multiply(&mut self, codes: &[u8], rows: &[u32], next: &[u32]) {
+        self.rows = rows.len();
+        resized::<i32>(&mut self.sums, self.packs * self.isa.packed_queries() * padded(rows.len()));
+        self.isa.multiply(Tiles { codes: codes.as_chunks().0, rows, next, multiplier: self });
+    }
+
+    /// For each of the latest rows, the sum of the query's integers times its codes, less their bias.
+    #[inline]
+    pub fn sums(&self, query: usize) -> &[i32] {
+        &cast_slice(&self.sums)[query * padded(self.rows)..][..self.rows]
+    }
+}
+
+/// What was in it may stay.
+fn resized<T: Pod>(buffer: &mut Vec<Aligned>, length: usize) -> &mut [T] {
+    buffer.resize(buffer.len().max((length * size_of::<T>()).div_ceil(LINE_BYTES)), Aligned::zeroed());
+    &mut cast_slice_mut(buffer)[..length]
+}
+
+#[inline(always)]
+fn padded(rows: usize) -> usize {
+    rows.next_multiple_of(TILE_ROWS * GROUP_TILES)
 }
 
 impl<'a> Tiles<'a> {
-    /// `None` if there are no queries.
-    pub fn new(
-        codes: &'a [u8],
-        rows: &'a [u32],
-        next: &'a [u32],
-        queries: &'a [&[i8]],
-        sums: &'a mut [i32],
-    ) -> Option<Self> {
-        assert_eq!(sums.len(), rows.len() * queries.len(), "one sum for each row and query");
-        let bytes = queries.first()?.len();
-        assert!(bytes.is_multiple_of(LINE_BYTES) && bytes <= MAX_CODE_BYTES, "a code is whole lines");
-        assert!(queries.iter().all(|query| query.len() == bytes), "queries have one length");
-        Some(Self {
-            codes: codes.as_chunks().0,
-            lines_per_row: bytes / LINE_BYTES,
-            rows,
-            next,
-            queries,
-            sums,
-        })
-    }
-
-    /// Takes the queries `WIDE` at a time while there are so many.
-    ///
     /// # Safety
-    /// The processor has `K`'s instruction set.
+    /// `K` is the kernel of the multiplier's instruction set.
     #[inline(always)]
-    pub unsafe fn run<K: Kernel, const WIDE: usize>(mut self) {
-        let rounds = self.queries.len().div_ceil(WIDE);
-        let lines_per_round = self.lines_per_row.div_ceil(rounds);
-        for first_row in (0..self.rows.len()).step_by(TILE_ROWS) {
-            let (tile, ahead) = (Tile { rows: self.four(first_row) }, self.four(first_row + PREFETCH_ROWS));
-            let (mut done, mut fetched) = (0, 0);
-            while done < self.queries.len() {
-                // A few lines at a time, so that memory works while the tile does.
-                let lines = fetched..self.lines_per_row.min(fetched + lines_per_round);
-                fetched = lines.end;
-                for row in ahead {
-                    row[lines.clone()].iter().for_each(prefetch);
-                }
-                // SAFETY: the caller vouches for the instruction set.
-                done += unsafe {
-                    match self.queries.len() - done {
-                        1 => self.multiply::<K, 1>(&tile, first_row, done),
-                        left if left >= WIDE => self.multiply::<K, WIDE>(&tile, first_row, done),
-                        2 => self.multiply::<K, 2>(&tile, first_row, done),
-                        _ => self.multiply::<K, 3>(&tile, first_row, done),
+    pub unsafe fn run<K: Kernel>(mut self) {
+        let (packs, quarter) = (self.multiplier.packs, padded(self.rows.len()) / TILE_ROWS);
+        if packs == 0 || quarter == 0 {
+            return;
+        }
+        let (rounds, lines) = (packs.div_ceil(K::PACKS), self.multiplier.row_lines);
+        let (round_packs, larger_rounds) = (packs / rounds, packs % rounds);
+        let round_lines = lines.div_ceil(rounds.min(MAX_FETCHING_ROUNDS));
+        let mut group = self.group(self.rows, 0);
+        for first in (0..quarter).step_by(GROUP_TILES) {
+            let ahead = match first + GROUP_TILES {
+                next if next < quarter => self.group(self.rows, next),
+                _ if self.next.is_empty() => group,
+                _ => self.group(self.next, 0),
+            };
+            let mut round = Round { group: &group, first, packs: 0..0, ahead: &ahead, fetched: 0..0 };
+            for number in 0..rounds {
+                round.packs =
+                    round.packs.end..round.packs.end + round_packs + usize::from(number < larger_rounds);
+                round.fetched = round.fetched.end..lines.min(round.fetched.end + round_lines);
+                // SAFETY: the caller vouches for the kernel.
+                unsafe {
+                    match (K::PACKS.min(round.packs.len()), round.fetched.is_empty()) {
+                        (1, _) => self.multiply::<K, 1, true>(&round),
+                        (2, true) => self.multiply::<K, 2, false>(&round),
+                        (2, false) => self.multiply::<K, 2, true>(&round),
+                        (3, _) => self.multiply::<K, 3, true>(&round),
+                        _ => self.multiply::<K, 4, true>(&round),
                     }
-                };
+                }
             }
+            group = ahead;
         }
     }
 
+    /// Starts at place `first` of each quarter. Past the end the last row stands in, so that it is full.
     #[inline(always)]
-    fn four(&self, first: usize) -> [&'a [Line<u8>]; TILE_ROWS] {
-        [self.row(first), self.row(first + 1), self.row(first + 2), self.row(first + 3)]
-    }
-
-    /// Past the end, the next call's rows or the last row stand in, so that every tile is full.
-    #[inline(always)]
-    fn row(&self, place: usize) -> &'a [Line<u8>] {
-        let row = match place.checked_sub(self.rows.len()) {
-            None => self.rows[place],
-            Some(past) => self.next.get(past).copied().unwrap_or(self.rows[self.rows.len() - 1]),
-        };
-        &self.codes[row as usize * self.lines_per_row..][..self.lines_per_row]
+    fn group(&self, rows: &[u32], first: usize) -> Group<'a> {
+        let (lines, quarter) = (self.multiplier.row_lines, padded(rows.len()) / TILE_ROWS);
+        let mut group = Group::default();
+        for (place, tile) in (first..).zip(&mut group) {
+            for (number, row) in tile.iter_mut().enumerate() {
+                let place = (number * quarter + place).min(rows.len() - 1);
+                *row = &self.codes[rows[place] as usize * lines..][..lines];
+            }
+        }
+        group
     }
 
     /// # Safety
-    /// The processor has `K`'s instruction set.
+    /// `K` is the kernel of the multiplier's instruction set.
     #[inline(always)]
-    unsafe fn multiply<K: Kernel, const N: usize>(&mut self, tile: &Tile, row: usize, query: usize) -> usize {
-        let queries = array::from_fn(|i| self.queries[query + i].as_chunks().0);
-        // SAFETY: `new` checked the queries' lengths, and `row` cut the rows to match.
-        let products = unsafe { K::multiply::<N>(tile, queries) };
-        let rows = self.rows.len();
-        for (i, products) in products.iter().enumerate() {
-            let sums = &mut self.sums[(query + i) * rows + row..][..rows - row];
-            match sums.first_chunk_mut() {
-                Some(whole) => *whole = *products,
-                None => copy_first(*products, sums),
+    unsafe fn multiply<K: Kernel, const N: usize, const FETCHES: bool>(&mut self, round: &Round) {
+        let Multiplier { packed, pack_pieces, sums, rows, .. } = &mut *self.multiplier;
+        let packs: [&[Piece]; N] =
+            array::from_fn(|i| &cast_slice(packed)[(round.packs.start + i) * *pack_pieces..][..*pack_pieces]);
+        let mut lanes = [const { MaybeUninit::uninit() }; GROUP_TILES];
+        for ((lanes, tile), ahead) in lanes.iter_mut().zip(round.group).zip(round.ahead) {
+            let ahead = ahead.map(|row| row.as_ptr().wrapping_add(round.fetched.start));
+            let fetch = |line: usize| {
+                if FETCHES && line < round.fetched.len() {
+                    ahead.iter().for_each(|row| prefetch_address(row.wrapping_add(line)));
+                }
+            };
+            // SAFETY: `load` checked the queries and aligned the packs, and `group` cut the rows to match.
+            lanes.write(unsafe { K::multiply::<N>(tile, packs, fetch) });
+        }
+        let (quarter, place) = (padded(*rows) / TILE_ROWS / GROUP_TILES, round.first / GROUP_TILES);
+        let sums: &mut [[i32; GROUP_TILES]] = cast_slice_mut(sums);
+        for i in 0..N {
+            for row in 0..TILE_ROWS {
+                // SAFETY: the caller vouches for the kernel, and the loop above wrote all lanes.
+                let totals =
+                    unsafe { K::add_lanes(array::from_fn(|tile| lanes[tile].assume_init_ref()[i][row])) };
+                for (query, totals) in ((round.packs.start + i) * K::PACKED..).zip(totals.as_ref()) {
+                    sums[(query * TILE_ROWS + row) * quarter + place] = *totals;
+                }
             }
         }
-        N
     }
 }
 
-/// Apart, or the compiler makes both cases one call of `memcpy` for every four sums.
-#[cold]
-#[inline(never)]
-fn copy_first(products: [i32; TILE_ROWS], sums: &mut [i32]) {
-    sums.copy_from_slice(&products[..sums.len()]);
+/// A group's turn with some of the packs.
+struct Round<'a> {
+    group: &'a Group<'a>,
+    /// The group's place in each quarter.
+    first: usize,
+    packs: Range<usize>,
+    ahead: &'a Group<'a>,
+    /// The lines of each row ahead that are fetched meanwhile. All at once would stall the processor.
+    fetched: Range<usize>,
 }

@@ -1,32 +1,38 @@
 //! Every instruction set of this processor against the obvious loop.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tideline_kernels::{Isa, LINE_BYTES, MAX_CODE_BYTES, READ_ROWS};
+use tideline_kernels::{CODE_BIAS, Isa, LINE_BYTES, MAX_CODE_BYTES, Multiplier, Query, READ_ROWS};
 use tideline_model::{Score, score};
 
 const ROWS: usize = 9;
 
-fn check_code_dots(codes: &[u8], rows: &[u32], queries: &[&[i8]]) {
-    let dot = |query: &[i8], row: u32| -> i64 {
-        let row = &codes[row as usize * query.len()..];
-        query.iter().zip(row).map(|(&q, &x)| i64::from(q) * i64::from(x)).sum()
-    };
-    let expected: Vec<i64> =
-        queries.iter().flat_map(|query| rows.iter().map(|&row| dot(query, row))).collect();
-    let is_small = |pair: &[i8]| (i32::from(pair[0]) + i32::from(pair[1])).abs() <= 128;
-    let has_small_pairs = queries.iter().all(|query| query.chunks(2).all(is_small));
+fn check_sums(codes: &[u8], rows: &[u32], queries: &[&[f32]]) {
     for isa in Isa::available() {
-        let mut sums = vec![7; expected.len()];
-        if isa.limits_pairs() && !has_small_pairs {
-            let refused = AssertUnwindSafe(|| isa.code_dots(codes, rows, rows, queries, &mut sums));
-            assert!(catch_unwind(refused).is_err());
-            continue;
+        let mut integers: Vec<Vec<f32>> = queries.iter().map(|query| query.to_vec()).collect();
+        let (coded, units): (Vec<_>, Vec<_>) = integers.iter_mut().map(|it| Query::near(isa, it)).unzip();
+        let mut multiplier = Multiplier::new(isa);
+        // What an earlier call leaves behind must not matter.
+        for (coded, rows) in
+            [(coded.iter().rev().take(5).collect::<Vec<_>>(), &[0][..]), (coded.iter().collect(), rows)]
+        {
+            multiplier.load(&coded);
+            multiplier.multiply(codes, rows, rows);
         }
-        isa.code_dots(codes, rows, rows, queries, &mut sums);
-        assert_eq!(sums.into_iter().map(i64::from).collect::<Vec<_>>(), expected, "{isa:?}");
+        for (place, integers) in integers.iter().enumerate() {
+            let dot = |&row: &u32| -> i64 {
+                let row = codes[row as usize * integers.len()..]
+                    .iter()
+                    .map(|&x| i64::from(x) - i64::from(CODE_BIAS));
+                integers.iter().zip(row).map(|(&q, x)| q as i64 * x).sum()
+            };
+            let sums: Vec<i64> = multiplier.sums(place).iter().map(|&sum| sum.into()).collect();
+            assert_eq!(sums, rows.iter().map(dot).collect::<Vec<_>>(), "{isa:?}");
+            let is_near = |(&integer, value): (&f32, &f32)| {
+                integer.fract() == 0.0 && (integer * units[place] - value).abs() < 0.07
+            };
+            assert!(integers.iter().zip(queries[place]).all(is_near), "{isa:?}");
+        }
     }
 }
 
@@ -45,18 +51,22 @@ fn components() -> impl Strategy<Value = [f32; READ_ROWS]> {
 
 proptest! {
     #[test]
-    fn code_dots_are_exact_for_any_rows_and_alignment(
-        bytes in vec(any::<u8>(), (ROWS * 3 + 1) * LINE_BYTES),
-        queries in vec(vec(any::<i8>(), 3 * LINE_BYTES), 0..15),
-        rows in vec(0..ROWS as u32, 0..20),
-        lines in 1..=3usize,
+    fn sums_are_exact_for_any_rows_and_alignment(
+        bytes in vec(any::<u8>(), (ROWS * 5 + 1) * LINE_BYTES),
+        queries in vec(vec(-1.0f32..=1.0, 5 * LINE_BYTES), 0..40),
+        rows in vec(0..ROWS as u32, 0..40),
+        lines in 1..=5usize,
         offset in 0..LINE_BYTES,
     ) {
-        let halved = queries.iter().map(|query| query.iter().map(|code| code / 2).collect()).collect();
-        for queries in [queries, halved] {
-            let queries: Vec<&[i8]> = queries.iter().map(|query| &query[..lines * LINE_BYTES]).collect();
-            check_code_dots(&bytes[offset..][..ROWS * lines * LINE_BYTES], &rows, &queries);
-        }
+        let queries: Vec<&[f32]> = queries.iter().map(|query| &query[..lines * LINE_BYTES]).collect();
+        check_sums(&bytes[offset..][..ROWS * lines * LINE_BYTES], &rows, &queries);
+    }
+
+    #[test]
+    fn no_lane_overflows_on_the_rows_that_follow_a_query_s_signs(
+        query in vec(prop_oneof![-1.0f32..=1.0, 0.0f32..=1.0, component().prop_map(|x| x.clamp(-1.0, 1.0))], 3 * LINE_BYTES),
+    ) {
+        check_worst_rows(&query);
     }
 
     #[test]
@@ -104,16 +114,32 @@ proptest! {
     }
 }
 
+fn check_worst_rows(query: &[f32]) {
+    let row =
+        |positive, negative| query.iter().map(move |&value| if value > 0.0 { positive } else { negative });
+    let codes: Vec<u8> = [row(255, 0), row(0, 255), row(255, 255), row(0, 0)].into_iter().flatten().collect();
+    check_sums(&codes, &[0, 1, 2, 3], &[query]);
+}
+
 #[test]
 fn the_largest_products_neither_saturate_nor_overflow() {
-    let codes = [[255, 255], [0, 0], [255, 0]].map(|pair| pair.repeat(MAX_CODE_BYTES / 2)).concat();
-    for pair in [[-128, -128], [127, 127], [127, 1], [127, 2], [-128, 0], [-128, -1], [-128, 127]] {
-        check_code_dots(&codes, &[0, 1, 2], &[&pair.repeat(MAX_CODE_BYTES / 2)]);
+    for lines in 1..=MAX_CODE_BYTES / LINE_BYTES {
+        for pair in [[1.0, 1.0], [-1.0, -1.0], [1.0, -1.0], [1.0, 0.0], [0.0, 0.0], [1e-40, 0.0]] {
+            check_worst_rows(&pair.repeat(lines * LINE_BYTES / 2));
+        }
+    }
+}
+
+/// Equal values are all rounded one way. One outsize lane sets the scale, so that every step is tried.
+#[test]
+fn no_lane_overflows_when_all_its_codes_are_rounded_up() {
+    for size in (-3000..=3000).map(|size| size as f32 / 3000.0) {
+        check_worst_rows(&[[1.0; 2 * LINE_BYTES], [size; 2 * LINE_BYTES]].concat());
     }
 }
 
 #[test]
 #[should_panic = "out of range"]
 fn a_row_outside_the_codes_is_never_read() {
-    Isa::best().code_dots(&[0; LINE_BYTES], &[1], &[], &[&[0; LINE_BYTES]], &mut [0]);
+    check_sums(&[0; LINE_BYTES], &[1], &[&[0.0; LINE_BYTES]]);
 }

@@ -18,6 +18,7 @@ fn main() {
     let vectors: Vec<_> = (0..1000).map(|_| vector()).collect();
 
     let mut bytes = Vec::<u8>::with_capacity((ROWS * (DIMENSIONS + 32)) as usize);
+    tideline_host::prefer_huge_pages(bytes.spare_capacity_mut());
     let padding = bytes.as_ptr().align_offset(LINE_BYTES);
     bytes.resize(padding, 0);
     let (start, mut builder) = (Instant::now(), Builder::new(DIMENSIONS));
@@ -27,7 +28,7 @@ fn main() {
 
     let codes = Codes::new(&bytes[padding..], DIMENSIONS, ROWS).expect("the builder wrote them");
     for isa in Isa::available() {
-        for (queries, one_row_in) in [(1, 1), (6, 1), (48, 1), (1, 100)] {
+        for (queries, one_row_in) in [(1, 1), (4, 1), (12, 1), (48, 1), (1, 100)] {
             let word =
                 |_| (0..64).fold(0, |word, _| word << 1 | u64::from(chance.random_ratio(1, one_row_in)));
             let wanted: Vec<u64> = (0..BLOCK_ROWS / 64).map(word).collect();

@@ -26,22 +26,27 @@
 //! **A closer bound.** Half of the radius is the query's own loss. Coding that too, as
 //! `f = t'·d' + f'`, moves `t's(d'·c)` into the estimate and leaves `|f'||sc|`, which is next to
 //! nothing. It takes a second multiplication. Its roundings are counted above.
+//!
+//! **The screen.** Most rows are far below the cutoff, and an estimate in `f32` shows that for less.
+//! Its two terms are at most `2|q||β|` and `2|q||sc|` in size, cannot overflow, and are rounded five
+//! times at most: `2^-19·|q|(|β| + |sc|)` covers that three times over. Underflow loses `2^-150`, which
+//! is then multiplied by less than `2^85`. A row is passed over only if this estimate, these errors
+//! and the radius, each with the largest measures of its window, stay below the `f32` before the cutoff.
 
-use bytemuck::{Pod, Zeroable};
-use tideline_kernels::{Isa, LINE_BYTES, prefetch};
+use tideline_kernels::{CODE_BIAS, Isa, Multiplier, Query, prefetch};
 
 use crate::codes::Block;
-use crate::layout::{CODE_BIAS, Measures};
-use crate::split::{Role, Split, code_loss, split};
+use crate::layout::Measures;
+use crate::split::{QueryCode, SplitQuery, split_row};
 
 /// Covers all `f64` errors 16 times over, and is a thirtieth of an `f32`'s precision.
 const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
+const SCREEN_ROUNDING: f64 = 1.0 / (1u64 << 19) as f64;
+const SCREEN_UNDERFLOW: f64 = 1.0 / (1u64 << 60) as f64;
 
 /// A query, coded for one block.
 pub struct Probe {
-    lines: Vec<Line>,
-    /// What the rows' bias adds to every product.
-    bias: i32,
+    pub(crate) integers: Query,
     along: f64,
     step: f64,
     rest: f64,
@@ -49,18 +54,18 @@ pub struct Probe {
     whole: f64,
 }
 
-/// Aligned, since the kernel loads a query again for every four rows.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-struct Line([i8; LINE_BYTES]);
-
 /// The [`Measures`] of some rows, by field, so that all queries can sweep them with SIMD.
-#[repr(align(64))]
-pub struct Columns<const N: usize>([[f64; N]; 5]);
+#[repr(C, align(64))]
+pub struct Columns<const N: usize> {
+    narrow: [[f32; N]; 5],
+    wide: [[f64; N]; 5],
+    /// The largest size in each.
+    largest: [f64; 5],
+}
 
 /// Writes a row's biased codes and returns its measures.
 pub fn encode_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [u8]) -> Measures {
-    let split = split(isa, row, axis, Role::Row, bytemuck::cast_slice_mut(codes));
+    let split = split_row(isa, row, axis, bytemuck::cast_slice_mut(codes));
     codes.iter_mut().for_each(|code| *code = code.wrapping_add(CODE_BIAS));
     Measures {
         along: split.along as f32,
@@ -78,26 +83,40 @@ fn round_up(value: f64) -> f32 {
 
 impl Probe {
     pub(crate) fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
-        Self::with_loss(isa, query, axis).0
+        Self::take(isa, &mut SplitQuery::new(isa, query, axis))
     }
 
-    fn with_loss(isa: Isa, query: &[f32], axis: &[f32]) -> (Self, Vec<f64>) {
-        let mut lines = vec![Line::zeroed(); query.len().div_ceil(LINE_BYTES)];
-        let codes = bytemuck::cast_slice_mut(&mut lines);
-        let Split { along, step, rest, lost, whole, loss, .. } = split(isa, query, axis, Role::Query, codes);
-        (Self { bias: bias(codes), lines, along, step, rest, lost, whole }, loss)
+    fn take(isa: Isa, split: &mut SplitQuery) -> Self {
+        let QueryCode { integers, step, lost } = split.take_code(isa);
+        Self { integers, along: split.along, step, rest: split.rest, lost, whole: split.whole }
     }
 
-    pub(crate) fn codes(&self) -> &[i8] {
-        bytemuck::cast_slice(&self.lines)
+    /// What [`Self::may_reach`] asks of a row in `columns`, if its upper bound is to be at least `least`.
+    #[inline(always)]
+    pub(crate) fn screen<const N: usize>(&self, columns: &Columns<N>, least: f32) -> f32 {
+        let [along, _, lost, kept, slack] = columns.largest;
+        let errors = SCREEN_ROUNDING * self.whole * (along + kept) + SCREEN_UNDERFLOW;
+        (f64::from(least.next_down()) - (self.radius(lost, kept, slack) + errors)) as f32
+    }
+
+    /// Whether any row passes the `screen`. `sums` are this probe's products with their codes.
+    #[inline(always)]
+    pub(crate) fn may_reach<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, screen: f32) -> bool {
+        let (along, step) = (self.along as f32, self.step as f32);
+        let rows = sums.iter().zip(&columns.narrow[0][..sums.len()]).zip(&columns.narrow[1][..sums.len()]);
+        rows.fold(false, |any, ((&sum, row_along), row_step)| {
+            any | (along * row_along + step * (row_step * sum as f32) >= screen)
+        })
     }
 
     /// `sums` are this probe's products with the codes of the rows in `columns`.
     #[inline(always)]
     pub(crate) fn uppers<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, out: &mut [f32]) {
-        let [along, step, lost, kept, slack] = &columns.0;
-        for i in 0..N.min(sums.len()).min(out.len()) {
-            let product = f64::from(sums[i].wrapping_sub(self.bias));
+        let column = |field: usize| &columns.wide[field][..sums.len()];
+        let (along, step, lost, kept, slack) = (column(0), column(1), column(2), column(3), column(4));
+        let out = &mut out[..sums.len()];
+        for i in 0..sums.len() {
+            let product = f64::from(sums[i]);
             let estimate = self.along * along[i] + self.step * step[i] * product;
             out[i] = (estimate + self.radius(lost[i], kept[i], slack[i])) as f32;
         }
@@ -120,17 +139,17 @@ impl Probe {
 impl Block<'_> {
     /// Upper bounds with about half the radius, for the few rows that a sweep could not rule out.
     pub fn close_uppers(&self, isa: Isa, query: &[f32], rows: &[u32]) -> Vec<f32> {
-        let (mut probe, loss) = Probe::with_loss(isa, query, self.axis);
-        let mut fine = vec![0; probe.codes().len()];
-        let fine_step;
-        (fine_step, probe.lost) = code_loss(isa, loss, &mut fine);
-        let (mut sums, fine_bias) = (vec![0; 2 * rows.len()], bias(&fine));
         rows.iter().for_each(|&row| prefetch(&self.measures[row as usize]));
-        isa.code_dots(self.codes, rows, &[], &[probe.codes(), &fine], &mut sums);
+        let mut split = SplitQuery::new(isa, query, self.axis);
+        let (mut probe, fine) = (Probe::take(isa, &mut split), split.take_code(isa));
+        probe.lost = fine.lost;
+        let mut multiplier = Multiplier::new(isa);
+        multiplier.load(&[&probe.integers, &fine.integers]);
+        multiplier.multiply(self.codes, rows, &[]);
+        let (sums, fine_sums) = (multiplier.sums(0), multiplier.sums(1));
         let upper = |(i, &row): (usize, &u32)| {
             let Measures { along, step, lost, kept, slack } = self.measures[row as usize];
-            let product = probe.step * f64::from(sums[i] - probe.bias)
-                + fine_step * f64::from(sums[rows.len() + i] - fine_bias);
+            let product = probe.step * f64::from(sums[i]) + fine.step * f64::from(fine_sums[i]);
             let estimate = probe.along * f64::from(along) + f64::from(step) * product;
             (estimate + probe.radius(lost.into(), kept.into(), slack.into())) as f32
         };
@@ -138,22 +157,24 @@ impl Block<'_> {
     }
 }
 
-fn bias(codes: &[i8]) -> i32 {
-    i32::from(CODE_BIAS) * codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(code.into()))
-}
-
 impl<const N: usize> Columns<N> {
     pub fn new() -> Box<Self> {
-        Box::new(Self([[0.0; N]; 5]))
+        Box::new(Self { narrow: [[0.0; N]; 5], wide: [[0.0; N]; 5], largest: [0.0; 5] })
     }
 
     #[inline(always)]
     pub fn gather(&mut self, measures: &[Measures], rows: &[u32]) {
         for (i, &row) in rows.iter().take(N).enumerate() {
             let Measures { along, step, lost, kept, slack } = measures[row as usize];
-            for (column, value) in self.0.iter_mut().zip([along, step, lost, kept, slack]) {
-                column[i] = f64::from(value);
+            for (column, value) in self.narrow.iter_mut().zip([along, step, lost, kept, slack]) {
+                column[i] = value;
             }
+        }
+        for ((narrow, wide), largest) in self.narrow.iter().zip(&mut self.wide).zip(&mut self.largest) {
+            let narrow = &narrow[..rows.len()];
+            wide.iter_mut().zip(narrow).for_each(|(wide, &value)| *wide = value.into());
+            *largest =
+                f32::from_bits(narrow.iter().fold(0, |most, value| most.max(value.abs().to_bits()))).into();
         }
     }
 }

@@ -1,11 +1,12 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use tideline_kernels::Isa;
+use tideline_kernels::{CODE_BIAS, Isa};
 use tideline_model::Digest;
 
 use crate::bound::encode_row;
 use crate::layout::{self, BLOCK_ROWS, Measures};
+use crate::split::inverse_or_zero;
 
 /// A block's axis is the mean direction of this many of its first rows.
 const AXIS_SAMPLE_ROWS: usize = 256;
@@ -96,7 +97,7 @@ impl Builder {
             self.measures.push(encode_row(self.isa, vector, axis, &mut out[start..]));
             self.presence[row / 64] |= 1 << (row % 64);
         } else {
-            out.resize(end, layout::CODE_BIAS);
+            out.resize(end, CODE_BIAS);
             self.measures.push(Measures::default());
         }
     }
@@ -108,8 +109,4 @@ impl Builder {
         self.seen.clear();
         self.axis = None;
     }
-}
-
-fn inverse_or_zero(length: f64) -> f64 {
-    if length > 0.0 { 1.0 / length } else { 0.0 }
 }

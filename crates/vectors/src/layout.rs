@@ -22,8 +22,6 @@ const _: () = assert!(cfg!(target_endian = "little"), "codes are read in place")
 /// Rows that share an axis. A query is coded anew for each block, so blocks must not be small.
 pub const BLOCK_ROWS: u32 = 16_384;
 const _: () = assert!(BLOCK_ROWS <= 1 << u16::BITS, "a row's number is stored in 16 bits");
-/// Added to a row's codes, since the processor multiplies unsigned bytes with signed ones.
-pub const CODE_BIAS: u8 = 128;
 
 /// A row `x` is `along * axis + step * code + lost`. The last three fields are rounded up.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]

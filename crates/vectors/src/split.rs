@@ -2,83 +2,99 @@
 //!
 //! Nothing here has to be accurate for the bounds to hold, except the measures of what is left.
 
-use tideline_kernels::Isa;
+use tideline_kernels::{Isa, Query};
+
+use crate::layout::width;
 
 const MAX_CODE: f64 = 127.0;
 const LANES: usize = 16;
 /// Adding this rounds a small `f64` to an integer, and leaves it in the low bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
 
-pub struct Split {
+/// `along` and `step` are what an `f32` holds.
+pub struct SplitRow {
     pub along: f64,
     pub step: f64,
     /// The length of the whole vector.
     pub whole: f64,
-    /// The length of `step * code + lost`.
-    pub rest: f64,
     pub kept: f64,
     pub lost: f64,
     /// The size of `axis · (step * code + lost)`, which rounding keeps from being 0.
     pub skew: f64,
-    /// `lost` itself, padded with zeros.
-    pub loss: Vec<f64>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Role {
-    /// `along` and `step` will be kept as `f32`, and the codes are the same on every processor.
-    Row,
-    Query,
+pub struct SplitQuery {
+    pub along: f64,
+    pub whole: f64,
+    /// The length of `left`, before any code is taken from it.
+    pub rest: f64,
+    /// Padded with zeros.
+    left: Vec<f64>,
 }
 
-pub fn split(isa: Isa, vector: &[f32], axis: &[f32], role: Role, codes: &mut [i8]) -> Split {
-    let round = |value: f64| if role == Role::Row { f64::from(value as f32) } else { value };
-    let along = round(isa.exact_dot(vector, axis));
-    let whole = isa.exact_dot(vector, vector).sqrt();
+pub struct QueryCode {
+    pub integers: Query,
+    pub step: f64,
+    /// The length of what is left of the query.
+    pub lost: f64,
+}
+
+/// The codes are the same on every processor.
+pub fn split_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [i8]) -> SplitRow {
+    let along = f64::from(isa.exact_dot(row, axis) as f32);
+    let whole = isa.exact_dot(row, row).sqrt();
     isa.vectorize(
         #[inline(always)]
         || {
-            let axis = widen(axis);
-            let mut left = widen(vector);
-            left.iter_mut().zip(&axis).for_each(|(x, u)| *x -= along * u);
-            let (rest, skew) = (dot(&left, &left).sqrt(), dot(&left, &axis).abs());
-            let step =
-                if role == Role::Row { round(largest(&left) / MAX_CODE) } else { query_step(isa, &left) };
+            let mut left = take_axis(row, axis, along, row.len().next_multiple_of(LANES));
+            let skew = dot(&left, &take_axis(axis, axis, 0.0, left.len())).abs();
+            let step = f64::from((largest(&left) / MAX_CODE) as f32);
             take_codes(&mut left, step, codes);
             let squares = codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(i32::from(code).pow(2)));
             let (kept, lost) = (step * f64::from(squares).sqrt(), dot(&left, &left).sqrt());
-            Split { along, step, whole, rest, kept, lost, skew, loss: left }
+            SplitRow { along, step, whole, kept, lost, skew }
         },
     )
 }
 
-/// Codes a split's `loss` in its turn. Returns the step, and the length of what is still lost.
-pub fn code_loss(isa: Isa, mut loss: Vec<f64>, codes: &mut [i8]) -> (f64, f64) {
-    isa.vectorize(
-        #[inline(always)]
-        || {
-            let step = query_step(isa, &loss);
-            take_codes(&mut loss, step, codes);
-            (step, dot(&loss, &loss).sqrt())
-        },
-    )
-}
-
-/// Two codes that would add up to 127 unrounded add up to at most 128.
-#[inline(always)]
-fn query_step(isa: Isa, vector: &[f64]) -> f64 {
-    let mut size = largest(vector);
-    if isa.limits_pairs() {
-        let sums = vector.as_chunks().0.iter().map(|[a, b]| (a + b).abs().to_bits());
-        size = size.max(f64::from_bits(sums.fold(0, u64::max)));
+impl SplitQuery {
+    pub fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
+        let (along, whole) = (isa.exact_dot(query, axis), isa.exact_dot(query, query).sqrt());
+        isa.vectorize(
+            #[inline(always)]
+            || {
+                let left = take_axis(query, axis, along, width(query.len()));
+                Self { along, whole, rest: dot(&left, &left).sqrt(), left }
+            },
+        )
     }
-    size / MAX_CODE
+
+    /// Moves what it can of the rest into a code. A second code takes up what the first one lost.
+    pub fn take_code(&mut self, isa: Isa) -> QueryCode {
+        isa.vectorize(
+            #[inline(always)]
+            || {
+                let size = largest(&self.left);
+                let (mut values, per_size) = (vec![0.0; self.left.len()], inverse_or_zero(size));
+                values.iter_mut().zip(&self.left).for_each(|(value, x)| *value = (x * per_size) as f32);
+                let (integers, unit) = Query::near(isa, &mut values);
+                let step = size * f64::from(unit);
+                self.left.iter_mut().zip(&values).for_each(|(x, &integer)| *x -= step * f64::from(integer));
+                QueryCode { integers, step, lost: dot(&self.left, &self.left).sqrt() }
+            },
+        )
+    }
+}
+
+#[inline(always)]
+pub fn inverse_or_zero(size: f64) -> f64 {
+    if size > 0.0 { 1.0 / size } else { 0.0 }
 }
 
 /// Moves what it can of `left` into `codes`. No component of `left` grows.
 #[inline(always)]
 fn take_codes(left: &mut [f64], step: f64, codes: &mut [i8]) {
-    let per_step = if step > 0.0 { 1.0 / step } else { 0.0 };
+    let per_step = inverse_or_zero(step);
     for (x, code) in left.iter_mut().zip(codes) {
         // A subnormal step can be well short of its aim, hence the clamp.
         let rounded = (*x * per_step).clamp(-MAX_CODE, MAX_CODE) + ROUNDER;
@@ -87,12 +103,14 @@ fn take_codes(left: &mut [f64], step: f64, codes: &mut [i8]) {
     }
 }
 
-/// Padded with zeros to whole lanes.
+/// `vector - along * axis`, padded with zeros.
 #[inline(always)]
-fn widen(vector: &[f32]) -> Vec<f64> {
-    let mut wide = vec![0.0; vector.len().next_multiple_of(LANES)];
-    wide.iter_mut().zip(vector).for_each(|(wide, &x)| *wide = f64::from(x));
-    wide
+fn take_axis(vector: &[f32], axis: &[f32], along: f64, length: usize) -> Vec<f64> {
+    let mut left = vec![0.0; length];
+    for ((left, &x), &u) in left.iter_mut().zip(vector).zip(axis) {
+        *left = f64::from(x) - along * f64::from(u);
+    }
+    left
 }
 
 #[inline(always)]

@@ -4,7 +4,7 @@
 //! window, the queries that want many of its rows are multiplied with all rows that any of them
 //! wants. A query that wants few saves them up, and goes through them alone at the end.
 
-use tideline_kernels::{Isa, prefetch};
+use tideline_kernels::{Isa, Multiplier, prefetch};
 
 use crate::bound::{Columns, Probe};
 use crate::codes::Block;
@@ -28,7 +28,9 @@ pub struct Uppers<'a> {
     isa: Isa,
     wanted: &'a [u64],
     rows: &'a [u32],
-    uppers: &'a [f32],
+    probe: &'a Probe,
+    sums: &'a [i32],
+    columns: &'a Columns<WINDOW_ROWS>,
 }
 
 /// Rows, and the requests that are multiplied with them.
@@ -46,23 +48,24 @@ impl Block<'_> {
             #[inline(always)]
             || batches(requests),
         );
-        let (mut sums, mut queries) = (vec![0; WINDOW_ROWS * requests.len()], Vec::new());
-        let (mut columns, mut uppers) = (Columns::<WINDOW_ROWS>::new(), [0.0; WINDOW_ROWS]);
+        let (mut multiplier, mut loaded) = (Multiplier::new(isa), &[][..]);
+        let mut columns = Columns::<WINDOW_ROWS>::new();
         for (number, Batch { rows, requests: places }) in batches.iter().enumerate() {
-            queries.clear();
-            queries.extend(places.iter().map(|&place| requests[place].probe.codes()));
+            if places != loaded {
+                let queries: Vec<_> = places.iter().map(|&place| &requests[place].probe.integers).collect();
+                multiplier.load(&queries);
+                loaded = places;
+            }
             let next = batches.get(number + 1).map_or(&[][..], |next| &next.rows);
-            let sums = &mut sums[..rows.len() * places.len()];
             rows.iter().for_each(|&row| prefetch(&self.measures[row as usize]));
-            isa.code_dots(self.codes, rows, next, &queries, sums);
-            columns.gather(self.measures, rows);
-            for (&place, sums) in places.iter().zip(sums.chunks(rows.len())) {
-                let (Request { probe, wanted }, uppers) = (&requests[place], &mut uppers[..rows.len()]);
-                isa.vectorize(
-                    #[inline(always)]
-                    || probe.uppers(sums, &columns, uppers),
-                );
-                visit(place, Uppers { isa, wanted, rows, uppers });
+            multiplier.multiply(self.codes, rows, next);
+            isa.vectorize(
+                #[inline(always)]
+                || columns.gather(self.measures, rows),
+            );
+            for (query, &place) in places.iter().enumerate() {
+                let (Request { probe, wanted }, sums) = (&requests[place], multiplier.sums(query));
+                visit(place, Uppers { isa, wanted, rows, probe, sums, columns: &columns });
             }
         }
     }
@@ -72,12 +75,24 @@ impl Uppers<'_> {
     /// Calls `visit` with each wanted row whose bound is at least `least`, and the bound.
     #[inline]
     pub fn reaching(&self, least: f32, mut visit: impl FnMut(u32, f32)) {
-        self.isa.reaching(self.uppers, least, |place| {
-            let row = self.rows[place];
-            if word(self.wanted, row as usize / WORD_ROWS) >> (row as usize % WORD_ROWS) & 1 == 1 {
-                visit(row, self.uppers[place]);
-            }
-        });
+        let Self { isa, wanted, rows, probe, sums, columns } = *self;
+        isa.vectorize(
+            #[inline(always)]
+            || {
+                let screen = probe.screen(columns, least);
+                if !probe.may_reach(sums, columns, screen) {
+                    return;
+                }
+                let uppers = &mut [0.0; WINDOW_ROWS][..rows.len()];
+                probe.uppers(sums, columns, uppers);
+                isa.reaching(uppers, least, |place| {
+                    let row = rows[place];
+                    if word(wanted, row as usize / WORD_ROWS) >> (row as usize % WORD_ROWS) & 1 == 1 {
+                        visit(row, uppers[place]);
+                    }
+                });
+            },
+        );
     }
 
     /// Puts each wanted row's bound in `out[row - first_row]`.
@@ -86,7 +101,11 @@ impl Uppers<'_> {
         let is_window = start.is_multiple_of(WINDOW_ROWS)
             && (0..WINDOW_WORDS).all(|i| word(self.wanted, start / WORD_ROWS + i) == u64::MAX);
         if is_window {
-            out[start - first_row as usize..][..WINDOW_ROWS].copy_from_slice(self.uppers);
+            let out = &mut out[start - first_row as usize..][..WINDOW_ROWS];
+            self.isa.vectorize(
+                #[inline(always)]
+                || self.probe.uppers(self.sums, self.columns, out),
+            );
         } else {
             self.reaching(f32::NEG_INFINITY, |row, upper| out[(row - first_row) as usize] = upper);
         }

@@ -23,6 +23,16 @@ fn bounds(isa: Isa, block: Block, rows: usize, queries: &[Vec<f32>]) -> [Vec<f32
     let requests: Vec<_> = probes.iter().map(|probe| Request { probe, wanted: &wanted }).collect();
     let mut uppers = vec![f32::NAN; rows * probes.len()];
     block.sweep(isa, &requests, |query, bounds| bounds.copy_to(&mut uppers[query * rows..], 0));
+    // The screen lets through a row whose bound just reaches the cutoff, however few others do.
+    for row in (0..rows).step_by(rows.div_ceil(8)) {
+        let wanted = bitset(rows, |other| other == row);
+        let requests: Vec<_> = probes.iter().map(|probe| Request { probe, wanted: &wanted }).collect();
+        let mut seen = 0;
+        block.sweep(isa, &requests, |query, bounds| {
+            bounds.reaching(uppers[query * rows + row], |_, _| seen += 1)
+        });
+        assert_eq!(seen, probes.len(), "the screen kept row {row} back");
+    }
     let lower = |(i, &upper): (usize, &f32)| block.lower(&probes[i / rows], (i % rows) as u32, upper);
     let all: Vec<u32> = (0..rows as u32).collect();
     let close = queries.iter().flat_map(|query| block.close_uppers(isa, query, &all)).collect();
@@ -35,15 +45,17 @@ fn bitset(rows: usize, mut holds: impl FnMut(usize) -> bool) -> Vec<u64> {
     words
 }
 
-/// Returns the mean distance between the bounds.
-fn check(rows: &[Row], queries: &[Vec<f32>], case: &str) -> f64 {
+/// Returns the mean distance between the bounds, for each instruction set. Portable code is last.
+fn check(rows: &[Row], queries: &[Vec<f32>], case: &str) -> Vec<f64> {
     let dimensions = queries[0].len();
     let bytes = build(dimensions, rows);
     let codes = Codes::new(&bytes, dimensions as u32, rows.len() as u32).unwrap();
     assert!((0..).zip(rows).all(|(number, row)| codes.has_vector(number) == row.is_some()), "{case}");
-    let mut gaps = 0.0;
+    let mut gaps = vec![0.0; Isa::available().count()];
     let blocks = (0..).zip(rows.chunks(BLOCK_ROWS as usize));
-    for (isa, (number, rows)) in Isa::available().flat_map(|isa| blocks.clone().map(move |it| (isa, it))) {
+    for ((kind, isa), (number, rows)) in
+        Isa::available().enumerate().flat_map(|isa| blocks.clone().map(move |it| (isa, it)))
+    {
         let all = bounds(isa, codes.block(number), rows.len(), queries);
         let pairs = queries.iter().flat_map(|query| rows.iter().map(move |row| (query, row)));
         for (i, (query, row)) in pairs.enumerate() {
@@ -51,10 +63,10 @@ fn check(rows: &[Row], queries: &[Vec<f32>], case: &str) -> f64 {
             let score = row.as_ref().map_or(0.0, |row| score::vector(query, row).value());
             assert!(lower <= score && score <= upper, "{case}: {score:e} is outside {lower:e}..{upper:e}");
             assert!(score <= close, "{case}: {score:e} is above {close:e}");
-            gaps += f64::from(upper - lower);
+            gaps[kind] += f64::from(upper - lower);
         }
     }
-    gaps / (rows.len() * queries.len() * Isa::available().count()) as f64
+    gaps.iter().map(|gap| gap / (rows.len() * queries.len()) as f64).collect()
 }
 
 fn uniform(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
@@ -169,7 +181,11 @@ fn a_common_direction_does_not_loosen_the_bounds() {
         check(&rows, &[vector(), vector()], "leaning")
     };
     let (upright, leaning) = (gap(0.0), gap(20.0));
-    assert!(upright < 3.0 && leaning < 1.5 * upright, "{upright} and {leaning}");
+    assert!(upright.last() < Some(&3.0), "{upright:?}");
+    for (upright, leaning) in upright.into_iter().zip(leaning) {
+        // With AVX2 a query's code is coarser.
+        assert!(upright < 10.0 && leaning < 1.5 * upright, "{upright} and {leaning}");
+    }
 }
 
 #[test]
