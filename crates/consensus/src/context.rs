@@ -23,6 +23,8 @@ pub struct Context {
     pub hearsay: Hearsay,
     /// Held while commands are pulled, so that many who need them ask once.
     pub pulling: tokio::sync::Mutex<()>,
+    /// Likewise, through a relay. Two nodes may relay for each other, so one lock would deadlock.
+    pub pulling_through: tokio::sync::Mutex<()>,
     network: Arc<dyn Network>,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
@@ -42,6 +44,7 @@ impl Context {
             feed,
             hearsay: Hearsay::default(),
             pulling: Default::default(),
+            pulling_through: Default::default(),
             network,
             contacts,
         }

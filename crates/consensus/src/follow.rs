@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::advice::{Advice, BEAT, CUT_OFF_AFTER};
@@ -49,6 +49,27 @@ pub async fn pull(context: &Context, source: NodeId) {
     let _turn = context.pulling.lock().await;
     if let Ok(update) = context.ask(source, Request::Pull(context.feed.position()), PULL_TIMEOUT).await {
         context.feed.accept(update);
+    }
+}
+
+pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, wanted: Snapshot) {
+    let pull = async {
+        let _turn = context.pulling_through.lock().await;
+        let request = Request::PullThrough { position: context.feed.position(), wanted, source };
+        if let Ok(update) = context.ask(relay, request, PULL_TIMEOUT).await {
+            context.feed.accept(update);
+        }
+    };
+    unless_reached(context, wanted, pull).await;
+}
+
+/// Runs `pull` until it ends or the ledger has reached `wanted` by any means.
+pub async fn unless_reached(context: &Context, wanted: Snapshot, pull: impl Future<Output = ()>) {
+    let mut ledgers = context.feed.changes();
+    tokio::select! {
+        biased;
+        _ = ledgers.wait_for(|ledger| ledger.position() >= wanted) => {}
+        () = pull => {}
     }
 }
 

@@ -105,6 +105,11 @@ impl Log {
         follow::pull(&self.context, source).await;
     }
 
+    /// Likewise up to `wanted`, but by way of `relay`, so that it takes no connection to `source`.
+    pub async fn pull_through(&self, relay: NodeId, source: NodeId, wanted: Snapshot) {
+        follow::pull_through(&self.context, relay, source, wanted).await;
+    }
+
     pub fn status(&self) -> Status {
         let hearsay = &self.context.hearsay;
         let advice = hearsay.advice();
@@ -130,6 +135,10 @@ impl Log {
             match request {
                 Request::Follow(follow) => Some(encode(&follow::answer(&self.context, from, follow).await)),
                 Request::Pull(position) => Some(encode(&self.context.feed.update_from(position))),
+                Request::PullThrough { position, wanted, source } => {
+                    follow::unless_reached(&self.context, wanted, self.pull_from(source)).await;
+                    Some(encode(&self.context.feed.update_from(position)))
+                }
                 Request::Lead { errand, position } => {
                     Some(encode(&(self.serve(errand, position).await, self.context.hearsay.leader())))
                 }

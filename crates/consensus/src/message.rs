@@ -22,6 +22,8 @@ pub enum Request {
     Follow(Follow),
     /// The [`Update`] from this position, at once.
     Pull(Snapshot),
+    /// The same, but a node that has yet to reach `wanted` first pulls from `source`.
+    PullThrough { position: Snapshot, wanted: Snapshot, source: NodeId },
     /// [`Served`], and the latest leader that the node knows of.
     Lead { errand: Errand, position: Snapshot },
     /// `()`. The members by the sender's log, with their addresses.

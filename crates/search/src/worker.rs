@@ -22,6 +22,7 @@ use tokio::task::AbortHandle;
 
 use crate::line::{Advice, Line};
 use crate::relay::Origin;
+use crate::routes::Way;
 use crate::{Settings, fetch, past};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
@@ -135,6 +136,7 @@ impl Shift {
     }
 
     async fn run(&self, task: Task) {
+        self.catch_up().await;
         match task {
             Task::Scan(query) => self.scan(self.members(&query).await, query).await,
             Task::ScanWhole(mut query) => {
@@ -149,6 +151,14 @@ impl Shift {
                 };
                 join_all(self.ask.parts.iter().map(answer)).await;
             }
+        }
+    }
+
+    /// Left to itself, a replica that is behind would connect to the coordinator for the log.
+    async fn catch_up(&self) {
+        let needs = self.ask.parts.iter().map(|part| part.needs).max().unwrap_or_default();
+        if let Origin { node, way: Way::Via(relay) } = self.line.coordinator {
+            self.worker.log.pull_through(relay, node, needs).await;
         }
     }
 
