@@ -18,7 +18,7 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Response, Status};
 
 use crate::inbound::{self, Inbound};
-use crate::pace::Pace;
+use crate::pace::Budget;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::{Batch, Question};
 use crate::stream::End;
@@ -47,7 +47,7 @@ pub struct TlsNetwork {
 /// What the two halves share.
 pub(crate) struct Links {
     peers: Mutex<HashMap<NodeId, Peer>>,
-    pace: Arc<Mutex<Pace>>,
+    budget: Arc<Budget>,
 }
 
 #[derive(Default)]
@@ -74,7 +74,7 @@ impl Links {
     pub fn accept(&self, from: NodeId) -> (Arc<End>, impl Stream<Item = Batch> + use<>) {
         let end = Arc::<End>::default();
         self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
-        (end.clone(), end.batches(self.pace.clone()))
+        (end.clone(), end.batches(self.budget.share(Instant::now())))
     }
 }
 
@@ -95,8 +95,8 @@ impl TlsNetwork {
 
     pub fn on(me: NodeId, listener: TcpListener, credentials: Credentials) -> Arc<Self> {
         let (listener, runtime) = (Mutex::new(Some(listener)), Handle::current());
-        let pace = Arc::new(Mutex::new(Pace::new(runtime.metrics().num_workers(), Instant::now())));
-        let links = Arc::new(Links { peers: Mutex::default(), pace });
+        let budget = Budget::new(runtime.metrics().num_workers(), Instant::now());
+        let links = Arc::new(Links { peers: Mutex::default(), budget });
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
@@ -158,7 +158,7 @@ impl TlsNetwork {
             return Some(end);
         }
         let mut connection = self.connection(to, peer, Service::Search)?;
-        let request = self.signed(end.clone().batches(self.links.pace.clone()));
+        let request = self.signed(end.clone().batches(self.links.budget.share(Instant::now())));
         let batches = async move { connection.frames(request).await.map(Response::into_inner) };
         self.runtime.spawn(async move { its_end.listen(to, batches, &*handler).await });
         Some(end)

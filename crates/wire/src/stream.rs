@@ -96,10 +96,10 @@ impl End {
     }
 
     /// All that is waiting when its turn comes goes in one batch, so batches grow with the load.
-    pub fn batches(self: Arc<Self>, pace: Arc<Mutex<Pace>>) -> impl Stream<Item = Batch> + Send {
-        futures::stream::unfold((self, pace), |(end, pace)| async move {
+    pub fn batches(self: Arc<Self>, pace: Pace) -> impl Stream<Item = Batch> + Send {
+        futures::stream::unfold((self, pace), |(end, mut pace)| async move {
             if end.waiting_bytes().await? < BATCH_BYTES {
-                let wait = pace.lock().reserve(Instant::now());
+                let wait = pace.reserve(Instant::now());
                 if !wait.is_zero() {
                     sleep(wait).await;
                 }
