@@ -110,7 +110,7 @@ async fn replies_come_back_on_the_stream_that_the_asker_opened() {
         assert_eq!(two.heard.recv().await, Some(Heard::Frame(ONE, "an order".into())));
         two.network.send(ONE, "a reply".into());
         if let Ok(heard) = tokio::time::timeout(PATIENCE / 10, one.heard.recv()).await {
-            return assert_eq!(heard, Some(Heard::Frame(ONE, "a reply".into())));
+            return assert_eq!(heard, Some(Heard::Frame(TWO, "a reply".into())));
         }
     }
     panic!("no reply came");
