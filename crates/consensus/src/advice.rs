@@ -54,6 +54,8 @@ pub struct Hearsay {
     pub leader: watch::Sender<Option<Leader>>,
     pub advice: watch::Sender<Option<Arc<Advice>>>,
     advised_at: Mutex<Option<Instant>>,
+    /// The leader before the latest, and when this node heard of its end.
+    deposed: Mutex<Option<(NodeId, Instant)>>,
     heard_at: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
@@ -78,9 +80,18 @@ impl Hearsay {
     pub fn hear_of_leader(&self, leader: Leader) {
         self.leader.send_if_modified(|known| {
             let is_newer = *known < Some(leader);
-            *known = (*known).max(Some(leader));
+            if is_newer {
+                *self.deposed.lock() = known.replace(leader).map(|before| (before.node, Instant::now()));
+            }
             is_newer
         });
+    }
+
+    /// A leader is often replaced because it has failed, which the advice takes a while to say.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        let deposed = *self.deposed.lock();
+        deposed.is_some_and(|(who, at)| who == node && at.elapsed() < 2 * SILENT_AFTER)
+            || !self.seems_alive(node)
     }
 
     pub fn take_advice(&self, advice: Arc<Advice>) {

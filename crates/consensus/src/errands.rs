@@ -1,13 +1,19 @@
-//! Takes commits and reads to whoever leads, across elections.
+//! Takes commits and reads to whoever leads, across elections and around broken links.
+//!
+//! A commit goes straight to the leader. A read goes to one of the other voters, which batches it
+//! with those of many nodes. If the first way is slow, the others are tried beside it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tideline_ledger::{Command, Ledger, Outcome};
-use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_wire::NoReply;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Log;
 use crate::advice::{CUT_OFF_AFTER, Leader};
@@ -18,21 +24,32 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// A first attempt's timeout. It doubles each time that it runs out, for slow disks and links.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(2000);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long each way has before the next is tried too.
+const COMMIT_HEAD_START: Duration = Duration::from_millis(600);
+const READ_HEAD_START: Duration = Duration::from_millis(80);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// After a read that served this many, the next waits a moment, and so serves more. Fewer may be
-/// clients that take turns, who would only be slowed. A lone node's reads cost too little to bother.
+/// clients that take turns, who would only be slowed.
 const CROWD: usize = 3;
-const CROWDED_PAUSE: Duration = Duration::from_millis(3);
+const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 pub const MAX_WAITING_READS: usize = 16_384;
 
 pub type Reader = oneshot::Sender<Result<Arc<Ledger>>>;
+
+/// One errand, on all of its ways.
+struct Trip {
+    errand: Errand,
+    ends_at: Instant,
+    /// The attempts of which it is not known that they put nothing in the log.
+    unsure: AtomicUsize,
+}
 
 impl Log {
     /// Fails with `no_quorum`, `disk_full` or `overloaded` only if the command is surely not in the
     /// log, and otherwise with `outcome_unknown`. The command may be delivered more than once. On
     /// `Ok`, this node's ledger is at least as new as the one that gave the outcome.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
-        let outcome = self.run(Errand::Commit(Arc::new(command)), COMMIT_TIMEOUT).await?;
+        let outcome = self.run(Errand::Commit(Arc::new(command))).await?;
         Ok(outcome.expect("a command has an outcome"))
     }
 
@@ -48,62 +65,128 @@ impl Log {
     pub(crate) async fn keep_reading(self: Arc<Self>, mut readers: mpsc::Receiver<Reader>) {
         let mut batch = Vec::new();
         while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
-            let ledger = self.run(Errand::Read, READ_TIMEOUT).await.map(|_| self.ledger());
-            let was_crowded = batch.len() >= CROWD && self.ledger().nodes().len() > 1;
+            let began = Instant::now();
+            let ledger = tokio::select! {
+                biased;
+                read = self.run(Errand::Read) => read.map(|_| self.ledger()),
+                never = self.keep_challenging() => match never {},
+            };
+            let was_crowded = batch.len() >= CROWD;
             batch.drain(..).for_each(|reader| _ = reader.send(ledger.clone()));
             if was_crowded {
-                sleep(CROWDED_PAUSE).await;
+                crate::pause_until(Instant::now() + LONGEST_PAUSE.min(began.elapsed() / 2)).await;
             }
         }
     }
 
-    async fn run(&self, errand: Errand, mut limit: Duration) -> Result<Option<Outcome>> {
+    /// Runs another node's errand. Its read is one of this node's that begins after it was asked for.
+    pub(crate) async fn relay(&self, errand: Errand, position: Snapshot) -> Served {
+        let outcome = match errand {
+            Errand::Read => self.fresh().await.map(|_| None).map_err(|_| Unserved::NotLeading)?,
+            Errand::Commit(_) => {
+                let leader = self.leader().ok_or(Unserved::NotLeading)?;
+                self.attempt(leader, leader, errand, PATIENCE).await?
+            }
+        };
+        Ok((outcome, self.context.feed.update_from(position)))
+    }
+
+    async fn run(&self, errand: Errand) -> Result<Option<Outcome>> {
         self.require_a_log()?;
-        let (began, is_read) = (Instant::now(), matches!(errand, Errand::Read));
-        let (mut leaders, mut may_be_logged) = (self.context.hearsay.leader.subscribe(), false);
-        let mut error = None;
-        while began.elapsed() < PATIENCE && error.is_none() {
-            let leader = leaders.borrow_and_update().map(|leader| leader.node);
-            // Sending a command into the void would only make its outcome unknown.
-            let is_worth_it = is_read || self.context.hearsay.recent_advice(CUT_OFF_AFTER).is_some();
-            if let Some(leader) = leader.filter(|_| is_worth_it) {
-                let tried = Instant::now();
-                let served = tokio::select! {
-                    biased;
-                    served = self.attempt(leader, errand.clone(), limit) => served,
-                    _ = leaders.changed() => Err(Unserved::Unsure),
-                };
-                match served {
-                    Ok((outcome, update)) => {
-                        self.context.feed.accept(update);
-                        return Ok(outcome);
-                    }
-                    Err(Unserved::NotLeading) => {}
-                    Err(Unserved::Refused(refusal)) => error = Some(refusal),
-                    Err(Unserved::Unsure) => may_be_logged = !is_read,
-                }
-                limit = limit.max(tried.elapsed() * 2);
+        let trip = Trip { errand, ends_at: Instant::now() + PATIENCE, unsure: AtomicUsize::new(0) };
+        let mut leaders = self.context.hearsay.leader.subscribe();
+        let error = loop {
+            let leader = *leaders.borrow_and_update();
+            let ending = tokio::select! {
+                biased;
+                ending = self.race(leader, &trip) => ending,
+                _ = leaders.changed() => None,
+            };
+            match ending {
+                Some(Ok(outcome)) => return Ok(outcome),
+                Some(Err(refusal)) => break refusal,
+                None if Instant::now() >= trip.ends_at => break self.no_quorum(),
+                None => {}
             }
-            _ = timeout(RETRY_PAUSE, leaders.changed()).await;
+        };
+        if trip.is_read() || trip.unsure.into_inner() == 0 {
+            return Err(error);
         }
-        let error = error.unwrap_or_else(|| self.no_quorum());
-        match may_be_logged {
-            true => {
-                Err(Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {error}")))
-            }
-            false => Err(error),
-        }
+        Err(Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {error}")))
     }
 
-    async fn attempt(&self, leader: NodeId, errand: Errand, limit: Duration) -> Served {
-        let position = self.context.feed.position();
-        if leader == self.context.me {
-            return timeout(limit, self.serve(errand, position)).await.unwrap_or(Err(Unserved::Unsure));
+    /// The first outcome or refusal that any way brings. `None` once the trip's time is up.
+    async fn race(&self, leader: Option<Leader>, trip: &Trip) -> Option<Result<Option<Outcome>>> {
+        if let Some(leader) = leader {
+            let head_start = if trip.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START };
+            let try_way = async |(place, way): (u32, NodeId)| {
+                if place > 0 {
+                    timeout_at(trip.ends_at, sleep(head_start * place)).await.ok()?;
+                }
+                let ending = self.keep_attempting(way, leader.node, trip).await?;
+                if place > 0 {
+                    self.ways.prefer(way, leader, &trip.errand);
+                }
+                Some(ending)
+            };
+            let ways = self.ways.in_order(&self.context, leader, &trip.errand);
+            let mut endings: FuturesUnordered<_> = (0..).zip(ways).map(try_way).collect();
+            while let Some(ending) = endings.next().await {
+                if ending.is_some() {
+                    return ending;
+                }
+            }
         }
-        let reply = self
-            .context
-            .ask::<(Served, Option<Leader>)>(leader, Request::Lead { errand, position }, limit)
-            .await;
+        sleep_until(trip.ends_at).await;
+        None
+    }
+
+    async fn keep_attempting(
+        &self,
+        way: NodeId,
+        leader: NodeId,
+        trip: &Trip,
+    ) -> Option<Result<Option<Outcome>>> {
+        let mut limit = if trip.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT };
+        while Instant::now() < trip.ends_at {
+            // Sending a command into the void would only make its outcome unknown.
+            if trip.is_read() || self.context.hearsay.recent_advice(CUT_OFF_AFTER).is_some() {
+                let tried = Instant::now();
+                trip.unsure.fetch_add(1, Relaxed);
+                let served = self.attempt(way, leader, trip.errand.clone(), limit).await;
+                trip.unsure.fetch_sub(usize::from(!matches!(served, Err(Unserved::Unsure))), Relaxed);
+                match served {
+                    Ok(outcome) => return Some(Ok(outcome)),
+                    Err(Unserved::Refused(refusal)) => return Some(Err(refusal)),
+                    Err(Unserved::NotLeading | Unserved::Unsure) => limit = limit.max(tried.elapsed() * 2),
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        None
+    }
+
+    async fn attempt(
+        &self,
+        way: NodeId,
+        leader: NodeId,
+        errand: Errand,
+        limit: Duration,
+    ) -> Result<Option<Outcome>, Unserved> {
+        let position = self.context.feed.position();
+        let (outcome, update) = match way {
+            _ if way == self.context.me => {
+                timeout(limit, self.serve(errand, position)).await.unwrap_or(Err(Unserved::Unsure))?
+            }
+            _ if way == leader => self.send(way, Request::Lead { errand, position }, limit).await?,
+            _ => self.send(way, Request::Relay { errand, position }, limit).await?,
+        };
+        self.context.feed.accept(update);
+        Ok(outcome)
+    }
+
+    async fn send(&self, to: NodeId, request: Request, limit: Duration) -> Served {
+        let reply = self.context.ask::<(Served, Option<Leader>)>(to, request, limit).await;
         if let Ok((_, Some(latest))) = reply {
             self.context.hearsay.hear_of_leader(latest);
         }
@@ -113,6 +196,13 @@ impl Log {
             Ok(served) => served,
             Err(NoReply::NotSent) => Err(Unserved::NotLeading),
         }
+    }
+
+    async fn keep_challenging(&self) -> std::convert::Infallible {
+        if let Some(voter) = self.voter.get() {
+            voter.challenge_late_leader().await;
+        }
+        std::future::pending().await
     }
 
     /// Waiting can't mend this, so it must not pass for a quorum that will come back.
@@ -130,5 +220,11 @@ impl Log {
             ErrorCode::NoQuorum,
             format!("node {} is waiting for {reason}", self.context.config.me.name),
         )
+    }
+}
+
+impl Trip {
+    fn is_read(&self) -> bool {
+        matches!(self.errand, Errand::Read)
     }
 }

@@ -45,11 +45,10 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     Followed { update: context.feed.update_from(follow.position), advice }
 }
 
-pub async fn pull(context: &Context, source: NodeId) {
-    let _turn = context.pulling.lock().await;
-    if let Ok(update) = context.ask(source, Request::Pull(context.feed.position()), PULL_TIMEOUT).await {
-        context.feed.accept(update);
-    }
+/// Returns whether `source` answered.
+pub async fn pull(context: &Context, source: NodeId) -> bool {
+    let update = context.ask(source, Request::Pull(context.feed.position()), PULL_TIMEOUT).await;
+    update.map(|update| context.feed.accept(update)).is_ok()
 }
 
 pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, wanted: Snapshot) {
@@ -75,7 +74,7 @@ pub async fn unless_reached(context: &Context, wanted: Snapshot, pull: impl Futu
 
 pub async fn keep_following(context: Arc<Context>) {
     let mut leaders = context.hearsay.leader.subscribe();
-    let mut follower = Follower { context, failures: 0, reported_at: Instant::now() };
+    let mut follower = Follower { context, failures: 0, stand_in: None, reported_at: Instant::now() };
     loop {
         leaders.mark_unchanged();
         tokio::select! {
@@ -90,12 +89,17 @@ struct Follower {
     context: Arc<Context>,
     /// How many sources in a row have failed.
     failures: usize,
+    /// The last source that brought advice. It is the second choice, if it is not the first.
+    stand_in: Option<NodeId>,
     reported_at: Instant,
 }
 
 impl Follower {
     async fn follow_one_source(&mut self) {
-        let Some(source) = self.choose_source() else { return sleep(BEAT).await };
+        let sources = self.sources();
+        let Some(&source) = sources.get(self.failures % sources.len().max(1)) else {
+            return sleep(BEAT).await;
+        };
         let began = Instant::now();
         while began.elapsed() < DETOUR {
             let answered = self.poll(source).await;
@@ -105,14 +109,17 @@ impl Follower {
                 return sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
-        self.failures = 0;
+        // A poll of a parent that is still out of reach would cost most of the advice's life.
+        let is_back = source == sources[0] || pull(&self.context, sources[0]).await;
+        self.failures = usize::from(!is_back);
     }
 
-    fn choose_source(&self) -> Option<NodeId> {
+    /// The best first. The leader needs none.
+    fn sources(&self) -> Vec<NodeId> {
         let Context { me, hearsay, feed, config, .. } = &*self.context;
         let leader = hearsay.leader().map(|leader| leader.node);
         if leader == Some(*me) && hearsay.recent_advice(SOURCE_PATIENCE).is_some() {
-            return None;
+            return Vec::new();
         }
         let mut sources = Vec::from_iter(leader);
         if let (Some(leader), Some(advice)) = (leader, hearsay.advice()) {
@@ -130,7 +137,10 @@ impl Follower {
         others.sort_by_key(|&node| (Some(node) == leader, !hearsay.seems_alive(node)));
         sources.extend(others);
         sources.retain(|source| source != me);
-        sources.get(self.failures % sources.len().max(1)).copied()
+        if let Some((_, rest)) = sources.split_first_mut() {
+            rest.sort_by_key(|&node| Some(node) != self.stand_in);
+        }
+        sources
     }
 
     async fn poll(&mut self, source: NodeId) -> bool {
@@ -149,6 +159,7 @@ impl Follower {
         if let Some(advice) = advice {
             self.context.meet(&advice.membership);
             hearsay.take_advice(advice);
+            self.stand_in = Some(source);
         }
         if had_commands {
             sleep(PACE).await;

@@ -3,7 +3,7 @@
 //! One, three or five *voters* run Raft (`voter`, `store`, `machine`), each after a [`recovery`]
 //! that makes up for an old or empty disk. Every node follows the committed commands through a tree
 //! (`follow`, `feed`), which also carries who leads and who is alive (`advice`). Any node takes
-//! commits and reads to the leader (`errands`), and the leader repairs the cluster (`repair`).
+//! commits and reads to the leader (`errands`, `ways`), and the leader repairs the cluster (`repair`).
 
 mod advice;
 mod config;
@@ -18,6 +18,7 @@ mod repair;
 mod store;
 mod types;
 mod voter;
+mod ways;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -29,7 +30,7 @@ use tideline_ledger::{Command, Ledger};
 use tideline_model::{Lineage, NodeId, Snapshot};
 use tideline_wire::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use config::{Config, Settings};
 
@@ -46,6 +47,7 @@ pub struct Log {
     /// Set once the store has been read, on every node: any may be given a vote.
     voter: OnceLock<Arc<Voter>>,
     readers: mpsc::Sender<errands::Reader>,
+    ways: ways::Ways,
 }
 
 /// What a node has heard of the cluster. Advice only.
@@ -64,7 +66,8 @@ impl Log {
     pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Log> {
         let context = Arc::new(Context::new(host, network, config));
         let (readers, waiting) = mpsc::channel(errands::MAX_WAITING_READS);
-        let log = Arc::new(Log { context: context.clone(), voter: OnceLock::new(), readers });
+        let (voter, ways) = Default::default();
+        let log = Arc::new(Log { context: context.clone(), voter, readers, ways });
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));
         tokio::spawn(log.clone().join());
@@ -102,6 +105,7 @@ impl Log {
 
     /// Fetches what `source` has of the log and this node lacks. It may bring nothing.
     pub async fn pull_from(&self, source: NodeId) {
+        let _turn = self.context.pulling.lock().await;
         follow::pull(&self.context, source).await;
     }
 
@@ -141,6 +145,9 @@ impl Log {
                 }
                 Request::Lead { errand, position } => {
                     Some(encode(&(self.serve(errand, position).await, self.context.hearsay.leader())))
+                }
+                Request::Relay { errand, position } => {
+                    Some(encode(&(self.relay(errand, position).await, self.context.hearsay.leader())))
                 }
                 Request::Meet(membership) => {
                     self.context.meet(&membership);
@@ -193,5 +200,12 @@ impl Log {
         };
         tokio::spawn(voter.clone().keep_introducing());
         self.voter.get_or_init(|| voter).clone().run().await
+    }
+}
+
+/// A timer would turn a pause of less than its millisecond into one of up to two.
+async fn pause_until(end: Instant) {
+    if end >= Instant::now() + Duration::from_millis(1) {
+        sleep_until(end).await;
     }
 }

@@ -32,6 +32,8 @@ pub enum Request {
     Recover(Ask),
     /// No reply from a node that is not running Raft, or is unable to take part.
     Raft(RaftRequest),
+    /// As for `Lead`, from a node that takes the errand to the leader.
+    Relay { errand: Errand, position: Snapshot },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +92,19 @@ pub enum RaftRequest {
     Transfer(TransferLeaderRequest<Types>),
     /// `()`. A fence has deposed the leader, so don't wait for the election timer.
     Campaign,
+    /// Whether the receiver takes itself for the leader.
+    Leads,
+    /// An optional [`Doubt`], once the receiver has called the leader.
+    Doubt,
+}
+
+/// From a voter that finds the leader late.
+#[derive(Serialize, Deserialize)]
+pub struct Doubt {
+    pub vote: Vote,
+    pub last: Option<LogId>,
+    /// An election is under way or only just over, and a second heir would spoil it.
+    pub objects: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -49,6 +49,7 @@ struct State {
     failure: Option<Error>,
     /// Until when an election that this node has voted in may just be waiting for disks like ours.
     voting_until: Option<Instant>,
+    voted_at: Option<Instant>,
 }
 
 /// The journal's file, every byte of which is synced.
@@ -109,6 +110,11 @@ impl Store {
 
     pub fn is_voting(&self) -> bool {
         self.0.state.lock().voting_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// Whether Raft has changed its vote that lately. Following a new leader is such a change.
+    pub fn has_voted_within(&self, time: Duration) -> bool {
+        self.0.state.lock().voted_at.is_some_and(|at| at.elapsed() < time)
     }
 
     /// Returns once this snapshot or a newer one is durable.

@@ -43,6 +43,7 @@ impl RaftLogStorage<Types> for Store {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let began = Instant::now();
+        self.0.state.lock().voted_at = Some(began);
         self.write([Record::Vote(*vote)]);
         self.flush().await;
         if vote.leader_id.node_id != NOBODY {

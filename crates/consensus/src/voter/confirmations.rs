@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::Instant;
 
-/// After a round that served this many, the next waits for more. Rounds back to back would cost a
-/// large cluster's leader as much as all of its writes.
-const CROWD: u64 = 3;
-const CROWDED_PAUSE: Duration = Duration::from_millis(8);
+/// After a round, the next waits this many times as long as it took. Rounds back to back would cost
+/// a large cluster's leader as much as all of its writes; where they are quick, they are also cheap.
+const REST_FACTOR: u32 = 2;
+const LONGEST_REST: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub struct Confirmations {
@@ -23,7 +23,7 @@ pub struct Confirmations {
 struct Round {
     number: u64,
     is_confirmed: bool,
-    served: u64,
+    rest_until: Option<Instant>,
 }
 
 impl Confirmations {
@@ -33,20 +33,21 @@ impl Confirmations {
         let too_early = self.begun.load(SeqCst);
         let mut last = self.last.lock().await;
         if last.number <= too_early {
-            if last.served >= CROWD {
-                sleep(CROWDED_PAUSE).await;
+            if let Some(end) = last.rest_until {
+                crate::pause_until(end).await;
             }
-            let number = self.begun.fetch_add(1, SeqCst) + 1;
-            *last = Round { number, is_confirmed: round.await, served: 0 };
+            let (number, began) = (self.begun.fetch_add(1, SeqCst) + 1, Instant::now());
+            let is_confirmed = round.await;
+            let rest = LONGEST_REST.min(began.elapsed() * REST_FACTOR);
+            *last = Round { number, is_confirmed, rest_until: Some(Instant::now() + rest) };
         }
-        last.served += 1;
         last.is_confirmed
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -63,6 +64,6 @@ mod tests {
                 .await;
             start.elapsed().as_millis()
         };
-        assert_eq!(tokio::join!(read(0), read(1), read(9), read(11)), (10, 20, 20, 30));
+        assert_eq!(tokio::join!(read(0), read(1), read(9), read(19)), (10, 28, 28, 46));
     }
 }

@@ -17,7 +17,7 @@ impl Voter {
         };
         // Heartbeats need no disk, so reads go on even when every voter's disk is full.
         let is_heartbeat = matches!(&request, RaftRequest::Append(append) if append.entries.is_empty());
-        if self.store.failure().is_some() && !is_heartbeat {
+        if self.store.failure().is_some() && !is_heartbeat && !matches!(request, RaftRequest::Leads) {
             return None;
         }
         Some(match request {
@@ -30,6 +30,8 @@ impl Voter {
             RaftRequest::Snapshot(chunk) => encode(&self.receive(&raft, chunk).await?),
             RaftRequest::Transfer(transfer) => encode(&raft.handle_transfer_leader(transfer).await.ok()?),
             RaftRequest::Campaign => encode(&raft.trigger().elect(true).await.ok()?),
+            RaftRequest::Leads => encode(&raft.is_leader()),
+            RaftRequest::Doubt => encode(&self.doubt().await),
         })
     }
 

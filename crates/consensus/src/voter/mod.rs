@@ -1,5 +1,6 @@
 //! A node's part in Raft: none, until its log or another voter says that it has one.
 
+mod challenge;
 mod confirmations;
 mod inbound;
 mod lead;
@@ -21,6 +22,7 @@ use self::confirmations::Confirmations;
 use crate::advice::{BEAT, CUT_OFF_AFTER, Leader};
 use crate::context::Context;
 use crate::machine::Machine;
+use crate::message::RaftRequest;
 use crate::recovery::{Floor, Tip};
 use crate::store::{Record, Store};
 use crate::types::{LogId, Raft, Runtime, Types, members};
@@ -54,6 +56,8 @@ struct State {
     /// What the recovery under way is waiting for.
     recovering: Option<String>,
     incoming_snapshot: Vec<u8>,
+    /// The last leader that this node has named an heir to, and how often.
+    nominated: Option<(Leader, u32)>,
 }
 
 impl Voter {
@@ -120,7 +124,7 @@ impl Voter {
             let Some(best) = self.recover().await else { continue };
             let began = Instant::now();
             if let Some(raft) = self.start_raft().await {
-                self.prompt_election(best);
+                self.tell(best, RaftRequest::Campaign);
                 tokio::select! {
                     biased;
                     _ = self.watch(&raft) => {}
@@ -190,7 +194,7 @@ impl Voter {
                 led_at = Instant::now();
             } else if led_at.elapsed() > patience {
                 if let Some(best) = self.recover().await {
-                    self.prompt_election(best);
+                    self.tell(best, RaftRequest::Campaign);
                 }
                 (patience, led_at) = (LONGEST_STALL.min(patience * 2), Instant::now());
             }

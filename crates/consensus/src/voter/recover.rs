@@ -125,16 +125,14 @@ impl Voter {
         reports.iter().max_by_key(rank).map(|(&node, _)| node)
     }
 
-    pub(super) fn prompt_election(self: &Arc<Self>, candidate: NodeId) {
+    /// Waits for no reply. `node` may be this one.
+    pub(super) fn tell(self: &Arc<Self>, node: NodeId, request: RaftRequest) {
         let voter = self.clone();
         tokio::spawn(async move {
-            if candidate == voter.context.me {
-                voter.handle(RaftRequest::Campaign).await;
+            if node == voter.context.me {
+                voter.handle(request).await;
             } else {
-                _ = voter
-                    .context
-                    .ask::<()>(candidate, Request::Raft(RaftRequest::Campaign), SURVEY_TIMEOUT)
-                    .await;
+                _ = voter.context.ask::<()>(node, Request::Raft(request), SURVEY_TIMEOUT).await;
             }
         });
     }

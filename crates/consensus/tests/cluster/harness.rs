@@ -23,6 +23,10 @@ struct Wires {
     cut_off: BTreeSet<NodeId>,
     /// It answers calls, but its own are lost.
     muted: Option<NodeId>,
+    /// Pairs that can't reach each other, the lower first.
+    broken: BTreeSet<(NodeId, NodeId)>,
+    /// How much later all that a node sends arrives.
+    delays: BTreeMap<NodeId, Duration>,
 }
 
 struct Plug {
@@ -36,8 +40,13 @@ impl Plug {
         let wires = self.wires.lock();
         let is_running = wires.running.get(&self.me).is_some_and(|(start, _)| *start == self.start);
         let is_connected = wires.cut_off.contains(&self.me) == wires.cut_off.contains(&to);
-        let is_heard = wires.muted != Some(self.me);
+        let is_heard =
+            wires.muted != Some(self.me) && !wires.broken.contains(&(self.me.min(to), self.me.max(to)));
         wires.running.get(&to).filter(|_| is_running && is_connected && is_heard).cloned()
+    }
+
+    fn latency(&self, from: NodeId) -> Duration {
+        LATENCY + self.wires.lock().delays.get(&from).copied().unwrap_or_default()
     }
 }
 
@@ -51,11 +60,11 @@ impl Network for Plug {
 
     async fn call(&self, to: NodeId, _: Service, request: Bytes, limit: Duration) -> Result<Bytes, NoReply> {
         let exchange = async {
-            sleep(LATENCY).await;
+            sleep(self.latency(self.me)).await;
             let Some((start, log)) = self.reach(to) else { return std::future::pending().await };
             let from = self.me;
             let reply = tokio::spawn(async move { log.handle(from, request).await }).await.unwrap();
-            sleep(LATENCY).await;
+            sleep(self.latency(to)).await;
             reply.filter(|_| self.reach(to).is_some_and(|(now, _)| now == start))
         };
         timeout(limit, exchange).await.ok().flatten().ok_or(NoReply::Lost)
@@ -124,6 +133,14 @@ impl Cluster {
 
     pub fn mute(&self, node: Option<u32>) {
         self.wires.lock().muted = node.map(NodeId);
+    }
+
+    pub fn break_link(&self, one: u32, other: u32) {
+        self.wires.lock().broken.insert((NodeId(one.min(other)), NodeId(one.max(other))));
+    }
+
+    pub fn delay(&self, node: u32, by: Duration) {
+        self.wires.lock().delays.insert(NodeId(node), by);
     }
 
     pub fn log(&self, node: u32) -> Arc<Log> {

@@ -1,5 +1,6 @@
 //! Small clusters of logs, on simulated time.
 
+mod delays;
 mod harness;
 
 use std::time::Duration;

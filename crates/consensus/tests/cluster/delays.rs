@@ -1,0 +1,89 @@
+//! How long reads wait for a leader or a link that fails, in simulated time.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tideline_model::Snapshot;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::harness::Cluster;
+use crate::{SEEDS, others};
+
+/// Reads on `nodes` for two seconds, while the last of them commits. Every read must succeed and see
+/// what was acknowledged before it. Returns the longest that one took.
+async fn longest_read(cluster: &Cluster, nodes: &[u32]) -> Duration {
+    let (end, acknowledged) = (Instant::now() + Duration::from_secs(2), Cell::new(Snapshot(0)));
+    let write = async |number: u32| {
+        sleep_until(end - Duration::from_millis(20) * number).await;
+        let created = cluster.create(nodes[nodes.len() - 1], number).await.unwrap_or_default();
+        acknowledged.set(acknowledged.get().max(created));
+    };
+    let read = async |&node: &u32| {
+        let mut longest = Duration::ZERO;
+        while Instant::now() < end {
+            let (began, least) = (Instant::now(), acknowledged.get());
+            assert!(cluster.log(node).fresh().await.unwrap().position() >= least);
+            longest = longest.max(began.elapsed());
+            sleep(Duration::from_millis(node.into())).await;
+        }
+        longest
+    };
+    let (longest, _) = tokio::join!(join_all(nodes.iter().map(read)), join_all((1..=100).map(write)));
+    longest.into_iter().max().unwrap()
+}
+
+async fn settled(voters: u32, nodes: u32, seed: u64) -> Cluster {
+    let cluster = Cluster::ready(voters, nodes, seed).await;
+    sleep(Duration::from_secs(3)).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_is_cut_off_or_slow_holds_up_reads_only_briefly_even_if_it_leads() {
+    for (voters, seed) in [3, 5].into_iter().flat_map(|voters| (0..SEEDS).map(move |it| (voters, it))) {
+        let cluster = settled(voters, 8, seed).await;
+        let victim = if seed % 4 == 0 { cluster.leader() % voters + 1 } else { cluster.leader() };
+        let fault = async {
+            sleep(Duration::from_millis(500 + seed)).await;
+            match seed / 4 % 2 {
+                0 => cluster.cut_off(&[victim]),
+                _ => cluster.delay(victim, Duration::from_millis(200)),
+            }
+        };
+        let healthy = others(8, victim);
+        let (longest, ()) = tokio::join!(longest_read(&cluster, &healthy), fault);
+        println!("{voters} voters, seed {seed}: {longest:?}");
+        assert!(longest < Duration::from_millis(500), "{voters} voters, seed {seed}: {longest:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_no_slower_than_the_others_stays() {
+    for delay_ms in [10, 24, 30, 49, 51, 80] {
+        let cluster = settled(5, 6, 0).await;
+        let leader = cluster.leader();
+        (1..=6).for_each(|node| cluster.delay(node, Duration::from_millis(delay_ms)));
+        longest_read(&cluster, &others(6, leader)).await;
+        assert_eq!(cluster.leader(), leader, "at {delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_reach_only_one_voter_join_read_commit_and_stay_ready() {
+    for seed in 0..SEEDS {
+        let mut cluster = settled(5, 8, seed).await;
+        let leader = cluster.leader();
+        let friend = others(5, leader)[seed as usize % 4];
+        others(12, friend).into_iter().for_each(|node| cluster.break_link(12, node));
+        (9..=12).for_each(|node| cluster.start(node));
+        cluster.wait_ready().await;
+        longest_read(&cluster, &[friend, 12]).await;
+        cluster.create(12, "kept").await.unwrap();
+        for _ in 0..400 {
+            sleep(Duration::from_millis(100)).await;
+            assert!(cluster.log(12).is_ready(), "seed {seed}: {:?}", cluster.log(12).status());
+        }
+        assert!(cluster.log(leader).status().silent.is_empty());
+    }
+}
