@@ -17,8 +17,13 @@ pub const TICK: Duration = Duration::from_millis(50);
 /// A node that has been quiet for this many ticks is probed. Probes are answered beside the scan,
 /// so a long scan is not silence.
 const PROBE_TICKS: u32 = 2;
-/// A node that has been quiet for this many is given up. Each further turn doubles it.
+/// Each answer to a probe doubles that, up to this. Or a queue would cost frames, and so grow.
+const SLOWEST_PROBE_TICKS: u32 = 8;
+/// A node that has been quiet for this many is given up, counting as if its first probe was prompt.
+/// Each further turn doubles it.
 const SILENCE_TICKS: u32 = 8;
+/// A patient round waits this many times as long.
+const PATIENT_FACTOR: u32 = 4;
 /// Even a talkative node is probed this often, which renews its lease.
 pub(crate) const RENEWAL_TICKS: u32 = 16;
 
@@ -79,7 +84,16 @@ struct Attempt {
     open: BTreeSet<ShardId>,
     age_ticks: u32,
     quiet_ticks: u32,
+    /// How many quiet ticks pass before the first probe.
+    probe_ticks: u32,
     patience_ticks: u32,
+}
+
+impl Attempt {
+    /// Since the first probe that is still unanswered.
+    fn probed_ticks(&self) -> Option<u32> {
+        self.quiet_ticks.checked_sub(self.probe_ticks)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -91,12 +105,13 @@ pub struct Dispatch {
     unasked: BTreeSet<ShardId>,
     attempts: BTreeMap<u32, Attempt>,
     attempts_made: u32,
+    is_patient: bool,
     /// A refusal that any replica would repeat.
     fatal: Option<Error>,
     orders: Vec<(NodeId, AttemptId, Order)>,
     faults: Vec<(NodeId, Fault)>,
     /// Shards asked again because an attempt brought no answer.
-    pub(crate) failovers: u32,
+    failovers: u32,
 }
 
 impl Dispatch {
@@ -113,6 +128,7 @@ impl Dispatch {
             shards,
             attempts: BTreeMap::new(),
             attempts_made: 0,
+            is_patient: false,
             fatal: None,
             orders: Vec::new(),
             faults: Vec::new(),
@@ -122,6 +138,19 @@ impl Dispatch {
 
     pub fn round(&self) -> RoundId {
         self.round
+    }
+
+    pub fn shard_count(&self) -> u32 {
+        self.shards.len() as u32
+    }
+
+    pub fn failovers(&self) -> u32 {
+        self.failovers
+    }
+
+    /// For when so many nodes have seemed silent that they are more likely busy.
+    pub fn set_patient(&mut self, is_patient: bool) {
+        self.is_patient = is_patient;
     }
 
     /// The frames to send.
@@ -168,9 +197,11 @@ impl Dispatch {
             attempt.age_ticks += 1;
             attempt.quiet_ticks += 1;
         }
-        self.abandon(|attempt| attempt.quiet_ticks >= attempt.patience_ticks, &Fault::Silent);
+        let factor = if self.is_patient { PATIENT_FACTOR } else { 1 };
+        let is_silent = |it: &Attempt| it.probed_ticks() >= Some(it.patience_ticks * factor - PROBE_TICKS);
+        self.abandon(is_silent, &Fault::Silent);
         for (&number, attempt) in &self.attempts {
-            if attempt.quiet_ticks.is_multiple_of(PROBE_TICKS)
+            if attempt.probed_ticks().is_some_and(|ticks| ticks.is_multiple_of(PROBE_TICKS * factor))
                 || attempt.age_ticks.is_multiple_of(RENEWAL_TICKS)
             {
                 self.orders.push((attempt.node, AttemptId { round: self.round, number }, Order::Probe));
@@ -185,6 +216,9 @@ impl Dispatch {
         }
         if let Some(attempt) = self.attempts.get_mut(&id.number).filter(|attempt| attempt.node == from) {
             attempt.quiet_ticks = 0;
+            if matches!(reply, Reply::Running(_)) {
+                attempt.probe_ticks = SLOWEST_PROBE_TICKS.min(2 * attempt.probe_ticks);
+            }
         }
         let is_latest =
             |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.asked == Some((from, id.number)));
@@ -256,7 +290,10 @@ impl Dispatch {
             ask.parts.push(assignment.part.clone());
         }
         let (open, patience_ticks) = (shards.into_iter().collect(), SILENCE_TICKS << turns);
-        self.attempts.insert(number, Attempt { node, open, age_ticks: 0, quiet_ticks: 0, patience_ticks });
+        self.attempts.insert(
+            number,
+            Attempt { node, open, age_ticks: 0, quiet_ticks: 0, probe_ticks: PROBE_TICKS, patience_ticks },
+        );
         self.orders.push((node, AttemptId { round: self.round, number }, Order::Ask(ask)));
     }
 

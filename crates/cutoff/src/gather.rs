@@ -40,6 +40,6 @@ impl Round for Gather {
     }
 
     fn add_costs_to(&self, profile: &mut Profile) {
-        profile.failovers += self.dispatch.failovers;
+        profile.failovers += self.dispatch.failovers();
     }
 }

@@ -154,7 +154,7 @@ impl Round for Ranker {
         }
         profile.hits_received += self.hits_received;
         profile.repairs += self.repairs;
-        profile.failovers += self.dispatch.failovers;
+        profile.failovers += self.dispatch.failovers();
     }
 
     fn take_rise(&mut self) -> Option<Rise> {

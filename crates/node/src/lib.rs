@@ -131,7 +131,7 @@ impl Handler for Node {
         match service {
             Service::Log => self.log.handle(from, request).await,
             Service::Replication | Service::Copy => self.replication.handle(from, request).await,
-            Service::Search => self.searcher.handle(&request),
+            Service::Search => self.searcher.handle(from, &request),
         }
     }
 

@@ -6,6 +6,7 @@
 //! cluster it also passes on the frames of others (`relay`, on the grid of `routes`).
 
 mod admission;
+mod budget;
 mod choice;
 mod coordinator;
 mod counters;
@@ -30,7 +31,7 @@ use tideline_host::Host;
 use tideline_model::{Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
-use tideline_wire::{Network, decode, decode_first};
+use tideline_wire::{Network, decode, decode_first, encode};
 
 use admission::Admission;
 use coordinator::Coordinator;
@@ -38,7 +39,7 @@ pub use counters::Counters;
 use counters::Totals;
 pub use past::Salvage;
 use relay::{Origin, Relay};
-use requests::Requests;
+use requests::{Call, Requests};
 use rounds::{Rounds, Trace};
 use routes::Way;
 use worker::Worker;
@@ -116,7 +117,7 @@ pub struct Searcher {
     network: Arc<dyn Network>,
     log: Arc<Log>,
     requests: Requests,
-    admission: Admission,
+    admission: Arc<Admission>,
     room: fetch::Room,
     rounds: Rounds,
     relay: Relay,
@@ -136,7 +137,7 @@ impl Searcher {
         Arc::new(Self {
             room: fetch::Room::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
-            admission: Admission::new(settings.latency_goal),
+            admission: Admission::start(settings.latency_goal, network.clone(), log.clone()),
             rounds: Rounds::new(host.random(), network.clone(), log.clone(), settings.direct_nodes),
             relay: Relay::new(network.clone()),
             worker: Worker::start(host.clone(), network.clone(), log.clone(), replication, engine, &settings),
@@ -178,8 +179,9 @@ impl Searcher {
         let mut trace = Trace::default();
         trace.is_watched = options.is_watched;
         let work = async {
-            let _working = self.admission.admit(self.log.leader())?;
+            let mut working = self.admission.admit(self.host.random())?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
+            working.forgive_the_wait();
             coordinator.salvage = salvage;
             coordinator.answer(search).await
         };
@@ -220,8 +222,11 @@ impl Searcher {
     }
 
     /// Answers a call to `Service::Search`.
-    pub fn handle(&self, request: &[u8]) -> Option<Bytes> {
-        self.requests.handle(request)
+    pub fn handle(&self, from: NodeId, request: &[u8]) -> Option<Bytes> {
+        Some(match decode(request)? {
+            Call::Cancel { request_id } => encode(&self.requests.cancel(&request_id)),
+            Call::Report(report) => encode(&self.admission.take_report(from, report)),
+        })
     }
 
     pub fn frame(&self, peer: NodeId, bytes: &[u8]) {

@@ -4,21 +4,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_ledger::Ledger;
 use tideline_model::{Error, ErrorCode, Result};
-use tideline_wire::{Network, Service, decode, encode};
+use tideline_wire::{Network, Service};
 use tokio_util::sync::CancellationToken;
+
+use crate::admission::Report;
 
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The one call of `Service::Search`. The reply is whether such a search was running.
+/// The calls of `Service::Search`.
 #[derive(Serialize, Deserialize)]
-struct Cancel {
-    request_id: String,
+pub(crate) enum Call {
+    /// The reply is whether such a search was running.
+    Cancel { request_id: String },
+    /// The reply is the share of searches to admit.
+    Report(Report),
 }
 
 pub(crate) struct Requests {
@@ -60,16 +64,16 @@ impl Requests {
         self.table.lock().running.len()
     }
 
-    pub fn handle(&self, request: &[u8]) -> Option<Bytes> {
-        let Cancel { request_id } = decode(request)?;
+    /// Returns whether there was such a request.
+    pub fn cancel(&self, request_id: &str) -> bool {
         let mut found = false;
         for (name, token) in self.table.lock().running.values() {
-            if name.as_ref() == Some(&request_id) {
+            if name.as_deref() == Some(request_id) {
                 token.cancel();
                 found = true;
             }
         }
-        Some(encode(&found))
+        found
     }
 }
 
@@ -96,7 +100,7 @@ impl Drop for Ticket<'_> {
 /// Asks every node. That is dear for the rare cancellation, and free for every other search.
 pub(crate) async fn cancel_everywhere(network: &Arc<dyn Network>, ledger: &Ledger, request_id: &str) -> bool {
     let call = |node| {
-        let (network, cancel) = (network.clone(), Cancel { request_id: request_id.to_owned() });
+        let (network, cancel) = (network.clone(), Call::Cancel { request_id: request_id.to_owned() });
         // On its own task, so that the first node to find a search doesn't cut the others short.
         tokio::spawn(async move { network.ask(node, Service::Search, &cancel, CANCEL_TIMEOUT).await })
     };

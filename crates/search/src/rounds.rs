@@ -12,6 +12,7 @@ use tideline_wire::Network;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
+use crate::budget::Budget;
 use crate::choice::{Aim, Holders};
 use crate::outbox::Outbox;
 use crate::peers::{Debts, Peers};
@@ -41,6 +42,7 @@ pub(crate) struct Rounds {
     outbox: Outbox,
     log: Arc<Log>,
     peers: Peers,
+    budget: Budget,
     inboxes: Mutex<BTreeMap<RoundId, mpsc::Sender<Event>>>,
 }
 
@@ -78,6 +80,7 @@ impl Rounds {
             outbox: Outbox::new(network, log.clone(), direct_nodes),
             log,
             peers: Peers::default(),
+            budget: Budget::default(),
             inboxes: Mutex::default(),
         }
     }
@@ -116,6 +119,7 @@ impl Rounds {
     pub async fn run<R: Round>(&self, trace: &Trace, mut round: R) -> Result<R::Output> {
         let (sender, mut inbox) = mpsc::channel(INBOX_EVENTS);
         self.inboxes.lock().insert(round.dispatch().round(), sender);
+        self.budget.earn(round.dispatch().shard_count());
         let mut running =
             Running { rounds: self, trace, debts: self.peers.debts(), round, paths: Vec::new() };
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
@@ -198,10 +202,13 @@ impl<R: Round> Running<'_, R> {
     }
 
     fn tick(&mut self) {
+        let (budget, before) = (&self.rounds.budget, self.round.dispatch().failovers());
+        self.round.dispatch().set_patient(budget.is_spent());
         self.round.tick();
-        if self.debts.has_stragglers() {
+        if self.debts.has_stragglers() && budget.allows_a_hedge() {
             self.round.dispatch().hedge();
         }
+        budget.spend(self.round.dispatch().failovers() - before);
     }
 
     fn flush(&mut self) {

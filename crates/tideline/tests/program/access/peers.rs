@@ -49,7 +49,7 @@ async fn knock(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
     let calls = [
         (Service::Log, encode(&Request::Recover(Ask::Survey))),
         (Service::Replication, encode(&(1u8, [0u8; 32]))),
-        (Service::Search, encode(&"r")),
+        (Service::Search, encode(&(0u8, "r"))),
     ];
     let mut answered = 0;
     for (service, request) in calls {

@@ -1,0 +1,195 @@
+//! The gates and pools in virtual time, before a cluster that shares its cores among all searches.
+//! It gets more done with a queue, as sweeps do, and less once the queue is over a second long.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use tideline_corpus::Dice;
+use tideline_model::NodeId;
+use tokio::time::Instant;
+
+use super::REPORT_PACE;
+use super::pool::{Gate, Pool, fellows};
+
+const GOAL: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(2);
+const COORDINATORS: [usize; 4] = [1, 10, 100, 400];
+/// How much of a search's cost is left to chance. The less, the more of them are late at once.
+const SPREADS: [f64; 2] = [0.1, 0.5];
+const CAPACITY: f64 = 1500.0;
+/// Until this second the load is 70% of the highest, and nothing is counted.
+const LEAD_IN: f64 = 10.0;
+const SECONDS: f64 = 30.0;
+
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    coordinators: usize,
+    spread: f64,
+    /// The rate at which one search in a hundred is late, if none is refused.
+    highest: f64,
+    /// Times that rate.
+    load: f64,
+    may_refuse: bool,
+    /// Nothing is done for this long, from the sixth second on.
+    stall: f64,
+    /// What each search takes besides the cluster's cores.
+    delay: f64,
+}
+
+struct Search {
+    began: f64,
+    gate: usize,
+}
+
+struct World {
+    run: Run,
+    start: Instant,
+    dice: Dice,
+    /// Each with its pool, and when it may report next.
+    gates: Vec<(Gate, usize, Instant)>,
+    pools: Vec<Pool>,
+    /// The work that each search has been given so far, in millionths of a mean search.
+    given: f64,
+    /// By the work given at which each ends; then when it began, in microseconds, and its gate.
+    scanning: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    ending: VecDeque<(f64, Search)>,
+    offered: usize,
+    refused: usize,
+    in_time: usize,
+    counted: usize,
+}
+
+impl World {
+    fn new(run: Run) -> Self {
+        let (start, nodes) = (Instant::now(), Vec::from_iter((0..run.coordinators as u32).map(NodeId)));
+        let gate = |&me| (Gate::new(GOAL, start), fellows(me, &nodes).next().unwrap().0 as usize, start);
+        Self {
+            run,
+            start,
+            dice: Dice::new(&[1]),
+            gates: nodes.iter().map(gate).collect(),
+            pools: nodes.iter().map(|_| Pool::new(GOAL, start)).collect(),
+            given: 0.0,
+            scanning: BinaryHeap::new(),
+            ending: VecDeque::new(),
+            offered: 0,
+            refused: 0,
+            in_time: 0,
+            counted: 0,
+        }
+    }
+
+    /// One second in five is a burst.
+    fn rate(&self, second: f64) -> f64 {
+        let burst = if (second % 5.0).floor() == 2.0 { 1.5 } else { 0.875 };
+        self.run.highest * burst * if second < LEAD_IN { 0.7 } else { self.run.load }
+    }
+
+    fn offer(&mut self, second: f64, now: Instant) {
+        let (gate, spread) = (self.offered % self.gates.len(), self.run.spread);
+        let cost = 1e6 * (1.0 - spread + spread * self.dice.exponential());
+        self.offered += 1;
+        self.counted += usize::from(second >= LEAD_IN);
+        let luck = self.dice.fraction() as f32;
+        match self.gates[gate].0.admit(now, if self.run.may_refuse { luck } else { -1.0 }) {
+            true => self.scanning.push(Reverse(((self.given + cost) as u64, (second * 1e6) as u64, gate))),
+            false => self.refused += 1,
+        }
+    }
+
+    fn work(&mut self, second: f64, now: Instant) {
+        let queue = self.scanning.len() as f64 / CAPACITY;
+        if queue > 0.0 && !(0.0..self.run.stall).contains(&(second - LEAD_IN - 6.0)) {
+            let pace = (0.5 + 0.6 * queue / (queue + 0.1)) / (1.0 + (queue - 1.0).max(0.0) / 2.0);
+            self.given += 1e6 * STEP.as_secs_f64() * pace / queue;
+        }
+        while self.scanning.peek().is_some_and(|first| first.0.0 as f64 <= self.given) {
+            let Reverse((_, began, gate)) = self.scanning.pop().unwrap();
+            self.ending.push_back((second + self.run.delay, Search { began: began as f64 / 1e6, gate }));
+        }
+        while self.ending.front().is_some_and(|(end, _)| *end <= second) {
+            let (_, Search { began, gate }) = self.ending.pop_front().unwrap();
+            let is_late = second - began > GOAL.as_secs_f64();
+            self.gates[gate].0.end(now, is_late);
+            self.in_time += usize::from(!is_late && began >= LEAD_IN);
+        }
+    }
+
+    fn report(&mut self, now: Instant) {
+        for (node, (gate, pool, due)) in self.gates.iter_mut().enumerate().filter(|(_, it)| it.2 <= now) {
+            if let Some(report) = gate.take_report() {
+                gate.take_share(now, self.pools[*pool].take_report(now, NodeId(node as u32), report));
+                *due = now + REPORT_PACE;
+            }
+        }
+    }
+}
+
+fn play(run: Run) -> World {
+    let (mut world, end, mut arrival) = (World::new(run), LEAD_IN + SECONDS, 0.0);
+    for time in (0..).map(|step| STEP * step).take_while(|time| time.as_secs_f64() < end + 1.0) {
+        let (second, now) = (time.as_secs_f64(), world.start + time);
+        while arrival <= second.min(end) {
+            world.offer(second, now);
+            arrival += world.dice.exponential() / world.rate(arrival);
+        }
+        world.work(second, now);
+        world.report(now);
+    }
+    world
+}
+
+fn at_highest_rate(spread: f64) -> Run {
+    let run =
+        Run { coordinators: 1, spread, highest: 0.0, load: 1.0, may_refuse: false, stall: 0.0, delay: 0.04 };
+    let holds = |&rate: &u32| {
+        let world = play(Run { highest: rate.into(), ..run });
+        world.in_time * 100 >= world.counted * 99
+    };
+    let rates = Vec::from_iter((1000..2000).step_by(10));
+    Run { highest: rates[rates.partition_point(holds) - 1].into(), may_refuse: true, ..run }
+}
+
+/// The most that any run refuses, in percent, and the least that any serves in time, in percent of
+/// the highest rate.
+fn worst(change: impl Fn(Run) -> Run) -> (f64, f64) {
+    let mut worst = (0.0, f64::MAX);
+    for run in SPREADS.map(at_highest_rate).map(change) {
+        for coordinators in COORDINATORS {
+            let World { refused, counted, in_time, .. } = play(Run { coordinators, ..run });
+            let refused = 100.0 * refused as f64 / counted as f64;
+            let served = 100.0 * in_time as f64 / (run.highest * SECONDS);
+            println!("{coordinators} at {run:?}: {refused:.2}% refused, {served:.0}% served");
+            worst = (refused.max(worst.0), served.min(worst.1));
+        }
+    }
+    worst
+}
+
+#[test]
+fn twice_the_highest_rate_leaves_nine_tenths_of_it_served() {
+    assert!(worst(|run| Run { load: 2.0, ..run }).1 >= 90.0);
+}
+
+#[test]
+fn a_little_or_far_too_much_is_no_collapse() {
+    assert!(worst(|run| Run { load: 1.2, ..run }).1 >= 80.0);
+    assert!(worst(|run| Run { load: 5.0, ..run }).1 >= 60.0);
+}
+
+#[test]
+fn the_highest_rate_with_its_bursts_is_admitted() {
+    assert_eq!(worst(|run| run).0, 0.0);
+}
+
+#[test]
+fn the_backlog_of_a_stall_is_served() {
+    assert_eq!(worst(|run| Run { load: 0.7, stall: 0.5, ..run }).0, 0.0);
+}
+
+#[test]
+fn slow_searches_on_an_idle_cluster_are_admitted() {
+    assert_eq!(worst(|run| Run { highest: 2.0, delay: 3.0, ..run }).0, 0.0);
+    assert_eq!(worst(|run| Run { highest: 300.0, delay: 0.6, ..run }).0, 0.0);
+}

@@ -1,0 +1,112 @@
+//! Decides what share of a stream of searches to admit. No IO.
+//!
+//! By Little's law, the searches at work over those that end each second is how long a new one will
+//! take, wherever in the cluster the queue is. Nothing is refused until that nears the goal and
+//! either searches really are late or far more arrive than a burst would bring. From then on as many
+//! are admitted as end, give or take what brings the queue to its level.
+//!
+//! All times here count in goals, and all rates in searches for each goal.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// How far back the rates look.
+const RATE_MEMORY: f64 = 0.4;
+/// The most that ever ended is remembered long enough to outlast a stall and the gap between bursts.
+const PEAK_MEMORY: f64 = 20.0;
+/// More late searches than this share are not just the dearest ones.
+const ALARMING_SHARE: f64 = 0.1;
+/// A surge is this many times the capacity, once the queue is this long.
+const SURGE: f64 = 1.8;
+const SURGE_QUEUE: f64 = 1.0;
+/// The rates of a cluster that was idle say nothing until it has been crowded for this long.
+const WARM_UP: f64 = 1.0;
+/// The queue is held between these. The dearest searches take several times the mean.
+const LOWEST_LEVEL: f64 = 0.4;
+const HIGHEST_LEVEL: f64 = 0.7;
+/// The level rises by this much in a goal, and falls as fast when that share of the searches is late.
+const LEVEL_RISE: f64 = 0.1;
+const LATE_SHARE: f64 = 0.01;
+/// How soon the queue is to reach its level. Any sooner, and the lag of pooled counts makes it swing.
+const SETTLING: f64 = 0.7;
+/// Shedding ends after this long without a refusal.
+const CALM_AFTER: f64 = 1.0;
+/// For this long afterwards, it begins again without waiting for searches to be late.
+const WARY_FOR: f64 = 6.0;
+
+/// What has happened since the last tally.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub offered: u32,
+    pub ended: u32,
+    /// Of those that ended.
+    pub late: u32,
+}
+
+pub(super) struct Throttle {
+    goal: Duration,
+    at: Instant,
+    offered: f64,
+    ended: f64,
+    late: f64,
+    /// The peak of `ended` while nothing is refused, and its mean while the cluster is kept full.
+    capacity: f64,
+    crowded_for: f64,
+    since_refusing: f64,
+    /// While it sheds: how long a queue to keep.
+    level: Option<f64>,
+}
+
+impl Throttle {
+    pub fn new(goal: Duration, at: Instant) -> Self {
+        let (offered, ended, late, capacity, crowded_for) = Default::default();
+        Self { goal, at, offered, ended, late, capacity, crowded_for, since_refusing: f64::MAX, level: None }
+    }
+
+    pub fn capacity(&self) -> f64 {
+        self.capacity
+    }
+
+    /// The share to admit from now on. `floor` searches may always be at work, however slow they are.
+    pub fn observe(&mut self, now: Instant, tally: Tally, working: u32, floor: u32) -> f32 {
+        let passed = (now - self.at).div_duration_f64(self.goal);
+        self.at = now;
+        self.count(passed, tally);
+        self.crowded_for = if working >= floor { self.crowded_for + passed.min(RATE_MEMORY) } else { 0.0 };
+        if self.level.is_none() && self.is_overloaded(working.into()) {
+            (self.level, self.capacity) = (Some(LOWEST_LEVEL), self.ended);
+        }
+        let Some(level) = &mut self.level else { return 1.0 };
+        let late = f64::from(tally.late) / (LATE_SHARE * self.capacity).max(1.0);
+        *level = (*level + LEVEL_RISE * (passed - late)).clamp(LOWEST_LEVEL, HIGHEST_LEVEL);
+        let room = (*level * self.capacity).max(floor.into()) - f64::from(working);
+        let allowed = (self.capacity + room / SETTLING).max(0.0);
+        if working >= floor && allowed < self.offered {
+            self.since_refusing = 0.0;
+            return (allowed / self.offered) as f32;
+        }
+        self.level = self.level.filter(|_| self.since_refusing < CALM_AFTER);
+        1.0
+    }
+
+    fn count(&mut self, passed: f64, tally: Tally) {
+        let kept = |memory: f64| (-passed / memory).exp();
+        self.offered = self.offered * kept(RATE_MEMORY) + f64::from(tally.offered) / RATE_MEMORY;
+        self.ended = self.ended * kept(RATE_MEMORY) + f64::from(tally.ended) / RATE_MEMORY;
+        self.late = self.late * kept(RATE_MEMORY) + f64::from(tally.late) / RATE_MEMORY;
+        self.since_refusing += passed;
+        self.capacity = match self.level {
+            None => self.ended.max(self.capacity * kept(PEAK_MEMORY)),
+            Some(_) => self.capacity * kept(1.0) + f64::from(tally.ended),
+        };
+    }
+
+    fn is_overloaded(&self, working: f64) -> bool {
+        let is_warned = self.late > ALARMING_SHARE * self.ended || self.since_refusing < WARY_FOR;
+        let falls_behind = is_warned && working > self.ended && self.offered > self.ended;
+        let surges = working > SURGE_QUEUE * self.capacity && self.offered > SURGE * self.capacity;
+        self.crowded_for >= WARM_UP && (falls_behind || surges)
+    }
+}

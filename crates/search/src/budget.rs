@@ -1,0 +1,69 @@
+//! Bounds how many shards a coordinator moves to other replicas for being slow or silent.
+//!
+//! A failing machine needs a few moves, once. When shards are late everywhere the cause is load, and
+//! moving them throws away work just when there is none to spare. An empty budget only makes a round
+//! wait longer, so it never fails one.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+/// One move is earned by asking about this many shards.
+const SHARDS_A_MOVE: u32 = 20;
+/// Enough for every search that is under way when a machine fails.
+const MOST_MOVES: u32 = 512;
+/// These are kept for silent nodes, which may never answer.
+const RESERVED_MOVES: u32 = MOST_MOVES / 2;
+
+/// Counts in shards asked about.
+pub(crate) struct Budget(AtomicU32);
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self(AtomicU32::new(MOST_MOVES * SHARDS_A_MOVE))
+    }
+}
+
+impl Budget {
+    pub fn earn(&self, shards: u32) {
+        self.change(|saved| (saved + shards).min(MOST_MOVES * SHARDS_A_MOVE));
+    }
+
+    pub fn spend(&self, moves: u32) {
+        self.change(|saved| saved.saturating_sub(moves * SHARDS_A_MOVE));
+    }
+
+    pub fn allows_a_hedge(&self) -> bool {
+        self.moves() > RESERVED_MOVES
+    }
+
+    /// Nearly, since a little is earned all the time.
+    pub fn is_spent(&self) -> bool {
+        self.moves() < RESERVED_MOVES / 4
+    }
+
+    fn moves(&self) -> u32 {
+        self.0.load(Relaxed) / SHARDS_A_MOVE
+    }
+
+    fn change(&self, change: impl Fn(u32) -> u32) {
+        _ = self.0.fetch_update(Relaxed, Relaxed, |saved| Some(change(saved)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn when_every_round_has_stragglers_a_twentieth_of_the_shards_move() {
+        let (budget, mut moved) = (Budget::default(), 0);
+        for _ in 0..1000 {
+            budget.earn(400);
+            if budget.allows_a_hedge() {
+                budget.spend(100);
+                moved += 100;
+            }
+            assert!(!budget.is_spent(), "hedges leave enough for silent nodes");
+        }
+        assert!((20_000..20_500).contains(&moved), "{moved}");
+    }
+}
