@@ -6,11 +6,12 @@
 //!
 //! Vectors take two steps. All jobs on a shard ride one `Circuit`, which `sweep`s each slice of
 //! codes once for all of them. What the codes cannot rule out waits on the job's `Shortlist`, and
-//! is `rescore`d as late as possible.
+//! is `rescore`d as late as possible. A deep search keeps that list short with a `guess`.
 
 mod circuit;
 mod collector;
 mod engine;
+mod guess;
 mod job;
 mod listing;
 mod plan;

@@ -21,6 +21,7 @@ pub struct Plan {
 }
 
 /// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
+#[derive(Clone)]
 pub struct Slice {
     pub segment: u32,
     /// Those that the snapshot holds and the filter passes. Never empty.

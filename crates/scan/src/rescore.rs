@@ -5,7 +5,7 @@
 //!
 //! - if the advisor listens, at a few milestones, as many as are likely to be among the final hits;
 //! - when too many wait, as with a million duplicates;
-//! - at the end, until none can reach the cutoff.
+//! - at the end, until none can reach the cutoff. Then what a wrong guess left out is swept again.
 //!
 //! A round is read block by block, by any number of threads, and ends before the next.
 
@@ -13,9 +13,11 @@ use tideline_model::{Ranking, Result, Score, score};
 use tideline_vectors::{BLOCK_ROWS, Codes};
 
 use crate::collector::Collector;
+use crate::guess::{Guesser, likely_hits};
 use crate::job::Job;
 use crate::plan::Slice;
-use crate::shortlist::{Shortlist, Survivor};
+use crate::shortlist::{Shortlist, Survivor, keep};
+use crate::sweep::sweep;
 
 /// Milestones double from the first, until they are this far apart.
 const FIRST_MILESTONE: f64 = 1.0 / 32.0;
@@ -28,6 +30,8 @@ const READS_PER_TURN: usize = 1024;
 const DOCUMENTS_PER_READ: u32 = 8;
 /// Fewer reads in one block do not pay for coding the query again.
 const MIN_SIFTED: usize = 8;
+/// A closer look seldom brings an upper bound further down than this, between the old bounds.
+const CLOSEST_UPPER: f32 = 0.7;
 
 /// Survivors with one vector, which one read serves, each after the first ordinal that has it.
 type Copies<'a> = &'a [(u32, &'a Survivor)];
@@ -35,8 +39,10 @@ type Copies<'a> = &'a [(u32, &'a Survivor)];
 pub struct Backlog {
     limit: usize,
     waiting: Shortlist,
+    guesser: Guesser,
     /// What is left of this round, and how many threads are reading parts of it.
     due: Vec<Survivor>,
+    missed: Vec<Slice>,
     readers: usize,
     /// Survivors in all rounds so far.
     taken: usize,
@@ -47,13 +53,9 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(limit: u32) -> Self {
-        let (due, readers, taken, share_taken, share_rescored) = Default::default();
-        let waiting = Shortlist::new(limit, f32::NEG_INFINITY);
-        Self { limit: limit as usize, waiting, due, readers, taken, share_taken, share_rescored }
-    }
-
-    pub fn least(&self) -> f32 {
-        self.waiting.least()
+        let (guesser, due, missed, readers, taken, share_taken, share_rescored) = Default::default();
+        let (waiting, limit) = (Shortlist::new(limit, f32::NEG_INFINITY), limit as usize);
+        Self { limit, waiting, guesser, due, missed, readers, taken, share_taken, share_rescored }
     }
 
     pub fn share_rescored(&self) -> f64 {
@@ -61,11 +63,11 @@ impl Backlog {
     }
 
     pub fn turns_due(&self) -> usize {
-        self.due.len().div_ceil(READS_PER_TURN)
+        self.due.len().div_ceil(READS_PER_TURN) + self.missed.len()
     }
 
     pub fn is_settled(&self) -> bool {
-        self.waiting.is_empty() && self.due.len() + self.readers == 0
+        self.waiting.is_empty() && self.turns_due() + self.readers == 0 && !self.guesser.has_doubts()
     }
 
     fn is_overfull(&self) -> bool {
@@ -74,7 +76,7 @@ impl Backlog {
 
     /// Starts a round if the last has ended and it is time for one. Returns whether it did.
     fn start_round(&mut self, job: &Job) -> bool {
-        if self.readers > 0 || !self.due.is_empty() {
+        if self.readers + self.turns_due() > 0 {
             return false;
         }
         self.share_rescored = self.share_taken;
@@ -84,7 +86,7 @@ impl Backlog {
             // Enough for a cutoff of exact scores, and then ever more at a time.
             (self.limit + 1).max(2 * self.taken)
         } else if share >= milestone && job.is_listened_to() {
-            likely_hits(self.limit, share)
+            likely_hits(self.limit as f64 * share)
         } else {
             return false;
         };
@@ -94,23 +96,43 @@ impl Backlog {
         self.share_taken = share;
         if self.due.is_empty() {
             self.share_rescored = share;
+            if share == 1.0 {
+                self.missed = self.guesser.take_missed(self.waiting.least());
+            }
         }
-        !self.due.is_empty()
+        self.turns_due() > 0
     }
 }
 
-/// How many of the final hits a fair sample holds, and two standard deviations more.
-fn likely_hits(limit: usize, share: f64) -> usize {
-    let mean = limit as f64 * share;
-    (mean + 2.0 * mean.sqrt()) as usize + 1
-}
-
 impl Job {
+    /// The highest true cutoff, given one, and a guess if there is a higher one for this slice.
+    pub fn least_and_guess(&self, slice: &Slice, least: f32) -> (f32, Option<f32>) {
+        let backlog = self.backlog.lock();
+        let least = least.max(backlog.waiting.least());
+        (least, backlog.guesser.guess(self.fair_hits(slice)).filter(|&guess| guess > least))
+    }
+
+    fn fair_hits(&self, slice: &Slice) -> f64 {
+        f64::from(self.query.limit) * f64::from(slice.documents) / self.plan().documents as f64
+    }
+
     /// Takes a slice's survivors. Returns whether the caller must now see to it that the job gets a
     /// turn. A job with too many survivors pays for them at once, which bounds its memory.
-    pub fn shortlist(&self, slice: &Slice, matches: u64, survivors: Shortlist) -> Result<bool> {
+    pub fn shortlist(
+        &self,
+        slice: &Slice,
+        matches: u64,
+        mut new: Shortlist,
+        guess: Option<f32>,
+    ) -> Result<bool> {
         let mut backlog = self.backlog.lock();
-        backlog.waiting.append(survivors);
+        backlog.guesser.learn(self.fair_hits(slice), new.survivors());
+        if let Some(guess) = guess
+            && new.withdraw(guess)
+        {
+            backlog.guesser.doubt(slice, new.survivors(), guess);
+        }
+        backlog.waiting.append(new);
         self.count_scanned(slice, matches);
         let (started, is_overfull) = (backlog.start_round(self), backlog.is_overfull());
         drop(backlog);
@@ -120,25 +142,33 @@ impl Job {
         Ok(started || is_overfull)
     }
 
-    /// Reads a part of the round, if one is due, and returns the cost in documents scanned.
+    /// Does a part of the round, if one is due, and returns the cost in documents scanned.
     pub fn rescore_some(&self) -> Result<Option<u32>> {
-        let mut part = {
-            let mut backlog = self.backlog.lock();
-            if backlog.due.is_empty() {
-                return Ok(None);
-            }
-            backlog.readers += 1;
-            let rest = backlog.due.len().saturating_sub(READS_PER_TURN);
-            backlog.due.split_off(rest)
-        };
+        let mut backlog = self.backlog.lock();
+        if backlog.turns_due() == 0 {
+            return Ok(None);
+        }
+        backlog.readers += 1;
+        let rest = backlog.due.len().saturating_sub(READS_PER_TURN);
+        let (mut part, missed) = (backlog.due.split_off(rest), backlog.missed.pop());
+        drop(backlog);
         part.sort_by_key(|survivor| survivor.segment);
         part.chunk_by(|a, b| a.segment == b.segment).try_for_each(|survivors| self.rescore(survivors))?;
+        missed.iter().try_for_each(|slice| self.sweep_again(slice))?;
         let mut backlog = self.backlog.lock();
         backlog.readers -= 1;
         backlog.start_round(self);
         drop(backlog);
         self.report_progress();
-        Ok(Some(part.len() as u32 * DOCUMENTS_PER_READ))
+        Ok(Some(part.len() as u32 * DOCUMENTS_PER_READ + missed.map_or(0, |slice| slice.documents)))
+    }
+
+    fn sweep_again(&self, slice: &Slice) -> Result<()> {
+        for (rider, catch) in sweep(&[(self, slice)]) {
+            let survivors = rider.finish(catch)?;
+            self.backlog.lock().waiting.append(survivors);
+        }
+        self.check_wanted()
     }
 
     /// `survivors` are of one segment.
@@ -155,7 +185,7 @@ impl Job {
             admitted[start..].sort_unstable_by_key(|it| it.0);
         }
         let reads: Vec<_> = admitted.chunk_by(|a, b| a.0 == b.0).collect();
-        let reads = self.sift(codes, &reads, collector.least_score());
+        let reads = self.sift(codes, reads, collector.least_score());
         let ordinals: Vec<u32> = reads.iter().map(|copies| copies[0].0).collect();
         for (copies, dot) in reads.iter().zip(segment.dots(self.settings.isa, self.vector(), &ordinals)?) {
             copies
@@ -166,24 +196,27 @@ impl Job {
     }
 
     /// Drops the reads that a closer look at their codes shows to be needless.
-    fn sift<'a>(&self, codes: Codes, reads: &[Copies<'a>], least: Score) -> Vec<Copies<'a>> {
-        let mut kept = Vec::with_capacity(reads.len());
-        for reads in reads.chunk_by(|a, b| a[0].0 / BLOCK_ROWS == b[0].0 / BLOCK_ROWS) {
-            if reads.len() < MIN_SIFTED || least.value() == f32::NEG_INFINITY {
-                kept.extend(reads);
+    fn sift<'a>(&self, codes: Codes, mut reads: Vec<Copies<'a>>, least: Score) -> Vec<Copies<'a>> {
+        let mut doubtful = Vec::with_capacity(reads.len());
+        for reads in reads.chunk_by_mut(|a, b| a[0].0 / BLOCK_ROWS == b[0].0 / BLOCK_ROWS) {
+            doubtful.clear();
+            doubtful.extend(0..reads.len());
+            keep(&mut doubtful, |place| reads[place][0].1.between(CLOSEST_UPPER) < least.value());
+            if doubtful.len() < MIN_SIFTED {
                 continue;
             }
-            let rows: Vec<u32> = reads.iter().map(|copies| copies[0].0 % BLOCK_ROWS).collect();
+            let rows: Vec<u32> = doubtful.iter().map(|&place| reads[place][0].0 % BLOCK_ROWS).collect();
             let block = codes.block(reads[0][0].0 / BLOCK_ROWS);
-            for (copies, upper) in
-                reads.iter().zip(block.close_uppers(self.settings.isa, self.vector(), &rows))
+            for (&place, upper) in
+                doubtful.iter().zip(block.close_uppers(self.settings.isa, self.vector(), &rows))
             {
-                if copies.iter().any(|(_, copy)| self.blend(copy.text, upper) >= least) {
-                    kept.push(*copies);
+                if reads[place].iter().all(|(_, copy)| self.blend(copy.text, upper) < least) {
+                    reads[place] = &[];
                 }
             }
         }
-        kept
+        keep(&mut reads, |copies| !copies.is_empty());
+        reads
     }
 
     pub fn vector(&self) -> &[f32] {

@@ -5,7 +5,7 @@
 //! Each of the `limit + 1` is either withheld by some other cutoff, which is then at least `least`,
 //! or it is found. And if all are found, the limit withholds one, and the last hit is the floor.
 //!
-//! A deep search lists twenty documents for each hit, and whether one stays is a coin toss. So
+//! A deep search lists several documents for each hit, and whether one stays is a coin toss. So
 //! nothing here branches on that: an item is written in any case, and counted if it stays.
 
 use std::cmp::Ordering;
@@ -17,11 +17,21 @@ const MIN_TIGHTENED: usize = 64;
 
 #[derive(Clone, Copy)]
 pub struct Survivor {
+    /// Minus infinity for a document that may turn out to lie on an earlier page.
+    pub lower: f32,
     pub upper: f32,
     /// Its exact text score, in a weighted sum.
     pub text: Score,
     pub segment: u32,
     pub ordinal: u32,
+}
+
+impl Survivor {
+    /// The point that lies this `share` of the way from its lower bound to its upper.
+    #[inline]
+    pub fn between(&self, share: f32) -> f32 {
+        (1.0 - share) * self.lower + share * self.upper
+    }
 }
 
 pub struct Shortlist {
@@ -35,7 +45,7 @@ pub struct Shortlist {
 }
 
 impl Shortlist {
-    /// `least` is a cutoff that the floor already covers.
+    /// `least` is a cutoff that the floor already covers, or a guess that is to be [withdrawn](Self::withdraw).
     pub fn new(limit: u32, least: f32) -> Self {
         Self { limit: limit as usize, least, survivors: Vec::new(), pruned_len: 0, lowers: Vec::new() }
     }
@@ -55,12 +65,24 @@ impl Shortlist {
         self.pruned_len
     }
 
-    /// `lower` is minus infinity for a document that may turn out to lie on an earlier page.
+    pub fn survivors(&self) -> &[Survivor] {
+        &self.survivors
+    }
+
+    /// Returns whether it still rested on the `guess`. If not, lower bounds have proven more.
+    pub fn withdraw(&mut self, guess: f32) -> bool {
+        let is_unproven = self.least <= guess;
+        if is_unproven {
+            self.least = f32::NEG_INFINITY;
+        }
+        is_unproven
+    }
+
     #[inline]
-    pub fn push(&mut self, survivor: Survivor, lower: f32) {
+    pub fn push(&mut self, survivor: Survivor) {
         self.survivors.push(survivor);
-        self.lowers.push(lower);
-        self.lowers.truncate(self.lowers.len() - usize::from(lower <= self.least));
+        self.lowers.push(survivor.lower);
+        self.lowers.truncate(self.lowers.len() - usize::from(survivor.lower <= self.least));
         if self.is_loose() {
             self.tighten();
         }
@@ -121,13 +143,13 @@ impl Shortlist {
 }
 
 /// Counting from 0. The higher values end up before it. None is NaN.
-fn nth_highest(values: &mut [f32], place: usize) -> f32 {
+pub fn nth_highest(values: &mut [f32], place: usize) -> f32 {
     *values.select_nth_unstable_by(place, |a, b| b.partial_cmp(a).unwrap_or(Ordering::Equal)).1
 }
 
 /// Like `retain`.
 #[inline]
-fn keep<T: Copy>(items: &mut Vec<T>, mut is_kept: impl FnMut(T) -> bool) {
+pub fn keep<T: Copy>(items: &mut Vec<T>, mut is_kept: impl FnMut(T) -> bool) {
     let (all, mut kept) = (items.as_mut_slice(), 0);
     for place in 0..all.len() {
         let item = all[place];

@@ -29,6 +29,8 @@ pub struct Rider<'a> {
 /// What a rider gathers.
 pub struct Catch {
     shortlist: Shortlist,
+    /// What the shortlist began with, if that was no true cutoff.
+    guess: Option<f32>,
     /// For a weighted sum, as [`sum::scan`] takes them. Otherwise empty.
     uppers: Vec<f32>,
 }
@@ -40,7 +42,7 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(Rider<'a>, Catch)> {
     let mut catches: Vec<Catch> = riders.iter().map(Rider::empty_catch).collect();
     let requests: Vec<_> = riders.iter().map(|it| Request { probe: &it.probe, wanted: &it.wanted }).collect();
     first.block.sweep(first.isa, &requests, |place, bounds| {
-        let (rider, Catch { shortlist, uppers }) = (&riders[place], &mut catches[place]);
+        let (rider, Catch { shortlist, uppers, .. }) = (&riders[place], &mut catches[place]);
         if uppers.is_empty() {
             bounds.reaching(shortlist.least(), |row, upper| {
                 rider.consider(rider.base + row, Score::ZERO, upper, shortlist);
@@ -66,10 +68,11 @@ impl<'a> Rider<'a> {
     fn empty_catch(&self) -> Catch {
         let cutoff = self.job.exchange(&[], self.job.segments());
         let least = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
-        let shortlist = Shortlist::new(self.job.query.limit, least.max(self.job.backlog.lock().least()));
+        let (least, guess) = self.job.least_and_guess(self.slice, least);
+        let shortlist = Shortlist::new(self.job.query.limit, guess.unwrap_or(least));
         let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
         let uppers = vec![f32::NEG_INFINITY; if is_sum { self.slice.passing.bounds().len() } else { 0 }];
-        Catch { shortlist, uppers }
+        Catch { shortlist, guess, uppers }
     }
 
     /// Takes a matching document, once, with its text score and the upper bound of its vector's.
@@ -89,24 +92,29 @@ impl<'a> Rider<'a> {
                 lower = Score::new(f32::NEG_INFINITY);
             }
         }
-        let survivor = Survivor { upper: upper.value(), text, segment: self.slice.segment, ordinal };
-        shortlist.push(survivor, lower.value());
+        let (lower, upper, segment) = (lower.value(), upper.value(), self.slice.segment);
+        shortlist.push(Survivor { lower, upper, text, segment, ordinal });
+    }
+
+    /// Takes in the text, if there is any.
+    pub fn finish(&self, Catch { mut shortlist, uppers, .. }: Catch) -> Result<Shortlist> {
+        if let Ranking::Sum { text, weights, .. } = &self.job.query.ranking {
+            let scorer = Scorer::new(self.segment.postings(), text, &self.job.plan().bm25)?;
+            sum::scan(scorer, *weights, &uppers, self, &mut shortlist);
+        }
+        Ok(shortlist)
     }
 
     /// Hands the catch to the job. Returns whether the caller must see to it that the job gets a turn.
-    pub fn alight(self, Catch { mut shortlist, uppers }: Catch) -> Result<bool> {
+    pub fn alight(self, catch: Catch) -> Result<bool> {
         let mut matches = self.wanted.iter().map(|word| word.count_ones()).sum();
-        if let Ranking::Sum { text, weights, .. } = &self.job.query.ranking {
-            let postings = self.segment.postings();
-            let scorer = Scorer::new(postings, text, &self.job.plan().bm25)?;
-            sum::scan(scorer, *weights, &uppers, &self, &mut shortlist);
-            if self.job.query.count {
-                let word = |word: u32| self.wanted[(word - self.base / 64) as usize];
-                let with_vector = DocSet::from_words(self.slice.passing.bounds(), word);
-                matches = postings.holding_any(text, &self.slice.passing)?.or(&with_vector).len();
-            }
+        if let Some(text) = self.job.query.ranking.text().filter(|_| self.job.query.count) {
+            let word = |word: u32| self.wanted[(word - self.base / 64) as usize];
+            let with_vector = DocSet::from_words(self.slice.passing.bounds(), word);
+            matches = self.segment.postings().holding_any(text, &self.slice.passing)?.or(&with_vector).len();
         }
-        let needs_turn = self.job.shortlist(self.slice, matches.into(), shortlist)?;
+        let guess = catch.guess;
+        let needs_turn = self.job.shortlist(self.slice, matches.into(), self.finish(catch)?, guess)?;
         self.job.report_progress();
         Ok(needs_turn)
     }

@@ -189,6 +189,34 @@ async fn copies_of_a_vector_keep_their_own_text_scores() {
     }
 }
 
+/// Neighbours share a dimension, so for most queries a few slices hold the hits, and some guesses miss.
+#[tokio::test(start_paused = true)]
+async fn a_wrong_guess_at_the_cutoff_loses_no_hit() {
+    let schema = Schema { dimensions: Some(8), metric: Metric::Dot, ..Schema::default() };
+    let (mut twin, mut dice) = (Twin::new(&schema), Dice::new(&[0]));
+    let document = |number: usize| {
+        let vector = (0..8).map(|i| dice.normal() + if i == number / 256 % 8 { 3.0 } else { 0.0 }).collect();
+        let (id, text) = (format!("{number:04}").into(), if dice.percent(30) { "word" } else { "" }.into());
+        Change::Upsert(Document {
+            id,
+            text,
+            vector: dice.percent(90).then_some(vector),
+            ..Document::default()
+        })
+    };
+    twin.write(&Write { changes: (0..4096).map(document).collect() });
+    let (engines, adversary) = (engines(), &mut Adversary::new(0));
+    for number in 0..120 {
+        let (vector, text) = ((0..8).map(|_| dice.normal()).collect(), TextQuery::new("word"));
+        let ranking = match number % 2 {
+            0 => Ranking::Vector(vector),
+            _ => Ranking::Sum { text, vector, weights: Weights { text: 4.0, vector: 1.0 } },
+        };
+        let search = Search { count: true, ..Search::top(*dice.pick(&[200, 1000, 2500]), ranking) };
+        check_search(&engines, &twin, search, Snapshot(1), adversary, &number.to_string()).await;
+    }
+}
+
 /// Everywhere else the shard is the whole corpus, which would hide scoring by its own statistics.
 #[tokio::test(start_paused = true)]
 async fn a_shard_scores_by_the_statistics_of_the_whole_corpus() {
