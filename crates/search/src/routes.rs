@@ -18,8 +18,9 @@ const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
 const TRIAL_LIMIT: Duration = Duration::from_millis(150);
 /// How long a node may leave probes unanswered before they take the next way.
 const PROBING_PATIENCE: Duration = Duration::from_secs(1);
-/// Once this many nodes behind a relay have failed, the fault is taken to be the relay's.
+/// Once this many nodes behind a relay have failed within this time, the fault is taken to be the relay's.
 const FAILURES_TO_SHUN: usize = 3;
+const FAILURES_WITHIN: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Way {
@@ -37,6 +38,7 @@ pub(crate) struct Routes {
 }
 
 struct Detour {
+    left: Way,
     way: Way,
     since: Instant,
     /// When the usual way was last tried, and the name of that probe if it is unanswered.
@@ -71,7 +73,7 @@ impl Routes {
         if !self.turn_from(node, way, may_go_direct, now) {
             return;
         }
-        let turned = self.detours.keys().filter(|&&other| self.usual_way_to(other) == way);
+        let turned = self.detours.values().filter(|it| it.left == way && now <= it.since + FAILURES_WITHIN);
         if way != Way::Direct && turned.count() >= FAILURES_TO_SHUN {
             self.shun(way, false, now);
         }
@@ -132,7 +134,8 @@ impl Routes {
         let mut others = later.filter(|&way| way != failed && (may_go_direct || way != Way::Direct));
         let Some(way) = others.next() else { return false };
         drop(others);
-        let before = self.detours.insert(node, Detour { way, since: now, tried_at: now, trial: None });
+        let before =
+            self.detours.insert(node, Detour { left: failed, way, since: now, tried_at: now, trial: None });
         before.is_none_or(|before| before.way != way)
     }
 
@@ -140,6 +143,77 @@ impl Routes {
         let behind = self.grid.iter().copied().filter(|&node| self.way_to(node, |_| true) == way);
         for node in behind.collect::<Vec<_>>() {
             self.turn_from(node, way, may_go_direct, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn routes(me: u32, nodes: u32) -> Routes {
+        let mut routes = Routes::new(NodeId(me));
+        routes.lay_out((0..nodes).map(NodeId).collect(), 32);
+        routes
+    }
+
+    fn way(routes: &Routes, node: u32) -> Way {
+        routes.way_to(NodeId(node), |_| true)
+    }
+
+    fn via(relay: u32) -> Way {
+        Way::Via(NodeId(relay))
+    }
+
+    #[test]
+    fn links_grow_with_the_root_of_the_cluster_whatever_its_size() {
+        for (nodes, most) in [(32, 31), (33, 10), (100, 18), (101, 19), (400, 38), (1000, 62)] {
+            let mut links = vec![BTreeSet::new(); nodes as usize];
+            for me in 0..nodes {
+                let routes = routes(me, nodes);
+                for node in (0..nodes).filter(|&node| node != me) {
+                    let relay = if let Way::Via(relay) = way(&routes, node) { relay.0 } else { node };
+                    for (from, to) in [(me, relay), (relay, node)].into_iter().filter(|it| it.0 != it.1) {
+                        links[from as usize].insert(to);
+                        links[to as usize].insert(from);
+                    }
+                }
+            }
+            assert_eq!(links.iter().map(BTreeSet::len).max(), Some(most), "{nodes} nodes");
+        }
+    }
+
+    #[test]
+    fn a_late_node_changes_corners_and_only_a_mute_one_goes_direct() {
+        let (mut routes, now) = (routes(0, 100), Instant::now());
+        for (may_go_direct, next) in [(false, via(50)), (false, via(7)), (true, via(50)), (true, Way::Direct)]
+        {
+            routes.failed(NodeId(57), way(&routes, 57), may_go_direct, now);
+            assert_eq!((way(&routes, 57), way(&routes, 67)), (next, via(7)));
+        }
+    }
+
+    #[test]
+    fn a_relay_is_shunned_for_failures_that_come_together() {
+        for (gap, last) in [(Duration::ZERO, via(90)), (FAILURES_WITHIN, via(7))] {
+            let (mut routes, now) = (routes(0, 100), Instant::now());
+            (1..=3).for_each(|row| routes.failed(NodeId(row * 10 + 7), via(7), false, now + gap * row));
+            assert_eq!(way(&routes, 97), last);
+        }
+    }
+
+    #[test]
+    fn only_a_prompt_answer_to_its_trial_brings_a_way_back() {
+        let (mut routes, mut now) = (routes(0, 100), Instant::now());
+        routes.failed(NodeId(57), via(7), false, now);
+        let [trial, other] = [1, 2].map(|number| RoundId { life: 0, number });
+        for (answered, took, after) in [(other, 1, via(50)), (trial, 2, via(50)), (trial, 1, via(7))] {
+            now += TRIAL_INTERVAL;
+            assert_eq!(routes.trials(trial, now), [(NodeId(57), via(7))]);
+            routes.probe_answered(NodeId(57), answered, now + TRIAL_LIMIT * took);
+            assert_eq!(way(&routes, 57), after);
         }
     }
 }
