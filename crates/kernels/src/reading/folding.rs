@@ -2,10 +2,11 @@
 
 use std::arch::asm;
 use std::arch::x86_64::*;
+use std::hint::black_box;
 
-use bytemuck::{Pod, Zeroable, cast};
+use bytemuck::{Pod, Zeroable, cast, cast_mut, cast_slice, cast_slice_mut};
 
-use super::{READ_ROWS, Reading, Rows, floats, largest};
+use super::{READ_ROWS, Reading, Rows, largest};
 use crate::portable::{LANES, end_dot};
 use crate::{Isa, Kind, LINE_BYTES};
 
@@ -43,7 +44,6 @@ pub fn read_rows(isa: Isa, query: &[f32], rows: Rows, next: Rows) -> Option<[Rea
 #[target_feature(enable = "avx512f,avx512dq,vpclmulqdq")]
 unsafe fn read_512(query: &[f32], rows: Rows, next: Rows) -> [Reading; READ_ROWS] {
     let fold: __m512i = cast([FOLD; 4]);
-    let widen = |x| [_mm512_castps512_ps256(x), _mm512_extractf32x8_ps::<1>(x)].map(|x| _mm512_cvtps_pd(x));
     read(query, rows, next, |sums, query, line| {
         // SAFETY: `read` gives a whole line. The empty instruction keeps the compiler from loading it twice.
         let line = unsafe {
@@ -51,8 +51,10 @@ unsafe fn read_512(query: &[f32], rows: Rows, next: Rows) -> [Reading; READ_ROWS
             asm!("/* {0} */", inout(zmm_reg) line, options(nomem, nostack, preserves_flags));
             line
         };
-        let (query, row, lanes) = (widen(cast(*query)), widen(cast(line)), cast::<_, [_; 2]>(sums.lanes));
-        sums.lanes = cast([0, 1].map(|half| _mm512_fmadd_pd(query[half], row[half], lanes[half])));
+        let [query, row]: [[__m256; 2]; 2] = [cast(*query), cast(line)];
+        for (i, lanes) in cast_mut::<_, [__m512d; 2]>(&mut sums.lanes).iter_mut().enumerate() {
+            *lanes = _mm512_fmadd_pd(_mm512_cvtps_pd(query[i]), _mm512_cvtps_pd(row[i]), *lanes);
+        }
         let low = _mm512_clmulepi64_epi128::<0x00>(cast(sums.folded), fold);
         let high = _mm512_clmulepi64_epi128::<0x11>(cast(sums.folded), fold);
         sums.folded = cast(_mm512_xor_si512(_mm512_xor_si512(low, line), high));
@@ -66,23 +68,23 @@ unsafe fn read_512(query: &[f32], rows: Rows, next: Rows) -> [Reading; READ_ROWS
 unsafe fn read_256(query: &[f32], rows: Rows, next: Rows) -> [Reading; READ_ROWS] {
     let fold: __m256i = cast([FOLD; 2]);
     read(query, rows, next, |sums, query, line| {
-        // SAFETY: as in `read_512`.
-        let line = [0, 32].map(|at| unsafe {
-            let mut half = _mm256_loadu_si256(line.add(at).cast());
-            asm!("/* {0} */", inout(ymm_reg) half, options(nomem, nostack, preserves_flags));
-            half
-        });
-        let [query, row] = [cast(*query), cast(line)].map(|x: [_; 4]| x.map(|x| _mm256_cvtps_pd(x)));
-        let (lanes, folded) = (cast::<_, [_; 4]>(sums.lanes), cast::<_, [_; 2]>(sums.folded));
-        sums.lanes = cast([0, 1, 2, 3].map(|part| _mm256_fmadd_pd(query[part], row[part], lanes[part])));
-        sums.folded = cast([0, 1].map(|half| {
-            let low = _mm256_clmulepi64_epi128::<0x00>(folded[half], fold);
-            let high = _mm256_clmulepi64_epi128::<0x11>(folded[half], fold);
-            _mm256_xor_si256(_mm256_xor_si256(low, line[half]), high)
-        }));
-        let [a, b] = line.map(|half| _mm256_and_si256(half, _mm256_set1_epi32(i32::MAX)));
-        let [sizes, unused] = cast::<_, [_; 2]>(sums.sizes);
-        sums.sizes = cast([_mm256_max_epu32(sizes, _mm256_max_epu32(a, b)), unused]);
+        for (half, folded) in cast_mut::<_, [__m256i; 2]>(&mut sums.folded).iter_mut().enumerate() {
+            // SAFETY: as in `read_512`.
+            let bytes = unsafe {
+                let mut bytes = _mm256_loadu_si256(line.cast::<__m256i>().add(half));
+                asm!("/* {0} */", inout(ymm_reg) bytes, options(nomem, nostack, preserves_flags));
+                bytes
+            };
+            let [query, row]: [[__m128; 2]; 2] = [cast::<_, [_; 2]>(*query)[half], cast(bytes)];
+            for (i, lanes) in cast_mut::<_, [[__m256d; 2]; 2]>(&mut sums.lanes)[half].iter_mut().enumerate() {
+                *lanes = _mm256_fmadd_pd(_mm256_cvtps_pd(query[i]), _mm256_cvtps_pd(row[i]), *lanes);
+            }
+            let low = _mm256_clmulepi64_epi128::<0x00>(*folded, fold);
+            let high = _mm256_clmulepi64_epi128::<0x11>(*folded, fold);
+            *folded = _mm256_xor_si256(_mm256_xor_si256(low, bytes), high);
+            let [sizes, _] = cast_mut::<_, [__m256i; 2]>(&mut sums.sizes);
+            *sizes = _mm256_max_epu32(*sizes, _mm256_and_si256(bytes, _mm256_set1_epi32(i32::MAX)));
+        }
     })
 }
 
@@ -114,12 +116,14 @@ fn read(
 /// Takes in what did not fill a line, from a copy.
 #[inline(always)]
 fn finish(sums: Sums, query_rest: &[f32], row_rest: &[u8]) -> Reading {
-    let mut copy = [0.0; LANES];
-    copy.iter_mut().zip(floats(row_rest)).for_each(|(copy, value)| *copy = value);
-    let rest = &std::hint::black_box(&copy)[..query_rest.len()];
+    // The sizes go beside the copy, to be searched with it.
+    let mut values = [cast(sums.sizes), [0.0; LANES]];
+    cast_slice_mut(&mut values[1])[..row_rest.len()].copy_from_slice(row_rest);
+    let values = black_box(&values);
+    let rest = &values[1][..query_rest.len()];
     let mut hasher = crc32fast::Hasher::new_with_initial(u32::MAX);
-    hasher.update(bytemuck::cast_slice(&sums.folded));
-    hasher.update(bytemuck::cast_slice(rest));
-    let largest = largest(&[largest(&cast::<_, [f32; LANES]>(sums.sizes)), largest(&copy)]);
+    hasher.update(cast_slice(&sums.folded));
+    hasher.update(cast_slice(rest));
+    let largest = largest(values.as_flattened());
     Reading { dot: end_dot(sums.lanes, query_rest, rest), checksum: hasher.finalize(), largest }
 }

@@ -6,6 +6,7 @@
 //!
 //! The CRC is folded as in Gopal et al., "Fast CRC computation for generic polynomials using PCLMULQDQ
 //! instruction" (2009), until 64 bytes are left that have the CRC of all before. A library does those.
+//! Where the processor lacks the instructions, each row is copied and the copy is read.
 
 #[cfg(target_arch = "x86_64")]
 mod folding;
