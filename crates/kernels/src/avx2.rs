@@ -16,7 +16,7 @@ use bytemuck::{Zeroable, cast};
 
 use crate::query::{PIECE_BYTES, Piece, round};
 use crate::tiles::{Kernel, TILE_ROWS, Tile, Tiles};
-use crate::{LINE_BYTES, MAX_CODE_BYTES};
+use crate::{CODE_BIAS, LINE_BYTES, MAX_CODE_BYTES};
 
 const LINE_PIECES: usize = LINE_BYTES / PIECE_BYTES;
 /// The last run is half as long if the lines are odd in number.
@@ -40,6 +40,16 @@ pub fn vectorize<T>(work: impl FnOnce() -> T) -> T {
 pub fn multiply(tiles: Tiles) {
     // SAFETY: this function requires what the kernel does.
     unsafe { tiles.run::<Avx2>() }
+}
+
+#[target_feature(enable = "avx2")]
+pub fn code_dot(codes: &[u8], query: &[i16]) -> i32 {
+    let mut sums = _mm256_setzero_si256();
+    for (&codes, &query) in codes.as_chunks::<16>().0.iter().zip(query.as_chunks::<16>().0) {
+        let codes = _mm256_sub_epi16(_mm256_cvtepu8_epi16(cast(codes)), _mm256_set1_epi16(CODE_BIAS.into()));
+        sums = _mm256_add_epi32(sums, _mm256_madd_epi16(codes, cast(query)));
+    }
+    cast::<_, [i32; 8]>(sums).into_iter().fold(0, i32::wrapping_add)
 }
 
 #[target_feature(enable = "avx2")]

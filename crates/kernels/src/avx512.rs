@@ -3,9 +3,11 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use crate::LINE_BYTES;
+use bytemuck::cast;
+
 use crate::query::{PIECE_BYTES, Piece};
 use crate::tiles::{Kernel, TILE_ROWS, Tile, Tiles};
+use crate::{CODE_BIAS, LINE_BYTES};
 
 const LINE_PIECES: usize = LINE_BYTES / PIECE_BYTES;
 
@@ -28,6 +30,16 @@ pub fn vectorize<T>(work: impl FnOnce() -> T) -> T {
 pub fn multiply(tiles: Tiles) {
     // SAFETY: this function requires what the kernel does.
     unsafe { tiles.run::<Avx512>() }
+}
+
+#[target_feature(enable = "avx512f,avx512bw")]
+pub fn code_dot(codes: &[u8], query: &[i16]) -> i32 {
+    let mut sums = _mm512_setzero_si512();
+    for (&codes, &query) in codes.as_chunks::<32>().0.iter().zip(query.as_chunks::<32>().0) {
+        let codes = _mm512_cvtepi8_epi16(_mm256_xor_si256(cast(codes), _mm256_set1_epi8(CODE_BIAS as i8)));
+        sums = _mm512_add_epi32(sums, _mm512_madd_epi16(codes, cast(query)));
+    }
+    _mm512_reduce_add_epi32(sums)
 }
 
 #[target_feature(enable = "avx512f")]

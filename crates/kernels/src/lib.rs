@@ -105,6 +105,24 @@ impl Isa {
         }
     }
 
+    /// One row's codes, less their bias, times wider integers. Exact if the sum fits.
+    #[inline]
+    pub fn code_dot(self, codes: &[u8], query: &[i16]) -> i32 {
+        assert!(
+            codes.len() == query.len() && codes.len().is_multiple_of(LINE_BYTES),
+            "codes are whole lines"
+        );
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `available` saw the features before it made `self`.
+            Kind::Avx512Vnni => unsafe { avx512::code_dot(codes, query) },
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: as above.
+            Kind::Avx2 => unsafe { avx2::code_dot(codes, query) },
+            _ => portable::code_dot(codes, query),
+        }
+    }
+
     /// Calls `visit` with the place of each value that is at least `least`, in order.
     #[inline]
     pub fn reaching(self, values: &[f32], least: f32, mut visit: impl FnMut(usize)) {

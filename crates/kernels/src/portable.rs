@@ -2,6 +2,7 @@
 
 use bytemuck::{cast, cast_slice};
 
+use crate::CODE_BIAS;
 use crate::query::Piece;
 use crate::tiles::{Kernel, TILE_ROWS, Tile, Tiles};
 
@@ -25,7 +26,7 @@ impl Kernel for Portable {
         fetch: impl Fn(usize),
     ) -> [[i32; TILE_ROWS]; N] {
         (0..tile[0].len()).for_each(fetch);
-        packs.map(|query| tile.map(|row| code_dot(row.as_flattened(), query)))
+        packs.map(|query| tile.map(|row| multiply_row(row.as_flattened(), query)))
     }
 
     unsafe fn add_lanes(rows: [i32; 4]) -> impl AsRef<[[i32; 4]]> {
@@ -33,10 +34,15 @@ impl Kernel for Portable {
     }
 }
 
-fn code_dot(row: &[u8], query: &[Piece]) -> i32 {
+fn multiply_row(row: &[u8], query: &[Piece]) -> i32 {
     let ([start, ..], codes): ([i32; 4], &[i8]) = (cast(query[0]), cast_slice(&query[1..]));
     // Never wraps, given `MAX_CODE_BYTES`; a check for it would keep the loop from being vectorized.
     row.iter().zip(codes).fold(start, |sum, (&x, &q)| sum.wrapping_add(i32::from(x) * i32::from(q)))
+}
+
+pub fn code_dot(codes: &[u8], query: &[i16]) -> i32 {
+    let signed = |code: u8| i32::from((code ^ CODE_BIAS) as i8);
+    codes.iter().zip(query).fold(0, |sum, (&code, &q)| sum.wrapping_add(signed(code) * i32::from(q)))
 }
 
 pub fn reaching(values: &[f32], least: f32) -> u64 {

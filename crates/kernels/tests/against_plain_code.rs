@@ -70,6 +70,15 @@ proptest! {
     }
 
     #[test]
+    fn one_row_s_dot_is_exact(pairs in vec((any::<u8>(), any::<i16>()), 3 * LINE_BYTES)) {
+        let expected: i32 = pairs.iter().map(|&(x, q)| (i32::from(x) - i32::from(CODE_BIAS)) * i32::from(q)).sum();
+        let (codes, query): (Vec<u8>, Vec<i16>) = pairs.into_iter().unzip();
+        for isa in Isa::available() {
+            prop_assert_eq!(isa.code_dot(&codes, &query), expected, "{:?}", isa);
+        }
+    }
+
+    #[test]
     fn reaching_visits_the_values_from_the_least_up(values in vec(component(), 60..200), place in 0..60usize) {
         let expected: Vec<usize> = (0..values.len()).filter(|&i| values[i] >= values[place]).collect();
         for isa in Isa::available() {

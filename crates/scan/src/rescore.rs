@@ -10,13 +10,13 @@
 //! A round is read block by block, by any number of threads, and ends before the next.
 
 use tideline_model::{Ranking, Result, Score, score};
-use tideline_vectors::{BLOCK_ROWS, Codes};
+use tideline_vectors::BLOCK_ROWS;
 
 use crate::collector::Collector;
 use crate::guess::{Guesser, likely_hits};
 use crate::job::Job;
 use crate::plan::Slice;
-use crate::shortlist::{Shortlist, Survivor, keep};
+use crate::shortlist::{Shortlist, Survivor};
 use crate::sweep::sweep;
 
 /// Milestones double from the first, until they are this far apart.
@@ -28,13 +28,6 @@ const MAX_WAITING_PER_HIT: usize = 8;
 const READS_PER_TURN: usize = 1024;
 /// A read in the time that this many documents take to scan alone.
 const DOCUMENTS_PER_READ: u32 = 8;
-/// Fewer reads in one block do not pay for coding the query again.
-const MIN_SIFTED: usize = 8;
-/// A closer look seldom brings an upper bound further down than this, between the old bounds.
-const CLOSEST_UPPER: f32 = 0.7;
-
-/// Survivors with one vector, which one read serves, each after the first ordinal that has it.
-type Copies<'a> = &'a [(u32, &'a Survivor)];
 
 pub struct Backlog {
     limit: usize,
@@ -184,8 +177,8 @@ impl Job {
             admitted.extend(survivors.map(|it| (base + block.first_alike(it.ordinal - base), it)));
             admitted[start..].sort_unstable_by_key(|it| it.0);
         }
+        // Survivors with one vector, which one read serves.
         let reads: Vec<_> = admitted.chunk_by(|a, b| a.0 == b.0).collect();
-        let reads = self.sift(codes, reads, collector.least_score());
         let ordinals: Vec<u32> = reads.iter().map(|copies| copies[0].0).collect();
         for (copies, dot) in reads.iter().zip(segment.dots(self.settings.isa, self.vector(), &ordinals)?) {
             copies
@@ -193,30 +186,6 @@ impl Job {
                 .for_each(|(_, copy)| collector.offer(copy.ordinal, self.blend(copy.text, dot as f32)));
         }
         collector.refresh()
-    }
-
-    /// Drops the reads that a closer look at their codes shows to be needless.
-    fn sift<'a>(&self, codes: Codes, mut reads: Vec<Copies<'a>>, least: Score) -> Vec<Copies<'a>> {
-        let mut doubtful = Vec::with_capacity(reads.len());
-        for reads in reads.chunk_by_mut(|a, b| a[0].0 / BLOCK_ROWS == b[0].0 / BLOCK_ROWS) {
-            doubtful.clear();
-            doubtful.extend(0..reads.len());
-            keep(&mut doubtful, |place| reads[place][0].1.between(CLOSEST_UPPER) < least.value());
-            if doubtful.len() < MIN_SIFTED {
-                continue;
-            }
-            let rows: Vec<u32> = doubtful.iter().map(|&place| reads[place][0].0 % BLOCK_ROWS).collect();
-            let block = codes.block(reads[0][0].0 / BLOCK_ROWS);
-            for (&place, upper) in
-                doubtful.iter().zip(block.close_uppers(self.settings.isa, self.vector(), &rows))
-            {
-                if reads[place].iter().all(|(_, copy)| self.blend(copy.text, upper) < least) {
-                    reads[place] = &[];
-                }
-            }
-        }
-        keep(&mut reads, |copies| !copies.is_empty());
-        reads
     }
 
     pub fn vector(&self) -> &[f32] {

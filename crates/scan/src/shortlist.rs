@@ -149,7 +149,7 @@ pub fn nth_highest(values: &mut [f32], place: usize) -> f32 {
 
 /// Like `retain`.
 #[inline]
-pub fn keep<T: Copy>(items: &mut Vec<T>, mut is_kept: impl FnMut(T) -> bool) {
+fn keep<T: Copy>(items: &mut Vec<T>, mut is_kept: impl FnMut(T) -> bool) {
     let (all, mut kept) = (items.as_mut_slice(), 0);
     for place in 0..all.len() {
         let item = all[place];

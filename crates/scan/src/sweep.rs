@@ -78,12 +78,14 @@ impl<'a> Rider<'a> {
     /// Takes a matching document, once, with its text score and the upper bound of its vector's.
     #[inline]
     pub fn consider(&self, ordinal: u32, text: Score, vector_upper: f32, shortlist: &mut Shortlist) {
-        let upper = self.job.blend(text, vector_upper);
+        if self.job.blend(text, vector_upper).value() < shortlist.least() {
+            return;
+        }
+        let [lower, upper] = self.block.close_bounds(&self.probe, ordinal - self.base);
+        let (mut lower, upper) = (self.job.blend(text, lower), self.job.blend(text, upper));
         if upper.value() < shortlist.least() {
             return;
         }
-        let row = ordinal - self.base;
-        let mut lower = self.job.blend(text, self.block.lower(&self.probe, row, vector_upper));
         if let Some(after) = &self.job.query.after {
             let is_paged_past = |score| reaches(after, score, || self.segment.id(ordinal));
             if is_paged_past(lower) {

@@ -23,44 +23,50 @@
 //! So estimate ± radius encloses the `f64` that the score is rounded from. Rounding to `f32` is
 //! monotone, so the rounded ends enclose the score, subnormal or not.
 //!
-//! **A closer bound.** Half of the radius is the query's own loss. Coding that too, as
-//! `f = t'·d' + f'`, moves `t's(d'·c)` into the estimate and leaves `|f'||sc|`, which is next to
-//! nothing. It takes a second multiplication. Its roundings are counted above.
-//!
-//! **The screen.** Most rows are far below the cutoff, and an estimate in `f32` shows that for less.
-//! Its two terms are at most `2|q||β|` and `2|q||sc|` in size, cannot overflow, and are rounded five
-//! times at most: `2^-19·|q|(|β| + |sc|)` covers that three times over. Underflow loses `2^-150`, which
-//! is then multiplied by less than `2^85`. A row is passed over only if this estimate, these errors
-//! and the radius, each with the largest measures of its window, stay below the `f32` before the cutoff.
+//! **Two looks.** That is the *close* bound. Its `d` has 12 bits, so `|f|` is next to nothing. A sweep first
+//! takes a *rough* one of every row, with the coarser `d` that its kernel wants, and in `f32`. No term of
+//! that can overflow, and each is rounded at most nine times. Their sizes add up to less than
+//! `3|q|(|β| + |e| + |sc| + slack)`, so `2^-18` of a third of that covers the errors twice over.
+//! Underflow loses `2^-150` at a time, which is then multiplied by less than `2^85`.
 
-use tideline_kernels::{CODE_BIAS, Isa, Multiplier, Query, prefetch};
+use std::cell::OnceCell;
 
-use crate::codes::Block;
+use tideline_kernels::{CODE_BIAS, Isa, Query};
+
 use crate::layout::Measures;
 use crate::split::{QueryCode, SplitQuery, split_row};
 
 /// Covers all `f64` errors 16 times over, and is a thirtieth of an `f32`'s precision.
 const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
-const SCREEN_ROUNDING: f64 = 1.0 / (1u64 << 19) as f64;
-const SCREEN_UNDERFLOW: f64 = 1.0 / (1u64 << 60) as f64;
+const ROUGH_ROUNDING: f32 = 1.0 / (1u64 << 18) as f32;
+const ROUGH_UNDERFLOW: f32 = 1.0 / (1u64 << 60) as f32;
 
 /// A query, coded for one block.
 pub struct Probe {
+    isa: Isa,
+    split: SplitQuery,
     pub(crate) integers: Query,
-    along: f64,
-    step: f64,
-    rest: f64,
-    lost: f64,
-    whole: f64,
+    rough: Rough,
+    /// Many blocks have no row that needs it.
+    close: OnceCell<QueryCode<Vec<i16>>>,
+}
+
+/// What a row's measures are multiplied by, for its rough bound.
+#[derive(Clone, Copy)]
+struct Rough {
+    along: f32,
+    step: f32,
+    radius: [f32; 3],
 }
 
 /// The [`Measures`] of some rows, by field, so that all queries can sweep them with SIMD.
 #[repr(C, align(64))]
 pub struct Columns<const N: usize> {
-    narrow: [[f32; N]; 5],
-    wide: [[f64; N]; 5],
-    /// The largest size in each.
-    largest: [f64; 5],
+    along: [f32; N],
+    step: [f32; N],
+    /// `lost`, `kept`, and `slack` with what the rough bound's rounding adds.
+    sizes: [[f32; N]; 3],
+    largest: [f32; 3],
 }
 
 /// Writes a row's biased codes and returns its measures.
@@ -83,98 +89,75 @@ fn round_up(value: f64) -> f32 {
 
 impl Probe {
     pub(crate) fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
-        Self::take(isa, &mut SplitQuery::new(isa, query, axis))
+        let split = SplitQuery::new(isa, query, axis);
+        let QueryCode { integers, step, lost } = split.rough_code(isa);
+        let radius = [split.rest, lost, split.whole].map(|length| length as f32);
+        let rough = Rough { along: split.along as f32, step: step as f32, radius };
+        Self { isa, split, integers, rough, close: OnceCell::new() }
     }
 
-    fn take(isa: Isa, split: &mut SplitQuery) -> Self {
-        let QueryCode { integers, step, lost } = split.take_code(isa);
-        Self { integers, along: split.along, step, rest: split.rest, lost, whole: split.whole }
-    }
-
-    /// What [`Self::may_reach`] asks of a row in `columns`, if its upper bound is to be at least `least`.
+    /// False only if no rough bound reaches `least`, since rounding is monotone. It takes half the work.
     #[inline(always)]
-    pub(crate) fn screen<const N: usize>(&self, columns: &Columns<N>, least: f32) -> f32 {
-        let [along, _, lost, kept, slack] = columns.largest;
-        let errors = SCREEN_ROUNDING * self.whole * (along + kept) + SCREEN_UNDERFLOW;
-        (f64::from(least.next_down()) - (self.radius(lost, kept, slack) + errors)) as f32
-    }
-
-    /// Whether any row passes the `screen`. `sums` are this probe's products with their codes.
-    #[inline(always)]
-    pub(crate) fn may_reach<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, screen: f32) -> bool {
-        let (along, step) = (self.along as f32, self.step as f32);
-        let rows = sums.iter().zip(&columns.narrow[0][..sums.len()]).zip(&columns.narrow[1][..sums.len()]);
-        rows.fold(false, |any, ((&sum, row_along), row_step)| {
-            any | (along * row_along + step * (row_step * sum as f32) >= screen)
-        })
+    pub(crate) fn may_reach<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, least: f32) -> bool {
+        let (rough, radius) = (self.rough, self.rough.radius(columns.largest));
+        let rows = sums.iter().zip(&columns.along).zip(&columns.step);
+        let reaches = |((&sum, &along), &step)| u32::from(rough.estimate(along, step, sum) + radius >= least);
+        // Counting takes fewer instructions than `any`.
+        rows.map(reaches).fold(0, u32::wrapping_add) > 0
     }
 
     /// `sums` are this probe's products with the codes of the rows in `columns`.
     #[inline(always)]
-    pub(crate) fn uppers<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, out: &mut [f32]) {
-        let column = |field: usize| &columns.wide[field][..sums.len()];
-        let (along, step, lost, kept, slack) = (column(0), column(1), column(2), column(3), column(4));
-        let out = &mut out[..sums.len()];
-        for i in 0..sums.len() {
-            let product = f64::from(sums[i]);
-            let estimate = self.along * along[i] + self.step * step[i] * product;
-            out[i] = (estimate + self.radius(lost[i], kept[i], slack[i])) as f32;
+    pub(crate) fn rough_uppers<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, out: &mut [f32]) {
+        let (rough, Columns { along, step, sizes: [lost, kept, slack], .. }) = (self.rough, columns);
+        for i in 0..N.min(sums.len()).min(out.len()) {
+            out[i] = rough.estimate(along[i], step[i], sums[i]) + rough.radius([lost[i], kept[i], slack[i]]);
         }
     }
 
-    /// Estimate + radius is above the `f32` before `upper`, so this is at most estimate - radius,
-    /// give or take one more `f64` rounding. With no radius, the upper bound is the score.
+    /// The lower and the upper one.
     #[inline]
-    pub(crate) fn lower(&self, row: &Measures, upper: f32) -> f32 {
-        let radius = self.radius(row.lost.into(), row.kept.into(), row.slack.into());
-        if radius == 0.0 { upper } else { (f64::from(upper.next_down()) - 2.0 * radius) as f32 }
-    }
-
-    #[inline(always)]
-    fn radius(&self, lost: f64, kept: f64, slack: f64) -> f64 {
-        self.rest * lost + self.lost * kept + self.whole * slack
+    pub(crate) fn close_bounds(&self, row: &Measures, codes: &[u8]) -> [f32; 2] {
+        let (query, code) = (&self.split, self.close.get_or_init(|| self.split.close_code(self.isa)));
+        let [along, step, lost, kept, slack] =
+            [row.along, row.step, row.lost, row.kept, row.slack].map(f64::from);
+        let product = f64::from(self.isa.code_dot(codes, &code.integers));
+        let estimate = query.along * along + code.step * step * product;
+        let radius = query.rest * lost + code.lost * kept + query.whole * slack;
+        [(estimate - radius) as f32, (estimate + radius) as f32]
     }
 }
 
-impl Block<'_> {
-    /// Upper bounds with about half the radius, for the few rows that a sweep could not rule out.
-    pub fn close_uppers(&self, isa: Isa, query: &[f32], rows: &[u32]) -> Vec<f32> {
-        rows.iter().for_each(|&row| prefetch(&self.measures[row as usize]));
-        let mut split = SplitQuery::new(isa, query, self.axis);
-        let (mut probe, fine) = (Probe::take(isa, &mut split), split.take_code(isa));
-        probe.lost = fine.lost;
-        let mut multiplier = Multiplier::new(isa);
-        multiplier.load(&[&probe.integers, &fine.integers]);
-        multiplier.multiply(self.codes, rows, &[]);
-        let (sums, fine_sums) = (multiplier.sums(0), multiplier.sums(1));
-        let upper = |(i, &row): (usize, &u32)| {
-            let Measures { along, step, lost, kept, slack } = self.measures[row as usize];
-            let product = probe.step * f64::from(sums[i]) + fine.step * f64::from(fine_sums[i]);
-            let estimate = probe.along * f64::from(along) + f64::from(step) * product;
-            (estimate + probe.radius(lost.into(), kept.into(), slack.into())) as f32
-        };
-        rows.iter().enumerate().map(upper).collect()
+impl Rough {
+    #[inline(always)]
+    fn estimate(self, along: f32, step: f32, sum: i32) -> f32 {
+        self.along * along + self.step * (step * sum as f32)
+    }
+
+    #[inline(always)]
+    fn radius(self, [lost, kept, slack]: [f32; 3]) -> f32 {
+        self.radius[0] * lost + self.radius[1] * kept + self.radius[2] * slack + ROUGH_UNDERFLOW
     }
 }
 
 impl<const N: usize> Columns<N> {
-    pub fn new() -> Box<Self> {
-        Box::new(Self { narrow: [[0.0; N]; 5], wide: [[0.0; N]; 5], largest: [0.0; 5] })
+    pub fn new() -> Self {
+        Self { along: [0.0; N], step: [0.0; N], sizes: [[0.0; N]; 3], largest: [0.0; 3] }
     }
 
     #[inline(always)]
-    pub fn gather(&mut self, measures: &[Measures], rows: &[u32]) {
-        for (i, &row) in rows.iter().take(N).enumerate() {
-            let Measures { along, step, lost, kept, slack } = measures[row as usize];
-            for (column, value) in self.narrow.iter_mut().zip([along, step, lost, kept, slack]) {
-                column[i] = value;
-            }
+    pub fn gather<'a>(&mut self, rows: impl ExactSizeIterator<Item = &'a Measures>) {
+        let (count, [lost, kept, slack]) = (N.min(rows.len()), &mut self.sizes);
+        for (i, row) in (0..N).zip(rows) {
+            (self.along[i], self.step[i], lost[i], kept[i], slack[i]) =
+                (row.along, row.step, row.lost, row.kept, row.slack);
         }
-        for ((narrow, wide), largest) in self.narrow.iter().zip(&mut self.wide).zip(&mut self.largest) {
-            let narrow = &narrow[..rows.len()];
-            wide.iter_mut().zip(narrow).for_each(|(wide, &value)| *wide = value.into());
-            *largest =
-                f32::from_bits(narrow.iter().fold(0, |most, value| most.max(value.abs().to_bits()))).into();
+        for i in 0..count {
+            slack[i] += ROUGH_ROUNDING * (self.along[i].abs() + lost[i] + kept[i] + slack[i]);
+        }
+        for (sizes, largest) in self.sizes.iter().zip(&mut self.largest) {
+            // Sizes order as their bits do, and integers can be compared in any order.
+            *largest = f32::from_bits(sizes[..count].iter().fold(0, |most, size| most.max(size.to_bits())));
         }
     }
 }

@@ -97,9 +97,11 @@ impl<'a> Block<'a> {
         Probe::new(isa, query, self.axis)
     }
 
-    /// The lower bound that goes with a row's `upper` bound for `probe`.
+    /// A lower and an upper bound on a row's score, closer than a sweep's. That costs as much as
+    /// sweeping a few rows, if this one is still in cache.
     #[inline]
-    pub fn lower(&self, probe: &Probe, row: u32, upper: f32) -> f32 {
-        probe.lower(&self.measures[row as usize], upper)
+    pub fn close_bounds(&self, probe: &Probe, row: u32) -> [f32; 2] {
+        let width = layout::width(self.axis.len());
+        probe.close_bounds(&self.measures[row as usize], &self.codes[row as usize * width..][..width])
     }
 }

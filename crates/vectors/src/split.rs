@@ -2,11 +2,13 @@
 //!
 //! Nothing here has to be accurate for the bounds to hold, except the measures of what is left.
 
-use tideline_kernels::{Isa, Query};
+use tideline_kernels::{Isa, MAX_CODE_BYTES, Query};
 
 use crate::layout::width;
 
 const MAX_CODE: f64 = 127.0;
+const MAX_CLOSE_CODE: usize = 2047;
+const _: () = assert!(MAX_CLOSE_CODE * 128 * MAX_CODE_BYTES < 1 << 31, "a sum fits");
 const LANES: usize = 16;
 /// Adding this rounds a small `f64` to an integer, and leaves it in the low bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
@@ -26,16 +28,18 @@ pub struct SplitRow {
 pub struct SplitQuery {
     pub along: f64,
     pub whole: f64,
-    /// The length of `left`, before any code is taken from it.
+    /// The length of `left`.
     pub rest: f64,
-    /// Padded with zeros.
+    /// What the axis leaves, padded with zeros.
     left: Vec<f64>,
+    /// The size of its largest component.
+    size: f64,
 }
 
-pub struct QueryCode {
-    pub integers: Query,
+pub struct QueryCode<Integers> {
+    pub integers: Integers,
     pub step: f64,
-    /// The length of what is left of the query.
+    /// The length of what the code lost.
     pub lost: f64,
 }
 
@@ -64,25 +68,48 @@ impl SplitQuery {
             #[inline(always)]
             || {
                 let left = take_axis(query, axis, along, width(query.len()));
-                Self { along, whole, rest: dot(&left, &left).sqrt(), left }
+                Self { along, whole, rest: dot(&left, &left).sqrt(), size: largest(&left), left }
             },
         )
     }
 
-    /// Moves what it can of the rest into a code. A second code takes up what the first one lost.
-    pub fn take_code(&mut self, isa: Isa) -> QueryCode {
+    pub fn rough_code(&self, isa: Isa) -> QueryCode<Query> {
         isa.vectorize(
             #[inline(always)]
             || {
-                let size = largest(&self.left);
-                let (mut values, per_size) = (vec![0.0; self.left.len()], inverse_or_zero(size));
+                let (mut values, per_size) = (vec![0.0; self.left.len()], inverse_or_zero(self.size));
                 values.iter_mut().zip(&self.left).for_each(|(value, x)| *value = (x * per_size) as f32);
                 let (integers, unit) = Query::near(isa, &mut values);
-                let step = size * f64::from(unit);
-                self.left.iter_mut().zip(&values).for_each(|(x, &integer)| *x -= step * f64::from(integer));
-                QueryCode { integers, step, lost: dot(&self.left, &self.left).sqrt() }
+                let step = self.size * f64::from(unit);
+                QueryCode { integers, step, lost: self.lost(step, &values) }
             },
         )
+    }
+
+    pub fn close_code(&self, isa: Isa) -> QueryCode<Vec<i16>> {
+        isa.vectorize(
+            #[inline(always)]
+            || {
+                let step = self.size / MAX_CLOSE_CODE as f64;
+                let (mut integers, per_step) = (vec![0; self.left.len()], inverse_or_zero(step));
+                for (integer, x) in integers.iter_mut().zip(&self.left) {
+                    *integer = (x * per_step + ROUNDER).to_bits() as i16;
+                }
+                QueryCode { step, lost: self.lost(step, &integers), integers }
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn lost<T: Copy + Into<f64>>(&self, step: f64, integers: &[T]) -> f64 {
+        let mut lanes = [0.0; LANES];
+        for (left, integers) in self.left.as_chunks::<LANES>().0.iter().zip(integers.as_chunks::<LANES>().0) {
+            for i in 0..LANES {
+                let lost = left[i] - step * integers[i].into();
+                lanes[i] += lost * lost;
+            }
+        }
+        lanes.iter().sum::<f64>().sqrt()
     }
 }
 

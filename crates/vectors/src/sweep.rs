@@ -23,7 +23,7 @@ pub struct Request<'a> {
     pub wanted: &'a [u64],
 }
 
-/// Upper bounds on one request's scores for some rows, which ascend. It may not want them all.
+/// Rough upper bounds on one request's scores for some rows, which ascend. It may not want them all.
 pub struct Uppers<'a> {
     isa: Isa,
     wanted: &'a [u64],
@@ -42,7 +42,7 @@ struct Batch {
 
 impl Block<'_> {
     /// Calls `visit` with a request's place and bounds, until each has seen each row that it wants,
-    /// once. The bound of a row without a vector is 0.
+    /// once. A row without a vector scores 0.
     pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, Uppers)) {
         let batches = isa.vectorize(
             #[inline(always)]
@@ -61,7 +61,7 @@ impl Block<'_> {
             multiplier.multiply(self.codes, rows, next);
             isa.vectorize(
                 #[inline(always)]
-                || columns.gather(self.measures, rows),
+                || columns.gather(rows.iter().map(|&row| &self.measures[row as usize])),
             );
             for (query, &place) in places.iter().enumerate() {
                 let (Request { probe, wanted }, sums) = (&requests[place], multiplier.sums(query));
@@ -79,12 +79,11 @@ impl Uppers<'_> {
         isa.vectorize(
             #[inline(always)]
             || {
-                let screen = probe.screen(columns, least);
-                if !probe.may_reach(sums, columns, screen) {
+                if !probe.may_reach(sums, columns, least) {
                     return;
                 }
                 let uppers = &mut [0.0; WINDOW_ROWS][..rows.len()];
-                probe.uppers(sums, columns, uppers);
+                probe.rough_uppers(sums, columns, uppers);
                 isa.reaching(uppers, least, |place| {
                     let row = rows[place];
                     if word(wanted, row as usize / WORD_ROWS) >> (row as usize % WORD_ROWS) & 1 == 1 {
@@ -104,7 +103,7 @@ impl Uppers<'_> {
             let out = &mut out[start - first_row as usize..][..WINDOW_ROWS];
             self.isa.vectorize(
                 #[inline(always)]
-                || self.probe.uppers(self.sums, self.columns, out),
+                || self.probe.rough_uppers(self.sums, self.columns, out),
             );
         } else {
             self.reaching(f32::NEG_INFINITY, |row, upper| out[(row - first_row) as usize] = upper);

@@ -16,7 +16,7 @@ fn build(dimensions: usize, rows: &[Row]) -> Vec<u8> {
     bytes
 }
 
-/// Lower, upper and close upper, for each query and then each row.
+/// Close lower, rough upper and close upper, for each query and then each row.
 fn bounds(isa: Isa, block: Block, rows: usize, queries: &[Vec<f32>]) -> [Vec<f32>; 3] {
     let probes: Vec<_> = queries.iter().map(|query| block.probe(isa, query)).collect();
     let wanted = bitset(rows, |_| true);
@@ -33,10 +33,11 @@ fn bounds(isa: Isa, block: Block, rows: usize, queries: &[Vec<f32>]) -> [Vec<f32
         });
         assert_eq!(seen, probes.len(), "the screen kept row {row} back");
     }
-    let lower = |(i, &upper): (usize, &f32)| block.lower(&probes[i / rows], (i % rows) as u32, upper);
-    let all: Vec<u32> = (0..rows as u32).collect();
-    let close = queries.iter().flat_map(|query| block.close_uppers(isa, query, &all)).collect();
-    [uppers.iter().enumerate().map(lower).collect(), uppers, close]
+    let close = |side: usize| {
+        let pairs = probes.iter().flat_map(|probe| (0..rows as u32).map(move |row| (probe, row)));
+        pairs.map(|(probe, row)| block.close_bounds(probe, row)[side]).collect()
+    };
+    [close(0), uppers, close(1)]
 }
 
 fn bitset(rows: usize, mut holds: impl FnMut(usize) -> bool) -> Vec<u64> {
