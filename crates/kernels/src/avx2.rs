@@ -10,7 +10,6 @@
 
 use std::arch::asm;
 use std::arch::x86_64::*;
-use std::mem::transmute;
 
 use bytemuck::{Zeroable, cast};
 
@@ -150,8 +149,7 @@ impl Kernel for Avx2 {
         let ab = _mm256_add_epi32(_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
         let cd = _mm256_add_epi32(_mm256_unpacklo_epi32(c, d), _mm256_unpackhi_epi32(c, d));
         let totals = _mm256_add_epi32(_mm256_unpacklo_epi64(ab, cd), _mm256_unpackhi_epi64(ab, cd));
-        // SAFETY: both types are 32 bytes of plain integers.
-        unsafe { transmute::<__m256i, [[i32; 4]; 2]>(totals) }
+        cast::<_, [[i32; 4]; 2]>(totals)
     }
 }
 

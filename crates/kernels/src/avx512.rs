@@ -1,7 +1,6 @@
 //! AVX-512 VNNI: 64 products an instruction.
 
 use std::arch::x86_64::*;
-use std::mem::transmute;
 
 use bytemuck::cast;
 
@@ -11,7 +10,12 @@ use crate::{CODE_BIAS, LINE_BYTES};
 
 const LINE_PIECES: usize = LINE_BYTES / PIECE_BYTES;
 
+/// So few queries would leave most of a pack empty.
+pub const MAX_UNPACKED: usize = 2;
+
 pub struct Avx512;
+/// A register holds a line of one query, and is multiplied with a line of a row.
+struct Unpacked;
 
 pub fn is_available() -> bool {
     is_x86_feature_detected!("avx512f")
@@ -29,7 +33,7 @@ pub fn vectorize<T>(work: impl FnOnce() -> T) -> T {
 #[target_feature(enable = "avx512f,avx512vnni")]
 pub fn multiply(tiles: Tiles) {
     // SAFETY: this function requires what the kernel does.
-    unsafe { tiles.run::<Avx512>() }
+    unsafe { if tiles.is_packed() { tiles.run::<Avx512>() } else { tiles.run::<Unpacked>() } }
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
@@ -91,11 +95,54 @@ impl Kernel for Avx512 {
 
     #[inline]
     #[target_feature(enable = "avx512f")]
-    unsafe fn add_lanes([a, b, c, d]: [__m512i; 4]) -> impl AsRef<[[i32; 4]]> {
-        let ab = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
-        let cd = _mm512_add_epi32(_mm512_unpacklo_epi32(c, d), _mm512_unpackhi_epi32(c, d));
-        let totals = _mm512_add_epi32(_mm512_unpacklo_epi64(ab, cd), _mm512_unpackhi_epi64(ab, cd));
-        // SAFETY: both types are 64 bytes of plain integers.
-        unsafe { transmute::<__m512i, [[i32; 4]; 4]>(totals) }
+    unsafe fn add_lanes(rows: [__m512i; 4]) -> impl AsRef<[[i32; 4]]> {
+        cast::<_, [[i32; 4]; 4]>(add_within_pieces(rows))
     }
+}
+
+impl Kernel for Unpacked {
+    const PACKED: usize = 1;
+    const PACKS: usize = MAX_UNPACKED;
+    type Lanes = __m512i;
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512vnni")]
+    unsafe fn multiply<const N: usize>(
+        tile: &Tile,
+        packs: [&[Piece]; N],
+        fetch: impl Fn(usize),
+    ) -> [[__m512i; TILE_ROWS]; N] {
+        let mut sums = packs.map(|query| [_mm512_zextsi128_si512(cast(query[0])); TILE_ROWS]);
+        for line in 0..tile[0].len() {
+            fetch(line);
+            for (sums, query) in sums.iter_mut().zip(packs) {
+                // SAFETY: the caller gave the pieces that `Query::near` makes for such rows.
+                let query = unsafe { _mm512_loadu_si512(query.as_ptr().add(1 + line * LINE_PIECES).cast()) };
+                for (sum, row) in sums.iter_mut().zip(tile) {
+                    // SAFETY: as above.
+                    *sum = _mm512_dpbusd_epi32(
+                        *sum,
+                        unsafe { _mm512_loadu_si512(row.as_ptr().add(line).cast()) },
+                        query,
+                    );
+                }
+            }
+        }
+        sums
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    unsafe fn add_lanes(rows: [__m512i; 4]) -> impl AsRef<[[i32; 4]]> {
+        let [a, b, c, d]: [__m128i; 4] = cast(add_within_pieces(rows));
+        [cast(_mm_add_epi32(_mm_add_epi32(a, b), _mm_add_epi32(c, d)))]
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn add_within_pieces([a, b, c, d]: [__m512i; 4]) -> __m512i {
+    let ab = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+    let cd = _mm512_add_epi32(_mm512_unpacklo_epi32(c, d), _mm512_unpackhi_epi32(c, d));
+    _mm512_add_epi32(_mm512_unpacklo_epi64(ab, cd), _mm512_unpackhi_epi64(ab, cd))
 }

@@ -78,8 +78,12 @@ impl Isa {
         kinds.into_iter().filter(|&(_, present)| present).map(|(kind, _)| Self(kind))
     }
 
-    fn packed_queries(self) -> usize {
+    /// How many of so many queries share a register.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+    fn pack_width(self, queries: usize) -> usize {
         match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx512Vnni if queries <= avx512::MAX_UNPACKED => 1,
             #[cfg(target_arch = "x86_64")]
             Kind::Avx512Vnni => avx512::Avx512::PACKED,
             #[cfg(target_arch = "x86_64")]

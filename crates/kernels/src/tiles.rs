@@ -62,6 +62,7 @@ pub struct Multiplier {
     isa: Isa,
     row_lines: usize,
     packs: usize,
+    pack_width: usize,
     pack_pieces: usize,
     packed: Vec<Aligned>,
     /// For each query, those of the latest rows and some padding.
@@ -79,16 +80,25 @@ pub struct Tiles<'a> {
 
 impl Multiplier {
     pub fn new(isa: Isa) -> Self {
-        Self { isa, row_lines: 0, packs: 0, pack_pieces: 0, packed: Vec::new(), sums: Vec::new(), rows: 0 }
+        Self {
+            isa,
+            row_lines: 0,
+            packs: 0,
+            pack_width: 0,
+            pack_pieces: 0,
+            packed: Vec::new(),
+            sums: Vec::new(),
+            rows: 0,
+        }
     }
 
     /// Takes other queries, which have one length. That costs about as much as eight rows do.
     pub fn load(&mut self, queries: &[&Query]) {
         let (bytes, pieces) = queries.first().map_or((0, 0), |it| (it.code_bytes, it.pieces.len()));
         assert!(queries.iter().all(|it| it.isa == self.isa && it.code_bytes == bytes), "queries are alike");
-        let width = self.isa.packed_queries();
+        let width = self.isa.pack_width(queries.len());
         (self.row_lines, self.packs) = (bytes / LINE_BYTES, queries.len().div_ceil(width));
-        self.pack_pieces = pieces * width;
+        (self.pack_width, self.pack_pieces) = (width, pieces * width);
         let packed = resized::<Piece>(&mut self.packed, self.packs * self.pack_pieces);
         for (pack, queries) in packed.chunks_mut(self.pack_pieces.max(1)).zip(queries.chunks(width)) {
             for (place, query) in queries.iter().enumerate() {
@@ -101,7 +111,7 @@ impl Multiplier {
     /// and others not at all. The `next` rows are those of the next call, which this one starts to fetch.
     pub fn multiply(&mut self, codes: &[u8], rows: &[u32], next: &[u32]) {
         self.rows = rows.len();
-        resized::<i32>(&mut self.sums, self.packs * self.isa.packed_queries() * padded(rows.len()));
+        resized::<i32>(&mut self.sums, self.packs * self.pack_width * padded(rows.len()));
         self.isa.multiply(Tiles { codes: codes.as_chunks().0, rows, next, multiplier: self });
     }
 
@@ -124,8 +134,13 @@ fn padded(rows: usize) -> usize {
 }
 
 impl<'a> Tiles<'a> {
+    #[cfg(target_arch = "x86_64")]
+    pub fn is_packed(&self) -> bool {
+        self.multiplier.pack_width > 1
+    }
+
     /// # Safety
-    /// `K` is the kernel of the multiplier's instruction set.
+    /// `K` is the kernel of the multiplier's instruction set, and of its packs' width.
     #[inline(always)]
     pub unsafe fn run<K: Kernel>(mut self) {
         let (packs, quarter) = (self.multiplier.packs, padded(self.rows.len()) / TILE_ROWS);
@@ -177,7 +192,7 @@ impl<'a> Tiles<'a> {
     }
 
     /// # Safety
-    /// `K` is the kernel of the multiplier's instruction set.
+    /// `K` is the kernel of the multiplier's instruction set, and of its packs' width.
     #[inline(always)]
     unsafe fn multiply<K: Kernel, const N: usize, const FETCHES: bool>(&mut self, round: &Round) {
         let Multiplier { packed, pack_pieces, sums, rows, .. } = &mut *self.multiplier;

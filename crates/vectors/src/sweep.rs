@@ -4,10 +4,11 @@
 //! window, the queries that want many of its rows are multiplied with all rows that any of them
 //! wants. A query that wants few saves them up, and goes through them alone at the end.
 
-use tideline_kernels::{Isa, Multiplier, prefetch};
+use tideline_kernels::{Isa, LINE_BYTES, Multiplier, prefetch};
 
 use crate::bound::{Columns, Probe};
 use crate::codes::Block;
+use crate::layout::Measures;
 
 const WORD_ROWS: usize = u64::BITS as usize;
 /// Rows bounded at a time: few enough that their sums and measures stay in cache.
@@ -57,17 +58,30 @@ impl Block<'_> {
                 loaded = places;
             }
             let next = batches.get(number + 1).map_or(&[][..], |next| &next.rows);
-            rows.iter().for_each(|&row| prefetch(&self.measures[row as usize]));
+            let run = self.measures_of_run(rows);
+            match run {
+                Some(run) => run.iter().step_by(LINE_BYTES / size_of::<Measures>()).for_each(prefetch),
+                None => rows.iter().for_each(|&row| prefetch(&self.measures[row as usize])),
+            }
             multiplier.multiply(self.codes, rows, next);
             isa.vectorize(
                 #[inline(always)]
-                || columns.gather(rows.iter().map(|&row| &self.measures[row as usize])),
+                || match run {
+                    Some(run) => columns.gather(run.iter()),
+                    None => columns.gather(rows.iter().map(|&row| &self.measures[row as usize])),
+                },
             );
             for (query, &place) in places.iter().enumerate() {
                 let (Request { probe, wanted }, sums) = (&requests[place], multiplier.sums(query));
                 visit(place, Uppers { isa, wanted, rows, probe, sums, columns: &columns });
             }
         }
+    }
+
+    /// If the rows, which ascend, have no gaps.
+    fn measures_of_run(&self, rows: &[u32]) -> Option<&[Measures]> {
+        let run = &self.measures[*rows.first()? as usize..=*rows.last()? as usize];
+        (run.len() == rows.len()).then_some(run)
     }
 }
 
