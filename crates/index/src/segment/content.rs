@@ -56,8 +56,8 @@ impl Blobs {
         Document::can_score(out).then_some(()).ok_or_else(out_of_range)
     }
 
-    pub fn checksum(&self, ordinal: u32) -> u32 {
-        self.checksums[ordinal as usize]
+    pub fn checksum(&self, ordinal: u32) -> &u32 {
+        &self.checksums[ordinal as usize]
     }
 
     /// For blobs that have `size` bytes or none. Mostly all have, and then finding one misses no cache.

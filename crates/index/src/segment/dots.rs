@@ -8,8 +8,8 @@ use tideline_model::{Document, Result};
 use super::content::{Blobs, out_of_range};
 use crate::folder::compare;
 
-/// Both ends of a row are asked for this far ahead, which has the processor look up their pages.
-const LOOKED_UP_ROWS: usize = 4 * READ_ROWS;
+/// Both ends of this many rows are asked for together, so that the processor looks their pages up side by side.
+const LOOKED_UP_ROWS: usize = 64;
 /// Asking for pages that are in memory costs more than reading them, so time tells where they are:
 /// this many rows that take this long came from the disk.
 const TIMED_ROWS: usize = 4 * READ_ROWS;
@@ -27,19 +27,22 @@ struct Row<'a> {
 impl Blobs {
     /// The dot product of `query` with the vector of each of `ordinals`, or 0 where there is none.
     pub fn dots(&self, section: &[u8], isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
+        ordinals.iter().for_each(|&ordinal| prefetch(self.checksum(ordinal)));
         let mut rows = Vec::with_capacity(ordinals.len());
         for (place, &ordinal) in ordinals.iter().enumerate() {
             let bytes = self.unchecked_of_size(section, ordinal, size_of_val(query))?;
             if !bytes.is_empty() {
-                rows.push(Row { bytes, checksum: self.checksum(ordinal), place });
+                rows.push(Row { bytes, checksum: *self.checksum(ordinal), place });
             }
         }
         // The last row stands in for those beyond it.
         let group = |first: usize| std::array::from_fn(|i| rows[(first + i).min(rows.len() - 1)].bytes);
         let (mut dots, mut disk) = (vec![0.0; ordinals.len()], ReadAhead::new());
-        for (first, some) in (0..).step_by(READ_ROWS).zip(rows.chunks(READ_ROWS)) {
-            for far in group(first + LOOKED_UP_ROWS) {
-                far.first().into_iter().chain(far.last()).for_each(prefetch);
+        for (first, some) in (0..rows.len()).step_by(READ_ROWS).zip(rows.chunks(READ_ROWS)) {
+            if first.is_multiple_of(LOOKED_UP_ROWS) {
+                for far in rows.iter().skip(first + 2 * READ_ROWS).take(LOOKED_UP_ROWS) {
+                    far.bytes.first().into_iter().chain(far.bytes.last()).for_each(prefetch);
+                }
             }
             for (row, reading) in
                 some.iter().zip(isa.read_rows(query, group(first), group(first + READ_ROWS)))
