@@ -68,7 +68,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            max_searches: 1024,
+            max_searches: 4096,
             latency_goal: Duration::from_secs(1),
             max_attempts: 8192,
             fetch_bytes: 256 << 10,
