@@ -51,7 +51,9 @@ impl Sieve<'_> {
         let Some(column) = self.rows.columns.get(attribute) else { return DocSet::default() };
         let bounds = within.bounds();
         let mut lists: Vec<&[u32]> = Vec::new();
+        let mut all_ascend = true;
         for (min, max) in ranges {
+            all_ascend &= min == max;
             let holders = column.between(min, max);
             let place = |ordinal: u32| holders.partition_point(|&holder| holder < ordinal);
             // One value's holders ascend, so those outside the bounds need not be looked at.
@@ -62,7 +64,7 @@ impl Sieve<'_> {
         lists.sort_unstable_by_key(|list| list[0]);
         lists.dedup_by_key(|list| list[0]);
         match lists[..] {
-            [list] if is_run(list) => within.within(list[0]..list[0] + list.len() as u32),
+            [list] if is_run(list, all_ascend) => within.within(list[0]..list[0] + list.len() as u32),
             _ => {
                 let holders = lists.into_iter().flatten().copied().filter(|holder| bounds.contains(holder));
                 holders.collect::<DocSet>().and(within)
@@ -72,7 +74,10 @@ impl Sieve<'_> {
 }
 
 /// True for a value of `cluster_by`, which then needs no bitset.
-fn is_run(ordinals: &[u32]) -> bool {
+fn is_run(ordinals: &[u32], ascend: bool) -> bool {
+    if ascend {
+        return (ordinals[ordinals.len() - 1] - ordinals[0]) as usize == ordinals.len() - 1;
+    }
     ordinals.iter().zip(ordinals[0]..).all(|(&ordinal, expected)| ordinal == expected)
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tideline_model::{Result, Snapshot};
-use tideline_postings::{DocSet, Postings};
+use tideline_postings::{DocSet, Term};
 
 use crate::segment::{Rows, Segment};
 
@@ -26,9 +26,9 @@ struct Log {
     entries: Vec<Removal>,
     /// After all the entries.
     live: Visible,
-    /// For common terms: a length of the log, and how many documents held the term after that much.
+    /// By a common term's identity: a length of the log, and how many documents held it after that much.
     /// Its size is bounded by the postings over `Settings::common_term_documents`.
-    holding: BTreeMap<Box<str>, (usize, u32)>,
+    holding: BTreeMap<usize, (usize, u32)>,
 }
 
 #[derive(Clone)]
@@ -124,32 +124,32 @@ impl Removals {
     ///
     /// A rare term's postings are simply counted. A common term's count is remembered with the length
     /// of the log that it was for, and next time only the removals in between are looked up.
-    pub fn holding(&self, postings: &Postings, visible: &Visible, term: &str, common: u32) -> Result<u32> {
-        let all = postings.holding(term);
-        if all == 0 || visible.documents == postings.documents() {
+    pub fn holding(&self, rows: &Rows, visible: &Visible, term: &Term, common: u32) -> Result<u32> {
+        let all = term.holding();
+        let Some(identity) = term.identity().filter(|_| visible.documents < rows.documents()) else {
             return Ok(all);
-        }
+        };
         let Some(seen) = visible.removals.filter(|_| all >= common) else {
-            return postings.holding_in(term, &visible.set);
+            return term.holding_in(&visible.set);
         };
         let (known_at, known, between) = {
             let log = self.0.lock();
-            let (known_at, known) = log.holding.get(term).copied().unwrap_or((0, all));
+            let (known_at, known) = log.holding.get(&identity).copied().unwrap_or((0, all));
             let between = &log.entries[known_at.min(seen)..known_at.max(seen)];
             let is_few = between.len() * POSTINGS_PER_PROBE <= (all as usize).max(POSTINGS_PER_PROBE);
             (known_at, known, is_few.then(|| between.iter().map(|removal| removal.1).collect::<Vec<_>>()))
         };
         let holding = match between {
-            None => postings.holding_in(term, &visible.set)?,
+            None => term.holding_in(&visible.set)?,
             Some(ordinals) if ordinals.is_empty() => known,
             Some(mut ordinals) => {
                 ordinals.sort_unstable();
-                let held = postings.holding_among(term, &ordinals)?;
+                let held = term.holding_among(&ordinals)?;
                 if seen > known_at { known - held } else { known + held }
             }
         };
         if seen > known_at {
-            self.0.lock().holding.insert(term.into(), (seen, holding));
+            self.0.lock().holding.insert(identity, (seen, holding));
         }
         Ok(holding)
     }

@@ -9,7 +9,7 @@ use tideline_model::{
     Change, Digest, DocId, Document, Filter, HistoryPage, Result, Schema, Snapshot, Statistics, TextQuery,
     Value, Write,
 };
-use tideline_postings::{DocSet, Postings};
+use tideline_postings::{DocSet, Postings, look_up};
 use tideline_vectors::Codes;
 
 use crate::Settings;
@@ -109,13 +109,15 @@ impl View {
     /// This shard's share of the corpus statistics.
     pub fn statistics(&self, query: &TextQuery) -> Result<Statistics> {
         let mut sum = Statistics { documents: 0, tokens: 0, holding: vec![0; query.terms.len()] };
-        for SegmentView { segment, readers, visible } in self.segments()? {
+        let (segments, common) = (self.segments()?, self.0.common_term_documents);
+        let wanted =
+            segments.iter().flat_map(|it| query.terms.iter().map(|term| (it.postings(), &*term.term)));
+        let mut terms = look_up(wanted);
+        for SegmentView { segment, visible, .. } in segments {
             sum.documents += u64::from(visible.documents);
             sum.tokens += visible.tokens;
-            for (sum, term) in sum.holding.iter_mut().zip(&query.terms) {
-                let common = self.0.common_term_documents;
-                *sum +=
-                    u64::from(segment.removals.holding(&readers.postings, visible, &term.term, common)?);
+            for (sum, term) in sum.holding.iter_mut().zip(&mut terms) {
+                *sum += u64::from(segment.removals.holding(&segment.rows, visible, &term, common)?);
             }
         }
         Ok(sum)

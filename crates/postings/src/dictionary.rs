@@ -15,15 +15,18 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::{Buf, Bytes};
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
+use foldhash::quality::RandomState;
+use tideline_kernels::{LINE_BYTES, prefetch};
 use tideline_model::{Error, Result};
 
 use crate::packing::{put_varint, take, take_varint};
+use crate::term_table::TermTable;
 
 const HEAD_BYTES: usize = 8;
 const OFFSETS_BYTES: usize = 24;
 const TERMS_PER_MARK: usize = 16;
+/// Most marks' records fit in these.
+const PREFETCHED_LINES: usize = 4;
 
 /// Where a term's postings are, within the sections of lists and of positions.
 #[derive(Clone, Default)]
@@ -81,7 +84,7 @@ pub struct Dictionary {
     records: Bytes,
     /// The mark that each term follows. A search of the heads misses the cache a dozen times, and a
     /// query looks each of its terms up in every segment. Most new segments are merged unsearched.
-    table: OnceLock<HashTable<u32>>,
+    table: OnceLock<TermTable>,
     hasher: RandomState,
 }
 
@@ -103,25 +106,24 @@ impl Dictionary {
         self.heads == writer.heads && self.offsets == writer.offsets && self.records == writer.records
     }
 
-    pub fn get(&self, term: &[u8]) -> Option<Entry> {
-        let marks = self.offsets.as_chunks().0;
-        self.table().iter_hash(self.hasher.hash_one(term)).find_map(|&mark| {
-            let mut near = self.records_at(&marks[mark as usize]).take(TERMS_PER_MARK);
-            near.find(|(found, _)| found.len() == term.len() && found.last() == term.last() && *found == term)
-                .map(|(_, entry)| entry)
-        })
+    pub fn get(&self, term: &str) -> Option<Entry> {
+        self.begin(term).finish()
+    }
+
+    pub fn begin<'a>(&'a self, term: &'a str) -> LookUp<'a> {
+        let (table, hash) = (self.table(), self.hasher.hash_one(term.as_bytes()));
+        table.prefetch(hash);
+        LookUp { dictionary: self, table, term: term.as_bytes(), hash }
     }
 
     /// The first call reads every term.
-    pub fn table(&self) -> &HashTable<u32> {
+    pub fn table(&self) -> &TermTable {
         self.table.get_or_init(|| {
-            let terms = self.heads.len() / HEAD_BYTES * TERMS_PER_MARK;
-            let mut table = HashTable::with_capacity(terms);
-            for (place, (term, _)) in self.all().take(terms).enumerate() {
-                let mark = (place / TERMS_PER_MARK) as u32;
-                table.insert_unique(self.hasher.hash_one(term), mark, |_| unreachable!("there is room"));
-            }
-            table
+            let marks = self.heads.len() / HEAD_BYTES;
+            let terms = self.all().take(marks * TERMS_PER_MARK).enumerate();
+            let hashed =
+                terms.map(|(place, (term, _))| (self.hasher.hash_one(term), (place / TERMS_PER_MARK) as u32));
+            TermTable::new(marks as u32, marks * TERMS_PER_MARK, hashed)
         })
     }
 
@@ -153,6 +155,38 @@ impl Dictionary {
         let mut offsets = &offsets[..];
         let [record, list, positions] = std::array::from_fn(|_| offsets.get_u64_le() as usize);
         Records { bytes: &self.records[record..], list, positions }
+    }
+}
+
+/// A search for one term. Only its last step is needed; the others fetch what that will read.
+pub struct LookUp<'a> {
+    dictionary: &'a Dictionary,
+    table: &'a TermTable,
+    term: &'a [u8],
+    hash: u64,
+}
+
+impl LookUp<'_> {
+    pub fn prefetch_mark(&self) {
+        self.marks().take(1).for_each(prefetch);
+    }
+
+    pub fn prefetch_records(&self) {
+        let records = self.marks().next().map_or(&[][..], |mark| self.dictionary.records_at(mark).bytes);
+        records.iter().step_by(LINE_BYTES).take(PREFETCHED_LINES).for_each(prefetch);
+    }
+
+    pub fn finish(&self) -> Option<Entry> {
+        let term = self.term;
+        self.marks().find_map(|mark| {
+            let mut near = self.dictionary.records_at(mark).take(TERMS_PER_MARK);
+            near.find(|(found, _)| found.len() == term.len() && found.last() == term.last() && *found == term)
+                .map(|(_, entry)| entry)
+        })
+    }
+
+    fn marks(&self) -> impl Iterator<Item = &[u8; OFFSETS_BYTES]> {
+        self.table.marks(self.hash).map(|mark| &self.dictionary.offsets.as_chunks().0[mark])
     }
 }
 

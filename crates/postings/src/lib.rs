@@ -19,6 +19,8 @@ mod packing;
 mod pages;
 mod postings;
 mod sums;
+mod term;
+mod term_table;
 #[cfg(test)]
 mod tests;
 
@@ -27,3 +29,4 @@ pub use doc_set::DocSet;
 pub use max_score::{Scored, Scorer, WINDOW, least_units};
 pub use merge::{DROPPED, merge};
 pub use postings::Postings;
+pub use term::{Term, look_up};

@@ -18,7 +18,7 @@ use tideline_model::{Result, Score, TextQuery};
 
 use crate::cursor::{Batch, Cursor, Formula};
 use crate::sums::Sums;
-use crate::{DocSet, Postings};
+use crate::{DocSet, Postings, look_up};
 
 /// The most ordinals in a window. Their sums fit a second-level cache.
 pub const WINDOW: u32 = 32_768;
@@ -69,9 +69,9 @@ pub struct Scorer<'a> {
 impl<'a> Scorer<'a> {
     pub fn new(postings: &'a Postings, query: &TextQuery, bm25: &'a Bm25) -> Result<Self> {
         let (mut cursors, isa) = (Vec::with_capacity(query.terms.len()), Isa::best());
-        for (term, text) in query.terms.iter().enumerate() {
+        for (term, found) in look_up(query.terms.iter().map(|it| (postings, &*it.term))).enumerate() {
             let formula = Formula { bm25, term, lengths: postings.lengths(), isa };
-            cursors.extend(postings.list(&text.term)?.map(|list| Cursor::new(list, formula)));
+            cursors.extend(found.list()?.map(|list| Cursor::new(list, formula)));
         }
         Ok(Self {
             cursors,

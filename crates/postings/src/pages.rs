@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
+use tideline_kernels::{LINE_BYTES, prefetch};
 use tideline_model::{Error, Result};
 
 /// Most reads are of a few dozen bytes. The checksums take 1/128 of what they cover.
@@ -44,6 +45,16 @@ impl Pages {
 
     pub fn is_mapped(&self) -> bool {
         self.checksums.is_some()
+    }
+
+    /// Fetches the beginning of what [`Self::read`] will need.
+    pub fn prefetch(&self, range: Range<usize>) {
+        let Some(checksums) = &self.checksums else {
+            return self.bytes.get(range.start).into_iter().for_each(prefetch);
+        };
+        let page = range.start / PAGE_BYTES;
+        checksums.get(page).into_iter().for_each(prefetch);
+        self.bytes.iter().skip(page * PAGE_BYTES).take(PAGE_BYTES).step_by(LINE_BYTES).for_each(prefetch);
     }
 
     pub fn read(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>> {

@@ -149,35 +149,6 @@ impl Postings {
         self.lengths().get(ordinal)
     }
 
-    /// How many documents hold the term.
-    pub fn holding(&self, term: &str) -> u32 {
-        self.dictionary.get(term.as_bytes()).map_or(0, |entry| entry.postings as u32)
-    }
-
-    /// How many members of `set` hold the term.
-    pub fn holding_in(&self, term: &str, set: &DocSet) -> Result<u32> {
-        let Some(list) = self.list(term)? else { return Ok(0) };
-        let mut count = 0;
-        list.for_each_block(set, |ordinals| {
-            count += ordinals.iter().filter(|&&ordinal| set.contains(ordinal)).count() as u32;
-        });
-        Ok(count)
-    }
-
-    /// How many of the ordinals hold the term. For a few, ascending, it beats [`Self::holding_in`].
-    pub fn holding_among(&self, term: &str, ordinals: &[u32]) -> Result<u32> {
-        let Some(mut block) = self.list(term)?.map(Block::new) else { return Ok(0) };
-        let mut index = 0;
-        let held = ordinals.iter().filter(|&&ordinal| {
-            index = block.list.find_block(ordinal, index);
-            index < block.list.blocks() && {
-                block.load(index);
-                block.ordinals().get(block.rank(ordinal)) == Some(&ordinal)
-            }
-        });
-        Ok(held.count() as u32)
-    }
-
     /// The members of `within` that the query matches: those that hold any of its terms.
     pub fn holding_any(&self, query: &TextQuery, within: &DocSet) -> Result<DocSet> {
         let mut marks = Marks::new(within.bounds());
@@ -195,7 +166,13 @@ impl Postings {
     }
 
     pub(crate) fn list(&self, term: &str) -> Result<Option<List<'_>>> {
-        self.dictionary.get(term.as_bytes()).map(|entry| self.list_of(&entry)).transpose()
+        self.dictionary.get(term).map(|entry| self.list_of(&entry)).transpose()
+    }
+
+    pub(crate) fn prefetch_list(&self, entry: &Entry) {
+        if entry.list.len() < RESIDENT_LIST_BYTES {
+            self.pages.prefetch(part_of(&self.lists, entry.list.clone()));
+        }
     }
 
     pub(crate) fn list_of(&self, entry: &Entry) -> Result<List<'_>> {

@@ -24,9 +24,10 @@ proptest! {
         assert_eq!(postings.documents(), corpus.all().end);
         for term in WORDS.into_iter().chain(["", "aa", "z"]) {
             let holders = DocSet::from_fn(corpus.all(), |ordinal| corpus.frequency(ordinal, term) > 0);
-            assert_eq!(postings.holding(term), holders.len());
-            assert_eq!(postings.holding_in(term, &set).unwrap(), holders.and(&set).len());
-            assert_eq!(postings.holding_among(term, &Vec::from_iter(set.iter())).unwrap(), holders.and(&set).len());
+            let term = crate::look_up([(postings, term)].into_iter()).next().unwrap();
+            assert_eq!(term.holding(), holders.len());
+            assert_eq!(term.holding_in(&set).unwrap(), holders.and(&set).len());
+            assert_eq!(term.holding_among(&Vec::from_iter(set.iter())).unwrap(), holders.and(&set).len());
         }
         let holds_any = |&ordinal: &u32| corpus.frequency(ordinal, "ab") + corpus.frequency(ordinal, "d") > 0;
         assert_eq!(postings.holding_any(&TextQuery::new("ab d z"), &set).unwrap(), set.iter().filter(holds_any).collect());

@@ -1,0 +1,82 @@
+//! Finds many terms at once.
+//!
+//! A look-up is four cache misses, each of which tells where the next is: a slot, a mark, its records
+//! and the list. A search makes one for each term and segment. So they go in batches, a step at a
+//! time, and the misses of a step overlap.
+
+use tideline_model::Result;
+
+use crate::dictionary::Entry;
+use crate::list::{Block, List};
+use crate::{DocSet, Postings};
+
+/// About as many fetches as a core can have under way.
+const BATCH: usize = 24;
+
+/// A term in one segment, where it may not occur.
+pub struct Term<'a> {
+    postings: &'a Postings,
+    entry: Option<Entry>,
+}
+
+/// One [`Term`] for each of `wanted`, in order.
+pub fn look_up<'a, 'w>(
+    mut wanted: impl Iterator<Item = (&'a Postings, &'w str)>,
+) -> impl Iterator<Item = Term<'a>> {
+    let batches = std::iter::from_fn(move || {
+        let mut batch = Vec::with_capacity(BATCH);
+        batch.extend(
+            wanted.by_ref().take(BATCH).map(|(postings, term)| (postings, postings.dictionary.begin(term))),
+        );
+        batch.iter().for_each(|(_, look_up)| look_up.prefetch_mark());
+        batch.iter().for_each(|(_, look_up)| look_up.prefetch_records());
+        let terms = batch.iter().map(|(postings, look_up)| Term::new(postings, look_up.finish()));
+        (!batch.is_empty()).then(|| terms.collect::<Vec<_>>())
+    });
+    batches.flatten()
+}
+
+impl<'a> Term<'a> {
+    fn new(postings: &'a Postings, entry: Option<Entry>) -> Self {
+        entry.iter().for_each(|entry| postings.prefetch_list(entry));
+        Self { postings, entry }
+    }
+
+    /// No other term of the segment has the same. `None` if it doesn't occur.
+    pub fn identity(&self) -> Option<usize> {
+        self.entry.as_ref().map(|entry| entry.list.start)
+    }
+
+    /// How many documents hold it.
+    pub fn holding(&self) -> u32 {
+        self.entry.as_ref().map_or(0, |entry| entry.postings as u32)
+    }
+
+    /// How many members of `set` hold it.
+    pub fn holding_in(&self, set: &DocSet) -> Result<u32> {
+        let Some(list) = self.list()? else { return Ok(0) };
+        let mut count = 0;
+        list.for_each_block(set, |ordinals| {
+            count += ordinals.iter().filter(|&&ordinal| set.contains(ordinal)).count() as u32;
+        });
+        Ok(count)
+    }
+
+    /// How many of the ordinals hold it. For a few, ascending, it beats [`Self::holding_in`].
+    pub fn holding_among(&self, ordinals: &[u32]) -> Result<u32> {
+        let Some(mut block) = self.list()?.map(Block::new) else { return Ok(0) };
+        let mut index = 0;
+        let held = ordinals.iter().filter(|&&ordinal| {
+            index = block.list.find_block(ordinal, index);
+            index < block.list.blocks() && {
+                block.load(index);
+                block.ordinals().get(block.rank(ordinal)) == Some(&ordinal)
+            }
+        });
+        Ok(held.count() as u32)
+    }
+
+    pub(crate) fn list(&self) -> Result<Option<List<'a>>> {
+        self.entry.as_ref().map(|entry| self.postings.list_of(entry)).transpose()
+    }
+}
