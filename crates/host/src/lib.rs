@@ -4,6 +4,7 @@
 //! simulation can run the same code on one thread and replay it from a seed.
 
 mod bulk;
+mod core_time;
 mod disk;
 mod memory_disk;
 mod pages;
@@ -17,6 +18,7 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use bulk::{BULK_BYTES, spawn_sized};
+pub use core_time::{CoreClock, CoreTime};
 pub use disk::{Disk, File};
 pub use memory_disk::{Fault, MemoryDisk};
 pub use pages::{prefer_huge_pages, read_ahead};

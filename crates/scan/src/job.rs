@@ -12,7 +12,7 @@ use tideline_postings::Scorer;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::collector::Collector;
-use crate::plan::{Plan, Slice};
+use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
 use crate::rescore::Backlog;
 use crate::shards::Shards;
 use crate::sweep::sweep;
@@ -21,6 +21,8 @@ use crate::{Settings, listing, text};
 
 const MAX_TINY_LIMIT: u32 = 100;
 const MAX_TINY_ROWS: u64 = 1 << 16;
+/// Or this many, for terms that no more documents hold than that.
+const MAX_TINY_ROWS_FOR_RARE_TERMS: u64 = 1 << 18;
 const MAX_TINY_VALUES: usize = 256;
 /// A search for more hits than this, or with more terms, is heavy.
 const MAX_LIGHT_LIMIT: u32 = 1000;
@@ -86,12 +88,15 @@ impl Job {
 
     /// Whether it takes too little time to be worth a change of threads.
     pub fn is_tiny(&self) -> bool {
-        let views = &self.shards.views;
+        let (views, holding) = (&self.shards.views, self.query.statistics.holding.iter());
+        let is_rare = self.query.ranking.text().is_some()
+            && holding.fold(0, |sum: u64, &it| sum.saturating_add(it)) <= MAX_TINY_ROWS;
+        let max_rows = if is_rare { MAX_TINY_ROWS_FOR_RARE_TERMS } else { MAX_TINY_ROWS };
         self.query.limit <= MAX_TINY_LIMIT
             && !self.has_vector()
             && !self.has_many_terms()
             && self.has_plain_filter()
-            && views.iter().map(View::rows).sum::<u64>() <= MAX_TINY_ROWS
+            && views.iter().map(View::rows).sum::<u64>() <= max_rows
             && views.iter().all(View::is_in_memory)
     }
 
@@ -237,7 +242,8 @@ impl Job {
     }
 
     fn turn_documents(&self) -> u32 {
-        self.settings.slice_rows.div_ceil(2)
+        let is_text = matches!(self.query.ranking, Ranking::Text(_));
+        (self.settings.slice_rows * if is_text { TEXT_SLICE_FACTOR } else { 1 }).div_ceil(2)
     }
 
     /// `None` if it takes too long for a hurried turn.

@@ -8,7 +8,7 @@ use tideline_postings::DocSet;
 use crate::shards::Shards;
 
 /// Text is mostly skipped, so a slice of it can be longer for the same time.
-const TEXT_SLICE_FACTOR: u32 = 8;
+pub const TEXT_SLICE_FACTOR: u32 = 8;
 /// 2^32 over the golden ratio. Its multiples fill a circle as evenly as any can.
 const GOLDEN_STEP: u32 = 0x9e37_79b9;
 

@@ -1,62 +1,49 @@
-//! Fixed sets of threads that give searches short turns, round robin.
-//!
-//! A queue holds tickets, each good for one turn. A job has one ticket, and gains more only while
-//! threads are idle: a lone search uses every core, and a busy node spends nothing on parallelism.
-//! A shard's circuit has one ticket, which goes back to the queue as soon as it is drawn, so it has
-//! all the threads that nothing else wants. Whoever lets go of a job last finishes it.
+//! Fixed sets of threads that take short turns at searches, as their `Queue` gives them out.
+//! Whoever lets go of a job last finishes it.
 //!
 //! Heavy jobs take their own turns on a second set of threads. Those turns can be long, or wait for
 //! the disk, and the operating system then shares the cores better than a queue could.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tideline_host::CoreClock;
 
-use crate::circuit::Circuit;
 use crate::job::{Job, Next};
+use crate::queue::{Queue, REVIEW_INTERVAL, Ride, Turn};
 use crate::sweep::sweep;
 
-/// More riders gain nothing from sharing, since their queries no longer fit the first-level cache.
-const MAX_RIDERS: usize = 72;
+/// A thread that finds more to do wakes this many others, which do the same.
+const WAKING_FAN_OUT: usize = 2;
+/// A thread tells the pace how it has fared no more often than this.
+const LAP: Duration = Duration::from_millis(2);
 
 pub struct Pools(Arc<Shared>);
 
-#[derive(Default)]
 struct Shared {
     light: Pool,
     heavy: Pool,
 }
 
-#[derive(Default)]
 struct Pool {
-    queue: Mutex<Queue>,
+    state: Mutex<State>,
     filled: Condvar,
 }
 
-#[derive(Default)]
-struct Queue {
-    /// Bounded by the engine's `max_searches`, times a few for each thread.
-    tickets: VecDeque<Ticket>,
-    /// By the shard's identity. Each has someone waiting, and one ticket.
-    circuits: BTreeMap<usize, Circuit<Ride>>,
+struct State {
+    queue: Queue,
+    threads: usize,
     idle_threads: usize,
+    /// Whether an idle thread will wake by itself, to look at the circuits.
+    is_watched: bool,
     closed: bool,
 }
 
-enum Ticket {
-    Job(Arc<Job>),
-    Circuit(usize),
-    Sweep(Vec<Ride>),
-}
-
-/// A job, and the place in its plan of the slice that it waits for.
-type Ride = (Arc<Job>, usize);
-
 impl Pools {
     pub fn start(threads: usize) -> Self {
-        let shared = Arc::<Shared>::default();
+        let shared = Arc::new(Shared { light: Pool::new(threads), heavy: Pool::new(threads) });
         for (name, is_light) in [("scan", true), ("scan-heavy", false)] {
             for _ in 0..threads {
                 let (shared, thread) = (shared.clone(), std::thread::Builder::new().name(name.into()));
@@ -74,7 +61,7 @@ impl Pools {
 impl Drop for Pools {
     fn drop(&mut self) {
         for pool in [&self.0.light, &self.0.heavy] {
-            pool.queue.lock().closed = true;
+            pool.state.lock().closed = true;
             pool.filled.notify_all();
         }
     }
@@ -88,22 +75,32 @@ impl Shared {
     /// With no light circuit to share, a heavy job rides among the heavy ones. There sweeps queue
     /// behind rescoring, and fill up meanwhile; on threads of their own they would run half empty.
     fn board(&self, job: Arc<Job>) {
-        let rides_heavy = job.is_heavy() && self.light.queue.lock().circuits.is_empty();
+        let rides_heavy = job.is_heavy() && !self.light.state.lock().queue.has_circuits();
         if rides_heavy { &self.heavy } else { &self.light }.board(job);
     }
 
     fn work(&self, is_light: bool) {
         let pool = if is_light { &self.light } else { &self.heavy };
-        while let Some(ticket) = pool.next_ticket() {
-            match ticket {
-                Ticket::Job(job) => match guard(&job, || job.take_turn(is_light)) {
+        let (mut clock, mut lapped_at) = (CoreClock::of_this_thread(), Instant::now());
+        while let Some(turn) = pool.next_turn() {
+            let (began, is_thin) = (Instant::now(), matches!(turn, Turn::ThinSweep(_)));
+            match turn {
+                Turn::Job(job) => match guard(&job, || job.take_turn(is_light)) {
                     None | Some(Next::Turns(0)) => let_go(job),
                     Some(Next::Turns(turns)) => pool.requeue(job, turns),
                     Some(Next::Ride) => self.board(job),
                     Some(Next::Patience) => self.heavy.add(job),
                 },
-                Ticket::Sweep(rides) => self.sweep(rides),
-                Ticket::Circuit(_) => unreachable!("it is exchanged for a sweep when drawn"),
+                Turn::Sweep(rides) | Turn::ThinSweep(rides) => self.sweep(rides),
+            }
+            let now = Instant::now();
+            if now >= lapped_at + LAP {
+                lapped_at = now;
+                let time = clock.lap();
+                pool.state.lock().queue.pace.observe(time, now);
+            }
+            if is_thin {
+                pool.state.lock().queue.pace.end_thin_sweep(now - began, now);
             }
         }
     }
@@ -138,63 +135,62 @@ fn let_go(job: Arc<Job>) {
 }
 
 impl Pool {
+    fn new(threads: usize) -> Self {
+        let queue = Queue::new(threads, Instant::now());
+        let state = State { queue, threads, idle_threads: 0, is_watched: false, closed: false };
+        Self { state: Mutex::new(state), filled: Condvar::new() }
+    }
+
     fn add(&self, job: Arc<Job>) {
-        self.queue.lock().tickets.push_back(Ticket::Job(job));
+        self.state.lock().queue.add(job);
         self.filled.notify_one();
     }
 
+    /// The caller draws next, and wakes others if there is more.
     fn requeue(&self, job: Arc<Job>, turns: usize) {
-        let mut queue = self.queue.lock();
-        let spare_threads = queue.idle_threads.saturating_sub(queue.tickets.len());
-        for _ in 0..spare_threads.min(turns - 1) {
-            queue.tickets.push_back(Ticket::Job(job.clone()));
-            self.filled.notify_one();
-        }
-        queue.tickets.push_back(Ticket::Job(job));
+        let mut state = self.state.lock();
+        let taken = state.threads - state.idle_threads + state.queue.turns_ready(Instant::now());
+        let spare_cores = state.queue.pace.cores().saturating_sub(taken);
+        (0..spare_cores.min(turns - 1)).for_each(|_| state.queue.add(job.clone()));
+        state.queue.add(job);
     }
 
     fn board(&self, job: Arc<Job>) {
-        let stops = job.plan().slices.len();
-        let mut queue = self.queue.lock();
-        let Queue { tickets, circuits, .. } = &mut *queue;
-        for (place, slice) in job.plan().slices.iter().enumerate() {
-            let shard = job.shards.views[job.shards.owner(slice.segment)].shard_identity();
-            let circuit = circuits.entry(shard).or_insert_with(|| {
-                tickets.push_back(Ticket::Circuit(shard));
-                Circuit::default()
-            });
-            circuit.wait_at(slice.stop, (job.clone(), place));
-        }
+        let mut state = self.state.lock();
+        state.queue.board(&job, Instant::now());
         // Still under the lock, so that this is not the last hold on the job.
         drop(job);
-        let wanted_threads = queue.idle_threads.min(stops);
-        drop(queue);
-        (0..wanted_threads).for_each(|_| _ = self.filled.notify_one());
-    }
-
-    fn next_ticket(&self) -> Option<Ticket> {
-        let mut queue = self.queue.lock();
-        while queue.tickets.is_empty() && !queue.closed {
-            queue.idle_threads += 1;
-            self.filled.wait(&mut queue);
-            queue.idle_threads -= 1;
-        }
-        let shard = match queue.tickets.pop_front()? {
-            Ticket::Circuit(shard) => shard,
-            ticket => return Some(ticket),
-        };
-        let circuit = queue.circuits.get_mut(&shard).expect("a circuit lasts as long as its ticket");
-        let mut rides = circuit.next_stop();
-        if circuit.is_empty() {
-            queue.circuits.remove(&shard);
-        } else {
-            queue.tickets.push_back(Ticket::Circuit(shard));
-        }
-        let share = rides.len().div_ceil(rides.len().div_ceil(MAX_RIDERS));
-        while rides.len() > share {
-            queue.tickets.push_back(Ticket::Sweep(rides.split_off(rides.len() - share)));
+        if !state.is_watched {
             self.filled.notify_one();
         }
-        Some(Ticket::Sweep(rides))
+    }
+
+    fn next_turn(&self) -> Option<Turn> {
+        let mut state = self.state.lock();
+        loop {
+            let now = Instant::now();
+            if let Some(turn) = state.queue.draw(now) {
+                let helpers = state.queue.turns_ready(now).min(state.idle_threads).min(WAKING_FAN_OUT);
+                drop(state);
+                (0..helpers).for_each(|_| _ = self.filled.notify_one());
+                return Some(turn);
+            }
+            if state.closed && !state.queue.has_circuits() {
+                return None;
+            }
+            self.idle(&mut state);
+        }
+    }
+
+    fn idle(&self, state: &mut MutexGuard<State>) {
+        state.idle_threads += 1;
+        if state.closed || state.queue.has_circuits() && !state.is_watched {
+            state.is_watched = true;
+            self.filled.wait_for(state, REVIEW_INTERVAL);
+            state.is_watched = false;
+        } else {
+            self.filled.wait(state);
+        }
+        state.idle_threads -= 1;
     }
 }
