@@ -140,7 +140,7 @@ impl State {
     fn rewritten(&self, inputs: &[Arc<Segment>], outputs: &[Output], durable: Snapshot) -> Self {
         let kept = self.segments.iter().filter(|segment| !is_among(segment, inputs));
         let segments = kept.chain(outputs.iter().map(|output| &output.segment)).cloned().collect();
-        Self { applied: self.applied, durable: self.durable.max(durable), segments }
+        Self::new(self.applied, self.durable.max(durable), segments)
     }
 }
 

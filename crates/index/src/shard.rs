@@ -10,6 +10,7 @@ use tideline_model::{Error, Result, Schema, Snapshot};
 use crate::folder::{Folder, Listing, SEGMENT};
 use crate::scrub::Pass;
 use crate::segment::{Rows, Segment};
+use crate::view::Searchable;
 use crate::{Export, Prepared, Settings, View, history};
 
 /// Locks are taken in the order of the fields.
@@ -41,9 +42,15 @@ pub(crate) struct State {
     pub applied: Snapshot,
     pub durable: Snapshot,
     pub segments: Arc<[Arc<Segment>]>,
+    /// All snapshots from `applied` on are alike, so their views share it.
+    present: Arc<Searchable>,
 }
 
 impl State {
+    pub fn new(applied: Snapshot, durable: Snapshot, segments: Arc<[Arc<Segment>]>) -> Self {
+        Self { applied, durable, segments, present: Arc::default() }
+    }
+
     pub fn listing(&self) -> Listing {
         let files = self.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.listed));
         Listing { durable: self.durable, files: files.collect() }
@@ -71,7 +78,7 @@ impl Shard {
             committing: Mutex::default(),
             changing: Mutex::default(),
             claimed: Mutex::default(),
-            state: Mutex::new(State { applied: listing.durable, durable: listing.durable, segments }),
+            state: Mutex::new(State::new(listing.durable, listing.durable, segments)),
         })
     }
 
@@ -82,7 +89,7 @@ impl Shard {
     /// that merge: the write is applied all the same.
     pub fn apply(&self, number: Snapshot, prepared: Prepared) -> Result<()> {
         let _changing = self.changing.lock();
-        let State { applied, mut segments, .. } = self.state();
+        let State { applied, durable, mut segments, .. } = self.state();
         if number <= applied {
             return Ok(());
         }
@@ -90,10 +97,7 @@ impl Shard {
             history::supersede(&segments, &new.rows);
             segments = segments.iter().cloned().chain([Arc::new(new)]).collect();
         }
-        {
-            let mut state = self.state.lock();
-            (state.applied, state.segments) = (number, segments);
-        }
+        *self.state.lock() = State::new(number, durable, segments);
         self.merge_recent()
     }
 
@@ -114,7 +118,9 @@ impl Shard {
 
     /// Every write to this shard that is numbered up to `snapshot` must have been applied.
     pub fn view(&self, snapshot: Snapshot) -> View {
-        View::new(self.schema.clone(), &self.settings, snapshot, self.state().segments)
+        let State { applied, segments, present, .. } = self.state();
+        let searchable = if snapshot >= applied { present } else { Arc::default() };
+        View::new(self.schema.clone(), &self.settings, snapshot, segments, searchable)
     }
 
     /// Pins the last checkpoint, for an [`Import`](crate::Import) elsewhere.

@@ -27,8 +27,11 @@ struct Pinned {
     common_term_documents: u32,
     snapshot: Snapshot,
     segments: Arc<[Arc<Segment>]>,
-    searchable: OnceLock<Result<Vec<SegmentView>>>,
+    searchable: Arc<Searchable>,
 }
+
+/// What [`View::segments`] gives, once it has been asked.
+pub(crate) type Searchable = OnceLock<Result<Vec<SegmentView>>>;
 
 /// One segment at a view's snapshot. Its documents are ordinals from 0, in the order of `cluster_by`
 /// and then id. Several may share an id, but at most one of those is visible.
@@ -45,8 +48,9 @@ impl View {
         settings: &Settings,
         snapshot: Snapshot,
         segments: Arc<[Arc<Segment>]>,
+        searchable: Arc<Searchable>,
     ) -> Self {
-        let (common_term_documents, searchable) = (settings.common_term_documents, OnceLock::new());
+        let common_term_documents = settings.common_term_documents;
         Self(Arc::new(Pinned { schema, common_term_documents, snapshot, segments, searchable }))
     }
 
@@ -75,7 +79,7 @@ impl View {
         let Pinned { schema, common_term_documents, snapshot, segments, .. } = &*self.0;
         let missing = purge::missing_at(segments, *snapshot);
         let (schema, segments, searchable) =
-            (schema.clone(), segments.clone(), self.searchable(&missing).into());
+            (schema.clone(), segments.clone(), Arc::new(self.searchable(&missing).into()));
         let (common_term_documents, snapshot) = (*common_term_documents, *snapshot);
         let remains = Pinned { schema, common_term_documents, snapshot, segments, searchable };
         (Self(Arc::new(remains)), missing.len() as u64)
@@ -103,7 +107,9 @@ impl View {
 
     /// Whether [`Self::segments`] will read no file, unless the shard changes first.
     pub fn is_in_memory(&self) -> bool {
-        self.0.segments.iter().all(|it| it.is_resident() || it.removals.hides_all_at(self.0.snapshot))
+        let Pinned { segments, snapshot, searchable, .. } = &*self.0;
+        searchable.get().is_some()
+            || segments.iter().all(|it| it.is_resident() || it.removals.hides_all_at(*snapshot))
     }
 
     /// This shard's share of the corpus statistics.

@@ -59,6 +59,10 @@ impl Column {
     pub fn between(&self, min: &Value, max: &Value) -> &[u32] {
         let (min, max) = (key_of(min), key_of(max));
         let first = self.keys_while(|key| *key < *min);
+        if min == max {
+            let is_held = first < self.starts.len() && self.key(first) == min;
+            return self.holders_of(first, first + usize::from(is_held));
+        }
         self.holders_of(first, self.keys_while(|key| *key <= *max).max(first))
     }
 
