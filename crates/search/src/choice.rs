@@ -1,5 +1,6 @@
 //! Which replica of each shard to ask first.
 
+use foldhash::{HashMap, HashMapExt};
 use tideline_cutoff::Target;
 use tideline_model::{NodeId, Ranking, ShardQuery};
 
@@ -24,80 +25,116 @@ pub(crate) struct Standing {
     pub price: f32,
 }
 
-/// Who holds which of a round's targets.
+/// Who holds which of a round's targets. A node is known by its place in `nodes`.
 pub(crate) struct Holders {
-    /// Ascending.
     pub nodes: Vec<NodeId>,
-    /// Each node with each of its targets, ascending.
-    holdings: Vec<(NodeId, usize)>,
-    /// Where each node's holdings begin, and then where the last one's end.
+    /// The places of each target's replicas.
+    replicas: Lists,
+    /// The targets of each place.
+    holdings: Lists,
+}
+
+/// Lists of numbers, one after another in one allocation.
+struct Lists {
+    numbers: Vec<usize>,
+    /// Where each list begins, and then where the last one ends.
     starts: Vec<usize>,
+}
+
+impl Lists {
+    fn get(&self, list: usize) -> &[usize] {
+        &self.numbers[self.starts[list]..self.starts[list + 1]]
+    }
+
+    fn len(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    /// For each number below `limit`, the lists that it is in.
+    fn inverted(&self, limit: usize) -> Lists {
+        let mut starts = vec![0; limit + 1];
+        self.numbers.iter().for_each(|&number| starts[number] += 1);
+        (1..=limit).for_each(|number| starts[number] += starts[number - 1]);
+        // Each is now its list's end, and moves back to its start as the list fills.
+        let mut numbers = vec![0; self.numbers.len()];
+        for list in (0..self.len()).rev() {
+            for &number in self.get(list) {
+                starts[number] -= 1;
+                numbers[starts[number]] = list;
+            }
+        }
+        Lists { numbers, starts }
+    }
 }
 
 impl Holders {
     pub fn of(targets: &[Target]) -> Self {
-        let each = targets.iter().enumerate();
-        let mut holdings: Vec<_> =
-            each.flat_map(|(place, target)| target.replicas.iter().map(move |&node| (node, place))).collect();
-        holdings.sort_unstable();
-        let (mut nodes, mut starts) = (Vec::new(), vec![0]);
-        for held in holdings.chunk_by(|a, b| a.0 == b.0) {
-            nodes.push(held[0].0);
-            starts.push(starts[starts.len() - 1] + held.len());
+        let (mut nodes, mut places) = (Vec::new(), HashMap::with_capacity(targets.len()));
+        let mut replicas = Lists { numbers: Vec::new(), starts: vec![0] };
+        for target in targets {
+            for &node in &target.replicas {
+                let place = *places.entry(node).or_insert(nodes.len());
+                nodes.extend((place == nodes.len()).then_some(node));
+                replicas.numbers.push(place);
+            }
+            replicas.starts.push(replicas.numbers.len());
         }
-        Self { nodes, holdings, starts }
+        Self { holdings: replicas.inverted(nodes.len()), nodes, replicas }
     }
 
     /// Sorts each target's replicas, the choice first and then the others by their standing.
     /// `standings` are those of `nodes`. Among equals the order stays as given.
-    pub fn choose(&self, targets: &mut [Target], standings: &[Standing], aim: Aim, me: NodeId) {
-        let standing = |node: NodeId| standings[self.place_of(node)];
+    pub fn choose(mut self, targets: &mut [Target], standings: &[Standing], aim: Aim, me: NodeId) {
         let choices = match aim {
-            Aim::FewNodes => self.cover(targets, |node| standing(node).discounted(node == me, OWN_DISCOUNT)),
-            Aim::Homes => self.homes(targets, standing),
+            Aim::FewNodes => {
+                self.cover(|place| standings[place].discounted(self.nodes[place] == me, OWN_DISCOUNT))
+            }
+            Aim::Homes => self.homes(standings),
         };
-        for (target, choice) in targets.iter_mut().zip(choices) {
-            let rank = |&node: &NodeId| (Some(node) != choice, standing(node));
-            target.replicas.sort_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("prices are numbers"));
+        let Lists { numbers, starts } = &mut self.replicas;
+        for ((target, choice), ends) in targets.iter_mut().zip(choices).zip(starts.windows(2)) {
+            let places = &mut numbers[ends[0]..ends[1]];
+            let rank = |&place: &usize| (Some(place) != choice, standings[place]);
+            places.sort_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("prices are numbers"));
+            target.replicas.iter_mut().zip(places).for_each(|(node, place)| *node = self.nodes[*place]);
         }
     }
 
     /// A weighted set cover, solved greedily: a shard goes to the node with the lowest price for
     /// each shard that it could take, and that node takes them all.
-    fn cover(&self, targets: &[Target], standing: impl Fn(NodeId) -> Standing) -> Vec<Option<NodeId>> {
-        let mut chosen = vec![None; targets.len()];
-        for (place, target) in targets.iter().enumerate() {
-            if chosen[place].is_some() {
+    fn cover(&self, standing: impl Fn(usize) -> Standing) -> Vec<Option<usize>> {
+        let mut chosen = vec![None; self.replicas.len()];
+        for target in 0..chosen.len() {
+            if chosen[target].is_some() {
                 continue;
             }
-            let open = |node| self.held_by(node).filter(|&held| chosen[held].is_none()).count();
-            chosen[place] = best(target, |node| standing(node).discounted(true, 1.0 / open(node) as f32));
+            let open =
+                |place| self.holdings.get(place).iter().filter(|&&held| chosen[held].is_none()).count();
+            chosen[target] =
+                self.best(target, |place| standing(place).discounted(true, 1.0 / open(place) as f32));
             // A node in doubt gets only the shards that have no better one.
-            if let Some(node) = chosen[place].filter(|&node| !standing(node).doubts.contains(&true)) {
-                self.held_by(node).for_each(|held| _ = chosen[held].get_or_insert(node));
+            if let Some(place) = chosen[target].filter(|&place| !standing(place).doubts.contains(&true)) {
+                self.holdings.get(place).iter().for_each(|&held| _ = chosen[held].get_or_insert(place));
             }
         }
         chosen
     }
 
     /// Homes are dealt out evenly, from the placement alone, so every coordinator has the same.
-    fn homes(&self, targets: &[Target], standing: impl Fn(NodeId) -> Standing) -> Vec<Option<NodeId>> {
+    fn homes(&self, standings: &[Standing]) -> Vec<Option<usize>> {
         let mut dealt = vec![0; self.nodes.len()];
-        let choose = |target: &Target| {
-            let home = *target.replicas.iter().min_by_key(|&&node| (dealt[self.place_of(node)], node))?;
-            dealt[self.place_of(home)] += 1;
-            best(target, |node| standing(node).discounted(node == home, HOME_DISCOUNT))
+        let choose = |target| {
+            let home =
+                *self.replicas.get(target).iter().min_by_key(|&&place| (dealt[place], self.nodes[place]))?;
+            dealt[home] += 1;
+            self.best(target, |place| standings[place].discounted(place == home, HOME_DISCOUNT))
         };
-        targets.iter().map(choose).collect()
+        (0..self.replicas.len()).map(choose).collect()
     }
 
-    fn place_of(&self, node: NodeId) -> usize {
-        self.nodes.binary_search(&node).expect("every replica's node is listed")
-    }
-
-    fn held_by(&self, node: NodeId) -> impl Iterator<Item = usize> {
-        let place = self.place_of(node);
-        self.holdings[self.starts[place]..self.starts[place + 1]].iter().map(|&(_, target)| target)
+    fn best(&self, target: usize, bid: impl Fn(usize) -> Standing) -> Option<usize> {
+        let bids = self.replicas.get(target).iter().map(|&place| (place, bid(place)));
+        bids.reduce(|best, next| if next.1 < best.1 { next } else { best }).map(|(place, _)| place)
     }
 }
 
@@ -112,11 +149,6 @@ impl Standing {
     fn discounted(self, applies: bool, share: f32) -> Self {
         Self { price: if applies { self.price * share } else { self.price }, ..self }
     }
-}
-
-fn best(target: &Target, bid: impl Fn(NodeId) -> Standing) -> Option<NodeId> {
-    let bids = target.replicas.iter().map(|&node| (node, bid(node)));
-    bids.reduce(|best, next| if next.1 < best.1 { next } else { best }).map(|(node, _)| node)
 }
 
 #[cfg(test)]

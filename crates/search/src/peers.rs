@@ -1,8 +1,8 @@
 //! What a coordinator remembers of other nodes between searches, to choose replicas by.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tideline_cutoff::Fault;
 use tideline_model::NodeId;
@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::choice::Standing;
 
-/// How often a mute node is probed while searches would have a use for it.
+/// How often a mute node is probed while searches would have a use for it, and the log hears it.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a node that refused is asked only if no other will do.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(1);
@@ -41,23 +41,22 @@ struct Peer {
 }
 
 #[derive(Default)]
-pub(crate) struct Peers(Mutex<BTreeMap<NodeId, Peer>>);
+pub(crate) struct Peers(Mutex<HashMap<NodeId, Peer>>);
 
 /// What one round has added to the peers' debts. Dropping it takes that off again.
 pub(crate) struct Debts<'a> {
     peers: &'a Peers,
     began: Instant,
-    /// Of the nodes that the round began with, and of those that it asked later.
-    first: BTreeMap<NodeId, Debt>,
-    later: BTreeMap<NodeId, u32>,
-    /// How many of the first have answered, and how long half of them took.
+    /// By attempt.
+    debts: Vec<Debt>,
+    /// How many attempts the round began with, how many of those have ended, and how long half took.
+    first: usize,
     settled: usize,
     median: Option<Duration>,
-    is_under_way: bool,
 }
 
-#[derive(Default)]
 struct Debt {
+    node: NodeId,
     owed: u32,
     took: Option<Duration>,
 }
@@ -89,12 +88,13 @@ impl Peers {
         let (mut peers, now, mut to_probe) = (self.0.lock(), Instant::now(), Vec::new());
         let judge = |&node: &NodeId| {
             let peer = peers.entry(node).or_default();
-            if peer.mute.is_some_and(|due| due <= now) {
+            let seems_alive = seems_alive(node);
+            if seems_alive && peer.mute.is_some_and(|due| due <= now) {
                 peer.mute = Some(now + PROBE_INTERVAL);
                 to_probe.push(node);
             }
             let refused = peer.refused_at.is_some_and(|at| now < at + REFUSAL_MEMORY);
-            let doubts = [peer.mute.is_some(), !seems_alive(node), refused];
+            let doubts = [peer.mute.is_some(), !seems_alive, refused];
             Standing { doubts, price: peer.price(now) }
         };
         (nodes.iter().map(judge).collect(), to_probe)
@@ -124,43 +124,33 @@ impl Peers {
     }
 
     pub fn debts(&self) -> Debts<'_> {
-        let (first, later) = Default::default();
-        Debts {
-            peers: self,
-            began: Instant::now(),
-            first,
-            later,
-            settled: 0,
-            median: None,
-            is_under_way: false,
-        }
+        Debts { peers: self, began: Instant::now(), debts: Vec::new(), first: 0, settled: 0, median: None }
     }
 }
 
 impl Debts<'_> {
-    pub fn asked(&mut self, node: NodeId, shards: u32) {
-        match self.is_under_way {
-            false => self.first.entry(node).or_default().owed += shards,
-            true => *self.later.entry(node).or_default() += shards,
+    /// Takes each new attempt's node and number of shards, in the order of the attempts.
+    pub fn asked(&mut self, attempts: impl Iterator<Item = (NodeId, u32)>) {
+        let (mut peers, now) = (self.peers.0.lock(), Instant::now());
+        for (node, owed) in attempts {
+            self.debts.push(Debt { node, owed, took: None });
+            let peer = peers.entry(node).or_default();
+            peer.owed += owed;
+            peer.quiet_since.get_or_insert(now);
         }
-        let mut peers = self.peers.0.lock();
-        let peer = peers.entry(node).or_default();
-        peer.owed += shards;
-        peer.quiet_since.get_or_insert_with(Instant::now);
+        if self.first == 0 {
+            self.first = self.debts.len();
+        }
     }
 
-    pub fn answered(&mut self, node: NodeId) {
-        self.is_under_way = true;
-        if let Some(Debt { owed: owed @ 1.., took }) = self.first.get_mut(&node) {
-            *owed -= 1;
-            *took = (*owed == 0).then(|| self.began.elapsed());
-            self.settled += usize::from(took.is_some());
-            let took = *took;
-            self.median = self.median.or(took.filter(|_| 2 * self.settled >= self.first.len()));
-        } else if let Some(owed @ 1..) = self.later.get_mut(&node) {
-            *owed -= 1;
-        } else {
-            return;
+    pub fn answered(&mut self, node: NodeId, attempt: u32) {
+        let debt = self.debts.get_mut(attempt as usize);
+        let Some(debt) = debt.filter(|debt| debt.node == node && debt.owed > 0) else { return };
+        debt.owed -= 1;
+        if debt.owed == 0 && (attempt as usize) < self.first {
+            debt.took = Some(self.began.elapsed());
+            self.settled += 1;
+            self.median = self.median.or(debt.took.filter(|_| 2 * self.settled >= self.first));
         }
         self.peers.0.lock().entry(node).or_default().release(1);
     }
@@ -174,16 +164,13 @@ impl Debts<'_> {
 impl Drop for Debts<'_> {
     fn drop(&mut self) {
         let (mut peers, now) = (self.peers.0.lock(), Instant::now());
-        for (&node, debt) in &self.first {
-            let peer = peers.entry(node).or_default();
+        for (attempt, debt) in self.debts.iter().enumerate() {
+            let peer = peers.entry(debt.node).or_default();
             peer.release(debt.owed);
-            if let Some(median) = self.median.filter(|_| self.first.len() > 1) {
+            if let Some(median) = self.median.filter(|_| self.first > 1 && attempt < self.first) {
                 let late = milliseconds(debt.took.unwrap_or(now - self.began).saturating_sub(median));
                 peer.lateness = Some((peer.lateness(now) * (1.0 - LATEST_SHARE) + late * LATEST_SHARE, now));
             }
-        }
-        for (&node, &owed) in &self.later {
-            peers.entry(node).or_default().release(owed);
         }
     }
 }

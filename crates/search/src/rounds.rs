@@ -22,11 +22,12 @@ use crate::routes::Way;
 const INBOX_EVENTS: usize = 65_536;
 const EVENTS_A_STEP: usize = 256;
 
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a reply")]
 enum Event {
     Reply {
         from: NodeId,
         attempt: AttemptId,
-        reply: Box<Reply>,
+        reply: Reply,
         bytes: usize,
     },
     /// The last link of that way to the node broke.
@@ -101,16 +102,12 @@ impl Rounds {
     fn probe(&self, mute: &[NodeId]) {
         let (mut routes, now) = (self.outbox.routes(), Instant::now());
         let [trial, nobodys] = [self.new_id(), self.new_id()].map(|round| AttemptId { round, number: 0 });
-        let trials = routes.trials(trial.round, now).into_iter();
+        let trials =
+            routes.trials(trial.round, now).into_iter().filter(|&(node, _)| self.log.seems_alive(node));
         let mut probes = Vec::from_iter(trials.map(|(node, way)| (way, node, trial, Order::Probe)));
         for &node in mute {
             routes.still_mute(node, now);
-            probes.push((
-                routes.way_to(node, |relay| self.log.seems_alive(relay)),
-                node,
-                nobodys,
-                Order::Probe,
-            ));
+            probes.push((routes.way_to(node), node, nobodys, Order::Probe));
         }
         drop(routes);
         self.outbox.send(probes);
@@ -141,9 +138,8 @@ impl Rounds {
 
     pub fn deliver(&self, from: NodeId, attempt: AttemptId, reply: Reply, bytes: usize) {
         self.peers.heard_from(from);
-        let inbox = self.inboxes.lock().get(&attempt.round).cloned();
-        if let Some(inbox) = inbox {
-            inbox.try_send(Event::Reply { from, attempt, reply: Box::new(reply), bytes }).ok();
+        if let Some(inbox) = self.inboxes.lock().get(&attempt.round) {
+            inbox.try_send(Event::Reply { from, attempt, reply, bytes }).ok();
         } else if let Reply::Running(_) = reply {
             self.outbox.routes().probe_answered(from, attempt.round, Instant::now());
         }
@@ -156,7 +152,7 @@ impl Rounds {
     }
 
     pub fn unreachable(&self, node: NodeId, way: Way) {
-        if self.outbox.routes().way_to(node, |relay| self.log.seems_alive(relay)) == way {
+        if self.outbox.routes().way_to(node) == way {
             self.blame(node, Some(way), &Fault::Unreachable);
         }
         self.tell_all(|| Event::Unreachable(node, way));
@@ -193,10 +189,10 @@ impl<R: Round> Running<'_, R> {
             }
             Event::Reply { from, attempt, reply, bytes } => {
                 self.trace.profile().bytes_received += bytes as u64;
-                if matches!(*reply, Reply::Ended(..) | Reply::Answer(..) | Reply::Refused(..)) {
-                    self.debts.answered(from);
+                if matches!(reply, Reply::Ended(..) | Reply::Answer(..) | Reply::Refused(..)) {
+                    self.debts.answered(from, attempt.number);
                 }
-                self.round.receive(from, attempt, *reply);
+                self.round.receive(from, attempt, reply);
             }
         }
     }
@@ -229,15 +225,15 @@ impl<R: Round> Running<'_, R> {
     }
 
     fn send(&mut self, orders: Vec<(NodeId, AttemptId, Order)>) {
-        let Rounds { outbox, log, .. } = self.rounds;
+        let outbox = &self.rounds.outbox;
+        self.debts.asked(orders.iter().filter_map(|(node, _, order)| match order {
+            Order::Ask(ask) => Some((*node, ask.parts.len() as u32)),
+            _ => None,
+        }));
         let routes = outbox.routes();
         for (node, _, order) in &orders {
             match order {
-                Order::Ask(ask) => {
-                    self.debts.asked(*node, ask.parts.len() as u32);
-                    let way = Some(routes.way_to(*node, |relay| log.seems_alive(relay)));
-                    self.paths.push(Path { node: *node, way });
-                }
+                Order::Ask(_) => self.paths.push(Path { node: *node, way: Some(routes.way_to(*node)) }),
                 Order::Cutoff(_) => self.trace.profile().cutoffs_sent += 1,
                 Order::Probe | Order::Cancel => {}
             }

@@ -61,10 +61,8 @@ impl Routes {
         }
     }
 
-    pub fn way_to(&self, node: NodeId, seems_alive: impl Fn(NodeId) -> bool) -> Way {
-        let is_open = |way: &Way| !matches!(*way, Way::Via(relay) if !seems_alive(relay));
-        let detour = self.detours.get(&node).map(|detour| detour.way);
-        detour.into_iter().chain(self.ways_to(node)).find(is_open).unwrap_or(Way::Direct)
+    pub fn way_to(&self, node: NodeId) -> Way {
+        self.detours.get(&node).map_or_else(|| self.usual_way_to(node), |detour| detour.way)
     }
 
     /// An attempt that took `way` failed. A node that was merely late is not worth a connection of
@@ -87,7 +85,7 @@ impl Routes {
     pub fn still_mute(&mut self, node: NodeId, now: Instant) {
         match self.detours.get(&node) {
             Some(detour) if now < detour.since + PROBING_PATIENCE => {}
-            _ => _ = self.turn_from(node, self.way_to(node, |_| true), true, now),
+            _ => _ = self.turn_from(node, self.way_to(node), true, now),
         }
     }
 
@@ -140,7 +138,7 @@ impl Routes {
     }
 
     fn shun(&mut self, way: Way, may_go_direct: bool, now: Instant) {
-        let behind = self.grid.iter().copied().filter(|&node| self.way_to(node, |_| true) == way);
+        let behind = self.grid.iter().copied().filter(|&node| self.way_to(node) == way);
         for node in behind.collect::<Vec<_>>() {
             self.turn_from(node, way, may_go_direct, now);
         }
@@ -160,7 +158,7 @@ mod tests {
     }
 
     fn way(routes: &Routes, node: u32) -> Way {
-        routes.way_to(NodeId(node), |_| true)
+        routes.way_to(NodeId(node))
     }
 
     fn via(relay: u32) -> Way {
