@@ -12,7 +12,9 @@ use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::outbound::{CONNECTION_WINDOW_BYTES, Links, SENDER_HEADER, STREAM_WINDOW_BYTES};
+use crate::outbound::{
+    CONNECTION_WINDOW_BYTES, HTTP2_FRAME_BYTES, Links, SENDER_HEADER, STREAM_WINDOW_BYTES,
+};
 use crate::proto::peer_server::{Peer, PeerServer};
 use crate::proto::{Batch, Question, Reply};
 use crate::tls::{self, Credentials};
@@ -30,6 +32,7 @@ pub(crate) fn listen(listener: TcpListener, credentials: &Credentials, inbound: 
         .map_err(io::Error::other)?
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(HTTP2_FRAME_BYTES)
         // A node that wakes from a pause finds many calls that their senders gave up on.
         .http2_max_pending_accept_reset_streams(Some(10_000));
     tokio::spawn(async move {

@@ -28,6 +28,8 @@ use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch};
 pub(crate) const SENDER_HEADER: &str = "tideline-sender";
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// Each HTTP/2 frame is a write of its own, so a batch should fit in one.
+pub(crate) const HTTP2_FRAME_BYTES: u32 = 256 << 10;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A busy connection that stays silent is pinged and then replaced. Left to itself, TCP backs off
@@ -124,6 +126,7 @@ impl TlsNetwork {
             .keep_alive_timeout(PING_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(HTTP2_FRAME_BYTES)
             .connect_lazy();
         Ok(PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }

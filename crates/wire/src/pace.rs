@@ -11,16 +11,19 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// For each thread of the runtime.
-const BATCHES_A_SECOND: u32 = 1500;
+const BATCHES_A_SECOND: u32 = 750;
 /// A link that has been quiet may send this much of its share at once.
 const BURST: Duration = Duration::from_millis(20);
-/// A node with too many links for its budget exceeds it rather than wait any longer.
-const LONGEST_WAIT: Duration = Duration::from_millis(16);
+/// A node with too many links for its budget exceeds it rather than leave longer gaps on each.
+const LONGEST_GAP: Duration = Duration::from_millis(20);
+/// A gap as short as this is not worth a timer. So few links have full batches anyway.
+const NEEDLESS_GAP: Duration = Duration::from_millis(2);
 /// A link is busy if it has sent in this period or the last.
 const PERIOD: Duration = Duration::from_millis(250);
 
 pub(crate) struct Budget {
     batch_cost: Duration,
+    began: Instant,
     census: Mutex<Census>,
 }
 
@@ -41,7 +44,11 @@ pub(crate) struct Pace {
 impl Budget {
     pub fn new(threads: usize, now: Instant) -> Arc<Self> {
         let batch_cost = Duration::from_secs(1) / (BATCHES_A_SECOND * threads as u32);
-        Arc::new(Self { batch_cost, census: Mutex::new(Census { began: now, links: 0, links_before: 0 }) })
+        Arc::new(Self {
+            batch_cost,
+            began: now,
+            census: Mutex::new(Census { began: now, links: 0, links_before: 0 }),
+        })
     }
 
     pub fn share(self: &Arc<Self>, now: Instant) -> Pace {
@@ -50,12 +57,21 @@ impl Budget {
 }
 
 impl Pace {
-    /// Pays for one batch, and says how long it is to wait.
-    pub fn reserve(&mut self, now: Instant) -> Duration {
-        let wait = self.spent_until.saturating_duration_since(now + BURST);
-        let cost = (self.budget.batch_cost * self.busy_links(now)).min(LONGEST_WAIT);
-        self.spent_until = self.spent_until.max(now) + cost;
-        wait
+    /// Pays for one batch, and says when it may go if that is later. All links that wait go on the
+    /// same beat, so the node wakes once for them.
+    pub fn reserve(&mut self, now: Instant) -> Option<Instant> {
+        let gap = (self.budget.batch_cost * self.busy_links(now)).min(LONGEST_GAP);
+        if gap <= NEEDLESS_GAP {
+            return None;
+        }
+        if self.spent_until <= now + BURST {
+            self.spent_until = self.spent_until.max(now) + gap;
+            return None;
+        }
+        let since_beat = (now - self.budget.began).as_nanos() % gap.as_nanos();
+        let beat = now + gap - Duration::from_nanos(since_beat as u64);
+        self.spent_until = beat + BURST + gap;
+        Some(beat)
     }
 
     fn busy_links(&mut self, now: Instant) -> u32 {
@@ -75,40 +91,43 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// How many batches `links` links that always have frames send in their second second, and the
-    /// longest wait.
-    fn saturated(links: usize) -> (u32, Duration) {
+    /// When `links` links that always have frames send their batches, in their second second.
+    fn saturated(links: usize) -> Vec<Instant> {
         let began = Instant::now();
         let budget = Budget::new(2, began);
         let mut turns = Vec::from_iter((0..links).map(|_| (began, budget.share(began))));
-        let (mut batches, mut longest) = (0, Duration::ZERO);
+        let mut sent = Vec::new();
         loop {
             let (turn, pace) = turns.iter_mut().min_by_key(|(turn, _)| *turn).unwrap();
+            *turn += Duration::from_micros(100);
+            *turn = pace.reserve(*turn).unwrap_or(*turn);
             match (*turn - began).as_secs() {
                 0 => {}
-                1 => batches += 1,
-                _ => return (batches, longest),
+                1 => sent.push(*turn),
+                _ => return sent,
             }
-            let wait = pace.reserve(*turn);
-            (*turn, longest) = (*turn + wait, longest.max(wait));
         }
     }
 
     #[test]
-    fn busy_links_share_the_budget_and_none_waits_long() {
-        for links in [1, 9, 38] {
-            assert!((2950..3050).contains(&saturated(links).0), "{links} links");
+    fn busy_links_share_the_budget_and_a_beat() {
+        for (links, beats) in [(9, 166), (18, 83), (100, 50)] {
+            let mut sent = saturated(links);
+            assert!((sent.len() / links).abs_diff(beats) <= 1, "{links} links sent {}", sent.len());
+            sent.dedup();
+            assert!(sent.len().abs_diff(beats) <= 1);
         }
-        assert_eq!(saturated(100).1, LONGEST_WAIT);
+        assert!(saturated(3).len() > 29_000);
     }
 
     #[test]
     fn a_link_within_its_share_never_waits() {
         let mut now = Instant::now();
-        let mut pace = Budget::new(2, now).share(now);
+        let budget = Budget::new(2, now);
+        let mut paces = Vec::from_iter((0..9).map(|_| budget.share(now)));
         for _ in 0..100 {
-            assert!((0..40).all(|_| pace.reserve(now).is_zero()));
-            now += Duration::from_millis(15);
+            assert!(paces.iter_mut().all(|pace| (0..3).all(|_| pace.reserve(now).is_none())));
+            now += BURST;
         }
     }
 }

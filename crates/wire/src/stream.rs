@@ -10,7 +10,7 @@ use futures::Stream;
 use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Status, Streaming};
 
 use crate::Handler;
@@ -98,11 +98,10 @@ impl End {
     /// All that is waiting when its turn comes goes in one batch, so batches grow with the load.
     pub fn batches(self: Arc<Self>, pace: Pace) -> impl Stream<Item = Batch> + Send {
         futures::stream::unfold((self, pace), |(end, mut pace)| async move {
-            if end.waiting_bytes().await? < BATCH_BYTES {
-                let wait = pace.reserve(Instant::now());
-                if !wait.is_zero() {
-                    sleep(wait).await;
-                }
+            if end.waiting_bytes().await? < BATCH_BYTES
+                && let Some(turn) = pace.reserve(Instant::now())
+            {
+                sleep_until(turn).await;
             }
             Some((Batch { frames: end.take() }, (end, pace)))
         })
