@@ -244,6 +244,12 @@ impl SegmentView {
         self.segment.rows.id_bytes(ordinal)
     }
 
+    /// What [`Self::id_bytes`] will read, if anything, for a hint to the processor.
+    #[inline]
+    pub fn id_place(&self, ordinal: u32) -> Option<&usize> {
+        self.segment.rows.id_place(ordinal)
+    }
+
     /// The ordinals, visible or not, whose ids are above `after`, in the order of their ids.
     pub fn by_id(&self, after: &str) -> impl Iterator<Item = u32> + use<'_> {
         let rows = &self.segment.rows;

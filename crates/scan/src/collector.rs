@@ -50,7 +50,7 @@ impl<'a> Collector<'a> {
     }
 
     /// Takes a matching document, once, with its exact score.
-    #[inline]
+    #[inline(always)]
     pub fn offer(&mut self, ordinal: u32, score: Score) {
         if self.admits(ordinal, score) && !self.is_paged_past(ordinal, score) {
             self.batch.push(Found { score, segment: self.segment, ordinal });

@@ -134,14 +134,10 @@ impl Job {
                 is_whole && self.backlog.lock().is_settled(),
                 "a job ends only when all its work is done"
             );
-            let (hits, floor) = self.top.into_inner().finish(self.advisor.cutoff(), segments);
+            let (hits, floor) = self.top.into_inner().finish(self.advisor.cutoff(), &self.shards, segments);
             let counts = self.matches.into_iter().map(|it| self.query.count.then_some(it.into_inner()));
-            let mut answers: Vec<_> =
-                counts.map(|count| ShardHits { hits: Vec::new(), floor: floor.clone(), count }).collect();
-            for (hit, segment) in hits {
-                answers[self.shards.owner(segment)].hits.push(hit);
-            }
-            answers
+            let answer = |(hits, count)| ShardHits { hits, floor: floor.clone(), count };
+            hits.into_iter().zip(counts).map(answer).collect()
         });
         drop(self.place);
         _ = self.reply.send(answer);

@@ -1,12 +1,12 @@
 //! The best documents that a scan has found, and the highest cutoff that it has obeyed.
 
-use std::cmp::Reverse;
-
 use tideline_index::SegmentView;
 use tideline_kernels::prefetch;
 use tideline_model::{DocId, RankKey, Score};
 
-const IDS_PREFETCHED: usize = 128;
+use crate::shards::Shards;
+
+const IDS_AHEAD: usize = 16;
 
 /// A scored document. Its id is looked up only to break a tie.
 #[derive(Clone, Copy)]
@@ -18,7 +18,7 @@ pub struct Found {
 
 pub struct Top {
     limit: usize,
-    /// Unordered, and trimmed to `limit` whenever it has doubled.
+    /// Mostly in the order of the scan, and trimmed to `limit` whenever it has doubled.
     found: Vec<Found>,
     /// The last document kept by the latest trim. `None` until the limit has withheld one.
     last_kept: Option<RankKey>,
@@ -32,6 +32,7 @@ impl Found {
         (self.score, segments[self.segment as usize].id(self.ordinal))
     }
 
+    #[inline(always)]
     fn key(self, segments: &[SegmentView]) -> RankKey {
         RankKey { score: self.score, id: self.place(segments).1.into() }
     }
@@ -57,28 +58,27 @@ impl Top {
         higher(self.last_kept.clone(), advice)
     }
 
-    /// The hits that the last `advice` lets through, each with its segment, and the floor.
+    /// Each shard's hits that the last `advice` lets through, and the floor.
     pub fn finish(
         mut self,
         advice: Option<RankKey>,
+        shards: &Shards,
         segments: &[SegmentView],
-    ) -> (Vec<(RankKey, u32)>, Option<RankKey>) {
+    ) -> (Vec<Vec<RankKey>>, Option<RankKey>) {
         self.trim(segments);
-        if let Some(cutoff) = self.cutoff(advice) {
-            self.found.retain(|found| reaches(&cutoff, found.score, || found.place(segments).1));
+        if let Some(advice) = &advice {
+            self.found.retain(|found| reaches(advice, found.score, || found.place(segments).1));
         }
-        let mut hits = Vec::with_capacity(self.found.len());
-        for some in self.found.chunks(IDS_PREFETCHED) {
-            let starts = some.iter().map(|found| segments[found.segment as usize].id_bytes(found.ordinal));
-            starts.filter_map(<[u8]>::first).for_each(prefetch);
-            hits.extend(some.iter().map(|found| (found.key(segments), found.segment)));
+        let owners = Vec::from_iter((0..segments.len() as u32).map(|segment| shards.owner(segment)));
+        let mut sizes = vec![0; shards.views.len()];
+        self.found.iter().for_each(|found| sizes[owners[found.segment as usize]] += 1);
+        let mut hits = Vec::from_iter(sizes.into_iter().map(Vec::with_capacity));
+        let mut keys = keys(&self.found, segments);
+        for index in RankKey::order(&keys, |key| key) {
+            let key = RankKey { score: keys[index].score, id: std::mem::take(&mut keys[index].id) };
+            hits[owners[self.found[index].segment as usize]].push(key);
         }
-        let order = RankKey::order(&hits, |hit| &hit.0);
-        let take = |(key, segment): &mut (RankKey, u32)| {
-            (RankKey { score: key.score, id: std::mem::take(&mut key.id) }, *segment)
-        };
-        let hits = order.into_iter().map(|index| take(&mut hits[index])).collect();
-        (hits, higher(self.last_kept, self.highest_advice))
+        (hits, higher(self.last_kept, higher(self.highest_advice, advice)))
     }
 
     /// Makes the cutoff as high as what was found allows. Ties are common, and an id costs two cache
@@ -87,16 +87,39 @@ impl Top {
         if self.found.len() <= self.limit {
             return;
         }
-        let least =
-            self.found.select_nth_unstable_by_key(self.limit - 1, |found| Reverse(found.score)).1.score;
-        let mut tied: Vec<Found> = self.found.iter().copied().filter(|found| found.score == least).collect();
-        self.found.truncate(self.limit);
-        self.found.retain(|found| found.score != least);
-        let room = self.limit - self.found.len();
+        let mut places = Vec::from_iter(self.found.iter().map(|found| found.score.descending()));
+        let last = *places.select_nth_unstable(self.limit - 1).1;
+        let (mut kept, mut tied) = (0, Vec::new());
+        // Half are kept, so a branch would be guessed wrong half the time.
+        for index in 0..self.found.len() {
+            let found = self.found[index];
+            self.found[kept] = found;
+            kept += usize::from(found.score.descending() < last);
+            if found.score.descending() == last {
+                tied.push(found);
+            }
+        }
+        self.found.truncate(kept);
+        let room = self.limit - kept;
         let by_rank = |a: &Found, b: &Found| RankKey::compare(a.place(segments), b.place(segments));
         self.last_kept = Some(tied.select_nth_unstable_by(room - 1, by_rank).1.key(segments));
         self.found.extend(&tied[..room]);
     }
+}
+
+/// Finding an id and reading it may each miss the cache, so both are begun well ahead.
+fn keys(found: &[Found], segments: &[SegmentView]) -> Vec<RankKey> {
+    let key = |(index, here): (usize, &Found)| {
+        if let Some(far) = found.get(index + 2 * IDS_AHEAD) {
+            segments[far.segment as usize].id_place(far.ordinal).into_iter().for_each(prefetch);
+        }
+        if let Some(near) = found.get(index + IDS_AHEAD) {
+            let id = segments[near.segment as usize].id_bytes(near.ordinal);
+            id.first().into_iter().chain(id.last()).for_each(prefetch);
+        }
+        here.key(segments)
+    };
+    found.iter().enumerate().map(key).collect()
 }
 
 /// Whether a document ranks at or before `key`.

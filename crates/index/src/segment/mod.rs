@@ -83,6 +83,7 @@ impl Readers {
 
 impl Segment {
     fn new(rows: Rows, vectors: Bytes, records: Bytes, bytes: u64, file: Option<Mapped>) -> Self {
+        let rows = rows.with_id_length();
         let (ids, removals) = (IdTable::new(&rows), Removals::new(&rows));
         Self { rows, removals, file, bytes, ids, vectors, records, resident: Mutex::default() }
     }

@@ -18,6 +18,9 @@ pub(crate) struct Rows {
     /// End to end.
     ids: String,
     id_ends: Vec<usize>,
+    /// If all ids have one length, as Bates numbers and UUIDs do, finding one saves a cache miss.
+    #[serde(skip)]
+    id_length: Option<usize>,
     pub numbers: Vec<Snapshot>,
     /// Apart from the content, so that hash chains need none of it.
     pub digests: Vec<Digest>,
@@ -74,6 +77,12 @@ impl Rows {
         self.last_number = self.numbers.iter().copied().max().unwrap_or_default();
     }
 
+    /// For rows that will change no more.
+    pub fn with_id_length(self) -> Self {
+        let fits_all = |&length: &usize| (1..).zip(&self.id_ends).all(|(count, &end)| end == count * length);
+        Self { id_length: self.id_ends.first().copied().filter(fits_all), ..self }
+    }
+
     /// For rows that were read from a file: whether no use of them can panic.
     pub fn are_well_formed(&self) -> bool {
         let (changes, documents) = (self.numbers.len(), self.lengths.len());
@@ -118,12 +127,25 @@ impl Rows {
 
     #[inline]
     pub fn id(&self, ordinal: u32) -> &str {
-        &self.ids[span(&self.id_ends, ordinal as usize)]
+        &self.ids[self.id_span(ordinal as usize)]
     }
 
     #[inline]
     pub fn id_bytes(&self, ordinal: u32) -> &[u8] {
-        &self.ids.as_bytes()[span(&self.id_ends, ordinal as usize)]
+        &self.ids.as_bytes()[self.id_span(ordinal as usize)]
+    }
+
+    #[inline]
+    pub fn id_place(&self, ordinal: u32) -> Option<&usize> {
+        self.id_ends.get(ordinal as usize).filter(|_| self.id_length.is_none())
+    }
+
+    #[inline]
+    fn id_span(&self, place: usize) -> Range<usize> {
+        match self.id_length {
+            Some(length) => place * length..(place + 1) * length,
+            None => span(&self.id_ends, place),
+        }
     }
 
     pub fn number(&self, ordinal: u32) -> Snapshot {
