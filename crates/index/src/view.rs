@@ -238,16 +238,10 @@ impl SegmentView {
         self.segment.rows.id(ordinal)
     }
 
-    /// Unlike [`Self::id`], it reads none of them.
+    /// Quicker than one by one, for up to a few hundred.
     #[inline]
-    pub fn id_bytes(&self, ordinal: u32) -> &[u8] {
-        self.segment.rows.id_bytes(ordinal)
-    }
-
-    /// What [`Self::id_bytes`] will read, if anything, for a hint to the processor.
-    #[inline]
-    pub fn id_place(&self, ordinal: u32) -> Option<&usize> {
-        self.segment.rows.id_place(ordinal)
+    pub fn ids(&self, ordinals: impl Iterator<Item = u32> + Clone) -> impl Iterator<Item = &str> {
+        self.segment.rows.ids(ordinals)
     }
 
     /// The ordinals, visible or not, whose ids are above `after`, in the order of their ids.

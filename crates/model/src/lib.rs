@@ -19,6 +19,7 @@ mod rank;
 mod scan;
 mod schema;
 pub mod score;
+mod sorting;
 
 pub use digest::Digest;
 pub use document::{Change, Document, HistoryPage, Value, Write};

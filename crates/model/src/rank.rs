@@ -4,10 +4,7 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::DocId;
-
-/// Fewer keys are sorted sooner by comparing them.
-const MIN_RADIX_SORTED: usize = 32;
+use crate::{DocId, sorting};
 
 /// An f32 that is never NaN and never -0, so equal scores have equal bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -93,63 +90,21 @@ impl RankKey {
         b.0.cmp(&a.0).then_with(|| a.1.cmp(b.1))
     }
 
+    /// Best first.
+    pub fn sorted(mut keys: Vec<Self>) -> Vec<Self> {
+        let order = Self::order(&keys, |key| key);
+        let take = |key: &mut Self| Self { score: key.score, id: std::mem::take(&mut key.id) };
+        order.into_iter().map(|index| take(&mut keys[index])).collect()
+    }
+
     /// The indexes of the items, in the order of their keys, and several times as fast as comparing
-    /// those when many tie. It sorts integers: the score, and the first bits in which the ids differ.
+    /// those when they are many.
     pub fn order<T>(items: &[T], key_of: impl Fn(&T) -> &Self) -> Vec<usize> {
-        if items.is_sorted_by_key(&key_of) {
-            return Vec::from_iter(0..items.len());
+        let mut order = Vec::from_iter(0..items.len());
+        if !items.is_sorted_by_key(&key_of) {
+            sorting::sort(&mut order, items.len(), &|index| key_of(&items[index]));
         }
-        if items.len() < MIN_RADIX_SORTED {
-            let mut order = Vec::from_iter(0..items.len());
-            order.sort_unstable_by_key(|&index| key_of(&items[index]));
-            return order;
-        }
-        let sketches = sketches(items.iter().map(|item| key_of(item).id.as_str().as_bytes()));
-        let key =
-            |(index, (item, sketch)): (u32, (&T, u32))| (key_of(item).score.descending(), sketch, index);
-        let mut keys: Vec<(u32, u32, u32)> = (0..).zip(items.iter().zip(sketches)).map(key).collect();
-        let number = |key: &(u32, u32, u32)| u64::from(key.0) << 32 | u64::from(key.1);
-        radsort::sort_by_key(&mut keys, number);
-        for alike in keys.chunk_by_mut(|a, b| number(a) == number(b)).filter(|alike| alike.len() > 1) {
-            alike.sort_unstable_by_key(|key| key_of(&items[key.2 as usize]));
-        }
-        keys.into_iter().map(|key| key.2 as usize).collect()
-    }
-}
-
-/// For each id, the first 32 of the bits that are not the same in all, such as four of each digit.
-/// If two sketches differ, they order as the ids do.
-fn sketches<'a>(ids: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> Vec<u32> {
-    let (mut sketches, mut room) = (vec![0u32; ids.len()], u32::BITS);
-    for start in (0..ids.clone().map(<[u8]>::len).max().unwrap_or(0)).step_by(8) {
-        let heads = Vec::from_iter(ids.clone().map(|id| head(id.get(start..).unwrap_or_default())));
-        let differing = heads.iter().fold(0, |bits, head| bits | head ^ heads[0]);
-        for (byte, bits) in (1..).zip(differing.to_be_bytes()).filter(|&(_, bits)| bits != 0) {
-            let width = u8::BITS - bits.leading_zeros();
-            let taken = width.min(room);
-            let (shift, mask) = (u64::BITS - 8 * byte + width - taken, (1 << taken) - 1);
-            for (sketch, head) in sketches.iter_mut().zip(&heads) {
-                *sketch = *sketch << taken | (head >> shift) as u32 & mask;
-            }
-            room -= taken;
-            if room == 0 {
-                return sketches;
-            }
-        }
-    }
-    sketches
-}
-
-/// The first eight bytes, filled up with zeros. If two heads differ, they order as the wholes do.
-#[inline]
-fn head(bytes: &[u8]) -> u64 {
-    match (bytes.first_chunk(), bytes.first_chunk(), bytes.last_chunk()) {
-        (Some(&eight), ..) => u64::from_be_bytes(eight),
-        (_, Some(&first), Some(&last)) => {
-            u64::from(u32::from_be_bytes(first)) << 32
-                | u64::from(u32::from_be_bytes(last)) << (64 - 8 * bytes.len())
-        }
-        _ => bytes.iter().rev().fold(0, |head, &byte| head >> 8 | u64::from(byte) << 56),
+        order
     }
 }
 
@@ -169,9 +124,6 @@ impl PartialOrd for RankKey {
 
 #[cfg(test)]
 mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-
     use super::*;
 
     #[test]
@@ -181,35 +133,5 @@ mod tests {
         assert!(low < Score::ZERO && Score::ZERO < high);
         assert_eq!(Score::try_from((-0.0f32).to_bits()), Ok(Score::ZERO));
         assert!(Score::try_from(f32::NAN.to_bits()).is_err());
-    }
-
-    #[test]
-    fn a_sketch_is_the_first_bits_that_differ() {
-        let sketch = |ids: [&str; 2]| sketches(ids.iter().map(|id| id.as_bytes()));
-        assert_eq!(sketch(["DOC-000010-x9", "DOC-000030-x2"]), [0x19, 0x32]);
-        assert_eq!(sketch(["\0z", "az"]), [0, 0x61]);
-        assert_eq!(sketch(["", "\x7f\x7f\x7f\x7fa\x7f"]), [0, 0xffff_fffc]);
-    }
-
-    #[test]
-    fn a_head_is_eight_bytes_filled_up_with_zeros() {
-        for length in 0..10 {
-            let bytes = &b"tidelines"[..length];
-            assert_eq!(head(bytes).to_be_bytes(), [bytes, &[0; 8]].concat()[..8]);
-        }
-    }
-
-    proptest! {
-        #[test]
-        fn ordering_by_integers_equals_comparing(
-            stem in "[ab]{0,10}",
-            hits in vec((prop_oneof![Just(0.0), Just(-1.0), any::<f32>()], "(a{8})?[\0aé]{0,5}"), 0..99),
-        ) {
-            let key = |(score, end)| RankKey { score: Score::new(score), id: format!("{stem}{end}").into() };
-            let keys: Vec<RankKey> = hits.into_iter().map(key).collect();
-            let mut sorted = Vec::from_iter(&keys);
-            sorted.sort();
-            assert_eq!(Vec::from_iter(RankKey::order(&keys, |key| key).iter().map(|&index| &keys[index])), sorted);
-        }
     }
 }

@@ -86,6 +86,20 @@ impl<'a> Cursor<'a> {
         batch: &mut Batch,
         mut visit: impl FnMut(u32, u64),
     ) {
+        self.score_blocks(allowed, least, batch, |ordinals, units| {
+            ordinals.iter().zip(units).for_each(|(&ordinal, &units)| visit(ordinal, units));
+        });
+    }
+
+    /// Likewise, a block at a time.
+    #[inline]
+    pub fn score_blocks(
+        &mut self,
+        allowed: &DocSet,
+        least: u64,
+        batch: &mut Batch,
+        mut visit: impl FnMut(&[u32], &[u64]),
+    ) {
         for index in self.blocks.clone() {
             if least > 0 && self.blocks.len() > 1 && self.block_bound(index) < least {
                 continue;
@@ -107,8 +121,7 @@ impl<'a> Cursor<'a> {
                 }
                 (ordinals, frequencies) = (&batch.ordinals[..kept], &batch.frequencies[..kept]);
             }
-            let units = self.formula.units(ordinals, frequencies, &mut batch.units);
-            ordinals.iter().zip(units).for_each(|(&ordinal, &units)| visit(ordinal, units));
+            visit(ordinals, self.formula.units(ordinals, frequencies, &mut batch.units));
         }
     }
 
@@ -147,12 +160,22 @@ pub struct Batch {
     ordinals: [u32; BLOCK + 1],
     frequencies: [u32; BLOCK + 1],
     owners: [usize; BLOCK + 1],
+    units: Units,
+}
+
+struct Units {
+    parts: [f32; BLOCK],
     units: [u64; BLOCK],
 }
 
 impl Default for Batch {
     fn default() -> Self {
-        Self { ordinals: [0; _], frequencies: [0; _], owners: [0; _], units: [0; _] }
+        Self {
+            ordinals: [0; _],
+            frequencies: [0; _],
+            owners: [0; _],
+            units: Units { parts: [0.0; _], units: [0; _] },
+        }
     }
 }
 
@@ -168,19 +191,20 @@ impl Formula<'_> {
     /// [`Bm25::units`] of each posting, in passes that the compiler vectorises. Each lane does the
     /// same IEEE operations in the same order, and scaling by a power of two is exact in f32 too.
     #[inline]
-    fn units<'u>(&self, ordinals: &[u32], frequencies: &[u32], units: &'u mut [u64]) -> &'u [u64] {
+    fn units<'u>(&self, ordinals: &[u32], frequencies: &[u32], room: &'u mut Units) -> &'u [u64] {
         let (weight, &Bm25 { norm_base, norm_per_token, .. }) = (self.bm25.weights[self.term], self.bm25);
-        let units = &mut units[..ordinals.len()];
-        for (units, &ordinal) in units.iter_mut().zip(ordinals) {
-            *units = self.lengths.get(ordinal).into();
+        let (parts, units) = (&mut room.parts[..ordinals.len()], &mut room.units[..ordinals.len()]);
+        for (length, &ordinal) in parts.iter_mut().zip(ordinals) {
+            *length = self.lengths.get(ordinal) as f32;
         }
         self.isa.vectorize(
             #[inline(always)]
             || {
-                for (units, &frequency) in units.iter_mut().zip(frequencies) {
-                    let norm = norm_base + norm_per_token * *units as u32 as f32;
-                    *units = truncate(weight / (1.0 + norm / frequency as f32) * UNITS_PER_POINT as f32);
+                for (part, &frequency) in parts.iter_mut().zip(frequencies) {
+                    let norm = norm_base + norm_per_token * *part;
+                    *part = weight / (1.0 + norm / frequency as f32) * UNITS_PER_POINT as f32;
                 }
+                units.iter_mut().zip(&*parts).for_each(|(units, &part)| *units = truncate(part));
             },
         );
         units

@@ -98,13 +98,23 @@ impl<'a> Scorer<'a> {
     ///
     /// A window is at most [`WINDOW`] long. Windows may come in any order, but ascending is quickest.
     pub fn reaching(&mut self, allowed: &DocSet, window: Range<u32>, least: u64) -> &[Scored] {
+        self.find(allowed, window, least, true)
+    }
+
+    /// Like [`Self::reaching`], and quicker if many documents do.
+    pub fn reaching_in_any_order(&mut self, allowed: &DocSet, window: Range<u32>, least: u64) -> &[Scored] {
+        self.find(allowed, window, least, false)
+    }
+
+    fn find(&mut self, allowed: &DocSet, window: Range<u32>, least: u64, must_ascend: bool) -> &[Scored] {
         assert!(window.len() <= WINDOW as usize, "a window fits its sums");
         let allowed = allowed.within(window);
         if allowed.is_empty() {
             return &[];
         }
         let mut unscored = self.split_terms(allowed.bounds(), least);
-        let mut count = self.score_essential_terms(&allowed, least - unscored);
+        let must_ascend = must_ascend || !self.optional.is_empty();
+        let mut count = self.score_essential_terms(&allowed, least - unscored, must_ascend);
         for &term in &self.optional {
             let (cursor, candidates) = (&mut self.cursors[term], &mut self.candidates[..count]);
             cursor.add_to(candidates, &mut self.batch);
@@ -141,46 +151,62 @@ impl<'a> Scorer<'a> {
     }
 
     /// Makes candidates of the documents that get `least` from the essential terms; returns how many.
-    fn score_essential_terms(&mut self, allowed: &DocSet, least: u64) -> usize {
-        if self.essential.is_empty() {
-            return 0;
-        }
-        let window = allowed.bounds();
-        let postings: usize = self.essential.iter().map(|&term| self.cursors[term].most_in_window()).sum();
+    fn score_essential_terms(&mut self, allowed: &DocSet, least: u64, must_ascend: bool) -> usize {
+        let Self { cursors, essential, batch, .. } = self;
+        let sizes = essential.iter().map(|&term| (cursors[term].most_in_window(), term));
+        let Some((most, longest)) = sizes.clone().max() else { return 0 };
+        let (window, postings) = (allowed.bounds(), sizes.map(|(size, _)| size).sum::<usize>());
         if self.candidates.len() < postings.min(window.len()) {
             self.candidates.resize(postings.min(window.len()), Scored::default());
         }
-        let mut count = 0;
-        let candidates = &mut self.candidates[..];
-        let offer = |ordinal, units| {
-            candidates[count] = Scored { ordinal, units };
-            count += usize::from(units >= least);
-        };
-        if let [only] = self.essential[..] {
-            self.cursors[only].score(allowed, least, &mut self.batch, offer);
-        } else {
-            let mut sums = SUMS.take();
-            let is_dense = postings * ORDINALS_PER_DENSE_POSTING > window.len();
-            sums.cover(window);
-            for &term in &self.essential {
-                let (cursor, batch) = (&mut self.cursors[term], &mut self.batch);
-                match is_dense {
-                    true => cursor.score(allowed, 0, batch, |ordinal, units| sums.add(ordinal, units)),
-                    false => {
-                        cursor.score(allowed, 0, batch, |ordinal, units| sums.add_noting(ordinal, units))
-                    }
-                }
-            }
-            if is_dense {
-                sums.note_reaching(least, self.isa);
-            }
-            sums.drain(offer);
-            if is_dense {
-                sums.clear();
-            }
-            SUMS.set(sums);
+        let mut passed = Passed { candidates: &mut self.candidates, count: 0, least };
+        if essential.len() == 1 {
+            cursors[longest].score(allowed, least, batch, |ordinal, units| passed.offer(ordinal, units));
+            return passed.count;
         }
-        count
+        let is_dense = |postings: usize| postings * ORDINALS_PER_DENSE_POSTING > window.len();
+        let mut sums = SUMS.take();
+        sums.cover(allowed.bounds());
+        if !must_ascend && !is_dense(postings - most) {
+            // The longest list often has most of the postings, and this way they skip the sums.
+            for &term in essential.iter().filter(|&&term| term != longest) {
+                cursors[term]
+                    .score_blocks(allowed, 0, batch, |ordinals, units| sums.add_listing(ordinals, units));
+            }
+            cursors[longest].score_blocks(allowed, 0, batch, |ordinals, units| {
+                sums.take(ordinals, units, |ordinal, units| passed.offer(ordinal, units));
+            });
+            sums.drain_listed(|ordinal, units| passed.offer(ordinal, units));
+        } else if is_dense(postings) {
+            for &term in essential.iter() {
+                cursors[term].score(allowed, 0, batch, |ordinal, units| sums.add(ordinal, units));
+            }
+            sums.note_reaching(least, self.isa);
+            sums.drain(|ordinal, units| passed.offer(ordinal, units));
+            sums.clear();
+        } else {
+            for &term in essential.iter() {
+                cursors[term].score(allowed, 0, batch, |ordinal, units| sums.add_noting(ordinal, units));
+            }
+            sums.drain(|ordinal, units| passed.offer(ordinal, units));
+        }
+        SUMS.set(sums);
+        passed.count
+    }
+}
+
+/// The first `count` candidates have at least `least` units.
+struct Passed<'a> {
+    candidates: &'a mut [Scored],
+    count: usize,
+    least: u64,
+}
+
+impl Passed<'_> {
+    #[inline]
+    fn offer(&mut self, ordinal: u32, units: u64) {
+        self.candidates[self.count] = Scored { ordinal, units };
+        self.count += usize::from(units >= self.least);
     }
 }
 

@@ -16,6 +16,8 @@ pub struct Sums {
     units: Vec<u64>,
     /// A bit for each document that `drain` is to visit.
     noted: Vec<u64>,
+    /// The slots that `drain_listed` is to visit, some more than once.
+    listed: Vec<u32>,
 }
 
 impl Sums {
@@ -36,6 +38,37 @@ impl Sums {
         self.add(ordinal, units);
         let slot = (ordinal - self.start) as usize;
         self.noted[slot / 64] |= 1 << (slot % 64);
+    }
+
+    /// Notes them too, but only for [`Self::take`].
+    #[inline]
+    pub fn add_listing(&mut self, ordinals: &[u32], units: &[u64]) {
+        self.listed.extend(ordinals.iter().map(|ordinal| ordinal - self.start));
+        ordinals.iter().zip(units).for_each(|(&ordinal, &units)| self.add_noting(ordinal, units));
+    }
+
+    /// Visits each with its sum added, which is then gone. Most have none, and the bits say so without
+    /// leaving the first-level cache.
+    #[inline]
+    pub fn take(&mut self, ordinals: &[u32], units: &[u64], mut visit: impl FnMut(u32, u64)) {
+        let (start, noted, sums) = (self.start, &self.noted[..], &mut self.units[..]);
+        for (&ordinal, &units) in ordinals.iter().zip(units) {
+            let slot = (ordinal - start) as usize;
+            let is_noted = noted[slot / 64] >> (slot % 64) & 1 == 1;
+            visit(ordinal, units + if is_noted { std::mem::take(&mut sums[slot]) - MATCHED } else { 0 });
+        }
+    }
+
+    /// Visits those that were not taken, in no order.
+    #[inline]
+    pub fn drain_listed(&mut self, mut visit: impl FnMut(u32, u64)) {
+        let (start, noted, sums) = (self.start, &mut self.noted[..], &mut self.units[..]);
+        for slot in self.listed.drain(..) {
+            noted[slot as usize / 64] = 0;
+            if let Some(units) = std::mem::take(&mut sums[slot as usize]).checked_sub(MATCHED) {
+                visit(start + slot, units);
+            }
+        }
     }
 
     /// Notes the matches that have at least `least` units. The others stay until [`Self::clear`].

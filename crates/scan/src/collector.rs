@@ -8,6 +8,8 @@ use crate::top::{Found, reaches};
 
 /// Documents are passed on in batches, so that threads seldom meet at the job's lock.
 const MAX_BATCH: u32 = 256;
+/// The list of the best drops what ties with its last and loses, but that costs more than one look at the id.
+const MAX_UNCHECKED_TIES: usize = 8;
 
 /// Scoring code may leave a matching document out only if [`Self::admits`] refuses an upper bound
 /// on its score. Then the floor is true.
@@ -50,7 +52,7 @@ impl<'a> Collector<'a> {
     }
 
     /// Takes a matching document, once, with its exact score.
-    #[inline(always)]
+    #[inline]
     pub fn offer(&mut self, ordinal: u32, score: Score) {
         if self.admits(ordinal, score) && !self.is_paged_past(ordinal, score) {
             self.batch.push(Found { score, segment: self.segment, ordinal });
@@ -58,6 +60,20 @@ impl<'a> Collector<'a> {
                 self.flush();
             }
         }
+    }
+
+    /// Like [`Self::offer`], for documents of which most are known to reach [`Self::least_score`].
+    #[inline]
+    pub fn offer_all(&mut self, scored: impl Iterator<Item = (u32, Score)>) {
+        let (mut batch, segment, least) = (std::mem::take(&mut self.batch), self.segment, self.least_score());
+        batch.extend(scored.map(|(ordinal, score)| Found { score, segment, ordinal }));
+        if batch.iter().filter(|found| found.score == least).count() > MAX_UNCHECKED_TIES {
+            batch.retain(|found| self.admits(found.ordinal, found.score));
+        }
+        if self.after().is_some() {
+            batch.retain(|found| !self.is_paged_past(found.ordinal, found.score));
+        }
+        self.batch = batch;
     }
 
     /// Fetches the newest cutoff, or fails if the search is over. For long loops to call.

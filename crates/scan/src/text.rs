@@ -13,9 +13,8 @@ pub fn scan(mut scorer: Scorer, slice: &Slice, collector: &mut Collector) -> Res
         let length = scorer.good_window(least);
         let window = rest.start..rest.end.min(rest.start.saturating_add(length));
         rest.start = window.end;
-        for found in scorer.reaching(&slice.passing, window, least) {
-            collector.offer(found.ordinal, score::text(found.units));
-        }
+        let scored = scorer.reaching_in_any_order(&slice.passing, window, least);
+        collector.offer_all(scored.iter().map(|found| (found.ordinal, score::text(found.units))));
         collector.refresh()?;
     }
     Ok(())

@@ -1,12 +1,11 @@
 //! The best documents that a scan has found, and the highest cutoff that it has obeyed.
 
 use tideline_index::SegmentView;
-use tideline_kernels::prefetch;
 use tideline_model::{DocId, RankKey, Score};
 
 use crate::shards::Shards;
 
-const IDS_AHEAD: usize = 16;
+const IDS_AT_ONCE: usize = 128;
 
 /// A scored document. Its id is looked up only to break a tie.
 #[derive(Clone, Copy)]
@@ -32,7 +31,6 @@ impl Found {
         (self.score, segments[self.segment as usize].id(self.ordinal))
     }
 
-    #[inline(always)]
     fn key(self, segments: &[SegmentView]) -> RankKey {
         RankKey { score: self.score, id: self.place(segments).1.into() }
     }
@@ -69,15 +67,19 @@ impl Top {
         if let Some(advice) = &advice {
             self.found.retain(|found| reaches(advice, found.score, || found.place(segments).1));
         }
-        let owners = Vec::from_iter((0..segments.len() as u32).map(|segment| shards.owner(segment)));
-        let mut sizes = vec![0; shards.views.len()];
-        self.found.iter().for_each(|found| sizes[owners[found.segment as usize]] += 1);
-        let mut hits = Vec::from_iter(sizes.into_iter().map(Vec::with_capacity));
-        let mut keys = keys(&self.found, segments);
-        for index in RankKey::order(&keys, |key| key) {
-            let key = RankKey { score: keys[index].score, id: std::mem::take(&mut keys[index].id) };
-            hits[owners[self.found[index].segment as usize]].push(key);
+        let usual = self.found.len().div_ceil(shards.views.len().max(1));
+        let mut hits = Vec::from_iter(shards.views.iter().map(|_| Vec::with_capacity(usual + usual / 8)));
+        for run in self.found.chunk_by(|a, b| a.segment == b.segment) {
+            let (segment, keys) =
+                (&segments[run[0].segment as usize], &mut hits[shards.owner(run[0].segment)]);
+            for some in run.chunks(IDS_AT_ONCE) {
+                let ids = segment.ids(some.iter().map(|found| found.ordinal));
+                keys.extend(
+                    some.iter().zip(ids).map(|(found, id)| RankKey { score: found.score, id: id.into() }),
+                );
+            }
         }
+        let hits = hits.into_iter().map(RankKey::sorted).collect();
         (hits, higher(self.last_kept, higher(self.highest_advice, advice)))
     }
 
@@ -105,21 +107,6 @@ impl Top {
         self.last_kept = Some(tied.select_nth_unstable_by(room - 1, by_rank).1.key(segments));
         self.found.extend(&tied[..room]);
     }
-}
-
-/// Finding an id and reading it may each miss the cache, so both are begun well ahead.
-fn keys(found: &[Found], segments: &[SegmentView]) -> Vec<RankKey> {
-    let key = |(index, here): (usize, &Found)| {
-        if let Some(far) = found.get(index + 2 * IDS_AHEAD) {
-            segments[far.segment as usize].id_place(far.ordinal).into_iter().for_each(prefetch);
-        }
-        if let Some(near) = found.get(index + IDS_AHEAD) {
-            let id = segments[near.segment as usize].id_bytes(near.ordinal);
-            id.first().into_iter().chain(id.last()).for_each(prefetch);
-        }
-        here.key(segments)
-    };
-    found.iter().enumerate().map(key).collect()
 }
 
 /// Whether a document ranks at or before `key`.

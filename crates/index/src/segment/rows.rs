@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use serde::{Deserialize, Serialize};
+use tideline_kernels::prefetch;
 use tideline_model::{Digest, Snapshot};
 
 use super::column::Column;
@@ -53,6 +54,12 @@ const BYTES_PER_ROW: usize = 64;
 #[inline]
 pub(crate) fn span(ends: &[usize], place: usize) -> Range<usize> {
     place.checked_sub(1).map_or(0, |before| ends[before])..ends[place]
+}
+
+#[inline]
+fn id_span(ends: &[usize], length: Option<usize>, ordinal: u32) -> Range<usize> {
+    let place = ordinal as usize;
+    length.map_or_else(|| span(ends, place), |length| place * length..(place + 1) * length)
 }
 
 impl Rows {
@@ -127,25 +134,23 @@ impl Rows {
 
     #[inline]
     pub fn id(&self, ordinal: u32) -> &str {
-        &self.ids[self.id_span(ordinal as usize)]
+        &self.ids[id_span(&self.id_ends, self.id_length, ordinal)]
     }
 
+    /// Finding an id and reading it may each miss the cache, so each is begun for all before it is needed.
     #[inline]
-    pub fn id_bytes(&self, ordinal: u32) -> &[u8] {
-        &self.ids.as_bytes()[self.id_span(ordinal as usize)]
-    }
-
-    #[inline]
-    pub fn id_place(&self, ordinal: u32) -> Option<&usize> {
-        self.id_ends.get(ordinal as usize).filter(|_| self.id_length.is_none())
-    }
-
-    #[inline]
-    fn id_span(&self, place: usize) -> Range<usize> {
-        match self.id_length {
-            Some(length) => place * length..(place + 1) * length,
-            None => span(&self.id_ends, place),
+    pub fn ids(&self, ordinals: impl Iterator<Item = u32> + Clone) -> impl Iterator<Item = &str> {
+        let (ids, ends, length) = (self.ids.as_str(), &self.id_ends[..], self.id_length);
+        if length.is_none() {
+            ordinals.clone().filter_map(|ordinal| ends.get(ordinal as usize)).for_each(prefetch);
         }
+        for Range { start, end } in ordinals.clone().map(|ordinal| id_span(ends, length, ordinal)) {
+            if let [first, .., last] = &ids.as_bytes()[start..end] {
+                prefetch(first);
+                prefetch(last);
+            }
+        }
+        ordinals.map(move |ordinal| &ids[id_span(ends, length, ordinal)])
     }
 
     pub fn number(&self, ordinal: u32) -> Snapshot {

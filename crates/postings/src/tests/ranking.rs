@@ -71,6 +71,9 @@ fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25:
         for least in [best, best + 1, any, any + 1, 0, 1, best - best / 10] {
             let expected = Vec::from_iter(matches.iter().copied().filter(|hit| hit.units >= least));
             assert!(scorer.reaching(&allowed, window.clone(), least) == expected, "{window:?} at {least}");
+            let mut found = scorer.reaching_in_any_order(&allowed, window.clone(), least).to_vec();
+            found.sort_by_key(|hit| hit.ordinal);
+            assert!(found == expected, "{window:?} at {least}, in any order");
         }
     }
 }

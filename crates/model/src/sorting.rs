@@ -1,0 +1,172 @@
+//! Puts many rank keys in order by sorting integers.
+//!
+//! Each key becomes a number: its score, a *sketch* of its id, and its index. If two numbers differ
+//! before the index, they order as their keys do. Those that don't are sorted again among themselves.
+
+use crate::RankKey;
+
+const INDEX_BITS: u32 = 24;
+const DIGIT_BITS: u32 = 10;
+const DIGITS: usize = 4;
+/// Fewer keys are sorted sooner by comparing them, and fewer numbers likewise.
+const MIN_SKETCHED: usize = 32;
+const MIN_COUNTED: usize = 384;
+
+/// `indexes` are below `end`.
+pub(crate) fn sort<'a>(indexes: &mut [usize], end: usize, key_of: &impl Fn(usize) -> &'a RankKey) {
+    if indexes.len() < MIN_SKETCHED || end >> INDEX_BITS != 0 {
+        return indexes.sort_unstable_by_key(|&index| key_of(index));
+    }
+    let mut numbers = numbers(indexes, key_of);
+    if numbers.len() < MIN_COUNTED {
+        numbers.sort_unstable()
+    } else {
+        sort_by_counting(&mut numbers)
+    }
+    for (index, number) in indexes.iter_mut().zip(&numbers) {
+        *index = (number % (1 << INDEX_BITS)) as usize;
+    }
+    let mut start = 0;
+    for alike in numbers.chunk_by(|a, b| a >> INDEX_BITS == b >> INDEX_BITS).map(<[u64]>::len) {
+        match alike {
+            1 => {}
+            _ if alike == numbers.len() => indexes.sort_unstable_by_key(|&index| key_of(index)),
+            _ => sort(&mut indexes[start..start + alike], end, key_of),
+        }
+        start += alike;
+    }
+}
+
+/// The sketches get the bits that the range of the scores leaves.
+fn numbers<'a>(indexes: &[usize], key_of: &impl Fn(usize) -> &'a RankKey) -> Vec<u64> {
+    let keys = indexes.iter().map(|&index| key_of(index));
+    let places = Vec::from_iter(keys.clone().map(|key| key.score.descending()));
+    let (first, last) = places.iter().fold((u32::MAX, 0), |(first, last), &it| (first.min(it), last.max(it)));
+    let bits = (u32::BITS - INDEX_BITS + (last - first).leading_zeros()).min(u32::BITS);
+    let sketches = sketches(keys.map(|key| key.id.as_str().as_bytes()), bits);
+    let number = |((&index, place), sketch): ((&usize, u32), u32)| {
+        (u64::from(place - first) << bits | u64::from(sketch)) << INDEX_BITS | index as u64
+    };
+    indexes.iter().zip(places).zip(sketches).map(number).collect()
+}
+
+/// For each id, the first `room` of the bits that are not the same in all, such as four of each digit.
+fn sketches<'a>(ids: impl ExactSizeIterator<Item = &'a [u8]> + Clone, mut room: u32) -> Vec<u32> {
+    let (mut sketches, mut start, mut longest) = (vec![0u32; ids.len()], 0, 1);
+    while start < longest {
+        let heads = Vec::from_iter(ids.clone().map(|id| {
+            longest = id.len().max(longest);
+            head(id, start)
+        }));
+        let differing = heads.iter().fold(0, |bits, head| bits | head ^ heads[0]);
+        for (byte, bits) in (1..).zip(differing.to_be_bytes()).filter(|&(_, bits)| bits != 0) {
+            let width = u8::BITS - bits.leading_zeros();
+            let taken = width.min(room);
+            let (shift, mask) = (u64::BITS - 8 * byte + width - taken, (1 << taken) - 1);
+            for (sketch, head) in sketches.iter_mut().zip(&heads) {
+                *sketch = *sketch << taken | (head >> shift) as u32 & mask;
+            }
+            room -= taken;
+            if room == 0 {
+                return sketches;
+            }
+        }
+        start += size_of::<u64>();
+    }
+    sketches
+}
+
+/// The eight bytes from `start` on, filled up with zeros.
+#[inline]
+fn head(id: &[u8], start: usize) -> u64 {
+    let end = id.len().min(start + 8);
+    let eight = match id[..end].last_chunk() {
+        Some(&eight) => u64::from_be_bytes(eight),
+        None => id.iter().fold(0, |eight, &byte| eight << 8 | u64::from(byte)),
+    };
+    eight.unbounded_shl(8 * (start + 8 - end) as u32)
+}
+
+/// A radix sort by all but the index, from the lowest digit up. Libraries count by bytes, and took twice as long.
+fn sort_by_counting(numbers: &mut Vec<u64>) {
+    let digit = |number: u64, at: usize| {
+        (number >> (INDEX_BITS + DIGIT_BITS * at as u32)) as usize % (1 << DIGIT_BITS)
+    };
+    let mut counts = [[0u32; 1 << DIGIT_BITS]; DIGITS];
+    for &number in numbers.iter() {
+        (0..DIGITS).for_each(|at| counts[at][digit(number, at)] += 1);
+    }
+    let mut moved = vec![0; numbers.len()];
+    for (at, places) in counts.iter_mut().enumerate() {
+        places.iter_mut().fold(0, |before, place| before + std::mem::replace(place, before));
+        let moved_to = &mut moved[..];
+        for &number in numbers.iter() {
+            let place = &mut places[digit(number, at)];
+            moved_to[*place as usize] = number;
+            *place += 1;
+        }
+        std::mem::swap(numbers, &mut moved);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Score;
+
+    #[test]
+    fn a_sketch_is_the_first_bits_that_differ() {
+        let sketch = |ids: [&str; 2]| sketches(ids.iter().map(|id| id.as_bytes()), 32);
+        assert_eq!(sketch(["DOC-000010-x9", "DOC-000030-x2"]), [0x19, 0x32]);
+        assert_eq!(sketch(["\0z", "az"]), [0, 0x61]);
+        assert_eq!(sketch(["", "\x7f\x7f\x7f\x7fa\x7f"]), [0, 0xffff_fffc]);
+    }
+
+    #[test]
+    fn a_head_is_eight_bytes_filled_up_with_zeros() {
+        for (length, start) in (0..18).flat_map(|length| [0, 8, 16].map(|start| (length, start))) {
+            let id = &b"between the tides"[..length];
+            assert_eq!(head(id, start).to_be_bytes(), [id, &[0; 24]].concat()[start..][..8]);
+        }
+    }
+
+    #[test]
+    fn indexes_too_large_for_a_number_are_sorted_too() {
+        let (keys, end) = ([0.0, 1.0].map(|it| RankKey::just_below(Score::new(it))), 1 << (INDEX_BITS + 1));
+        let mut indexes = [0, end - 1].repeat(MIN_SKETCHED);
+        sort(&mut indexes, end, &|index| &keys[index % 2]);
+        assert_eq!(indexes, [[end - 1; MIN_SKETCHED], [0; MIN_SKETCHED]].concat());
+    }
+
+    fn scores() -> impl Strategy<Value = Vec<f32>> {
+        prop_oneof![
+            vec(any::<f32>(), 1..4),
+            vec(any::<f32>(), 300),
+            vec(1f32..3.0, 300),
+            vec(-1.001f32..-1.0, 9)
+        ]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(100))]
+
+        #[test]
+        fn sorting_integers_equals_comparing(
+            stem in "[ab]{0,10}",
+            scores in scores(),
+            hits in vec((0..300usize, "(a{8})?[\0aé]{0,5}"), 0..2 * MIN_COUNTED),
+        ) {
+            let key = |(score, end): (usize, String)| RankKey {
+                score: Score::new(scores[score % scores.len()]),
+                id: format!("{stem}{end}").into(),
+            };
+            let mut keys: Vec<RankKey> = hits.into_iter().map(key).collect();
+            let sorted = RankKey::sorted(keys.clone());
+            keys.sort();
+            assert_eq!((&sorted, &RankKey::sorted(keys.clone())), (&keys, &keys));
+        }
+    }
+}
