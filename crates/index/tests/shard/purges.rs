@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tideline_host::MemoryDisk;
+use tideline_host::{Fault, MemoryDisk};
 use tideline_index::{Shard, prepare};
 use tideline_model::{Change, DocId, ErrorCode, Ranking, Search, Snapshot, TextQuery, Write};
 use tideline_reference::History;
 
-use crate::world::World;
+use crate::world::{World, assert_no_leftovers};
 
 /// `world` does not know of the purge.
 fn check(world: &mut World, shard: &Shard, purged: &BTreeSet<DocId>) {
@@ -57,5 +57,44 @@ fn a_purge_is_seen_at_once_and_erased_without_a_change() {
         let reopened = world.open(&disk.after_power_loss(seed)).unwrap();
         check(&mut world, &reopened, &purged);
         assert_eq!(reopened.view(purge).digest(), digest);
+    }
+}
+
+/// The machine stops at each step of an erasure in turn, and comes back with a disk that can't sync,
+/// so that opening the shard can't tidy it.
+#[test]
+fn an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone() {
+    let (mut world, before) = (World::new(1), MemoryDisk::default());
+    let shard = world.open(&before).unwrap();
+    world.grow(&shard, 2);
+    let mut documents = world.writes.iter().flat_map(|it| &it.1.changes).filter_map(Change::document);
+    let changes = [Change::Purge(documents.next().unwrap().id.clone())];
+    let purge = Snapshot(world.last().0 + 1);
+    shard.apply(purge, prepare(world.adversary.schema(), &changes)).unwrap();
+    shard.checkpoint().unwrap();
+    let erase = |shard: &Shard| {
+        while shard.erased_through() < purge {
+            shard.erase_once()?;
+        }
+        Ok::<_, tideline_model::Error>(())
+    };
+
+    for steps in 0.. {
+        let disk = before.copy();
+        let shard = world.open(&disk).unwrap();
+        disk.set_fault(Fault::StopAfter(steps));
+        let has_ended = erase(&shard).is_ok();
+
+        let disk = disk.copy();
+        disk.set_fault(Fault::FailingSync);
+        let shard = world.open(&disk).unwrap();
+        if erase(&shard).is_err() {
+            disk.set_fault(Fault::None);
+            erase(&shard).unwrap();
+        }
+        assert_no_leftovers(&disk, &shard);
+        if has_ended {
+            break;
+        }
     }
 }
