@@ -21,8 +21,6 @@ pub fn expression(source: &[u8]) {
     POSTINGS
         .matching(&expression, &DocSet::range(0..POSTINGS.documents()), &|| false)
         .expect("it was admitted");
-    highlights(
-        &TEXTS[8],
-        &Search { filter: Some(Filter::Match(expression)), ..Search::top(1, Ranking::Listing) },
-    );
+    let search = Search { filter: Some(Filter::Match(expression)), ..Search::top(1, Ranking::Listing) };
+    highlights(&TEXTS[8], &search, &|| false).expect("it is not cancelled");
 }

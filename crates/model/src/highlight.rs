@@ -1,11 +1,22 @@
 use std::ops::Range;
 
-use crate::{Filter, Match, Pattern, Search, analyzer};
+use crate::{Error, ErrorCode, Filter, Match, Pattern, Result, Search, analyzer};
 
 /// The bytes of `text` that a reader should look at, ascending and disjoint: each term of the
 /// query, and each occurrence of a word or phrase that a `match` filter asks for and doesn't
 /// negate. The sides of a W/n are marked wherever they occur, near each other or not.
-pub fn highlights(text: &str, search: &Search) -> Vec<Range<usize>> {
+///
+/// It takes the text's tokens times the filter's words, so it asks `is_cancelled` at every step.
+pub fn highlights(
+    text: &str,
+    search: &Search,
+    is_cancelled: &impl Fn() -> bool,
+) -> Result<Vec<Range<usize>>> {
+    let go_on = || match is_cancelled() {
+        true => Err(Error::new(ErrorCode::Incomplete, "the search was cancelled")),
+        false => Ok(()),
+    };
+    go_on()?;
     let terms = search.query.text().map_or(&[][..], |query| &query.terms);
     let mut phrases = Vec::new();
     if let Some(filter) = &search.filter {
@@ -23,6 +34,7 @@ pub fn highlights(text: &str, search: &Search) -> Vec<Range<usize>> {
     });
     for phrase in phrases {
         for window in tokens.windows(phrase.len()) {
+            go_on()?;
             if phrase.iter().zip(window).all(|(pattern, (token, _))| pattern.matches(token)) {
                 marked.push(window[0].1.start..window[phrase.len() - 1].1.end);
             }
@@ -32,7 +44,7 @@ pub fn highlights(text: &str, search: &Search) -> Vec<Range<usize>> {
             marked = merge_overlaps(marked);
         }
     }
-    merge_overlaps(marked)
+    Ok(merge_overlaps(marked))
 }
 
 fn merge_overlaps(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {

@@ -1,5 +1,7 @@
+use std::cell::Cell;
+
 use proptest::prelude::*;
-use tideline_model::{Filter, Match, Ranking, Search, TextQuery, highlights};
+use tideline_model::{ErrorCode, Filter, Match, Ranking, Search, TextQuery, highlights};
 
 #[test]
 fn operators_bind_from_w_n_down_to_or() {
@@ -56,7 +58,8 @@ fn highlights_mark_terms_and_wanted_phrases() {
         filter: Some(Filter::Match(expression)),
         ..Search::top(1, Ranking::Text(TextQuery::new("café fixing")))
     };
-    let marked: Vec<&str> = highlights(text, &search).into_iter().map(|bytes| &text[bytes]).collect();
+    let marked: Vec<&str> =
+        highlights(text, &search, &|| false).unwrap().into_iter().map(|bytes| &text[bytes]).collect();
     assert_eq!(marked, ["CAFÉ", "rigged", "price  fixing", "list"]);
 }
 
@@ -64,9 +67,18 @@ fn highlights_mark_terms_and_wanted_phrases() {
 fn highlights_are_the_same_however_often_a_word_is_asked_for() {
     let marked = |source: &str| {
         let filter = Some(Filter::Match(Match::parse(source).unwrap()));
-        highlights("a a b c a", &Search { filter, ..Search::top(1, Ranking::Listing) })
+        highlights("a a b c a", &Search { filter, ..Search::top(1, Ranking::Listing) }, &|| false).unwrap()
     };
     assert_eq!(marked(&("a OR ".repeat(100) + "\"a b\"")), [0..1, 2..5, 8..9]);
+}
+
+#[test]
+fn highlighting_stops_within_a_document_once_it_is_cancelled() {
+    let filter = Some(Filter::Match(Match::parse("a*").unwrap()));
+    let (search, asked) = (Search { filter, ..Search::top(1, Ranking::Listing) }, Cell::new(0));
+    let is_cancelled = || asked.replace(asked.get() + 1) >= 10;
+    let error = highlights(&"a ".repeat(1000), &search, &is_cancelled).unwrap_err();
+    assert_eq!((error.code, asked.get()), (ErrorCode::Incomplete, 11));
 }
 
 proptest! {

@@ -9,7 +9,6 @@ use tideline_model::{
     DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_util::sync::CancellationToken;
 
 use crate::coordinator::Coordinator;
 
@@ -96,13 +95,11 @@ impl Coordinator<'_> {
             return Ok(hits);
         }
         // A blocking thread outlives a search that is dropped, and this may take minutes.
-        let dropped = CancellationToken::new();
-        let _guard = dropped.clone().drop_guard();
+        let waiting = Arc::new(());
+        let waiter = Arc::downgrade(&waiting);
         let highlight = move |mut hit: Hit| {
-            if dropped.is_cancelled() {
-                return Err(Error::new(ErrorCode::Incomplete, "the search was cancelled"));
-            }
-            hit.highlights = hit.document.iter().flat_map(|it| highlights(&it.text, &search)).collect();
+            let text = hit.document.as_ref().map_or("", |document| &document.text);
+            hit.highlights = highlights(text, &search, &|| waiter.strong_count() == 0)?;
             claim.grow(HIGHLIGHT_BYTES * hit.highlights.len()).map(|()| hit)
         };
         self.searcher.host.blocking(move || hits.into_iter().map(highlight).collect()).await

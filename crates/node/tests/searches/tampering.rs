@@ -160,7 +160,10 @@ async fn winners_come_with_their_documents_in_any_weather() {
             for hit in cluster.check(0, &search).await.hits {
                 let document = cluster.history.document(&hit.key.id, snapshot).unwrap();
                 assert_eq!(hit.document.as_deref(), Some(document));
-                assert_eq!(hit.highlights, tideline_model::highlights(&document.text, &search));
+                assert_eq!(
+                    hit.highlights,
+                    tideline_model::highlights(&document.text, &search, &|| false).unwrap()
+                );
             }
         }
         let id = cluster.adversary.id();

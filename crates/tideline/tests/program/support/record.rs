@@ -91,7 +91,11 @@ fn check_content(hit: &Hit, stored: &Document, search: &Search) {
     assert_eq!(got.text, if text { &*stored.text } else { "" });
     assert_eq!(got.attributes, if attributes { stored.attributes.clone() } else { Default::default() });
     assert_eq!(got.vector.as_ref(), stored.vector.as_ref().filter(|_| vector));
-    let spans = if search.include.highlights { highlights(&stored.text, search) } else { Vec::new() };
+    let spans = if search.include.highlights {
+        highlights(&stored.text, search, &|| false).unwrap()
+    } else {
+        Vec::new()
+    };
     assert_eq!(hit.highlights, spans);
 }
 
