@@ -2,7 +2,7 @@
 //! shapes, so they are frozen.
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Change, Digest, DocId, Error, Result, Snapshot, Write};
+use tideline_model::{Change, Digest, DocId, Result, Snapshot, Write};
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
@@ -111,9 +111,8 @@ impl Seal {
 
     /// The key that signed it, if it is unaltered.
     pub fn check(&self) -> Result<PublicKey> {
-        let signer = self.signer.parse::<PublicKey>().ok();
-        let altered = || Error::invalid("seal: the signature does not match, so it has been altered");
-        signer.filter(|key| key.has_signed(self.message(), &self.signature)).ok_or_else(altered)
+        let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
+        signer.map_err(|error| error.within("seal"))
     }
 
     /// The numbers of shards and replicas are only a reminder, and are not signed.

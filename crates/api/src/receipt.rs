@@ -110,10 +110,8 @@ impl Receipt {
 
     /// The key that signed it, if it is unaltered. Whether to trust that key is the caller's question.
     pub fn check(&self) -> Result<PublicKey> {
-        let signer = self.signer.parse::<PublicKey>().ok();
-        let altered = || Error::invalid("receipt: the signature does not match, so it has been altered");
-        let signer =
-            signer.filter(|key| key.has_signed(self.message(), &self.signature)).ok_or_else(altered)?;
+        let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
+        let signer = signer.map_err(|error| error.within("receipt"))?;
         match (self.version, self.scoring) {
             (VERSION, score::VERSION) => Ok(signer),
             _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),

@@ -27,13 +27,15 @@ impl SecretKey {
     }
 }
 
-impl PublicKey {
-    pub fn has_signed(&self, message: Digest, signature: &str) -> bool {
-        let (Ok(key), Some(signature)) = (VerifyingKey::from_bytes(&self.0), from_hex(signature)) else {
-            return false;
-        };
-        key.verify_strict(&message.0, &Signature::from_bytes(&signature)).is_ok()
-    }
+/// The key that is spelled `signer`, if it has signed `message`. Whether to trust that key is the
+/// caller's question.
+pub fn check(message: Digest, signer: &str, signature: &str) -> Result<PublicKey> {
+    let verified = || {
+        let (key, signature) = (from_hex(signer)?, Signature::from_bytes(&from_hex(signature)?));
+        VerifyingKey::from_bytes(&key).ok()?.verify_strict(&message.0, &signature).ok()?;
+        Some(PublicKey(key))
+    };
+    verified().ok_or_else(|| Error::invalid("the signature does not match, so it has been altered"))
 }
 
 impl fmt::Display for PublicKey {
