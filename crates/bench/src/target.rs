@@ -3,13 +3,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use tideline_client::{Client, CollectionSettings, Failure};
+use tideline_client::{Client, CollectionSettings, Failure, retry};
 use tideline_model::{ErrorCode, Schema};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 const RETRY_FOR: Duration = Duration::from_secs(300);
-const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const SCRAPE_PATIENCE: Duration = Duration::from_secs(2);
 const SCRAPES_AT_ONCE: usize = 128;
 
@@ -77,20 +75,15 @@ impl Target {
     /// For requests that are not measured: tries each node in turn until the failure is final.
     pub(crate) async fn insist<'a, T, F>(
         &'a self,
-        mut turn: u64,
+        turn: u64,
         request: impl Fn(&'a Client) -> F,
     ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let (deadline, mut backoff) = (Instant::now() + RETRY_FOR, FIRST_BACKOFF);
-        loop {
-            match self.fail_over(turn, &request).await {
-                Err(failure) if failure.is_retryable() && Instant::now() < deadline => sleep(backoff).await,
-                outcome => return outcome,
-            }
-            (turn, backoff) = (turn + 1, MAX_BACKOFF.min(backoff * 2));
-        }
+        let began = Instant::now();
+        let send = |failures| self.fail_over(turn + failures as u64, &request);
+        retry(send, |_, _| began.elapsed() < RETRY_FOR).await
     }
 
     /// Nodes on one machine share its cores.

@@ -10,8 +10,37 @@ use crate::{Client, Failure, Result};
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 const RETRY_FOR: Duration = Duration::from_secs(120);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const WORTH_A_WARNING: Duration = FIRST_PAUSE.saturating_mul(16);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const ROUNDS_BEFORE_WARNING: usize = 5;
+
+/// Repeats `send`, after ever longer pauses, while its failure is retryable and `may_go_on`. Both are
+/// told how many tries have failed.
+pub async fn retry<T, F>(send: impl Fn(usize) -> F, may_go_on: impl Fn(usize, &Failure) -> bool) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let (mut pause, mut failures, mut reason) = (FIRST_PAUSE, 0, None);
+    loop {
+        let failure = match send(failures).await {
+            Err(failure) if failure.is_retryable() => failure.after(reason),
+            outcome => return outcome,
+        };
+        failures += 1;
+        if !may_go_on(failures, &failure) {
+            return Err(failure);
+        }
+        tracing::debug!(%failure, "trying again");
+        tokio::time::sleep(pause).await;
+        (pause, reason) = (LONGEST_PAUSE.min(2 * pause), Some(failure));
+    }
+}
+
+impl Failure {
+    /// A live node's reason says more than a dead one's closed port.
+    fn after(self, earlier: Option<Failure>) -> Failure {
+        earlier.filter(|_| matches!(self, Failure::NotSent(_))).unwrap_or(self)
+    }
+}
 
 impl Client {
     /// Whether the node's port takes a connection. It blocks, for a few seconds at most.
@@ -41,31 +70,32 @@ impl Failover {
     where
         F: Future<Output = Result<T>>,
     {
-        let (began, mut pause, mut failures) = (Instant::now(), FIRST_PAUSE, 0);
-        // A live node's reason says more than a dead one's closed port.
+        let began = Instant::now();
+        let may_go_on = |rounds, failure: &Failure| {
+            let may = self.has_connected.load(Relaxed) && began.elapsed() < RETRY_FOR;
+            if may && rounds == ROUNDS_BEFORE_WARNING {
+                tracing::warn!("{failure}; trying again for up to {RETRY_FOR:?}");
+            }
+            may
+        };
+        retry(|_| self.ask_each(&send), may_go_on).await
+    }
+
+    async fn ask_each<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let mut reason = None;
-        loop {
+        for _ in &self.nodes {
             let node = self.current.load(Relaxed);
             let outcome = send(self.nodes[node].clone()).await;
             self.has_connected.fetch_or(!matches!(outcome, Err(Failure::NotSent(_))), Relaxed);
-            let failure = match outcome {
-                Err(failure @ Failure::NotSent(_)) => reason.take().unwrap_or(failure),
-                Err(failure) if failure.is_retryable() => failure,
+            match outcome {
+                Err(failure) if failure.is_retryable() => reason = Some(failure.after(reason)),
                 outcome => return outcome,
-            };
-            self.current.store((node + 1) % self.nodes.len(), Relaxed);
-            failures += 1;
-            if failures % self.nodes.len() == 0 {
-                if !self.has_connected.load(Relaxed) || began.elapsed() >= RETRY_FOR {
-                    return Err(failure);
-                }
-                if pause == WORTH_A_WARNING {
-                    tracing::warn!("{failure}; trying again for up to {RETRY_FOR:?}");
-                }
-                tokio::time::sleep(pause).await;
-                pause = LONGEST_PAUSE.min(2 * pause);
             }
-            reason = Some(failure);
+            self.current.store((node + 1) % self.nodes.len(), Relaxed);
         }
+        Err(reason.expect("there is a node"))
     }
 }

@@ -1,4 +1,4 @@
-//! Talks to one node over HTTP. It never retries: [`Failover`] does, for callers that want it.
+//! Talks to one node over HTTP. It never retries: [`retry`] and [`Failover`] do, for callers that want it.
 //!
 //! Writes and searches are sent as their author made them. The node admits them, so a vector that
 //! was already scaled for `cosine` would be scaled twice.
@@ -19,7 +19,7 @@ use tideline_api::{
 };
 use tideline_model::{Answer, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
-pub use crate::failover::Failover;
+pub use crate::failover::{Failover, retry};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(120);
 
