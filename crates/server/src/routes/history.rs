@@ -8,16 +8,16 @@ use tideline_api::{
     ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, MAX_RESTORE_BYTES,
     RestoreRequest, Seal, parse,
 };
-use tideline_host::joined;
 use tideline_ledger::{CollectionSpec, Origin};
 use tideline_model::{Error, HistoryPage, Result, Snapshot};
 use utoipa::IntoParams;
 
 use super::Shared;
 use super::collections::{check_name, described};
+use crate::answers::document_bytes;
 use crate::extract::{Path, Query};
 use crate::gate::Caller;
-use crate::reply::{Reply, json};
+use crate::reply::{Reply, json, to_json};
 
 /// A restore moves the whole cluster's numbers above the archive's, and they must stay exact in JSON.
 const MAX_RESTORED_SNAPSHOT: Snapshot = Snapshot(1 << 50);
@@ -65,11 +65,13 @@ pub struct Stretch {
 pub async fn read(State(app): Shared, Path(name): Path<String>, Query(stretch): Query<Stretch>) -> Reply {
     let HistoryPage { writes, through, purged } =
         app.node.replication.history(&name, Snapshot(stretch.after), Snapshot(stretch.through)).await?;
-    let reply = move || {
+    let changes = writes.iter().flat_map(|(_, write)| &write.changes);
+    let bytes = changes.map(|it| it.id().as_str().len() + it.document().map_or(0, document_bytes)).sum();
+    let body = move || {
         let writes = writes.into_iter().map(ArchivedWrite::from).collect();
-        json(&HistoryBody { writes, through, purged: purged.into_iter().collect() })
+        to_json(&HistoryBody { writes, through, purged: purged.into_iter().collect() })
     };
-    Ok(joined(tokio::task::spawn_blocking(reply)).await)
+    Ok(app.answers.send(bytes, body).await?)
 }
 
 /// Begin a restore
