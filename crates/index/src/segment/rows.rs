@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
-use hashbrown::{DefaultHashBuilder, HashTable};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use tideline_kernels::prefetch;
 use tideline_model::{Digest, Snapshot};
@@ -166,13 +167,12 @@ impl Rows {
 /// say no; this takes one cache miss to say it, where a binary search takes dozens.
 pub(crate) struct IdTable {
     places: HashTable<u32>,
-    hasher: DefaultHashBuilder,
+    hasher: RandomState,
 }
 
 impl IdTable {
     pub fn new(rows: &Rows) -> Self {
-        let (mut places, hasher) =
-            (HashTable::with_capacity(rows.by_id.len()), DefaultHashBuilder::default());
+        let (mut places, hasher) = (HashTable::with_capacity(rows.by_id.len()), RandomState::default());
         let id_at = |place: u32| rows.id(rows.by_id[place as usize]);
         let hash_at = |&place: &u32| hasher.hash_one(id_at(place));
         for place in (0..rows.changes()).filter(|&place| place == 0 || id_at(place - 1) != id_at(place)) {
