@@ -7,12 +7,14 @@
 
 pub mod frame;
 mod image;
+mod mark;
 mod raft;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::EntryPayload;
 use parking_lot::Mutex;
 use tideline_host::{Disk, File, Host};
 use tideline_model::{Error, Lineage};
@@ -21,8 +23,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
 pub use image::{Image, Record, open_snapshot};
+pub use mark::Mark;
 
-use crate::recovery::Era;
+use crate::recovery::{Era, Tip};
 use crate::types::RaftSnapshot;
 
 const JOURNAL: &str = "log/journal";
@@ -34,6 +37,7 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     host: Host,
+    mark: Mark,
     state: Mutex<State>,
     work: Notify,
     saving_snapshot: tokio::sync::Mutex<()>,
@@ -45,6 +49,8 @@ type Waiter = Box<dyn FnOnce() + Send>;
 struct State {
     image: Image,
     unwritten: Vec<Record>,
+    /// What the mark must say before the journal is next written.
+    to_mark: Option<Tip>,
     waiters: Vec<Waiter>,
     failure: Option<Error>,
     /// Until when an election that this node has voted in may just be waiting for disks like ours.
@@ -60,14 +66,19 @@ struct Journal {
 
 impl Store {
     /// Damaged files are copied aside for the operator. An intact or absent store is only read.
-    pub async fn open(host: &Host) -> io::Result<Store> {
+    pub async fn open(host: &Host, marks: Arc<dyn Disk>) -> io::Result<Store> {
+        let mark = Mark::open(host, marks).await?;
         let disk = host.disk.clone();
         let image = host.blocking(move || load(&*disk)).await?;
         let state = Mutex::new(State { image, ..State::default() });
         let (work, saving_snapshot) = Default::default();
-        let store = Store(Arc::new(Shared { host: host.clone(), state, work, saving_snapshot }));
+        let store = Store(Arc::new(Shared { host: host.clone(), mark, state, work, saving_snapshot }));
         tokio::spawn(store.clone().keep_writing());
         Ok(store)
+    }
+
+    pub fn mark(&self) -> &Mark {
+        &self.0.mark
     }
 
     /// What is read may not be durable yet.
@@ -79,6 +90,7 @@ impl Store {
     pub fn write(&self, records: impl IntoIterator<Item = Record>) {
         let mut state = self.0.state.lock();
         for record in records {
+            state.note_change_of_members(&record);
             state.image.apply(record.clone());
             state.unwritten.push(record);
         }
@@ -152,7 +164,7 @@ impl Store {
     }
 
     async fn write_out(&self, journal: &mut Option<Journal>) -> io::Result<()> {
-        let (open, records) = {
+        let (open, records, to_mark) = {
             let mut state = self.0.state.lock();
             let records = std::mem::take(&mut state.unwritten);
             if records.is_empty() && state.failure.is_none() {
@@ -160,10 +172,13 @@ impl Store {
             }
             match journal.take().filter(|_| !records.iter().any(|record| matches!(record, Record::Purge(_))))
             {
-                Some(open) => (Some(open), records),
-                None => (None, state.image.records()),
+                Some(open) => (Some(open), records, state.to_mark),
+                None => (None, state.image.records(), state.to_mark),
             }
         };
+        if let Some(tip) = to_mark {
+            self.mark().raise(tip).await?;
+        }
         let disk = self.0.host.disk.clone();
         let write = move || match open {
             Some(open) => open.append(&records),
@@ -171,6 +186,19 @@ impl Store {
         };
         *journal = Some(self.0.host.blocking(write).await?);
         Ok(())
+    }
+}
+
+impl State {
+    /// A change is proposed only once the one before it is committed. That one is marked before this
+    /// one is acknowledged, so by the time that a voter is out, most who stay can't forget it.
+    fn note_change_of_members(&mut self, record: &Record) {
+        if let Record::Entry(entry) = record
+            && let EntryPayload::Membership(_) = entry.payload
+        {
+            self.image.apply(Record::Truncate(entry.log_id.index));
+            self.to_mark = self.to_mark.max(self.image.membership().log_id().map(Tip::from));
+        }
     }
 }
 

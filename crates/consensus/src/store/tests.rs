@@ -16,7 +16,7 @@ fn entry(index: u64) -> Record {
 }
 
 async fn open(disk: &MemoryDisk) -> Store {
-    Store::open(&Host::simulated(Arc::new(disk.clone()), 0)).await.unwrap()
+    Store::open(&Host::simulated(Arc::new(disk.clone()), 0), Arc::new(MemoryDisk::default())).await.unwrap()
 }
 
 async fn compact(store: &Store, last: u64) {

@@ -4,7 +4,6 @@ mod challenge;
 mod confirmations;
 mod inbound;
 mod lead;
-mod mark;
 mod outbound;
 mod recover;
 
@@ -51,7 +50,6 @@ struct State {
     /// Set by a recovery, and dropped when the log reaches it.
     floor: Option<Floor>,
     is_sound: bool,
-    mark: Option<Tip>,
     is_forced: bool,
     /// What the recovery under way is waiting for.
     recovering: Option<String>,
@@ -62,14 +60,12 @@ struct State {
 
 impl Voter {
     pub async fn open(context: Arc<Context>) -> io::Result<Arc<Self>> {
-        let mark = mark::read(&context).await?;
-        let store = Store::open(&context.host).await?;
+        let store = Store::open(&context.host, context.config.marks.clone()).await?;
         context.meet(&store.read(|image| image.membership()));
-        let state = Mutex::new(State { mark, ..State::default() });
         Ok(Arc::new(Self {
             context,
             store,
-            state,
+            state: Default::default(),
             changing: Default::default(),
             summons: Notify::new(),
             confirmations: Default::default(),
@@ -87,8 +83,7 @@ impl Voter {
 
     /// Whether this node founded the cluster alone and has lost its log. No peer can give it back.
     pub fn has_lost_the_only_log(&self) -> bool {
-        let is_marked = self.state.lock().mark.is_some();
-        is_marked
+        self.store.mark().get().is_some()
             && self.context.contacts().iter().eq([&self.context.me])
             && !self.store.read(|image| image.whole)
     }

@@ -12,11 +12,11 @@ use tideline_model::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
-use crate::advice::CUT_OFF_AFTER;
+use crate::advice::{BEAT, CUT_OFF_AFTER};
 use crate::context::Context;
 use crate::message::{RaftRequest, Request, Surveyed};
 use crate::recovery::{Ask, Era, Memory, Recovery, Report, Reports, Step, Tip};
-use crate::store::Record;
+use crate::store::{DISK_RETRY, Record};
 use crate::types::{Entry, LogId, NOBODY, Vote, members};
 
 /// A survey writes nothing; the other rounds wait for a few syncs of a slow disk.
@@ -116,6 +116,26 @@ impl Voter {
         self.store.flush().await;
     }
 
+    async fn mark_founded(&self) {
+        while let Err(error) = self.store.mark().raise(Tip::FIRST).await {
+            self.state.lock().recovering = Some(format!("its disk: writing the founding mark: {error}"));
+            sleep(DISK_RETRY).await;
+        }
+    }
+
+    /// The store marks every change of members but the last. This catches up with that one too.
+    pub(super) async fn keep_marking(&self) {
+        loop {
+            let changed_at = self.context.hearsay.advice().and_then(|advice| *advice.membership.log_id());
+            if let Some(changed_at) = changed_at
+                && let Err(error) = self.store.mark().raise(changed_at.into()).await
+            {
+                tracing::debug!(%error, "can't write the mark");
+            }
+            sleep(BEAT).await;
+        }
+    }
+
     /// The voter with the best log: one that is surely running Raft, or else this one, if possible.
     fn best_candidate(&self, reports: &Reports) -> Option<NodeId> {
         let rank = |&(&node, report): &(&NodeId, &Report)| {
@@ -139,7 +159,7 @@ impl Voter {
 
     pub async fn answer(&self, ask: Ask) -> Option<Surveyed> {
         match ask {
-            Ask::Survey if self.state.lock().mark.is_some() => return Some(self.report()),
+            Ask::Survey if self.store.mark().get().is_some() => return Some(self.report()),
             // Founders go on once all have the first entry, so it must be on this disk when they hear of it.
             Ask::Survey => {}
             _ if self.store.failure().is_some() => return None,
@@ -177,7 +197,7 @@ impl Voter {
         self.store.read(|image| {
             let membership = image.membership();
             let report = Report {
-                mark: state.mark,
+                mark: self.store.mark().get(),
                 memory: match (state.is_sound, image.whole) {
                     (true, _) => Memory::Sound,
                     (false, true) => Memory::Doubtful,

@@ -78,7 +78,7 @@ pub struct Cluster {
     founders: u32,
     pub voters: usize,
     pub disks: BTreeMap<u32, MemoryDisk>,
-    marks: BTreeMap<u32, MemoryDisk>,
+    pub marks: BTreeMap<u32, MemoryDisk>,
     /// Counts starts, and seeds each.
     draw: u64,
 }

@@ -200,6 +200,31 @@ async fn former_voters_do_not_revive_their_old_group() {
     assert!(cluster.log(1).ledger().collection("kept").is_ok());
 }
 
+/// 1. Node 3 lags while node 2 is replaced, and the others are slow to write their marks.
+/// 2. Node 1 gets an old disk and node 2 an empty one, so none of the founders knows of node 4.
+#[tokio::test(start_paused = true)]
+async fn a_change_of_voters_is_not_forgotten_before_it_is_marked() {
+    let mut cluster = Cluster::ready(3, 4, 0).await;
+    let old = cluster.disks[&1].copy();
+    cluster.log(1).commit(Command::DrainNode { node: NodeId(2), draining: true }).await.unwrap().unwrap();
+    cluster.crash(3);
+    [1, 2].iter().for_each(|node| cluster.marks[node].set_fault(Fault::Full));
+    sleep(A_WHILE).await;
+    if cluster.log(1).status().voters.contains(&NodeId(2)) {
+        [1, 2].iter().for_each(|node| cluster.marks[node].set_fault(Fault::None));
+        cluster.wait_for("a new voter", |log| !log.status().voters.contains(&NodeId(2))).await;
+    }
+    cluster.create(4, "kept").await.unwrap();
+    cluster.cut_off(&[4]);
+    [1, 2].into_iter().for_each(|node| cluster.crash(node));
+    cluster.disks.extend([(1, old), (2, MemoryDisk::default())]);
+    (1..=3).for_each(|node| cluster.start(node));
+    sleep(A_WHILE).await;
+    assert!(cluster.create(3, "forked").await.is_err());
+    cluster.cut_off(&[]);
+    cluster.expect_collections(1).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_is_no_seed_is_found_by_those_that_forgot_it() {
     let mut cluster = Cluster::ready(3, 4, 0).await;

@@ -1,14 +1,17 @@
 //! An exhaustive check of voter recovery in small scopes, and that each of its rules is needed.
 
+mod node;
+mod scope;
 mod world;
 
 use stateright::{Checker, Model};
 
-use world::Disk::{Empty, Old, Same};
-use world::{RECOVERS, Rule, SAFE, Scope};
+use scope::Disk::{Empty, Old, Same};
+use scope::{Rule, Scope};
+use world::{RECOVERS, SAFE};
 
 const ONE_OLD: Scope = Scope {
-    voters: 3,
+    groups: &[0b111],
     restarts: &[(0, Old)],
     candidates: &[0, 1, 2],
     campaigns: 3,
@@ -24,12 +27,33 @@ const ALL_WIPED: Scope = Scope {
 };
 /// One node's recovery is under way when another's disk goes back, and they hear node 4 only alone.
 const FIVE: Scope = Scope {
-    voters: 5,
+    groups: &[0b11111],
     restarts: &[(0, Same), (1, Old)],
     candidates: &[3, 4],
     campaigns: 2,
     rounds: &[0b01111, 0b10000],
     without: None,
+};
+/// Node 3 takes the place of node 2, and a disk goes back at any moment of that.
+const REPLACED: Scope = Scope {
+    groups: &[0b0111, 0b1011],
+    restarts: &[(0, Old)],
+    candidates: &[0, 1, 2, 3],
+    campaigns: 2,
+    rounds: &[0b0111, 0b1011, 0b1111],
+    without: None,
+};
+/// The voter that is on its way out and one that stays take the lead from each other.
+const CONTESTED: Scope = Scope { candidates: &[1, 2], campaigns: 3, rounds: &[0b0111, 0b1011], ..REPLACED };
+const NEWCOMER_WIPED: Scope =
+    Scope { restarts: &[(3, Empty)], rounds: &[0b1011, 0b1101, 0b1110, 0b1111], ..REPLACED };
+const FORMER_VOTER_WIPED: Scope =
+    Scope { restarts: &[(2, Empty), (0, Old)], candidates: &[0, 1], ..REPLACED };
+const GROWN: Scope = Scope {
+    groups: &[0b00111, 0b11111],
+    candidates: &[1, 3],
+    rounds: &[0b00111, 0b01111, 0b11011, 0b11101],
+    ..REPLACED
 };
 
 fn check(scope: Scope) -> impl Checker<Scope> {
@@ -71,6 +95,31 @@ fn five_voters_survive_an_old_disk_during_another_recovery() {
 }
 
 #[test]
+fn a_replacement_survives_an_old_disk() {
+    holds(REPLACED);
+}
+
+#[test]
+fn a_replacement_that_is_contested_survives_an_old_disk() {
+    holds(CONTESTED);
+}
+
+#[test]
+fn a_replacement_survives_the_loss_of_the_new_voter_s_disk() {
+    holds(NEWCOMER_WIPED);
+}
+
+#[test]
+fn a_former_voter_that_forgot_revives_no_old_group() {
+    holds(FORMER_VOTER_WIPED);
+}
+
+#[test]
+fn growing_to_five_voters_survives_an_old_disk() {
+    holds(GROWN);
+}
+
+#[test]
 fn a_bare_majority_is_not_enough_with_an_old_disk() {
     breaks(ONE_OLD, Rule::DoubtOldDisks);
 }
@@ -108,4 +157,19 @@ fn no_vote_may_go_to_a_log_below_the_floor() {
 #[test]
 fn no_log_below_the_floor_may_campaign() {
     breaks(ONE_OLD, Rule::CampaignAboveFloor);
+}
+
+#[test]
+fn halfway_through_a_change_the_outgoing_voters_must_answer() {
+    breaks(CONTESTED, Rule::AskOutgoingVoters);
+}
+
+#[test]
+fn halfway_through_a_change_the_incoming_voters_must_answer() {
+    breaks(REPLACED, Rule::AskIncomingVoters);
+}
+
+#[test]
+fn a_change_must_be_marked_before_the_next_is_acknowledged() {
+    breaks(FORMER_VOTER_WIPED, Rule::MarkChanges);
 }

@@ -1,226 +1,87 @@
 //! The production recovery over an abstract Raft.
 //!
-//! Raft is cut down to votes, logs and majorities: each leader adds one entry, and gives a follower
-//! its whole log in one step. A message takes effect when it is sent or never; but a candidate or
-//! leader counts a reply for good, even after its sender has forgotten it. The voters never change.
+//! Raft is cut down to votes, logs and majorities: each leader adds one entry, and one for each step
+//! of a change of voters, and gives a follower its whole log in one step. A message takes effect when
+//! it is sent or never; but a candidate or leader counts a reply for good, even after its sender has
+//! forgotten it.
 
 use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
-use tideline_consensus::recovery::{Ask, Era, Floor, Memory, Recovery, Report, Reports, Step, Tip};
-use tideline_model::NodeId;
+use tideline_consensus::recovery::{Ask, Memory, Recovery, Reports, Step, Tip};
+
+use crate::node::{Entry, Node, Role, Store};
+use crate::scope::{Disk, Nodes, Rule, Scope, Stage, each, has, id, ids};
 
 pub const SAFE: &str = "no committed entry is lost";
-pub const RECOVERS: &str = "a node that forgot takes part in a commit";
-
-/// A rule is taken out by making the nodes around the production code lie or shirk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rule {
-    DoubtOldDisks,
-    CountEmptyDisks,
-    FoundOnce,
-    Reserve,
-    Fence,
-    ReadLogsAfterFence,
-    VoteAboveFloor,
-    CampaignAboveFloor,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Disk {
-    Same,
-    /// As it was just after the founding.
-    Old,
-    Empty,
-}
-
-/// The bounds of one search.
-#[derive(Clone, Copy)]
-pub struct Scope {
-    pub voters: usize,
-    /// Each may happen once, in this order.
-    pub restarts: &'static [(usize, Disk)],
-    pub candidates: &'static [usize],
-    pub campaigns: u8,
-    /// The sets of nodes, as bits, that a round of recovery may reach in one step. If there are
-    /// none, it reaches one node at a time, and any other step may come between.
-    pub rounds: &'static [u8],
-    pub without: Option<Rule>,
-}
-
-/// A term and its candidate, ordered as in openraft.
-type Vote = (u64, u8);
-/// Who wrote an entry, and in which campaign, which tells apart two that Raft would confuse.
-type Log = Vec<(Vote, u8)>;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Store {
-    vote: Vote,
-    reserved: Era,
-    whole: bool,
-    log: Log,
-}
-
-impl Store {
-    fn founded() -> Self {
-        Self { whole: true, log: vec![((0, 0), 0)], ..Self::default() }
-    }
-
-    fn tip(&self) -> Option<Tip> {
-        let &((term, leader), _) = self.log.last()?;
-        Some(Tip { term, leader: NodeId(leader.into()), index: self.log.len() as u64 - 1 })
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Role {
-    Recovering(Ask, Reports),
-    Follower,
-    /// With a bit for each node that has granted its vote.
-    Candidate(u8),
-    /// With a bit for each node that has acknowledged its entry.
-    Leader(u8),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Node {
-    store: Store,
-    role: Role,
-    floor: Option<Floor>,
-    /// Used only when [`Rule::ReadLogsAfterFence`] is out.
-    surveyed_tip: Option<Tip>,
-}
-
-impl Node {
-    fn is_running(&self) -> bool {
-        !matches!(self.role, Role::Recovering(..))
-    }
-
-    fn admits(&self, log: Option<Tip>) -> bool {
-        self.floor.is_none_or(|floor| floor.admits(log))
-    }
-
-    fn raise_vote(&mut self, vote: Vote) {
-        if vote > self.store.vote {
-            self.store.vote = vote;
-            if self.is_running() {
-                self.role = Role::Follower;
-            }
-        }
-    }
-
-    fn settle(&mut self) {
-        if self.admits(self.store.tip()) {
-            (self.floor, self.store.whole) = (None, true);
-        }
-    }
-}
+pub const RECOVERS: &str = "a node that forgot takes part in a commit of the last group of voters";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     nodes: Vec<Node>,
     restarts: usize,
     campaigns: u8,
-    /// Each leader's log, and whether it was committed.
-    reigns: BTreeSet<(Vote, Log, bool)>,
+    /// Each leader's log when it was elected.
+    elected: BTreeSet<Vec<Entry>>,
+    committed: BTreeSet<Vec<Entry>>,
     has_recovered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Restart,
-    /// A recovering node's request reaches the nodes whose bits are set.
-    Ask(usize, u8),
+    /// A recovering node's request reaches these nodes.
+    Ask(usize, Nodes),
     Campaign(usize),
     /// A candidate's or leader's request reaches another node.
     Send(usize, usize),
-}
-
-fn id(node: usize) -> NodeId {
-    NodeId(node as u32 + 1)
+    /// A leader proposes the next stage.
+    Change(usize),
 }
 
 impl Scope {
-    fn keeps(&self, rule: Rule) -> bool {
-        self.without != Some(rule)
-    }
-
-    fn is_majority(&self, nodes: u8) -> bool {
-        nodes.count_ones() as usize > self.voters / 2
-    }
-
     fn restart(&self, world: &mut World) -> Option<()> {
         let &(node, disk) = self.restarts.get(world.restarts)?;
         // The fault model: an old disk is the only one that has forgotten, until it has caught up.
+        // Former voters don't count, for they never do.
+        let counts = |node, disk| disk != Disk::Same && has(self.members(world.committed_stage()), node);
         let is_behind = |&&(other, disk): &&(usize, Disk)| {
-            other != node && disk != Disk::Same && self.memory(&world.nodes[other]) != Memory::Sound
+            other != node && counts(other, disk) && world.nodes[other].memory() != Memory::Sound
         };
         let mut behind = self.restarts[..world.restarts].iter().filter(is_behind);
-        if disk != Disk::Same && behind.any(|&(_, earlier)| earlier == Disk::Old || disk == Disk::Old) {
+        if counts(node, disk) && behind.any(|&(_, earlier)| earlier == Disk::Old || disk == Disk::Old) {
             return None;
         }
+        let node = &mut world.nodes[node];
         let store = match disk {
-            Disk::Same => world.nodes[node].store.clone(),
+            Disk::Same => node.store.clone(),
             Disk::Old => Store::founded(),
             Disk::Empty => Store::default(),
         };
-        let role = Role::Recovering(Ask::Survey, Reports::new());
-        world.nodes[node] = Node { store, role, floor: None, surveyed_tip: None };
+        *node = Node::new(store, node.mark, Role::Recovering(Ask::Survey, Reports::new()));
         world.restarts += 1;
         Some(())
     }
 
-    fn memory(&self, node: &Node) -> Memory {
-        match (node.is_running() && node.floor.is_none(), node.store.whole) {
-            (true, _) => Memory::Sound,
-            (false, true) => Memory::Doubtful,
-            (false, false) => Memory::Lost,
-        }
-    }
-
-    fn answer(&self, node: &mut Node, ask: Ask) -> Report {
-        let (mut claimed_reserve, mut claimed_fence) = (Era(0), Era(0));
-        match ask {
-            Ask::Survey if !self.keeps(Rule::ReadLogsAfterFence) => node.surveyed_tip = node.store.tip(),
-            Ask::Survey => {}
-            Ask::Reserve(era) if !self.keeps(Rule::Reserve) => claimed_reserve = era,
-            Ask::Reserve(era) => node.store.reserved = node.store.reserved.max(era),
-            Ask::Fence(era) if !self.keeps(Rule::Fence) => claimed_fence = era,
-            Ask::Fence(era) => node.raise_vote((era.first_term(), 0)),
-        }
-        Report {
-            mark: self.keeps(Rule::FoundOnce).then_some(Tip::FIRST),
-            memory: match self.memory(node) {
-                Memory::Doubtful if !self.keeps(Rule::DoubtOldDisks) => Memory::Sound,
-                Memory::Lost if !self.keeps(Rule::CountEmptyDisks) => Memory::Doubtful,
-                memory => memory,
-            },
-            reserved: node.store.reserved.max(claimed_reserve),
-            fenced: Era::of(node.store.vote.0).max(claimed_fence),
-            tip: node.surveyed_tip.or(node.store.tip()),
-            configs: vec![(0..self.voters).map(id).collect()],
-            learners: BTreeSet::new(),
-        }
-    }
-
-    fn ask(&self, world: &mut World, asker: usize, reached: u8) -> Option<()> {
+    fn ask(&self, world: &mut World, asker: usize, reached: Nodes) -> Option<()> {
         let Role::Recovering(ask, mut reports) = world.nodes[asker].role.clone() else { return None };
-        for node in (0..self.voters).filter(|node| reached >> node & 1 == 1) {
-            if reports.insert(id(node), self.answer(&mut world.nodes[node], ask)).is_some() {
+        for node in each(reached) {
+            if reports.insert(id(node), world.nodes[node].answer(ask, self)).is_some() {
                 return None;
             }
         }
-        let recovery = Recovery { me: id(asker), seeds: (0..self.voters).map(id).collect(), forced: false };
+        let recovery = Recovery { me: id(asker), seeds: ids(self.groups[0]), forced: false };
+        let is_open = self.rounds.is_empty() && reports.len() < self.node_count();
         let node = &mut world.nodes[asker];
         node.role = match recovery.next(ask, &reports) {
-            None if self.rounds.is_empty() && reports.len() < self.voters => Role::Recovering(ask, reports),
-            None => Role::Recovering(ask, Reports::new()),
+            None if is_open => Role::Recovering(ask, reports),
+            // An outsider asks again whenever some node takes it for a member.
+            None | Some(Step::Outside) => Role::Recovering(ask, Reports::new()),
             Some(Step::Ask(next)) => Role::Recovering(next, Reports::new()),
             Some(Step::Found) => {
                 node.store = Store::founded();
                 Role::Recovering(Ask::Survey, Reports::new())
             }
-            Some(Step::Outside) => unreachable!("every node is a voter"),
             Some(Step::Start(floor)) => {
                 node.floor = Some(floor);
                 node.settle();
@@ -233,7 +94,8 @@ impl Scope {
     fn campaign(&self, world: &mut World, candidate: usize) -> Option<()> {
         let node = &mut world.nodes[candidate];
         let is_fit = node.admits(node.store.tip()) || !self.keeps(Rule::CampaignAboveFloor);
-        if !node.is_running() || !is_fit || node.store.log.is_empty() || world.campaigns == self.campaigns {
+        let is_voter = has(self.voters(node.store.log.last()?.stage), candidate);
+        if !node.is_running() || !is_fit || !is_voter || world.campaigns == self.campaigns {
             return None;
         }
         node.store.vote = (node.store.vote.0 + 1, id(candidate).0 as u8);
@@ -244,7 +106,7 @@ impl Scope {
 
     fn send(&self, world: &mut World, from: usize, to: usize) -> Option<()> {
         let [sender, receiver] = world.nodes.get_disjoint_mut([from, to]).ok()?;
-        let (vote, tip) = (sender.store.vote, sender.store.tip());
+        let (vote, tip, stage) = (sender.store.vote, sender.store.tip(), sender.store.stage());
         if !receiver.is_running() || receiver.store.vote > vote {
             return None;
         }
@@ -252,39 +114,56 @@ impl Scope {
         let may_vote =
             tip >= receiver.store.tip() && (receiver.admits(tip) || !self.keeps(Rule::VoteAboveFloor));
         match &mut sender.role {
-            Role::Candidate(grants) if may_vote => {
+            Role::Candidate(grants) if may_vote && has(self.voters(stage), to) => {
                 *grants |= 1 << to;
-                if self.is_majority(*grants) {
+                if self.is_majority(*grants, stage) {
                     sender.role = Role::Leader(1 << from);
-                    sender.store.log.push((vote, world.reigns.len() as u8));
-                    world.reigns.insert((vote, sender.store.log.clone(), false));
+                    sender.store.log.push(Entry { vote, reign: world.elected.len(), stage });
+                    world.elected.insert(sender.store.log.clone());
                 }
             }
-            Role::Leader(acks) => {
+            Role::Leader(acks) if has(self.members(stage), to) => {
                 *acks |= 1 << to;
                 receiver.store.log.clone_from(&sender.store.log);
+                receiver.mark_the_change_before_last();
                 receiver.settle();
-                if self.is_majority(*acks) {
-                    world.reigns.insert((vote, sender.store.log.clone(), true));
-                    world.has_recovered |= self.restarts[..world.restarts]
-                        .iter()
-                        .any(|&(node, disk)| node == to && disk != Disk::Same);
+                if self.is_majority(*acks, stage) {
+                    world.committed.insert(sender.store.log.clone());
+                    let restarts = &self.restarts[..world.restarts];
+                    let forgot = restarts.iter().any(|&(node, disk)| node == to && disk != Disk::Same);
+                    world.has_recovered |= forgot && stage == self.last_stage();
                 }
             }
             _ => return None,
         }
         Some(())
     }
+
+    fn change(&self, world: &mut World, leader: usize) -> Option<()> {
+        let node = &mut world.nodes[leader];
+        let last = *node.store.log.last().filter(|last| last.stage < self.last_stage())?;
+        let last_change = &node.store.log[..=node.store.start_of(last.stage)];
+        world.committed.iter().find(|log| log.starts_with(last_change))?;
+        node.store.log.push(Entry { stage: last.stage + 1, ..last });
+        node.mark_the_change_before_last();
+        node.role = Role::Leader(1 << leader);
+        Some(())
+    }
 }
 
 impl World {
+    fn committed_stage(&self) -> Stage {
+        self.committed.iter().flatten().map(|entry| entry.stage).max().unwrap_or(0)
+    }
+
     /// Every later leader has what was committed, and no two committed logs disagree.
     fn is_safe(&self) -> bool {
-        self.reigns.iter().filter(|(.., is_committed)| *is_committed).all(|(vote, committed, _)| {
-            self.reigns.iter().all(|(other_vote, log, is_committed)| {
-                log.starts_with(committed)
-                    || other_vote < vote && (!is_committed || committed.starts_with(log))
-            })
+        let author = |log: &[Entry]| log.last().map(|last| (last.vote, last.reign)).unwrap_or_default();
+        self.committed.iter().all(|committed| {
+            let is_earlier = |log| author(log).0 < author(committed).0 || author(log) == author(committed);
+            let agrees = |log| is_earlier(log) && committed.starts_with(log);
+            self.elected.iter().all(|log| log.starts_with(committed) || is_earlier(log))
+                && self.committed.iter().all(|log| log.starts_with(committed) || agrees(log))
         })
     }
 }
@@ -294,24 +173,28 @@ impl Model for Scope {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let node = Node { store: Store::founded(), role: Role::Follower, floor: None, surveyed_tip: None };
-        let nodes = vec![node; self.voters];
-        vec![World { nodes, restarts: 0, campaigns: 0, reigns: BTreeSet::new(), has_recovered: false }]
+        let nodes = vec![Node::new(Store::founded(), Tip::FIRST, Role::Follower); self.node_count()];
+        let (elected, committed) = Default::default();
+        vec![World { nodes, restarts: 0, campaigns: 0, elected, committed, has_recovered: false }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         actions.push(Action::Restart);
         actions.extend(self.candidates.iter().copied().map(Action::Campaign));
         for (from, node) in world.nodes.iter().enumerate() {
+            let everyone = 0..world.nodes.len();
             match node.role {
                 Role::Follower => {}
                 Role::Recovering(..) if self.rounds.is_empty() => {
-                    actions.extend((0..self.voters).map(|to| Action::Ask(from, 1 << to)))
+                    actions.extend(everyone.map(|to| Action::Ask(from, 1 << to)))
                 }
                 Role::Recovering(..) => {
                     actions.extend(self.rounds.iter().map(|&reached| Action::Ask(from, reached)))
                 }
-                _ => actions.extend((0..self.voters).map(|to| Action::Send(from, to))),
+                Role::Candidate(_) => actions.extend(everyone.map(|to| Action::Send(from, to))),
+                Role::Leader(_) => {
+                    actions.extend(everyone.map(|to| Action::Send(from, to)).chain([Action::Change(from)]))
+                }
             }
         }
     }
@@ -323,6 +206,7 @@ impl Model for Scope {
             Action::Ask(asker, reached) => self.ask(&mut world, asker, reached),
             Action::Campaign(candidate) => self.campaign(&mut world, candidate),
             Action::Send(from, to) => self.send(&mut world, from, to),
+            Action::Change(leader) => self.change(&mut world, leader),
         }?;
         Some(world)
     }

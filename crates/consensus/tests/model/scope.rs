@@ -1,0 +1,100 @@
+//! The bounds of one search, and who votes at each stage of it.
+
+use std::collections::BTreeSet;
+
+use tideline_model::NodeId;
+
+/// A rule is taken out by making the nodes around the production code lie or shirk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    DoubtOldDisks,
+    CountEmptyDisks,
+    FoundOnce,
+    Reserve,
+    Fence,
+    ReadLogsAfterFence,
+    VoteAboveFloor,
+    CampaignAboveFloor,
+    AskOutgoingVoters,
+    AskIncomingVoters,
+    MarkChanges,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Disk {
+    Same,
+    /// As it was just after the founding.
+    Old,
+    Empty,
+}
+
+/// A set of nodes, with a bit for each.
+pub type Nodes = u8;
+
+/// How many changes of members a log holds. At an even stage one group votes; at an odd one, both
+/// that group and the next.
+pub type Stage = usize;
+
+#[derive(Clone, Copy)]
+pub struct Scope {
+    /// The founding voters, and each group that may succeed them. Those yet to vote are learners.
+    pub groups: &'static [Nodes],
+    /// Each may happen once, in this order.
+    pub restarts: &'static [(usize, Disk)],
+    pub candidates: &'static [usize],
+    pub campaigns: u8,
+    /// Whom a round of recovery may reach in one step. If there are none, it reaches one node at a
+    /// time, and any other step may come between.
+    pub rounds: &'static [Nodes],
+    pub without: Option<Rule>,
+}
+
+impl Scope {
+    pub fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.members(0).count_ones() as usize
+    }
+
+    pub fn last_stage(&self) -> Stage {
+        2 * (self.groups.len() - 1)
+    }
+
+    pub fn voting_groups(&self, stage: Stage) -> &[Nodes] {
+        &self.groups[stage / 2..=stage.div_ceil(2)]
+    }
+
+    pub fn voters(&self, stage: Stage) -> Nodes {
+        union(self.voting_groups(stage))
+    }
+
+    pub fn members(&self, stage: Stage) -> Nodes {
+        union(&self.groups[stage / 2..])
+    }
+
+    pub fn is_majority(&self, nodes: Nodes, stage: Stage) -> bool {
+        self.voting_groups(stage).iter().all(|group| (nodes & group).count_ones() > group.count_ones() / 2)
+    }
+}
+
+fn union(groups: &[Nodes]) -> Nodes {
+    groups.iter().fold(0, |all, group| all | group)
+}
+
+pub fn has(nodes: Nodes, node: usize) -> bool {
+    nodes >> node & 1 == 1
+}
+
+pub fn each(nodes: Nodes) -> impl Iterator<Item = usize> {
+    (0..Nodes::BITS as usize).filter(move |&node| has(nodes, node))
+}
+
+pub fn id(node: usize) -> NodeId {
+    NodeId(node as u32 + 1)
+}
+
+pub fn ids(nodes: Nodes) -> BTreeSet<NodeId> {
+    each(nodes).map(id).collect()
+}
