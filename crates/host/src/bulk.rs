@@ -1,5 +1,6 @@
 //! Threads that give way to all others, so that loading and merging leave searches their cores.
 
+use std::ops::Deref;
 use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Runtime};
@@ -30,16 +31,16 @@ pub fn spawn_sized<T: Send + 'static>(
     if bytes < BULK_BYTES { tokio::task::spawn_blocking(work) } else { POOL.spawn_blocking(work) }
 }
 
-/// To unmap a removed file is to free its pages, and the last to let go of it may be a search.
-pub(crate) struct Map(pub Option<memmap2::Mmap>);
+/// To unmap a buffer or a removed file is to free its pages, and the last to let go of it may be a search.
+pub(crate) struct Map<M: Deref<Target = [u8]> + Send + 'static>(pub Option<M>);
 
-impl AsRef<[u8]> for Map {
+impl<M: Deref<Target = [u8]> + Send> AsRef<[u8]> for Map<M> {
     fn as_ref(&self) -> &[u8] {
         self.0.as_deref().unwrap_or_default()
     }
 }
 
-impl Drop for Map {
+impl<M: Deref<Target = [u8]> + Send> Drop for Map<M> {
     fn drop(&mut self) {
         if let Some(map) = self.0.take_if(|map| map.len() as u64 >= BULK_BYTES) {
             POOL.spawn_blocking(|| drop(map));

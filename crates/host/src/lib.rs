@@ -21,7 +21,7 @@ pub use bulk::{BULK_BYTES, spawn_sized};
 pub use core_time::{CoreClock, CoreTime};
 pub use disk::{Disk, File};
 pub use memory_disk::{Fault, MemoryDisk};
-pub use pages::{prefer_huge_pages, read_ahead};
+pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;
 
 #[derive(Clone)]

@@ -11,10 +11,11 @@
 //!
 //! Zeros pad each section to a multiple of 64 bytes.
 
+use std::convert::Infallible;
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
-use tideline_host::{Disk, File};
+use tideline_host::{Disk, File, aligned_bytes};
 use tideline_model::{Digest, Error, Result};
 use tideline_postings::Postings;
 
@@ -186,12 +187,16 @@ impl Mapped {
     /// A checked copy on the heap. It is read, not mapped, so that a bad sector is just an error.
     pub(super) fn copy(&self, disk: &dyn Disk, path: &str, section: Section) -> Result<Bytes> {
         let range = self.sections[section as usize].0.clone();
-        let (mut copy, start) = aligned_buffer(range.len());
-        for offset in range.clone().step_by(READ_BYTES as usize) {
-            let length = (range.end - offset).min(READ_BYTES as usize);
-            copy.extend_from_slice(&disk.read_at(path, offset as u64, length).map_err(unreadable(path))?);
-        }
-        self.check(section, Bytes::from_owner(copy).slice(start..))
+        let fill = |copy: &mut [u8]| {
+            for (piece, offset) in
+                copy.chunks_mut(READ_BYTES as usize).zip((range.start as u64..).step_by(READ_BYTES as usize))
+            {
+                let read = disk.read_at(path, offset, piece.len()).map_err(unreadable(path))?;
+                piece[..read.len()].copy_from_slice(&read);
+            }
+            Ok(())
+        };
+        self.check(section, aligned_bytes(range.len(), fill)?)
     }
 
     pub(super) fn copy_mapped(&self, section: Section) -> Result<Bytes> {
@@ -221,16 +226,9 @@ fn read_footer(footer: &[u8], body_bytes: usize) -> Result<[(Range<usize>, u32);
 }
 
 pub(super) fn aligned_copy(bytes: &[u8]) -> Bytes {
-    let (mut copy, start) = aligned_buffer(bytes.len());
-    copy.extend_from_slice(bytes);
-    Bytes::from_owner(copy).slice(start..)
-}
-
-/// A buffer that takes `length` more bytes without moving, and the aligned place where they start.
-fn aligned_buffer(length: usize) -> (Vec<u8>, usize) {
-    let mut buffer = Vec::<u8>::with_capacity(length + ALIGNMENT);
-    tideline_host::prefer_huge_pages(buffer.spare_capacity_mut());
-    let start = buffer.as_ptr().align_offset(ALIGNMENT);
-    buffer.resize(start, 0);
-    (buffer, start)
+    let Ok(copy) = aligned_bytes(bytes.len(), |copy| {
+        copy.copy_from_slice(bytes);
+        Ok::<_, Infallible>(())
+    });
+    copy
 }
