@@ -1,12 +1,13 @@
 //! Request bodies, with a bound on the memory that all of them hold together.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream};
+use axum::body::{Body, BodyDataStream, Bytes};
 use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
-use tideline_host::{joined, spawn_sized};
+use tideline_host::{BULK_BYTES, joined, spawn_sized};
 use tideline_model::{Error, ErrorCode, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -18,6 +19,8 @@ const RECEIVE_WITHIN: Duration = Duration::from_secs(120);
 const DISCARD_WITHIN: Duration = Duration::from_secs(10);
 /// Up to here, reading or writing JSON takes less than a hand-over to another thread is worth.
 const INLINE_BYTES: usize = 32 << 10;
+/// A chunk of one byte may keep a whole buffer of the connection alive.
+const MAX_LOOSE_CHUNKS: usize = 16;
 
 const BUDGET_BYTES: usize = 1 << 30;
 /// A guess may exceed the whole budget, yet every legal body must get in. Two as heavy as this
@@ -84,22 +87,56 @@ impl Budget {
     }
 
     async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, Share)> {
-        let (mut bytes, mut share) = (Vec::new(), self.charge(0)?);
+        let (mut received, mut share) = (Received::default(), self.charge(0)?);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|fault| Error::invalid(format!("body: {fault}")))?;
-            if bytes.len() + chunk.len() > self.max_body_bytes {
+            if received.length + chunk.len() > self.max_body_bytes {
                 let message = format!("body: larger than {} MiB", self.max_body_bytes >> 20);
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
             share.merge(self.charge((self.weigh)(&chunk).min(MAX_SHARE_BYTES - share.num_permits()))?);
-            bytes.extend_from_slice(&chunk);
+            received.push(chunk).await;
         }
-        Ok((bytes, share))
+        Ok((received.finish().await, share))
     }
 
     fn charge(&self, bytes: usize) -> Result<Share> {
         let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many request bodies");
         self.free.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
+    }
+}
+
+/// A body as far as it has come. Touching fresh memory is slow, and every search needs the async
+/// threads, so a large one is put together on those that give way.
+#[derive(Default)]
+struct Received {
+    bytes: Vec<u8>,
+    /// What follows `bytes`.
+    chunks: Vec<Bytes>,
+    length: usize,
+}
+
+impl Received {
+    async fn push(&mut self, chunk: Bytes) {
+        self.length += chunk.len();
+        self.chunks.push(chunk);
+        if self.length - self.bytes.len() >= BULK_BYTES as usize || self.chunks.len() == MAX_LOOSE_CHUNKS {
+            self.gather().await;
+        }
+    }
+
+    async fn gather(&mut self) {
+        let (mut bytes, chunks, length) = (take(&mut self.bytes), take(&mut self.chunks), self.length as u64);
+        let append = move || {
+            chunks.iter().for_each(|chunk| bytes.extend_from_slice(chunk));
+            bytes
+        };
+        self.bytes = if length < BULK_BYTES { append() } else { joined(spawn_sized(length, append)).await };
+    }
+
+    async fn finish(mut self) -> Vec<u8> {
+        self.gather().await;
+        self.bytes
     }
 }
 
@@ -115,6 +152,16 @@ pub async fn sized<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + S
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_large_body_is_put_together_in_order() {
+        let sent: Vec<u8> = (0..3 * BULK_BYTES).map(|place| (place % 251) as u8).collect();
+        for chunk_bytes in [1000, 700_000] {
+            let chunks: Vec<Result<_>> = sent.chunks(chunk_bytes).map(|chunk| Ok(chunk.to_vec())).collect();
+            let body = Body::from_stream(futures::stream::iter(chunks));
+            assert!(Budget::for_writes().receive(body).await.unwrap().0 == sent);
+        }
+    }
 
     #[tokio::test]
     async fn a_heavy_body_keeps_out_other_heavy_ones_but_not_light_ones() {

@@ -77,8 +77,9 @@ async fn append_in_groups(
         let leased =
             group.iter().flat_map(|append| append.parts.iter().map(|part| (part.clone(), append.lease)));
         let (disk, files, parts): (_, _, Vec<_>) = (host.disk.clone(), files.clone(), leased.collect());
-        let outcome = host.blocking(move || {
-            require_room(&*disk, reserve + parts.iter().map(|(part, _)| part.size()).sum::<u64>())?;
+        let bytes = parts.iter().map(|(part, _)| part.size()).sum();
+        let outcome = host.blocking_on(bytes, move || {
+            require_room(&*disk, reserve + bytes)?;
             files.append(&parts).map_err(|error| Error::disk("storing parts", &error))
         });
         let outcome = outcome.await;
