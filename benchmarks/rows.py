@@ -3,11 +3,10 @@
 Names end in their unit. `targets.py` turns figures into ratios.
 """
 
-import ctypes
 import json
-import mmap
 import os
 import re
+import statistics
 import subprocess
 import sys
 import time
@@ -17,14 +16,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 import inputs
+from page_cache import vectors_kept_out
 from rig import ROOT, Node, clone, output, pinned
 
 # What the vector scan's ceiling is stated for, twice over, so that a pass is seldom short of searches.
 SEARCHES_AT_ONCE = 96
 # The share of a node's capacity that searches take while it loads.
 SEARCH_LOAD = 0.4
-# See crates/index/src/segment/file.rs.
-FOOTER_BYTES = 72
 
 
 def vectors(rig, cores):
@@ -160,42 +158,17 @@ def mix(rig, cores):
 
 
 def scale(rig, cores):
-    """One shard grows to five times the usual size. Its f32 vectors start on the disk."""
+    """One shard grows to five times the usual size. Its f32 vectors are read from the disk."""
     for documents, corpus in inputs.growing(rig).items():
-        evict(corpus)
         with rig.node(corpus, cores) as node:
-            for kind in ("vector", "text", None):
-                yield f"{kind or 'mix'}/{documents}_ms", node.search(kind, at_once=SEARCHES_AT_ONCE)["cpu_ms"]
-            yield f"cached/{documents}_share", cached_share(corpus)
+            node.wait_for_merges()
+            with vectors_kept_out(node) as cached_shares:
+                for kind in ("vector", "text", None):
+                    figures = node.search(kind, at_once=SEARCHES_AT_ONCE)
+                    yield f"{kind or 'mix'}/{documents}_ms", figures["cpu_ms"]
+                    yield f"p99/{kind or 'mix'}/{documents}_ms", figures["p99_ms"]
+            yield f"cached/{documents}_share", statistics.mean(cached_shares)
             yield f"memory/{documents}_bytes", node.memory_bytes() / documents
-
-
-def vector_sections(corpus):
-    """Each segment's file, and the size of its first section, which holds the f32 vectors."""
-    for path in corpus.rglob("*.segment"):
-        with open(path, "rb") as file:
-            file.seek(-FOOTER_BYTES, os.SEEK_END)
-            if size := int.from_bytes(file.read(8), "little"):
-                yield file, size
-
-
-def evict(corpus):
-    for file, size in vector_sections(corpus):
-        os.posix_fadvise(file.fileno(), 0, size, os.POSIX_FADV_DONTNEED)
-
-
-def cached_share(corpus):
-    """Of the f32 vectors, in the page cache."""
-    pages = bytearray()
-    for file, size in vector_sections(corpus):
-        with mmap.mmap(file.fileno(), size, access=mmap.ACCESS_COPY) as mapped:
-            flags = ctypes.create_string_buffer(-(-size // mmap.PAGESIZE))
-            assert (
-                ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(mapped)), ctypes.c_size_t(size), flags)
-                == 0
-            )
-        pages += flags.raw
-    return 1 - pages.count(0) / len(pages)
 
 
 class Row(NamedTuple):
