@@ -63,3 +63,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **A purged note outlived its purge in a file that no manifest named** (simulation, seed 295992). The disk's syncs were
   failing when the shard was opened, so its leftover files were not removed, and no later commit swept them. An erasure
   now ends only once they are gone. No answer was affected.
+- **A change of voters could be forgotten before it was marked** (adding such changes to the model, then a staged test). The
+  founders then forked the log: see [voter recovery](voter-recovery.md#changes-of-voters-and-the-hole-that-they-showed).

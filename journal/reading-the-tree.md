@@ -19,21 +19,29 @@ The fuzzers reach the last two and saw nothing: their inputs are at most 16 KiB,
 what is wrong at any size, and not what is merely quadratic.
 
 Two kinds of work also outlived their search. Highlighting kept a thread busy after the deadline, and now stops at
-the next hit. A filter without `match` could not be cancelled within a segment, and now can be between clauses.
+the next token. A filter without `match` could not be cancelled within a segment, and now can be between clauses.
 
 And two kinds of reply escaped the budget for answers, which we saw but did not provoke. A receipt repeats its
 request, of up to 64 MiB, and only the hits were charged. A refusal could quote as much, and is now cut at 8 KiB.
 
+## The outer crates
+
+A second reading covered the command line, `files`, `archive`, `launcher`, `client`, most of `api`, `server` and `chaos`, the
+Python client and the scripts that run the benchmarks. It found no bug, no public item without a user and no unused dependency. What was doubled:
+
+- Receipts and seals each checked a signature in their own words. `signature::check` does it for both.
+- `archive`, `bench` and `client::Failover` each had a retry loop. We had left them because they give up at different times.
+  But their pauses were the same, so `client::retry` takes that one rule from its caller.
+- `index` and `postings` used two versions of `hashbrown`.
+
+A page of history was outside the budget for answers, and no longer is. The longest functions are the table of routes and
+the tables of faults, which read better whole. The recorder in `chaos` speaks HTTP by itself and retries at a fixed pace on purpose.
+
 ## Seen and left
 
-- Highlighting one document takes its tokens times the filter's words, and can't be stopped halfway.
 - A token has no greatest length, and neither can the test of one wildcard against one token be stopped.
 - The frames that wait for a peer are bounded by their number, not their bytes.
-- A page of history holds whole writes, and is outside the budget for answers. Only admins can ask for one.
-- `archive`, `bench` and `client::Failover` each have a retry loop. They differ in how long they try and in what
-  they make of a node that was never there, so joining them changes behaviour.
 - Beside `Document::total_bytes`, answers and pages of history each estimate a document's size in their own way.
-- `index` and `postings` use two versions of `hashbrown`.
 
 ## What we would do differently
 

@@ -59,7 +59,37 @@ in the new era; a voter votes for it and forgets; its survey misses that node an
 With five voters and rounds that reach any majority, the search had not ended after 40 s. That scope
 now lets a round reach only four fixed nodes or the fifth, so it is a narrow one. Rules are taken
 out by making the nodes around the production code lie, so that code has no switches. The model has
-no late messages and no changes of voters.
+no late messages.
+
+## Changes of voters, and the hole that they showed
+
+The model later gained Raft's joint configurations. The first four scopes were counted before that.
+
+| scope | states |
+|---|---|
+| One of 3 voters replaced, an old disk at any moment, any of the 4 nodes in 2 campaigns | 170,741 |
+| The same, with the outgoing voter and one that stays in 3 campaigns | 1,032,717 |
+| The same, 2 campaigns, and the newcomer is wiped instead | 253,569 |
+| The outgoing voter is wiped, and then another's disk goes back, 2 campaigns | 215,586 |
+| 3 voters grow to 5, an old disk, 2 campaigns | 459,278 |
+
+To model the mark we had to say *when* it is written, and that was the bug. A task wrote it on hearing that a change was
+committed: up to half a second later, or never if its disk failed. The model's run without a timely mark:
+
+1. Nodes 1, 2 and 3 vote, and 4 replaces 2. Node 3 lags, and 1, 2 and 4 commit the change.
+2. Node 2, which no longer votes, is wiped. Node 1 comes back on an old disk before it has written its mark.
+3. The three founders are a recovery quorum, none knows of node 4, and they elect node 3.
+
+Only one *voter* has forgotten anything, so this is within what we promise. The same steps on the real code
+committed a second history. 300,000 simulated runs did not find it: they let only one disk at a time forget, a former
+voter's included.
+
+The mark can't name a change before it is committed: if that change were then lost, no log would ever reach the mark. But
+a change is proposed only once the one before it is committed, and a replacement is two changes. So the store now marks
+the earlier one before it saves the later. The price is that a voter whose marks can't be written stops during a change,
+as if its data disk had failed.
+
+Our first version of the model never ended: a former voter was let survey again and again, each time reserving a higher era.
 
 ## Following, and what it got wrong
 
