@@ -2,17 +2,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_host::Host;
 use tideline_model::NodeId;
-use tideline_wire::{Network, NoReply, Service};
+use tideline_wire::{Network, NoReply, Service, encode};
 
-use crate::Config;
 use crate::advice::Hearsay;
 use crate::feed::Feed;
 use crate::message::Request;
 use crate::types::Membership;
+use crate::{Config, HANDLING_LIMIT};
 
 /// What the parts of one node's log share, whether or not it votes.
 pub struct Context {
@@ -70,5 +71,27 @@ impl Context {
         timeout: Duration,
     ) -> Result<Reply, NoReply> {
         self.network.ask(to, Service::Log, &request, timeout).await
+    }
+
+    /// `via` may be `to` itself.
+    pub async fn ask_via<Reply: DeserializeOwned>(
+        &self,
+        via: NodeId,
+        to: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Reply, NoReply> {
+        let request =
+            if via == to { request } else { Request::Forward { to, request: encode(&request), timeout } };
+        self.ask(via, request, timeout).await
+    }
+
+    pub async fn forward(&self, to: NodeId, request: Bytes, timeout: Duration) -> Option<Bytes> {
+        self.network.call(to, Service::Log, request, timeout.min(HANDLING_LIMIT)).await.ok()
+    }
+
+    /// The contacts that might reach `to` when this node can't.
+    pub fn go_betweens(&self, to: NodeId) -> Vec<NodeId> {
+        self.contacts().into_iter().filter(|&node| node != to && node != self.me).collect()
     }
 }

@@ -11,14 +11,13 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::advice::{Advice, BEAT, CUT_OFF_AFTER};
 use crate::context::Context;
 use crate::message::{Follow, Followed, Request};
+use crate::ways::DETOUR;
 
 /// A poll with no news is answered after this long.
 const HOLD: Duration = Duration::from_millis(750);
 const POLL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A source that brings no new advice for this long is cut off, or there is no leader.
 const SOURCE_PATIENCE: Duration = Duration::from_millis(1250);
-/// How long a node stays with another source before it tries its own parent again.
-const DETOUR: Duration = Duration::from_secs(10);
 /// After a poll that brought commands. Without it, every write would be a call on every node. A node
 /// that needs a command sooner pulls it.
 const PACE: Duration = Duration::from_millis(100);

@@ -149,6 +149,7 @@ impl Log {
                 Request::Relay { errand, position } => {
                     Some(encode(&(self.relay(errand, position).await, self.context.hearsay.leader())))
                 }
+                Request::Forward { to, request, timeout } => self.context.forward(to, request, timeout).await,
                 Request::Meet(membership) => {
                     self.context.meet(&membership);
                     Some(encode(&()))

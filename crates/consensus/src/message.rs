@@ -34,6 +34,8 @@ pub enum Request {
     Raft(RaftRequest),
     /// As for `Lead`, from a node that takes the errand to the leader.
     Relay { errand: Errand, position: Snapshot },
+    /// Whatever `to` replies to the encoded request. It takes voters round a broken link.
+    Forward { to: NodeId, request: Bytes, timeout: Duration },
 }
 
 #[derive(Serialize, Deserialize)]

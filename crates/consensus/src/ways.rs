@@ -10,8 +10,8 @@ use crate::advice::Leader;
 use crate::context::Context;
 use crate::message::Errand;
 
-/// How long a way that overtook the usual one stays first.
-const DETOUR: Duration = Duration::from_secs(10);
+/// How long a node keeps to another way before it tries the usual one again.
+pub const DETOUR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Ways {

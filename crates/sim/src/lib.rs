@@ -8,6 +8,7 @@ mod clients;
 mod cluster;
 mod custodian;
 mod faults;
+mod links;
 mod machine;
 mod network;
 
@@ -20,6 +21,7 @@ use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::custodian::Custodian;
 use crate::faults::Faults;
+pub use crate::links::run_with_broken_links;
 
 /// The share of runs that also restore and purge.
 const CUSTODIAN_PERCENT: u64 = 40;

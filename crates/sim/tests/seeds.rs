@@ -1,5 +1,5 @@
 use rayon::prelude::*;
-use tideline_sim::run;
+use tideline_sim::{run, run_with_broken_links};
 
 #[test]
 fn every_promise_holds_on_300_seeds() {
@@ -10,6 +10,13 @@ fn every_promise_holds_on_300_seeds() {
 #[test]
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| assert_eq!(run(seed), run(seed), "seed {seed}"));
+}
+
+#[test]
+fn nodes_get_on_although_some_links_never_work() {
+    let failure = |seed| run_with_broken_links(seed).err().map(|why| format!("seed {seed}: {why}"));
+    let failures: Vec<String> = (0..40).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 fn pass(seeds: &[u64]) {

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
     VoteRequest, VoteResponse,
@@ -13,11 +15,12 @@ use openraft::raft::{
 use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use tideline_model::NodeId;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::Voter;
 use crate::message::{Appended, Chunk, RaftRequest, Request};
 use crate::types::{RaftSnapshot, Types, Vote};
+use crate::ways::DETOUR;
 
 /// openraft's own deadlines are the heartbeat interval, which no real disk meets. Ours starts
 /// short, so that a lost message costs little, and stays at twice the last call's time.
@@ -28,6 +31,11 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
 const CHUNK_ATTEMPTS: usize = 3;
 /// The reply to the last chunk also waits for the snapshot to be decoded and saved.
 const INSTALLED_BYTES_PER_SECOND: usize = 10 << 20;
+/// Of this many failing calls, the last is not sent directly.
+const WAYS_IN_TURN: usize = 4;
+/// How long word of a commit waits for new entries to travel with. Nobody is waiting for that word,
+/// and alone it would double the calls that a write takes.
+const NOTICE_DELAY: Duration = Duration::from_millis(30);
 
 pub struct Peers(pub Arc<Voter>);
 
@@ -35,13 +43,16 @@ pub struct Peer {
     voter: Arc<Voter>,
     node: NodeId,
     append_timeout: Duration,
+    failures: usize,
+    failed_at: Instant,
 }
 
 impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, node: NodeId, _: &BasicNode) -> Peer {
-        Peer { voter: self.0.clone(), node, append_timeout: SHORTEST_TIMEOUT }
+        let voter = self.0.clone();
+        Peer { voter, node, append_timeout: SHORTEST_TIMEOUT, failures: 0, failed_at: Instant::now() }
     }
 }
 
@@ -52,12 +63,26 @@ fn unreachable(why: &str) -> Unreachable<Types> {
 }
 
 impl Peer {
-    async fn ask<T: DeserializeOwned>(&self, request: RaftRequest, timeout: Duration) -> Reply<T> {
-        self.voter
-            .context
-            .ask(self.node, Request::Raft(request), timeout)
-            .await
-            .map_err(|_| unreachable("no reply"))
+    async fn ask<T: DeserializeOwned>(&mut self, request: RaftRequest, timeout: Duration) -> Reply<T> {
+        let via = self.choose_way().unwrap_or(self.node);
+        let reply = self.voter.context.ask_via(via, self.node, Request::Raft(request), timeout).await;
+        if reply.is_err() {
+            (self.failures, self.failed_at) = (self.failures + 1, Instant::now());
+        }
+        reply.map_err(|_| unreachable("no reply"))
+    }
+
+    /// While calls fail, some go through another voter. A way that works is kept for a while.
+    fn choose_way(&mut self) -> Option<NodeId> {
+        if self.failures % WAYS_IN_TURN != WAYS_IN_TURN - 1 {
+            return None;
+        }
+        if self.failed_at.elapsed() > DETOUR {
+            self.failures -= 1;
+            return None;
+        }
+        let others = self.voter.context.go_betweens(self.node);
+        others.get(self.failures / WAYS_IN_TURN % others.len().max(1)).copied()
     }
 
     fn may_campaign(&self, request: &VoteRequest<Types>) -> Reply<()> {
@@ -65,7 +90,7 @@ impl Peer {
         may.then_some(()).ok_or_else(|| unreachable("this node may not campaign"))
     }
 
-    async fn send_snapshot(&self, vote: Vote, file: Bytes) -> Reply<SnapshotResponse<Types>> {
+    async fn send_snapshot(&mut self, vote: Vote, file: Bytes) -> Reply<SnapshotResponse<Types>> {
         let mut offset = 0;
         loop {
             let end = file.len().min(offset + self.voter.context.config.settings.snapshot_chunk_bytes);
@@ -88,6 +113,22 @@ impl Peer {
     }
 }
 
+/// A request without entries is dropped if the next comes soon, which then says all that it did. A
+/// heartbeat is the only request of its stream, and so doesn't wait.
+async fn next_worth_sending<S>(mut requests: S) -> Option<(AppendEntriesRequest<Types>, S)>
+where
+    S: Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+{
+    let mut request = requests.next().await?;
+    let due = Instant::now() + NOTICE_DELAY;
+    while request.entries.is_empty()
+        && let Ok(Some(next)) = timeout_at(due, requests.next()).await
+    {
+        request = next;
+    }
+    Some((request, requests))
+}
+
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Bytes;
 
@@ -100,6 +141,17 @@ impl RaftNetworkV2<Types> for Peer {
         let reply = self.ask::<Appended>(RaftRequest::Append(request), self.append_timeout).await;
         self.append_timeout = (began.elapsed() * 2).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
         Ok(reply?.into())
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        stream_append_sequential(self, stream::unfold(requests.fuse(), next_worth_sending).boxed(), option)
     }
 
     async fn pre_vote(

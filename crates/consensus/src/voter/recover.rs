@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use openraft::raft::VoteRequest;
 use openraft::{BasicNode, EntryPayload};
@@ -88,9 +88,23 @@ impl Voter {
     async fn ask(&self, node: NodeId, ask: Ask, limit: Duration) -> Option<(NodeId, Surveyed)> {
         let surveyed = match node == self.context.me {
             true => self.answer(ask).await?,
-            false => self.context.ask(node, Request::Recover(ask), limit).await.ok()?,
+            false => self.ask_by_any_way(node, ask, limit).await?,
         };
         Some((node, surveyed))
+    }
+
+    /// Some steps need every voter's answer, so one broken link would stop them for good.
+    async fn ask_by_any_way(&self, node: NodeId, ask: Ask, limit: Duration) -> Option<Surveyed> {
+        let via = |via| Box::pin(self.context.ask_via(via, node, Request::Recover(ask), limit));
+        let mut direct = via(node);
+        let direct = match timeout(limit / 3, &mut direct).await {
+            Ok(Ok(surveyed)) => return Some(surveyed),
+            Ok(Err(_)) => None,
+            Err(_) => Some(direct),
+        };
+        let ways: FuturesUnordered<_> =
+            self.context.go_betweens(node).into_iter().map(via).chain(direct).collect();
+        ways.filter_map(|reply| ready(reply.ok())).next().await
     }
 
     async fn wait_for_more(&self, reports: &Reports) {
