@@ -2,7 +2,7 @@
 //!
 //! Fetching a row from memory costs about as much as multiplying it with eight queries. So in each
 //! window, the queries that want many of its rows are multiplied with all rows that any of them
-//! wants. A query that wants few saves them up, and goes through them alone at the end.
+//! wants. A query that wants few saves them up, and goes through them alone every few windows.
 
 use tideline_kernels::{Isa, LINE_BYTES, Multiplier, prefetch};
 
@@ -16,6 +16,8 @@ const WINDOW_ROWS: usize = 256;
 const WINDOW_WORDS: usize = WINDOW_ROWS / WORD_ROWS;
 /// A query that wants fewer rows of a window does not share it.
 const MIN_SHARED_ROWS: u32 = WINDOW_ROWS as u32 / 8;
+/// Saved rows are multiplied once in so many words, while those that others fetched are still in cache.
+const SAVED_WORDS: usize = 16 * WINDOW_WORDS;
 
 pub struct Request<'a> {
     /// Made by the block that is swept.
@@ -145,11 +147,14 @@ fn batches(requests: &[Request]) -> Vec<Batch> {
             push_rows(union, first, &mut shared.rows);
             batches.push(shared);
         }
-    }
-    for (place, rows) in saved.iter().enumerate() {
-        batches.extend(
-            rows.chunks(WINDOW_ROWS).map(|rows| Batch { rows: rows.to_vec(), requests: vec![place] }),
-        );
+        if (first + WINDOW_WORDS).is_multiple_of(SAVED_WORDS) || first + WINDOW_WORDS >= words {
+            for (place, rows) in saved.iter_mut().enumerate() {
+                batches.extend(
+                    rows.chunks(WINDOW_ROWS).map(|rows| Batch { rows: rows.to_vec(), requests: vec![place] }),
+                );
+                rows.clear();
+            }
+        }
     }
     batches
 }
