@@ -139,11 +139,14 @@ fn the_largest_products_neither_saturate_nor_overflow() {
     }
 }
 
-/// Equal values are all rounded one way. One outsize lane sets the scale, so that every step is tried.
+/// With a step a little too small, fifteen codes of 7.5 and one of 8.5 would be rounded to 129 in all.
+/// The first run sets the scale, so that the second tries every step.
 #[test]
 fn no_lane_overflows_when_all_its_codes_are_rounded_up() {
     for size in (-3000..=3000).map(|size| size as f32 / 3000.0) {
-        check_worst_rows(&[[1.0; 2 * LINE_BYTES], [size; 2 * LINE_BYTES]].concat());
+        let mut run = [size * 7.5 / 8.5; 2 * LINE_BYTES];
+        run[0] = size;
+        check_worst_rows(&[[1.0; 2 * LINE_BYTES], run].concat());
     }
 }
 
