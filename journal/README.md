@@ -16,6 +16,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 
 - [Scanning a shard](scanning-a-shard.md): the one place that withholds, and the first, plain scan.
 - [Sharing the sweep](sharing-the-sweep.md): many searches on one pass over the codes, and vectors read late.
+- [Deep vector searches](deep-searches.md): one pass that checks and scores a row, a guessed cutoff, and the ceiling.
 - [The vector code and its bound](vector-code-and-bound.md): eight bits and an axis, and the codes that lost.
 - [Skipping text](block-max-skipping.md): block-max MaxScore in integers, measured against tantivy.
 - [Keyword speed](keyword-speed.md): through the real engine, ties and ids cost more than scoring.

@@ -65,3 +65,5 @@ Every bug that a test, the simulation or a model found, and how.
   now ends only once they are gone. No answer was affected.
 - **A change of voters could be forgotten before it was marked** (adding such changes to the model, then a staged test). The
   founders then forked the log: see [voter recovery](voter-recovery.md#changes-of-voters-and-the-hole-that-they-showed).
+- **With AVX2, scoring a stored vector took 3 µs in place of 0.3** (timing each instruction set). No answer was affected:
+  see [deep searches](deep-searches.md#one-pass).

@@ -98,11 +98,10 @@ impl Backlog {
 }
 
 impl Job {
-    /// The highest true cutoff, given one, and a guess if there is a higher one for this slice.
-    pub fn least_and_guess(&self, slice: &Slice, least: f32) -> (f32, Option<f32>) {
+    /// An empty list for a slice, given a true cutoff.
+    pub fn shortlist_for(&self, slice: &Slice, least: f32) -> Shortlist {
         let backlog = self.backlog.lock();
-        let least = least.max(backlog.waiting.least());
-        (least, backlog.guesser.guess(self.fair_hits(slice)).filter(|&guess| guess > least))
+        backlog.guesser.shortlist(self.query.limit, least.max(backlog.waiting.least()), self.fair_hits(slice))
     }
 
     fn fair_hits(&self, slice: &Slice) -> f64 {
@@ -111,20 +110,9 @@ impl Job {
 
     /// Takes a slice's survivors. Returns whether the caller must now see to it that the job gets a
     /// turn. A job with too many survivors pays for them at once, which bounds its memory.
-    pub fn shortlist(
-        &self,
-        slice: &Slice,
-        matches: u64,
-        mut new: Shortlist,
-        guess: Option<f32>,
-    ) -> Result<bool> {
+    pub fn shortlist(&self, slice: &Slice, matches: u64, new: Shortlist) -> Result<bool> {
         let mut backlog = self.backlog.lock();
-        backlog.guesser.learn(self.fair_hits(slice), new.survivors());
-        if let Some(guess) = guess
-            && new.withdraw(guess)
-        {
-            backlog.guesser.doubt(slice, new.survivors(), guess);
-        }
+        backlog.guesser.learn(slice, self.fair_hits(slice), &new);
         backlog.waiting.append(new);
         self.count_scanned(slice, matches);
         let (started, is_overfull) = (backlog.start_round(self), backlog.is_overfull());
@@ -173,10 +161,11 @@ impl Job {
         for survivors in survivors.chunk_by(|a, b| a.ordinal / BLOCK_ROWS == b.ordinal / BLOCK_ROWS) {
             let (number, start) = (survivors[0].ordinal / BLOCK_ROWS, admitted.len());
             let (block, base) = (codes.block(number), number * BLOCK_ROWS);
-            let survivors = survivors.iter().filter(|it| collector.admits(it.ordinal, Score::new(it.upper)));
-            admitted.extend(survivors.map(|it| (base + block.first_alike(it.ordinal - base), it)));
+            // A loop that does nothing else has many cache misses open at once.
+            admitted.extend(survivors.iter().map(|it| (base + block.first_alike(it.ordinal - base), it)));
             admitted[start..].sort_unstable_by_key(|it| it.0);
         }
+        admitted.retain(|(_, it)| collector.admits(it.ordinal, Score::new(it.upper)));
         // Survivors with one vector, which one read serves.
         let reads: Vec<_> = admitted.chunk_by(|a, b| a.0 == b.0).collect();
         let ordinals: Vec<u32> = reads.iter().map(|copies| copies[0].0).collect();

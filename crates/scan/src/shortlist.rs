@@ -37,6 +37,8 @@ impl Survivor {
 pub struct Shortlist {
     limit: usize,
     least: f32,
+    /// Up to this, `least` is only a guess.
+    guessed: Option<f32>,
     /// In the order that they came in. Some may have fallen below `least` since they were pruned.
     survivors: Vec<Survivor>,
     pruned_len: usize,
@@ -45,9 +47,15 @@ pub struct Shortlist {
 }
 
 impl Shortlist {
-    /// `least` is a cutoff that the floor already covers, or a guess that is to be [withdrawn](Self::withdraw).
+    /// `least` is a cutoff that the floor already covers.
     pub fn new(limit: u32, least: f32) -> Self {
-        Self { limit: limit as usize, least, survivors: Vec::new(), pruned_len: 0, lowers: Vec::new() }
+        let (guessed, survivors, pruned_len, lowers) = Default::default();
+        Self { limit: limit as usize, least, guessed, survivors, pruned_len, lowers }
+    }
+
+    /// One whose `least` proves nothing until it has risen above `guessed`.
+    pub fn guessed(limit: u32, least: f32, guessed: f32) -> Self {
+        Self { guessed: Some(guessed), ..Self::new(limit, least) }
     }
 
     /// A document whose upper bound is below this may be left out.
@@ -69,13 +77,9 @@ impl Shortlist {
         &self.survivors
     }
 
-    /// Returns whether it still rested on the `guess`. If not, lower bounds have proven more.
-    pub fn withdraw(&mut self, guess: f32) -> bool {
-        let is_unproven = self.least <= guess;
-        if is_unproven {
-            self.least = f32::NEG_INFINITY;
-        }
-        is_unproven
+    /// Its `least`, if that is unproven.
+    pub fn guess(&self) -> Option<f32> {
+        self.guessed.is_some_and(|guessed| self.least <= guessed).then_some(self.least)
     }
 
     #[inline]
@@ -90,7 +94,9 @@ impl Shortlist {
 
     pub fn append(&mut self, mut other: Self) {
         self.lowers.append(&mut other.lowers);
-        self.least = self.least.max(other.least);
+        if other.guess().is_none() {
+            self.least = self.least.max(other.least);
+        }
         if self.is_loose() {
             self.tighten();
         }

@@ -29,8 +29,6 @@ pub struct Rider<'a> {
 /// What a rider gathers.
 pub struct Catch {
     shortlist: Shortlist,
-    /// What the shortlist began with, if that was no true cutoff.
-    guess: Option<f32>,
     /// For a weighted sum, as [`sum::scan`] takes them. Otherwise empty.
     uppers: Vec<f32>,
 }
@@ -42,7 +40,7 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(Rider<'a>, Catch)> {
     let mut catches: Vec<Catch> = riders.iter().map(Rider::empty_catch).collect();
     let requests: Vec<_> = riders.iter().map(|it| Request { probe: &it.probe, wanted: &it.wanted }).collect();
     first.block.sweep(first.isa, &requests, |place, bounds| {
-        let (rider, Catch { shortlist, uppers, .. }) = (&riders[place], &mut catches[place]);
+        let (rider, Catch { shortlist, uppers }) = (&riders[place], &mut catches[place]);
         if uppers.is_empty() {
             bounds.reaching(shortlist.least(), |row, upper| {
                 rider.consider(rider.base + row, Score::ZERO, upper, shortlist);
@@ -68,11 +66,10 @@ impl<'a> Rider<'a> {
     fn empty_catch(&self) -> Catch {
         let cutoff = self.job.exchange(&[], self.job.segments());
         let least = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
-        let (least, guess) = self.job.least_and_guess(self.slice, least);
-        let shortlist = Shortlist::new(self.job.query.limit, guess.unwrap_or(least));
+        let shortlist = self.job.shortlist_for(self.slice, least);
         let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
         let uppers = vec![f32::NEG_INFINITY; if is_sum { self.slice.passing.bounds().len() } else { 0 }];
-        Catch { shortlist, guess, uppers }
+        Catch { shortlist, uppers }
     }
 
     /// Takes a matching document, once, with its text score and the upper bound of its vector's.
@@ -99,7 +96,7 @@ impl<'a> Rider<'a> {
     }
 
     /// Takes in the text, if there is any.
-    pub fn finish(&self, Catch { mut shortlist, uppers, .. }: Catch) -> Result<Shortlist> {
+    pub fn finish(&self, Catch { mut shortlist, uppers }: Catch) -> Result<Shortlist> {
         if let Ranking::Sum { text, weights, .. } = &self.job.query.ranking {
             let scorer = Scorer::new(self.segment.postings(), text, &self.job.plan().bm25)?;
             sum::scan(scorer, *weights, &uppers, self, &mut shortlist);
@@ -115,8 +112,7 @@ impl<'a> Rider<'a> {
             let with_vector = DocSet::from_words(self.slice.passing.bounds(), word);
             matches = self.segment.postings().holding_any(text, &self.slice.passing)?.or(&with_vector).len();
         }
-        let guess = catch.guess;
-        let needs_turn = self.job.shortlist(self.slice, matches.into(), self.finish(catch)?, guess)?;
+        let needs_turn = self.job.shortlist(self.slice, matches.into(), self.finish(catch)?)?;
         self.job.report_progress();
         Ok(needs_turn)
     }
