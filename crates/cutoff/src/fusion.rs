@@ -15,7 +15,5 @@ pub fn fuse(constant: u32, text: Vec<RankKey>, vector: Vec<RankKey>) -> Vec<Rank
     for ((key, rank), vector_rank) in text.into_iter().zip(1..).zip(vector_ranks) {
         fused.push(RankKey { score: score::rrf(constant, Some(rank), vector_rank), id: key.id });
     }
-    // This sort finds the runs that are in order already.
-    fused.sort();
-    fused
+    RankKey::sorted(fused)
 }

@@ -4,9 +4,9 @@
 //! add without looking, so this walks each list once and looks. It can't tell that they are true.
 
 use crate::dictionary::{DictionaryWriter, Entry};
+use crate::lengths::Lengths;
 use crate::list::{BLOCK, BLOCK_ENTRY_BYTES, BLOCKS_PER_GROUP, GROUP_ENTRY_BYTES, table_entries};
 use crate::packing::{CHUNK, take_chunk};
-use crate::postings::Lengths;
 
 /// No document is longer, and no reader's sum of lengths or positions overflows below it.
 const MAX_TOKENS: u32 = 1 << 30;
@@ -14,7 +14,7 @@ const MAX_TOKENS: u32 = 1 << 30;
 pub(crate) struct Sections<'a> {
     pub tokens: u64,
     pub documents: u32,
-    pub lengths: Lengths<'a>,
+    pub lengths: &'a Lengths,
     pub lists: &'a [u8],
     pub positions: &'a [u8],
 }

@@ -5,8 +5,8 @@ use std::ops::Range;
 use tideline_kernels::Isa;
 use tideline_model::score::{Bm25, UNITS_PER_POINT};
 
+use crate::lengths::Lengths;
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, Block, List};
-use crate::postings::Lengths;
 use crate::{DocSet, Scored};
 
 /// A window that spans more blocks than this is bounded by their groups, which is looser but quicker.
@@ -183,7 +183,7 @@ impl Default for Batch {
 pub struct Formula<'a> {
     pub bm25: &'a Bm25,
     pub term: usize,
-    pub lengths: Lengths<'a>,
+    pub lengths: &'a Lengths,
     pub isa: Isa,
 }
 

@@ -10,6 +10,7 @@ mod cursor;
 mod dictionary;
 mod doc_set;
 mod frontier;
+mod lengths;
 mod list;
 mod list_writer;
 mod matching;

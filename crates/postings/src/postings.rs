@@ -21,6 +21,7 @@ use crate::DocSet;
 use crate::check::Sections;
 use crate::dictionary::{Dictionary, DictionaryWriter, Entry};
 use crate::doc_set::Marks;
+use crate::lengths::Lengths;
 use crate::list::{Block, List};
 use crate::list_writer::{Draft, ListWriter};
 use crate::pages::Pages;
@@ -67,7 +68,7 @@ impl Writer {
 /// One segment's inverted index, read in place. Documents are ordinals from 0.
 pub struct Postings {
     tokens: u64,
-    lengths: Bytes,
+    lengths: Lengths,
     pub(crate) dictionary: Dictionary,
     pages: Pages,
     lists: Range<usize>,
@@ -78,7 +79,7 @@ pub struct Postings {
 }
 
 impl Postings {
-    /// Opens what [`build`](crate::build) or [`merge`](crate::merge) returned, in constant time.
+    /// Opens what [`build`](crate::build) or [`merge`](crate::merge) returned.
     pub fn open(bytes: Bytes) -> Result<Self> {
         Self::open_pages(Pages::on_heap(bytes))
     }
@@ -129,13 +130,14 @@ impl Postings {
         if end != pages.len() || !lengths.len().is_multiple_of(4) {
             return Err(Error::corrupt("postings: the sections do not fit their bytes"));
         }
-        let (lengths, dictionary) = (pages.keep(lengths)?, Dictionary::open(pages.keep(dictionary)?)?);
+        let lengths = Lengths::new(pages.read(lengths)?.as_chunks().0);
+        let dictionary = Dictionary::open(pages.keep(dictionary)?)?;
         let (resident, resident_starts) = Default::default();
         Ok(Self { tokens, lengths, dictionary, pages, lists, positions, resident, resident_starts })
     }
 
     pub fn documents(&self) -> u32 {
-        self.lengths().0.len() as u32
+        self.lengths.documents()
     }
 
     /// The sum of all documents' lengths.
@@ -161,8 +163,8 @@ impl Postings {
     }
 
     #[inline]
-    pub(crate) fn lengths(&self) -> Lengths<'_> {
-        Lengths(self.lengths.as_chunks().0)
+    pub(crate) fn lengths(&self) -> &Lengths {
+        &self.lengths
     }
 
     pub(crate) fn list(&self, term: &str) -> Result<Option<List<'_>>> {
@@ -194,14 +196,4 @@ impl Postings {
 
 fn part_of(section: &Range<usize>, part: Range<usize>) -> Range<usize> {
     section.start + part.start..section.start + part.end
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Lengths<'a>(&'a [[u8; 4]]);
-
-impl Lengths<'_> {
-    #[inline]
-    pub fn get(self, ordinal: u32) -> u32 {
-        u32::from_le_bytes(self.0[ordinal as usize])
-    }
 }

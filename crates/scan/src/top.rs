@@ -44,6 +44,9 @@ impl Top {
     }
 
     pub fn add(&mut self, found: &[Found], segments: &[SegmentView]) {
+        if self.found.is_empty() && !found.is_empty() {
+            self.found.reserve(2 * (self.limit + found.len()));
+        }
         self.found.extend_from_slice(found);
         if self.found.len() > 2 * self.limit {
             self.trim(segments);

@@ -1,0 +1,45 @@
+//! How many tokens each document has. Scoring reads one for each posting, and each may miss the cache,
+//! so in memory they take two bytes, where the file has four.
+
+use std::collections::BTreeMap;
+
+pub(crate) struct Lengths {
+    short: Box<[u16]>,
+    /// Of those whose short length is the largest there is, by ordinal.
+    long: BTreeMap<u32, u32>,
+}
+
+impl Lengths {
+    pub fn new(stored: &[[u8; 4]]) -> Self {
+        let lengths = stored.iter().map(|&length| u32::from_le_bytes(length));
+        Self {
+            short: lengths.clone().map(|length| u16::try_from(length).unwrap_or(u16::MAX)).collect(),
+            long: (0..).zip(lengths).filter(|&(_, length)| length >= u16::MAX.into()).collect(),
+        }
+    }
+
+    pub fn documents(&self) -> u32 {
+        self.short.len() as u32
+    }
+
+    #[inline]
+    pub fn get(&self, ordinal: u32) -> u32 {
+        match self.short[ordinal as usize] {
+            u16::MAX => self.long(ordinal),
+            short => short.into(),
+        }
+    }
+
+    #[cold]
+    fn long(&self, ordinal: u32) -> u32 {
+        self.long[&ordinal]
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn long_lengths_are_kept_whole() {
+    let all = [0, 65_534, 65_535, 65_536, u32::MAX];
+    let lengths = Lengths::new(&all.map(u32::to_le_bytes));
+    assert_eq!([0, 1, 2, 3, 4].map(|ordinal| lengths.get(ordinal)), all);
+}
