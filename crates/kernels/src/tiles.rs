@@ -199,7 +199,9 @@ impl<'a> Tiles<'a> {
         let packs: [&[Piece]; N] =
             array::from_fn(|i| &cast_slice(packed)[(round.packs.start + i) * *pack_pieces..][..*pack_pieces]);
         let mut lanes = [const { MaybeUninit::uninit() }; GROUP_TILES];
-        for ((lanes, tile), ahead) in lanes.iter_mut().zip(round.group).zip(round.ahead) {
+        // Hidden from the compiler, since unrolling this loop slows a lone pass.
+        let tiles = std::hint::black_box(GROUP_TILES);
+        for ((lanes, tile), ahead) in lanes.iter_mut().zip(round.group).zip(round.ahead).take(tiles) {
             let ahead = ahead.map(|row| row.as_ptr().wrapping_add(round.fetched.start));
             let fetch = |line: usize| {
                 if FETCHES && line < round.fetched.len() {
