@@ -30,7 +30,10 @@ const STRAGGLER_GRACE: Duration = Duration::from_millis(40);
 struct Peer {
     /// Shards that it has been asked about from here, and has yet to answer.
     owed: u32,
-    /// Since when it has owed something and said nothing.
+    /// Those of them that half of their round's nodes have answered.
+    overdue: u32,
+    /// Since when it has been overdue and said nothing. Counted from the question, every round trip
+    /// would look like lateness, and drive shards from their homes.
     quiet_since: Option<Instant>,
     /// How many milliseconds after a round's median node it tends to answer, as of when.
     lateness: Option<(f32, Instant)>,
@@ -58,6 +61,7 @@ pub(crate) struct Debts<'a> {
 struct Debt {
     node: NodeId,
     owed: u32,
+    is_due: bool,
     took: Option<Duration>,
 }
 
@@ -72,9 +76,10 @@ impl Peer {
         FRAMES_PRICE + self.owed as f32 * OWED_SHARD_PRICE + self.lateness(now).max(quiet)
     }
 
-    fn release(&mut self, shards: u32) {
+    fn release(&mut self, shards: u32, is_due: bool) {
         self.owed -= shards;
-        self.quiet_since = self.quiet_since.filter(|_| self.owed > 0);
+        self.overdue -= if is_due { shards } else { 0 };
+        self.quiet_since = self.quiet_since.filter(|_| self.overdue > 0);
     }
 }
 
@@ -119,7 +124,7 @@ impl Peers {
 
     pub fn heard_from(&self, node: NodeId) {
         if let Some(peer) = self.0.lock().get_mut(&node) {
-            (peer.mute, peer.quiet_since) = (None, (peer.owed > 0).then(Instant::now));
+            (peer.mute, peer.quiet_since) = (None, peer.quiet_since.map(|_| Instant::now()));
         }
     }
 
@@ -131,15 +136,28 @@ impl Peers {
 impl Debts<'_> {
     /// Takes each new attempt's node and number of shards, in the order of the attempts.
     pub fn asked(&mut self, attempts: impl Iterator<Item = (NodeId, u32)>) {
-        let (mut peers, now) = (self.peers.0.lock(), Instant::now());
+        let (mut peers, known) = (self.peers.0.lock(), self.debts.len());
         for (node, owed) in attempts {
-            self.debts.push(Debt { node, owed, took: None });
-            let peer = peers.entry(node).or_default();
-            peer.owed += owed;
-            peer.quiet_since.get_or_insert(now);
+            self.debts.push(Debt { node, owed, is_due: false, took: None });
+            peers.entry(node).or_default().owed += owed;
         }
-        if self.first == 0 {
+        drop(peers);
+        if known == 0 {
             self.first = self.debts.len();
+        }
+        // These have no others to be compared with.
+        if known > 0 || self.first == 1 {
+            self.fall_due(known);
+        }
+    }
+
+    /// The attempts from this one on are late from now, if they are open.
+    fn fall_due(&mut self, attempt: usize) {
+        let (mut peers, now) = (self.peers.0.lock(), Instant::now());
+        for debt in self.debts[attempt..].iter_mut().filter(|debt| debt.owed > 0 && !debt.is_due) {
+            let peer = peers.entry(debt.node).or_default();
+            (debt.is_due, peer.overdue) = (true, peer.overdue + debt.owed);
+            peer.quiet_since.get_or_insert(now);
         }
     }
 
@@ -147,12 +165,15 @@ impl Debts<'_> {
         let debt = self.debts.get_mut(attempt as usize);
         let Some(debt) = debt.filter(|debt| debt.node == node && debt.owed > 0) else { return };
         debt.owed -= 1;
+        self.peers.0.lock().entry(node).or_default().release(1, debt.is_due);
         if debt.owed == 0 && (attempt as usize) < self.first {
             debt.took = Some(self.began.elapsed());
             self.settled += 1;
-            self.median = self.median.or(debt.took.filter(|_| 2 * self.settled >= self.first));
+            if self.median.is_none() && 2 * self.settled >= self.first {
+                self.median = debt.took;
+                self.fall_due(0);
+            }
         }
-        self.peers.0.lock().entry(node).or_default().release(1);
     }
 
     /// Shards are alike, so the time that the median node took tells what the others should need.
@@ -166,7 +187,7 @@ impl Drop for Debts<'_> {
         let (mut peers, now) = (self.peers.0.lock(), Instant::now());
         for (attempt, debt) in self.debts.iter().enumerate() {
             let peer = peers.entry(debt.node).or_default();
-            peer.release(debt.owed);
+            peer.release(debt.owed, debt.is_due);
             if let Some(median) = self.median.filter(|_| self.first > 1 && attempt < self.first) {
                 let late = milliseconds(debt.took.unwrap_or(now - self.began).saturating_sub(median));
                 peer.lateness = Some((peer.lateness(now) * (1.0 - LATEST_SHARE) + late * LATEST_SHARE, now));
@@ -177,4 +198,24 @@ impl Drop for Debts<'_> {
 
 fn milliseconds(time: Duration) -> f32 {
     time.as_secs_f32() * 1e3
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_is_dear_for_lagging_behind_the_others_and_not_for_the_round_trip() {
+        let (peers, nodes) = (Peers::default(), [0, 1, 2, 3].map(NodeId));
+        let prices = || Vec::from_iter(peers.judge(&nodes, |_| true).0.iter().map(|it| it.price.round()));
+        let mut debts = peers.debts();
+        debts.asked(nodes[..3].iter().map(|&node| (node, 1)));
+        tokio::time::advance(Duration::from_millis(80)).await;
+        assert_eq!(prices(), [11.0, 11.0, 11.0, 10.0]);
+        (0..2).for_each(|attempt| debts.answered(NodeId(attempt), attempt));
+        tokio::time::advance(Duration::from_millis(40)).await;
+        assert_eq!(prices(), [10.0, 10.0, 51.0, 10.0]);
+        drop(debts);
+        assert_eq!(prices(), [10.0, 10.0, 20.0, 10.0]);
+    }
 }
