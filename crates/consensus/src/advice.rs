@@ -89,7 +89,8 @@ impl Hearsay {
 
     /// A leader is often replaced because it has failed, which the advice takes a while to say.
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        let deposed = *self.deposed.lock();
+        let leader = self.leader().map(|leader| leader.node);
+        let deposed = self.deposed.lock().filter(|&(who, _)| Some(who) != leader);
         deposed.is_some_and(|(who, at)| who == node && at.elapsed() < 2 * SILENT_AFTER)
             || !self.seems_alive(node)
     }

@@ -127,13 +127,13 @@ impl Follower {
             sources = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
             // When advice stops, the leader is the likeliest cause, and the worst node to crowd.
             let is_child = sources.len() == 1;
-            sources.retain(|&node| hearsay.seems_alive(node) && (is_child || node != leader));
+            sources.retain(|&node| !hearsay.is_suspect(node) && (is_child || node != leader));
         }
         let mut others =
             Vec::from_iter(self.context.contacts().into_iter().filter(|id| !sources.contains(id)));
         let turn = me.0 as usize % others.len().max(1);
         others.rotate_left(turn);
-        others.sort_by_key(|&node| (Some(node) == leader, !hearsay.seems_alive(node)));
+        others.sort_by_key(|&node| (Some(node) == leader, hearsay.is_suspect(node)));
         sources.extend(others);
         sources.retain(|source| source != me);
         if let Some((_, rest)) = sources.split_first_mut() {

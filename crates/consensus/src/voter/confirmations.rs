@@ -7,8 +7,8 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-/// After a round, the next waits this many times as long as it took. Rounds back to back would cost
-/// a large cluster's leader as much as all of its writes; where they are quick, they are also cheap.
+/// While reads overlap, a round waits this many times as long as the last one took. Rounds back to back
+/// would cost a large cluster's leader as much as all of its writes; quick ones are also cheap.
 const REST_FACTOR: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_millis(8);
 
@@ -23,6 +23,7 @@ pub struct Confirmations {
 struct Round {
     number: u64,
     is_confirmed: bool,
+    was_shared: bool,
     rest_until: Option<Instant>,
 }
 
@@ -31,15 +32,19 @@ impl Confirmations {
     /// `round` is run only if there has been none.
     pub async fn share(&self, round: impl Future<Output = bool>) -> bool {
         let too_early = self.begun.load(SeqCst);
+        let is_alone = self.last.try_lock().is_ok();
         let mut last = self.last.lock().await;
-        if last.number <= too_early {
-            if let Some(end) = last.rest_until {
+        if last.number > too_early {
+            last.was_shared = true;
+        } else {
+            if let Some(end) = last.rest_until.filter(|_| last.was_shared || !is_alone) {
                 crate::pause_until(end).await;
             }
             let (number, began) = (self.begun.fetch_add(1, SeqCst) + 1, Instant::now());
             let is_confirmed = round.await;
             let rest = LONGEST_REST.min(began.elapsed() * REST_FACTOR);
-            *last = Round { number, is_confirmed, rest_until: Some(Instant::now() + rest) };
+            *last =
+                Round { number, is_confirmed, was_shared: false, rest_until: Some(Instant::now() + rest) };
         }
         last.is_confirmed
     }
@@ -65,5 +70,6 @@ mod tests {
             start.elapsed().as_millis()
         };
         assert_eq!(tokio::join!(read(0), read(1), read(9), read(19)), (10, 28, 28, 46));
+        assert_eq!((read(0).await, read(0).await), (56, 66), "a lone reader waits for nobody");
     }
 }
