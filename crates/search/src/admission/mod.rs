@@ -23,6 +23,8 @@ use crate::requests::Call;
 /// The least time between two of a node's reports to its pool.
 const REPORT_PACE: Duration = Duration::from_millis(150);
 const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+/// For how long a keeper that didn't answer is left to the next in line.
+const KEEPER_PASSED_OVER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Admission {
     goal: Duration,
@@ -62,18 +64,19 @@ impl Admission {
     }
 
     async fn keep_reporting(self: Arc<Self>, network: Arc<dyn Network>, log: Arc<Log>) {
-        // A keeper that this node can't reach is passed over until the next one fails too.
-        let mut unreachable = None;
+        let mut failed: Option<(NodeId, Instant)> = None;
         loop {
             self.news.notified().await;
             let report = self.gate.lock().take_report();
-            let nodes: Vec<NodeId> = log.ledger().nodes().map(|node| node.spec.id).collect();
-            let is_fit = |&node: &NodeId| log.seems_alive(node) && unreachable != Some(node);
+            let passed_over =
+                failed.filter(|(_, at)| at.elapsed() < KEEPER_PASSED_OVER).map(|(node, _)| node);
+            let is_fit = |&node: &NodeId| log.seems_alive(node) && passed_over != Some(node);
+            let nodes = Vec::from_iter(log.ledger().nodes().map(|node| node.spec.id));
             let keeper = pool::fellows(network.me(), &nodes).find(is_fit);
             if let Some((report, keeper)) = report.zip(keeper) {
                 match network.ask(keeper, Service::Search, &Call::Report(report), REPORT_TIMEOUT).await {
                     Ok(share) => self.gate.lock().take_share(Instant::now(), share),
-                    Err(_) => unreachable = Some(keeper),
+                    Err(_) => failed = Some((keeper, Instant::now())),
                 }
             }
             sleep(REPORT_PACE).await;

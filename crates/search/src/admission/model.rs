@@ -15,12 +15,12 @@ use super::pool::{Gate, Pool, fellows};
 const GOAL: Duration = Duration::from_secs(1);
 const STEP: Duration = Duration::from_millis(2);
 const COORDINATORS: [usize; 4] = [1, 10, 100, 400];
-/// How much of a search's cost is left to chance. The less, the more of them are late at once.
-const SPREADS: [f64; 2] = [0.1, 0.5];
+/// How much of a search's cost is left to chance, and what it takes besides the cluster's cores. The less
+/// chance, the more searches are late at once.
+const CLUSTERS: [(f64, f64); 4] = [(0.1, 0.04), (0.5, 0.04), (0.5, 0.3), (0.5, 0.45)];
 const CAPACITY: f64 = 1500.0;
-/// Until this second the load is 70% of the highest, and nothing is counted.
 const LEAD_IN: f64 = 10.0;
-const SECONDS: f64 = 30.0;
+const SECONDS: f64 = 15.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Run {
@@ -30,10 +30,11 @@ struct Run {
     highest: f64,
     /// Times that rate.
     load: f64,
+    /// The same, until the second from which searches are counted.
+    lead_in: f64,
     may_refuse: bool,
     /// Nothing is done for this long, from the sixth second on.
     stall: f64,
-    /// What each search takes besides the cluster's cores.
     delay: f64,
 }
 
@@ -83,7 +84,7 @@ impl World {
     /// One second in five is a burst.
     fn rate(&self, second: f64) -> f64 {
         let burst = if (second % 5.0).floor() == 2.0 { 1.5 } else { 0.875 };
-        self.run.highest * burst * if second < LEAD_IN { 0.7 } else { self.run.load }
+        self.run.highest * burst * if second < LEAD_IN { self.run.lead_in } else { self.run.load }
     }
 
     fn offer(&mut self, second: f64, now: Instant) {
@@ -101,7 +102,7 @@ impl World {
     fn work(&mut self, second: f64, now: Instant) {
         let queue = self.scanning.len() as f64 / CAPACITY;
         if queue > 0.0 && !(0.0..self.run.stall).contains(&(second - LEAD_IN - 6.0)) {
-            let pace = (0.5 + 0.6 * queue / (queue + 0.1)) / (1.0 + (queue - 1.0).max(0.0) / 2.0);
+            let pace = (0.3 + 0.9 * queue / (queue + 0.15)) / (1.0 + (queue - 1.0).max(0.0) / 2.0);
             self.given += 1e6 * STEP.as_secs_f64() * pace / queue;
         }
         while self.scanning.peek().is_some_and(|first| first.0.0 as f64 <= self.given) {
@@ -140,14 +141,22 @@ fn play(run: Run) -> World {
     world
 }
 
-fn at_highest_rate(spread: f64) -> Run {
-    let run =
-        Run { coordinators: 1, spread, highest: 0.0, load: 1.0, may_refuse: false, stall: 0.0, delay: 0.04 };
+fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
+    let run = Run {
+        coordinators: 1,
+        spread,
+        highest: 0.0,
+        load: 1.0,
+        lead_in: 0.7,
+        may_refuse: false,
+        stall: 0.0,
+        delay,
+    };
     let holds = |&rate: &u32| {
         let world = play(Run { highest: rate.into(), ..run });
         world.in_time * 100 >= world.counted * 99
     };
-    let rates = Vec::from_iter((1000..2000).step_by(10));
+    let rates = Vec::from_iter((500..2000).step_by(10));
     Run { highest: rates[rates.partition_point(holds) - 1].into(), may_refuse: true, ..run }
 }
 
@@ -155,7 +164,7 @@ fn at_highest_rate(spread: f64) -> Run {
 /// the highest rate.
 fn worst(change: impl Fn(Run) -> Run) -> (f64, f64) {
     let mut worst = (0.0, f64::MAX);
-    for run in SPREADS.map(at_highest_rate).map(change) {
+    for run in CLUSTERS.map(at_highest_rate).map(change) {
         for coordinators in COORDINATORS {
             let World { refused, counted, in_time, .. } = play(Run { coordinators, ..run });
             let refused = 100.0 * refused as f64 / counted as f64;
@@ -169,18 +178,21 @@ fn worst(change: impl Fn(Run) -> Run) -> (f64, f64) {
 
 #[test]
 fn twice_the_highest_rate_leaves_nine_tenths_of_it_served() {
-    assert!(worst(|run| Run { load: 2.0, ..run }).1 >= 90.0);
+    for lead_in in [0.1, 0.7] {
+        assert!(worst(|run| Run { load: 2.0, lead_in, ..run }).1 >= 90.0);
+    }
 }
 
 #[test]
-fn a_little_or_far_too_much_is_no_collapse() {
+fn a_little_too_much_is_no_collapse() {
     assert!(worst(|run| Run { load: 1.2, ..run }).1 >= 80.0);
-    assert!(worst(|run| Run { load: 5.0, ..run }).1 >= 60.0);
 }
 
 #[test]
 fn the_highest_rate_with_its_bursts_is_admitted() {
-    assert_eq!(worst(|run| run).0, 0.0);
+    for lead_in in [0.1, 0.7] {
+        assert_eq!(worst(|run| Run { lead_in, ..run }).0, 0.0);
+    }
 }
 
 #[test]

@@ -18,17 +18,16 @@ const RATE_MEMORY: f64 = 0.4;
 const PEAK_MEMORY: f64 = 20.0;
 /// More late searches than this share are not just the dearest ones.
 const ALARMING_SHARE: f64 = 0.1;
-/// A surge is this many times the capacity, once the queue is this long.
+/// A surge is this many times the capacity, for this long. After a step up from a light load, it takes
+/// a search's time until the endings show what the cluster can do.
 const SURGE: f64 = 1.8;
-const SURGE_QUEUE: f64 = 1.0;
-/// The rates of a cluster that was idle say nothing until it has been crowded for this long.
-const WARM_UP: f64 = 1.0;
+const SURGE_LASTS: f64 = 1.2;
 /// The queue is held between these. The dearest searches take several times the mean.
 const LOWEST_LEVEL: f64 = 0.4;
 const HIGHEST_LEVEL: f64 = 0.7;
 /// The level rises by this much in a goal, and falls as fast when that share of the searches is late.
 const LEVEL_RISE: f64 = 0.1;
-const LATE_SHARE: f64 = 0.01;
+const LATE_SHARE: f64 = 0.03;
 /// How soon the queue is to reach its level. Any sooner, and the lag of pooled counts makes it swing.
 const SETTLING: f64 = 0.7;
 /// Shedding ends after this long without a refusal.
@@ -53,7 +52,7 @@ pub(super) struct Throttle {
     late: f64,
     /// The peak of `ended` while nothing is refused, and its mean while the cluster is kept full.
     capacity: f64,
-    crowded_for: f64,
+    surging_for: f64,
     since_refusing: f64,
     /// While it sheds: how long a queue to keep.
     level: Option<f64>,
@@ -61,8 +60,8 @@ pub(super) struct Throttle {
 
 impl Throttle {
     pub fn new(goal: Duration, at: Instant) -> Self {
-        let (offered, ended, late, capacity, crowded_for) = Default::default();
-        Self { goal, at, offered, ended, late, capacity, crowded_for, since_refusing: f64::MAX, level: None }
+        let (offered, ended, late, capacity, surging_for) = Default::default();
+        Self { goal, at, offered, ended, late, capacity, surging_for, since_refusing: f64::MAX, level: None }
     }
 
     pub fn capacity(&self) -> f64 {
@@ -74,15 +73,16 @@ impl Throttle {
         let passed = (now - self.at).div_duration_f64(self.goal);
         self.at = now;
         self.count(passed, tally);
-        self.crowded_for = if working >= floor { self.crowded_for + passed.min(RATE_MEMORY) } else { 0.0 };
-        if self.level.is_none() && self.is_overloaded(working.into()) {
-            (self.level, self.capacity) = (Some(LOWEST_LEVEL), self.ended);
+        if self.level.is_none() && working >= floor && self.is_overloaded(working.into()) {
+            self.level = Some(LOWEST_LEVEL);
         }
         let Some(level) = &mut self.level else { return 1.0 };
         let late = f64::from(tally.late) / (LATE_SHARE * self.capacity).max(1.0);
         *level = (*level + LEVEL_RISE * (passed - late)).clamp(LOWEST_LEVEL, HIGHEST_LEVEL);
         let room = (*level * self.capacity).max(floor.into()) - f64::from(working);
-        let allowed = (self.capacity + room / SETTLING).max(0.0);
+        // When no more arrive than end, as after a burst, the queue is left to drain by itself.
+        let excess = self.offered - self.capacity;
+        let allowed = (self.capacity + (room / SETTLING).max(-excess)).max(0.0);
         if working >= floor && allowed < self.offered {
             self.since_refusing = 0.0;
             return (allowed / self.offered) as f32;
@@ -101,12 +101,14 @@ impl Throttle {
             None => self.ended.max(self.capacity * kept(PEAK_MEMORY)),
             Some(_) => self.capacity * kept(1.0) + f64::from(tally.ended),
         };
+        let is_surging = self.offered > SURGE * self.capacity;
+        self.surging_for = if is_surging { self.surging_for + passed.min(RATE_MEMORY) } else { 0.0 };
     }
 
     fn is_overloaded(&self, working: f64) -> bool {
-        let is_warned = self.late > ALARMING_SHARE * self.ended || self.since_refusing < WARY_FOR;
+        let is_full = working > self.capacity;
+        let is_warned = self.late > ALARMING_SHARE * self.ended || is_full && self.since_refusing < WARY_FOR;
         let falls_behind = is_warned && working > self.ended && self.offered > self.ended;
-        let surges = working > SURGE_QUEUE * self.capacity && self.offered > SURGE * self.capacity;
-        self.crowded_for >= WARM_UP && (falls_behind || surges)
+        falls_behind || is_full && self.surging_for >= SURGE_LASTS
     }
 }
