@@ -38,6 +38,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Voter recovery](voter-recovery.md): Raft with voters that forget, and the tree of followers.
 - [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
+- [Relays](relays.md): a grid of links that searches share, and a budget of packets.
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
 - [400 machines](many-machines.md): the log, threads and packets, and what went wrong in the large run.
 

@@ -67,3 +67,5 @@ Every bug that a test, the simulation or a model found, and how.
   founders then forked the log: see [voter recovery](voter-recovery.md#changes-of-voters-and-the-hole-that-they-showed).
 - **With AVX2, scoring a stored vector took 3 µs in place of 0.3** (timing each instruction set). No answer was affected:
   see [deep searches](deep-searches.md#one-pass).
+- **A detour could return for ever to the relay that had just failed** (reading the new code), if the log called the other
+  relay dead. It would have cost time, or failed a search of a shard with one replica: see [relays](relays.md#wrong-guesses).
