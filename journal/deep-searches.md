@@ -71,7 +71,24 @@ Of those 53,000, the first slice gave 16,384, having no guess yet. So it now kee
 the others. These counts are from before that, and before the sweep gave closer bounds. How often guesses miss on real, clustered
 data was not measured. A test makes them miss, with slices that each lean their own way.
 
-RESULTS
+Each of these was planted alone, and failed that test: nothing is swept again; a listed document is swept again; a guess is taken for a cutoff.
+
+## Before and after
+
+CPU ms a search on one core, three runs each in turn. "After" has the faster sweep and the cheaper hits of the same days too, so the gain is not
+all from this entry. The machine was so busy that the old program took well over twice its quiet 24 ms: only the ratios mean anything.
+
+| | k | before (88d0225) | after |
+|---|---|---|---|
+| a million through HTTP, 96 at once, files in small pages (4940e0f) | 10 | 5.5, 7.9, 6.7 | 4.7, 6.3, 3.9 |
+| | 1,000 | 22.2, 12.6, 12.4 | 9.0, 8.7, 8.6 |
+| | 10,000 | 60, 58, 68 | 21, 23, 34 |
+| 250,000 in the engine alone, 48 at once, huge pages (75d9925) | 10 | 2.4, 1.2, 1.1 | 1.2, 1.0, 1.2 |
+| | 250 | 7.3, 1.5, 1.5 | 1.5, 1.2, 1.5 |
+| | 2,500 | 14.4, 5.7, 7.6 | 3.3, 2.7, 4.4 |
+
+A profile of a node at k = 10,000 (4940e0f) had 14% in the sweep's multiplying, 14% in its bounds and the close bounds of the rows that pass, 15% in
+reading and scoring, 14% in the operating system clearing new pages, and about 10% in lists and ids. The async threads had 23%, with their share of that clearing.
 
 ## Why the target stays out of reach
 
