@@ -8,6 +8,7 @@ mod extract;
 mod gate;
 mod metrics;
 mod observe;
+mod pace;
 mod port;
 mod reply;
 mod routes;
@@ -24,6 +25,7 @@ use crate::answers::Answers;
 pub use crate::audit::Audit;
 use crate::body::Budget;
 use crate::metrics::Metrics;
+use crate::pace::Pace;
 pub use crate::port::Port;
 
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
@@ -40,6 +42,7 @@ struct App {
     write_bodies: Budget,
     other_bodies: Budget,
     answers: Answers,
+    pace: Pace,
     /// Writes run as tasks of their own, to their end even if the client hangs up.
     writes: TaskTracker,
 }
@@ -67,6 +70,7 @@ pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<
         write_bodies: Budget::for_writes(),
         other_bodies: Budget::for_searches_and_settings(),
         answers: Answers::new(),
+        pace: Pace::new(tokio::runtime::Handle::current().metrics().num_workers()),
         writes: tasks.clone(),
     };
     tokio::select! {

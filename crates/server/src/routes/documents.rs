@@ -26,12 +26,13 @@ pub async fn write(
     Path(name): Path<String>,
     body: Body,
 ) -> Reply {
-    let ((write, key), share) =
-        app.write_bodies.read(body, |json| parse::<WriteRequest>(json)?.into_parts()).await?;
+    let read = |json: &[u8]| Ok((parse::<WriteRequest>(json)?.into_parts()?, json.len()));
+    let (((write, key), bytes), share) = app.write_bodies.read(body, read).await?;
+    let turn = app.pace.writing(bytes).await;
     caller.confirm(&app).await?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
-        let _share = share;
+        let _held = (share, turn);
         match caller.wall() {
             Some(wall) => node.write_within(wall, &name, write, key.as_deref()).await,
             None => node.replication.write(&name, write, key.as_deref()).await,
