@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use tideline_kernels::Isa;
+
 const WORD_BITS: u32 = u64::BITS;
 
 /// A range of ordinals, perhaps with a bitset that picks some of them.
@@ -65,6 +67,9 @@ impl DocSet {
     /// Bit `i` says whether ordinal `64 * index + i` is a member.
     #[inline]
     pub fn word(&self, index: u32) -> u64 {
+        if self.bounds.start / WORD_BITS < index && index < self.bounds.end / WORD_BITS {
+            return self.unmasked_word(index);
+        }
         let below = |ordinal: u32| {
             let count = ordinal.saturating_sub(index.saturating_mul(WORD_BITS));
             !u64::MAX.unbounded_shl(count)
@@ -79,10 +84,18 @@ impl DocSet {
     }
 
     pub fn len(&self) -> u32 {
-        if self.is_range() {
+        let (Some(bits), indexes) = (&self.bits, word_indexes(&self.bounds)) else {
             return self.bounds.end - self.bounds.start;
+        };
+        if indexes.len() <= 2 {
+            return indexes.map(|index| self.word(index).count_ones()).sum();
         }
-        word_indexes(&self.bounds).map(|index| self.word(index).count_ones()).sum()
+        let inner = &bits.words[(indexes.start + 1 - bits.first_word) as usize..][..indexes.len() - 2];
+        let ends = self.word(indexes.start).count_ones() + self.word(indexes.end - 1).count_ones();
+        ends + Isa::best().vectorize(
+            #[inline(always)]
+            || inner.iter().map(|word| word.count_ones()).sum::<u32>(),
+        )
     }
 
     pub fn is_empty(&self) -> bool {

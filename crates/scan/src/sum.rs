@@ -12,15 +12,16 @@ use tideline_postings::{Scored, Scorer, least_units};
 use crate::shortlist::Shortlist;
 use crate::sweep::Rider;
 
-/// A longer window would have a higher best bound, and so skip less.
-const WINDOW: u32 = 4096;
+/// A window with more would have a higher best bound, and so skip less.
+const WINDOW_DOCUMENTS: u32 = 4096;
 
 /// `uppers` are by ordinal from the slice's first, and minus infinity where no vector was bounded.
 pub fn scan(mut scorer: Scorer, weights: Weights, uppers: &[f32], rider: &Rider, shortlist: &mut Shortlist) {
     let (slice, isa) = (rider.slice, rider.isa);
     let Range { start: first, end } = slice.passing.bounds();
     let blend = |text, vector| score::sum(weights, text, vector);
-    for window in (first..end).step_by(WINDOW as usize).map(|start| start..end.min(start + WINDOW)) {
+    let length = (end - first).div_ceil(slice.documents.div_ceil(WINDOW_DOCUMENTS));
+    for window in (first..end).step_by(length as usize).map(|start| start..end.min(start + length)) {
         let least = Score::new(shortlist.least());
         let uppers = &uppers[(window.start - first) as usize..][..window.len()];
         let ceiling = Score::new(isa.vectorize(

@@ -29,8 +29,8 @@ pub struct Rider<'a> {
 /// What a rider gathers.
 pub struct Catch {
     shortlist: Shortlist,
-    /// For a weighted sum, as [`sum::scan`] takes them. Otherwise empty.
-    uppers: Vec<f32>,
+    /// For a weighted sum, as [`sum::scan`] takes them, but for the last minus infinities.
+    uppers: Option<Vec<f32>>,
 }
 
 /// All the slices are at one stop. Each rider has yet to [alight](Rider::alight) with its catch.
@@ -41,12 +41,11 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(Rider<'a>, Catch)> {
     let requests: Vec<_> = riders.iter().map(|it| Request { probe: &it.probe, wanted: &it.wanted }).collect();
     first.block.sweep(first.isa, &requests, |place, bounds| {
         let (rider, Catch { shortlist, uppers }) = (&riders[place], &mut catches[place]);
-        if uppers.is_empty() {
-            bounds.reaching(shortlist.least(), |row, upper| {
+        match uppers {
+            None => bounds.reaching(shortlist.least(), |row, upper| {
                 rider.consider(rider.base + row, Score::ZERO, upper, shortlist);
-            });
-        } else {
-            bounds.copy_to(uppers, rider.slice.passing.bounds().start - rider.base);
+            }),
+            Some(uppers) => bounds.copy_to(uppers, rider.slice.passing.bounds().start - rider.base),
         }
     });
     riders.into_iter().zip(catches).collect()
@@ -68,7 +67,7 @@ impl<'a> Rider<'a> {
         let least = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
         let shortlist = self.job.shortlist_for(self.slice, least);
         let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
-        let uppers = vec![f32::NEG_INFINITY; if is_sum { self.slice.passing.bounds().len() } else { 0 }];
+        let uppers = is_sum.then(|| Vec::with_capacity(self.slice.passing.bounds().len()));
         Catch { shortlist, uppers }
     }
 
@@ -97,7 +96,8 @@ impl<'a> Rider<'a> {
 
     /// Takes in the text, if there is any.
     pub fn finish(&self, Catch { mut shortlist, uppers }: Catch) -> Result<Shortlist> {
-        if let Ranking::Sum { text, weights, .. } = &self.job.query.ranking {
+        if let (Ranking::Sum { text, weights, .. }, Some(mut uppers)) = (&self.job.query.ranking, uppers) {
+            uppers.resize(self.slice.passing.bounds().len(), f32::NEG_INFINITY);
             let scorer = Scorer::new(self.segment.postings(), text, &self.job.plan().bm25)?;
             sum::scan(scorer, *weights, &uppers, self, &mut shortlist);
         }
@@ -106,14 +106,16 @@ impl<'a> Rider<'a> {
 
     /// Hands the catch to the job. Returns whether the caller must see to it that the job gets a turn.
     pub fn alight(self, catch: Catch) -> Result<bool> {
-        let mut matches = self.wanted.iter().map(|word| word.count_ones()).sum();
-        if let Some(text) = self.job.query.ranking.text().filter(|_| self.job.query.count) {
-            let word = |word: u32| self.wanted[(word - self.base / 64) as usize];
-            let with_vector = DocSet::from_words(self.slice.passing.bounds(), word);
-            matches = self.segment.postings().holding_any(text, &self.slice.passing)?.or(&with_vector).len();
-        }
+        let matches = if self.job.query.count { self.matches()? } else { 0 };
         let needs_turn = self.job.shortlist(self.slice, matches.into(), self.finish(catch)?)?;
         self.job.report_progress();
         Ok(needs_turn)
+    }
+
+    fn matches(&self) -> Result<u32> {
+        let word = |word: u32| self.wanted[(word - self.base / 64) as usize];
+        let with_vector = DocSet::from_words(self.slice.passing.bounds(), word);
+        let Some(text) = self.job.query.ranking.text() else { return Ok(with_vector.len()) };
+        Ok(self.segment.postings().holding_any(text, &self.slice.passing)?.or(&with_vector).len())
     }
 }

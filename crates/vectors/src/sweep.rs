@@ -110,20 +110,30 @@ impl Uppers<'_> {
         );
     }
 
-    /// Puts each wanted row's bound in `out[row - first_row]`.
-    pub fn copy_to(&self, out: &mut [f32], first_row: u32) {
-        let start = self.rows[0] as usize;
-        let is_window = start.is_multiple_of(WINDOW_ROWS)
-            && (0..WINDOW_WORDS).all(|i| word(self.wanted, start / WORD_ROWS + i) == u64::MAX);
-        if is_window {
-            let out = &mut out[start - first_row as usize..][..WINDOW_ROWS];
-            self.isa.vectorize(
-                #[inline(always)]
-                || self.probe.rough_uppers(self.sums, self.columns, out),
-            );
-        } else {
-            self.reaching(f32::NEG_INFINITY, |row, upper| out[(row - first_row) as usize] = upper);
-        }
+    /// Puts each wanted row's bound in `out[row - first_row]`. It makes room by adding minus infinities.
+    pub fn copy_to(&self, out: &mut Vec<f32>, first_row: u32) {
+        let Self { isa, wanted, rows, probe, sums, columns } = *self;
+        let (first, last) = (rows[0] as usize, rows[rows.len() - 1] as usize);
+        let first_row = first_row as usize;
+        out.resize(out.len().max((last + 1).saturating_sub(first_row)), f32::NEG_INFINITY);
+        isa.vectorize(
+            #[inline(always)]
+            || {
+                // The rows are among the wanted ones, or the other way round, so counting tells.
+                let words = first / WORD_ROWS..=last / WORD_ROWS;
+                let count: u32 = words.map(|number| word(wanted, number).count_ones()).sum();
+                if count as usize != rows.len() {
+                    return self
+                        .reaching(f32::NEG_INFINITY, |row, upper| out[row as usize - first_row] = upper);
+                }
+                if last - first + 1 == rows.len() {
+                    return probe.rough_uppers(sums, columns, &mut out[first - first_row..=last - first_row]);
+                }
+                let mut uppers = [0.0; WINDOW_ROWS];
+                probe.rough_uppers(sums, columns, &mut uppers);
+                rows.iter().zip(uppers).for_each(|(&row, upper)| out[row as usize - first_row] = upper);
+            },
+        );
     }
 }
 

@@ -21,8 +21,9 @@ fn bounds(isa: Isa, block: Block, rows: usize, queries: &[Vec<f32>]) -> [Vec<f32
     let probes: Vec<_> = queries.iter().map(|query| block.probe(isa, query)).collect();
     let wanted = bitset(rows, |_| true);
     let requests: Vec<_> = probes.iter().map(|probe| Request { probe, wanted: &wanted }).collect();
-    let mut uppers = vec![f32::NAN; rows * probes.len()];
-    block.sweep(isa, &requests, |query, bounds| bounds.copy_to(&mut uppers[query * rows..], 0));
+    let mut uppers = vec![Vec::new(); probes.len()];
+    block.sweep(isa, &requests, |query, bounds| bounds.copy_to(&mut uppers[query], 0));
+    let uppers = uppers.concat();
     // The screen lets through a row whose bound just reaches the cutoff, however few others do.
     for row in (0..rows).step_by(rows.div_ceil(8)) {
         let wanted = bitset(rows, |other| other == row);
@@ -155,11 +156,12 @@ fn a_shared_sweep_shows_each_request_its_own_rows_once() {
         };
         let choices: Vec<_> = queries.iter().map(&mut choose).collect();
         let requests: Vec<_> = choices.iter().map(|(probe, wanted)| Request { probe, wanted }).collect();
-        let (mut seen, mut copied) = (vec![0; all.len()], vec![f32::NAN; all.len()]);
+        let (mut seen, mut copied) = (vec![0; all.len()], vec![vec![f32::NAN; ROWS]; queries.len()]);
         block.sweep(isa, &requests, |query, bounds| {
             bounds.reaching(0.5, |row, _| seen[query * ROWS + row as usize] += 1);
-            bounds.copy_to(&mut copied[query * ROWS..], 0);
+            bounds.copy_to(&mut copied[query], 0);
         });
+        let copied = copied.concat();
         for (i, &upper) in all.iter().enumerate() {
             let (wanted, row) = (requests[i / ROWS].wanted, i % ROWS);
             let is_wanted = wanted.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1);
