@@ -17,6 +17,9 @@ use crate::sweep::sweep;
 
 /// A thread that finds more to do wakes this many others, which do the same.
 const WAKING_FAN_OUT: usize = 2;
+/// With no core to spare, waking a thread costs more than most turns do. So each one that is awake may
+/// have this many light turns waiting. A heavy turn can be long, so none waits for one.
+const LIGHT_BACKLOG: usize = 8;
 /// A thread tells the pace how it has fared no more often than this.
 const LAP: Duration = Duration::from_millis(2);
 
@@ -35,6 +38,7 @@ struct Pool {
 struct State {
     queue: Queue,
     threads: usize,
+    backlog: usize,
     idle_threads: usize,
     /// Whether an idle thread will wake by itself, to look at the circuits.
     is_watched: bool,
@@ -43,7 +47,8 @@ struct State {
 
 impl Pools {
     pub fn start(threads: usize) -> Self {
-        let shared = Arc::new(Shared { light: Pool::new(threads), heavy: Pool::new(threads) });
+        let shared =
+            Arc::new(Shared { light: Pool::new(threads, LIGHT_BACKLOG), heavy: Pool::new(threads, 0) });
         for (name, is_light) in [("scan", true), ("scan-heavy", false)] {
             for _ in 0..threads {
                 let (shared, thread) = (shared.clone(), std::thread::Builder::new().name(name.into()));
@@ -134,16 +139,28 @@ fn let_go(job: Arc<Job>) {
     }
 }
 
+impl State {
+    fn threads_to_wake(&self, now: Instant) -> usize {
+        let awake = self.threads - self.idle_threads;
+        let may_wait = if awake < self.queue.pace.cores() { 0 } else { awake * self.backlog };
+        self.queue.turns_ready(now).saturating_sub(may_wait).min(self.idle_threads)
+    }
+}
+
 impl Pool {
-    fn new(threads: usize) -> Self {
+    fn new(threads: usize, backlog: usize) -> Self {
         let queue = Queue::new(threads, Instant::now());
-        let state = State { queue, threads, idle_threads: 0, is_watched: false, closed: false };
+        let state = State { queue, threads, backlog, idle_threads: 0, is_watched: false, closed: false };
         Self { state: Mutex::new(state), filled: Condvar::new() }
     }
 
     fn add(&self, job: Arc<Job>) {
-        self.state.lock().queue.add(job);
-        self.filled.notify_one();
+        let mut state = self.state.lock();
+        state.queue.add(job);
+        if state.threads_to_wake(Instant::now()) > 0 {
+            drop(state);
+            self.filled.notify_one();
+        }
     }
 
     /// The caller draws next, and wakes others if there is more.
@@ -160,7 +177,7 @@ impl Pool {
         state.queue.board(&job, Instant::now());
         // Still under the lock, so that this is not the last hold on the job.
         drop(job);
-        if !state.is_watched {
+        if !state.is_watched && state.threads_to_wake(Instant::now()) > 0 {
             self.filled.notify_one();
         }
     }
@@ -170,7 +187,7 @@ impl Pool {
         loop {
             let now = Instant::now();
             if let Some(turn) = state.queue.draw(now) {
-                let helpers = state.queue.turns_ready(now).min(state.idle_threads).min(WAKING_FAN_OUT);
+                let helpers = state.threads_to_wake(now).min(WAKING_FAN_OUT);
                 drop(state);
                 (0..helpers).for_each(|_| _ = self.filled.notify_one());
                 return Some(turn);
