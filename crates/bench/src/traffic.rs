@@ -22,7 +22,7 @@ use crate::{Bench, LATENCY_LIMIT, MISSES_ALLOWED_PERCENT};
 const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
 const WRITE_PATIENCE: Duration = Duration::from_secs(10);
 /// Each takes a connection. A search that is due beyond this many waits, on its own clock.
-const MAX_SEARCHES_IN_FLIGHT: usize = 8_192;
+const MAX_SEARCHES_IN_FLIGHT: usize = 16_384;
 const MAX_DOCUMENTS_PER_WRITE: u64 = 4;
 
 pub struct Traffic {
