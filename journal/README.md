@@ -17,6 +17,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Scanning a shard](scanning-a-shard.md): the one place that withholds, and the first, plain scan.
 - [Sharing the sweep](sharing-the-sweep.md): many searches on one pass over the codes, and vectors read late.
 - [Deep vector searches](deep-searches.md): one pass that checks and scores a row, a guessed cutoff, and the ceiling.
+- [Filling the sweeps](filling-the-sweeps.md): searches wait for company only while cores are short; the default mix.
 - [The vector code and its bound](vector-code-and-bound.md): eight bits and an axis, and the codes that lost.
 - [A faster sweep](a-faster-sweep.md): four streams, packs of queries, 16-bit sums on AVX2, and trials of four bits.
 - [Skipping text](block-max-skipping.md): block-max MaxScore in integers, measured against tantivy.

@@ -7,6 +7,7 @@
 //! Vectors take two steps. All jobs on a shard ride one `Circuit`, which `sweep`s each slice of
 //! codes once for all of them. What the codes cannot rule out waits on the job's `Shortlist`, and
 //! is `rescore`d as late as possible. A deep search keeps that list short with a `guess`.
+//! While cores are short, the `Pace` holds a circuit back until it has filled.
 
 mod circuit;
 mod collector;
