@@ -14,6 +14,7 @@ median of their ratios. Those harnesses, and the probes of memory and of instruc
 | the same after the new kernel | 37 to 39 | 10.1 | 8.4 | 6.8 to 6.9 |
 | VNNI, shared, as a share of the time before | 0.76 to 0.94 | 0.73 to 0.85 | 0.87 to 0.92 | 0.81 to 0.92 |
 
+The quiet figures are from a draft of commit 2eae72a, and were not taken again after the later changes.
 With VNNI, 48 queries now run at 93 to 99% of the bare interleaved scan, bounds included. At 128 dimensions, where the
 costs for each pair weigh more, they take 0.65 to 0.69 of the time before on either path.
 

@@ -71,8 +71,8 @@ and a proof that covers that rounding. In the design's study of Gaussian data, w
 A corpus of far more distinct rows would let a smaller share through, so this may be worth another look there.
 
 Four bits were only modelled: 29 k survive for k = 10, and 2% of all rows for k = 100. They would halve the bytes
-but not the multiplications, so they too could help only a lone search. [A later trial](a-faster-sweep.md#centring-rotation-and-four-bits-lost)
-built them, and a rotation.
+but not the multiplications, so they too could help only a lone search.
+[A later trial](a-faster-sweep.md#centring-rotation-and-four-bits-lost) built them, and a rotation.
 
 ## Rows one after another
 
