@@ -22,6 +22,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [A faster sweep](a-faster-sweep.md): four streams, packs of queries, 16-bit sums on AVX2, and trials of four bits.
 - [Skipping text](block-max-skipping.md): block-max MaxScore in integers, measured against tantivy.
 - [Keyword speed](keyword-speed.md): through the real engine, ties and ids cost more than scoring.
+- [What a hit costs](cost-of-a-hit.md): inline ids, a radix sort, and many small passes that added up.
 - [Tokens that never move](analyzer.md): pinned Unicode, the rule for CJK, and `match` expressions.
 
 ## Storage

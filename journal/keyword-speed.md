@@ -43,7 +43,8 @@ Steps 1 to 3 were measured together. All four are commit af1f6e4.
 In the profile of two rare terms at k = 10,000, before step 4, decoding and scoring were about a fifth of
 the time. Fetching 10,000 ids, sorting them, and allocating and freeing them were more than half, and that
 cost does not depend on the query. tantivy does none of it in this comparison. Handing out positions and
-fetching ids later would win the row and save a real search nothing, so we didn't.
+fetching ids later would win the row and save a real search nothing, so we didn't. The row was later won by
+[making each hit cheaper](cost-of-a-hit.md).
 
 ## A first cutoff from the statistics round: not built
 

@@ -49,12 +49,23 @@ and 4 change only speed.
 - `keys.rs` was renamed between the runs, and its mutants dropped out without a word. We saw it only because 20
   survivors were tried again, not 24. The script now fails on a missing file.
 
+## MaxScore, later
+
+The scorer and its sums were first mutated at about 10675a2: **131 mutants, 104 caught, 4 endless loops and 23 missed.
+None showed a bug.** 11 of the 23 were in `good_window`, which no test of that crate called, and which now has one. The
+others have a reason: 2 are equivalent, and 10 choose another of the ways that all give the same candidates.
+
+Two runs beside it were stopped, since the machine was too busy for them to end. Of the rank key and its sort, 70 of 134
+mutants ran and 17 were missed; 2 got a test, and the rest are equivalent or change only speed. Of the scan's top and
+collector, 23 of 64 ran and 4 were missed, which change only speed. So these two have not had a whole run since
+[they were rewritten](cost-of-a-hit.md), and the script may find survivors there that are yet to be judged.
+
 ## What was not run
 
 - Only a crate's own tests ran, and of those not the replication model check, the scan's three largest corpora, or
   any of the model's and the postings' that are about something else. So "missed" doesn't mean that the simulation
   or the cluster tests would have missed it too.
-- MaxScore's scorer, the vectors' `split` and sweep, the kernels, the scan's rescoring, and the ledger's custody,
+- The vectors' `split` and sweep, the kernels, the scan's rescoring, and the ledger's custody,
   access and repair rules were not mutated.
 - cargo-mutants changes operators and return values. It doesn't swap `min` for `max`, drop a `next_down` or remove
   a statement; [planted bugs](planted-pruning-bugs.md) are the check by hand.

@@ -130,6 +130,7 @@ mod tests {
     fn scores_keep_their_bits_and_compare_by_value() {
         let [low, high] = [-2.5f32, 1.5].map(|value| Score::try_from(value.to_bits()).unwrap());
         assert_eq!([low, high].map(u32::from), [-2.5, 1.5].map(f32::to_bits));
+        assert_eq!(high.bits(), 0x3fc0_0000);
         assert!(low < Score::ZERO && Score::ZERO < high);
         assert_eq!(Score::try_from((-0.0f32).to_bits()), Ok(Score::ZERO));
         assert!(Score::try_from(f32::NAN.to_bits()).is_err());

@@ -87,7 +87,7 @@ fn head(id: &[u8], start: usize) -> u64 {
     eight.unbounded_shl(8 * (start + 8 - end) as u32)
 }
 
-/// A radix sort by all but the index, from the lowest digit up. Libraries count by bytes, and took twice as long.
+/// A radix sort by all but the index, from the lowest digit up. Libraries count by bytes, in more passes.
 fn sort_by_counting(numbers: &mut Vec<u64>) {
     let digit = |number: u64, at: usize| {
         (number >> (INDEX_BITS + DIGIT_BITS * at as u32)) as usize % (1 << DIGIT_BITS)

@@ -141,3 +141,15 @@ fn a_match_worth_no_units_is_still_a_match() {
     let mut scorer = Scorer::new(&corpus.postings, &query, &bm25).unwrap();
     assert_eq!(scorer.reaching(&DocSet::range(0..2), 0..2, 0), [Scored { ordinal: 0, units: 0 }]);
 }
+
+#[test]
+fn a_window_is_longer_the_fewer_postings_it_must_score() {
+    let texts = (0..8192).map(|ordinal| if ordinal % 4 == 0 { "a b" } else { "a" }.to_owned());
+    let (corpus, query) = (Corpus::of(texts.collect()), TextQuery::new("a b"));
+    let bm25 = Bm25::new(&query, &Statistics { documents: 8192, tokens: 10_240, holding: vec![8192, 2048] });
+    let mut scorer = Scorer::new(&corpus.postings, &query, &bm25).unwrap();
+    let least = bm25.units(1, 1, 2);
+    assert_eq!(scorer.reaching(&DocSet::range(0..8192), 0..64, least).len(), 16);
+    // With no threshold both terms are scored, and with this one only the rarer.
+    assert_eq!([0, least].map(|least| scorer.good_window(least)), [2048, 8192]);
+}
