@@ -69,3 +69,4 @@ Every bug that a test, the simulation or a model found, and how.
   see [deep searches](deep-searches.md#one-pass).
 - **A detour could return for ever to the relay that had just failed** (reading the new code), if the log called the other
   relay dead. It would have cost time, or failed a search of a shard with one replica: see [relays](relays.md#wrong-guesses).
+- **Highlighting one huge document outlived its search** (reading). It is now asked to stop at every token.

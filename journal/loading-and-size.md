@@ -24,8 +24,32 @@ now asks it to, every five seconds. With a million documents that left 1,166 aft
 We blamed huge pages, and were mostly wrong: without them a start held 5% less, and a smaller unit of purging changed
 nothing. Then we put the long lists of a segment in one buffer, where thousands of small ones had lain among the load's
 garbage, gave the rows no spare room, and let the benchmark wait for the next collection. On the quiet machine that is
-1,111 after a start and 1,320 after a load. **So the target is met after a start, and missed after a load** until the
-shard is large enough to dilute the excess. We have not found what holds those 200 MB.
+1,111 after a start and 1,320 after a load. **So the target was met after a start, and missed after a load.**
+
+## What held the last 200 MB
+
+We guessed at memory kept for each thread, but 2 threads held nearly as much as 32. So we listed the node's resident pages
+and read them. Dozens of runs of up to 4 MiB held the load's garbage: JSON, vectors, postings. mimalloc puts blocks of 84 to 512 KiB
+in pages of that size, and gives none of a page back while any of it is in use. With 350,000 documents and no huge pages,
+on a busy machine, one run each, in thousands of KiB:
+
+| allocator | after the load | after a restart |
+|---|---|---|
+| mimalloc 2 | 930 | 659 |
+| jemalloc | 414 | 403 |
+| mimalloc 3, built without those pages | 395 | 381 |
+
+The merges ended differently, so only the two figures of a row compare. We kept mimalloc, with that flag in `.cargo/config.toml`.
+Codes also got maps of their own (7156fdd), since their advice to use huge pages stayed on the allocator's memory. With a million
+documents, on a quiet machine, in bytes a document:
+
+| | before | after |
+|---|---|---|
+| after loading it all | 1,253 | 1,133 in both of two loads |
+| after a restart and 16 s of the default mix at 220 a second | 1,224 to 1,242 | 1,171 to 1,195; on later code 1,147 to 1,181 |
+
+Here *before* already lacks huge pages on the heap. A search cost the same: 50 s of CPU for the step before, 48 to 52 after.
+The slack is thin. Codes are 790 of those bytes, and the dictionary of each small segment that a load leaves unmerged is several MB more.
 
 ## Where a load's time went
 
@@ -48,6 +72,44 @@ unsaved (69101af). In the next three runs no search missed, the load ran at 8,50
 That fits the suspicion but does not prove it: we could not reproduce the stall on the busy machine, and the same runs had
 a longer latency goal and a shorter step. Nor have we measured what the low priority gains by itself, or explained the 3.8.
 Other rows were writing to the same disk.
+
+## The 3.8, and a target that is still missed
+
+We traced the scheduler on two cores during a load. No thread of a search slept for long on the disk or a kernel lock. We found three things:
+
+1. Threads of ordinary priority took a quarter of the cores, mostly in page faults and writes: the async threads grew each body
+   by copying it, and parts were stored like small ones. Both now give way (15e7aec). By itself that did nothing for p99.
+2. A client with eight writes in flight keeps about a dozen threads of low priority busy. Now a node lets one large write run for every
+   four cores while it is coordinating a search (b32cf11). An idle node loads as before.
+3. **Linux does not count a core as free if it runs only nice threads.** With both changes, for 7 s of 22 one scan thread still waited
+   behind the other while the second core ran the load. No niceness changes that, which is why 19 gains nothing.
+
+The default mix at 220 a second on four cores, with a million documents. The machine was quiet, but the three or four nodes
+of a series ran at once, on one disk. In the first round of the first series all three did badly, and we don't know why.
+
+| series | | p99 without, ms | p99 while loading | times | loaded a second |
+|---|---|---|---|---|---|
+| first | before | 89 to 102 | 1,156, 265, 337 | 11, 2.6, 3.8 | 5,600 to 9,100 |
+| | with 1 | 105 to 114 | 1,096, 435, 365 | 10, 4.1, 3.2 | 7,100 to 8,200 |
+| | with 1, and `SCHED_IDLE` | 86 to 102 | 415, 130, 152 | 4.7, 1.5, 1.5 | 3,200 to 4,300 |
+| second, on faster code | with 1 | 66 to 100 | 538, 314, 409, 384 | 6.8, 3.1, 5.2, 5.8 | 12,100 to 17,700 |
+| | with 1, and niceness 19 | 86 to 115 | 240, 429, 342, 321 | 2.1, 5.0, 3.6, 2.9 | 11,000 to 16,100 |
+| | **with 1 and 2** | 59 to 122 | 223, 216, 200, 218 | 3.8, 2.6, 2.4, 1.8 | 6,000 to 8,500 |
+| | with 1, 2 and niceness 19 | 84 to 129 | 213, 193, 249, 231 | 1.7, 2.2, 2.4, 2.7 | 7,600 to 8,800 |
+
+So 3.8 was no rare accident. Pacing halves p99 and the load's rate, and **p99 still more than doubles in three runs of four.**
+
+Only `SCHED_IDLE`, set from outside the program, met the target, for Linux does count such a core as free. We did not take it. Such a
+thread gets 0.3% of a busy core, and searches kept nearly nine tenths of these cores busy. Checkpoints and merges would all but stop at the
+peak, and they hold a lock that applying a write needs, which searches wait for. Next we would hold each scan thread to a core of its own,
+or use `SCHED_IDLE` only for parsing, which holds no lock.
+
+## A shard whose vectors stay on the disk
+
+Dropping the vectors from the page cache before a start let 11 to 29% of them come back. Linux drops no page that is mapped, so the
+benchmark now also takes them from the node, ten times a second. On 150,000 documents, 97% were cached after the default mix when left
+alone, none just after an eviction, and 10% on average just before one; 2% with vector searches alone. That share is what is read in a tenth
+of a second, so it falls as the shard grows. A memory limit would have thrown out the text's pages too.
 
 ## The ceiling
 

@@ -34,8 +34,11 @@ A test checks that a seed replays to the same trace of deliveries.
 The totals are of the runs that passed. [Bugs found](bugs-found.md) has each failure.
 
 On `8849137` one seed, 295992, failed in a third way: a purged note stayed on a disk, in a file that no manifest named.
-`801e8e9` mends that. The seed fails before the fix and passes after it, but the case has no staged test yet. The last
-run was stopped for time with 2,625 seeds unfinished; none of the others failed.
+`801e8e9` mends that. The seed fails before the fix and passes after it, and so does a staged test, which stops an erasure at each step.
+
+The last run was stopped for time with 2,625 seeds unfinished, and we kept no list of them. To see whether any hangs, we ran the
+end of the range again on the same code, 125 seeds to a process with a limit on its CPU. All 35,500 from 464,500 to 499,999 ended and
+passed. The other 64,500 were not run again.
 
 ## What we learnt
 
@@ -45,5 +48,7 @@ run was stopped for time with 2,625 seeds unfinished; none of the others failed.
 - **A seed is a weak regression test.** Any change to the timing of messages makes it another run. Seeds that
   failed are kept, but those two causes also got staged tests, which fail without their fixes. The first two
   drafts of one such test passed without its fix.
+- It lets one disk at a time forget, so it missed [a fork](voter-recovery.md#changes-of-voters-and-the-hole-that-they-showed) that needs
+  a former voter to forget too.
 - It can't see a race inside one blocking call, such as a write that lands during a merge, because those run
   whole. Nor did it see a rejoin that never catches up under steady load, because its load ends.
