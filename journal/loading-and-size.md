@@ -101,8 +101,11 @@ So 3.8 was no rare accident. Pacing halves p99 and the load's rate, and **p99 st
 
 Only `SCHED_IDLE`, set from outside the program, met the target, for Linux does count such a core as free. We did not take it. Such a
 thread gets 0.3% of a busy core, and searches kept nearly nine tenths of these cores busy. Checkpoints and merges would all but stop at the
-peak, and they hold a lock that applying a write needs, which searches wait for. Next we would hold each scan thread to a core of its own,
-or use `SCHED_IDLE` only for parsing, which holds no lock.
+peak, and they hold a lock that applying a write needs, which searches wait for.
+
+Holding each scan thread to a core of its own, also from outside, looks better. On two cores of a busy machine, in the dev profile, p99
+while loading was 507 and 572 ms (2.7 and 2.6 times) against 1,405 and 1,751 (5.6 and 4.8 times). We did not build it, since several
+nodes may share a machine and we had not measured that.
 
 ## A shard whose vectors stay on the disk
 
