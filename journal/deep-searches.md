@@ -87,6 +87,17 @@ all from this entry. The machine was so busy that the old program took well over
 | | 250 | 7.3, 1.5, 1.5 | 1.5, 1.2, 1.5 |
 | | 2,500 | 14.4, 5.7, 7.6 | 3.3, 2.7, 4.4 |
 
+**Quiet**, with AVX2 and no AVX-512: `scan_cost` on a million, one core, 48 at a time, the range of three runs in turn.
+
+| | before (88d0225) | after (73fa749) |
+|---|---|---|
+| k = 10, ms | 10.7 to 10.9 | 7.4 to 7.6 |
+| k = 10,000, ms | 37.4 to 38.3 | 18.5 to 18.7 |
+| a row, ns in the median: bare, AVX2, portable | | 168 to 178, 309 to 320, 663 to 683 |
+
+So depth costs 11 ms there, where it cost 27. At that rate the reads are 4.7 of them; the rest was not profiled on that machine. FAISS had
+taken 21.9 ms with AVX2, which allows 8.8. The sweep and 10,000 bare reads already take 9.2. There is no quiet figure with AVX-512.
+
 A profile of a node at k = 10,000 (4940e0f) had 14% in the sweep's multiplying, 14% in its bounds and the close bounds of the rows that pass, 15% in
 reading and scoring, 14% in the operating system clearing new pages, and about 10% in lists and ids. The async threads had 23%, with their share of that clearing.
 
