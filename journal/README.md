@@ -42,6 +42,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
+- [Overload](overload.md): coordinators that pool their counts, six controllers in a model, and a budget for hedges.
+- [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
 - [400 machines](many-machines.md): the log, threads and packets, and what went wrong in the large run.
 
 ## Custody and access

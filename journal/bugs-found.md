@@ -70,3 +70,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **A detour could return for ever to the relay that had just failed** (reading the new code), if the log called the other
   relay dead. It would have cost time, or failed a search of a shard with one replica: see [relays](relays.md#wrong-guesses).
 - **Highlighting one huge document outlived its search** (reading). It is now asked to stop at every token.
+- **One broken link could keep a cluster from being founded, or a node from ever being ready** (400 machines, and then a
+  simulation that never heals): see [late leaders](late-leaders.md#links-that-stay-broken). No answer was affected.

@@ -61,7 +61,8 @@ An election leaves a backlog that is no overload, so nothing is refused for four
 
 **Where it fails.** Sixteen searches are always admitted, so that slow searches on an idle cluster are never refused.
 With 392 coordinators that is 6,272 searches, or four seconds of work, and at 2,100 a second the cluster collapsed
-with almost no refusals. The floor should shrink as coordinators multiply.
+with almost no refusals. The floor should shrink as coordinators multiply. [Overload](overload.md) has what replaced it,
+and the budget for hedges.
 
 **A wrong guess.** Writes took 300 ms under load, so we ran the scan threads at nice 10 to let the network through. In
 two pairs of runs at 2,000 a second nice won one and lost one. Dropped.

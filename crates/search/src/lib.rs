@@ -181,7 +181,7 @@ impl Searcher {
         let work = async {
             let mut working = self.admission.admit(self.host.random())?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
-            working.forgive_the_wait();
+            working.start_clock();
             coordinator.salvage = salvage;
             coordinator.answer(search).await
         };

@@ -37,7 +37,7 @@ pub(crate) struct Admission {
 /// Counts one search as at work until it is dropped.
 pub(crate) struct Working<'a> {
     admission: &'a Admission,
-    began: Instant,
+    began: Option<Instant>,
 }
 
 impl Admission {
@@ -56,7 +56,7 @@ impl Admission {
             let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        Ok(Working { admission: self, began: Instant::now() })
+        Ok(Working { admission: self, began: None })
     }
 
     pub fn take_report(&self, from: NodeId, report: Report) -> f32 {
@@ -85,15 +85,16 @@ impl Admission {
 }
 
 impl Working<'_> {
-    /// A search that waited out an election is no sign that demand is too high.
-    pub fn forgive_the_wait(&mut self) {
-        self.began = Instant::now();
+    /// Called once the search has its snapshot. A wait for a leader is no sign that demand is too high.
+    pub fn start_clock(&mut self) {
+        self.began = Some(Instant::now());
     }
 }
 
 impl Drop for Working<'_> {
     fn drop(&mut self) {
-        self.admission.gate.lock().end(Instant::now(), self.began.elapsed() > self.admission.goal);
+        let is_late = self.began.is_some_and(|began| began.elapsed() > self.admission.goal);
+        self.admission.gate.lock().end(Instant::now(), is_late);
         self.admission.news.notify_one();
     }
 }
