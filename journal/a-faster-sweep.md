@@ -10,11 +10,11 @@ median of their ratios. Those harnesses, and the probes of memory and of instruc
 
 | queries on one pass | 1 | 4 | 8 or 12 | 48 |
 |---|---|---|---|---|
-| AVX2, quiet, before (`bound_rate`, three runs) | 71 to 72 | 22.4 to 22.6 | 11.5 to 11.6 | 9.6 |
-| the same after the new kernel | 37 to 39 | 10.1 | 8.4 | 6.8 to 6.9 |
+| AVX2, quiet, before (`bound_rate`, three runs in turn) | 72 to 74 | 21.9 to 23.1 | 11.3 to 11.5 | 9.6 to 9.7 |
+| the same after | 35 to 37 | 9.5 to 9.7 | 8.1 to 8.3 | 6.6 to 6.7 |
 | VNNI, shared, as a share of the time before | 0.76 to 0.94 | 0.73 to 0.85 | 0.87 to 0.92 | 0.81 to 0.92 |
 
-The quiet figures are from a draft of commit 2eae72a, and were not taken again after the later changes.
+One query on a random 1% of the rows gained nothing with AVX2: 65 to 74 before, and 69 to 76 after.
 With VNNI, 48 queries now run at 93 to 99% of the bare interleaved scan, bounds included. At 128 dimensions, where the
 costs for each pair weigh more, they take 0.65 to 0.69 of the time before on either path.
 
