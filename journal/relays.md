@@ -16,8 +16,8 @@ there must be fewer links.
   never waits. On two threads, one beyond it sends every 6 ms at 10 nodes, 12 ms at 100 and 20 ms at 400. A search is
   twelve hops, so by arithmetic it pays about 120 ms at 400 nodes under load. A cluster of three or four never waits.
 
-**Replies are not merged at the relay.** It passes their bytes on unread and keeps nothing of a search, so the proof and
-the failover did not change. [What it is trusted with](../docs/safety/searches.md#relays) did. Merging would save the
+**Replies are not merged at the relay.** It passes their bytes on unread and keeps nothing of a search, so the proof did
+not change. [What it is trusted with](../docs/safety/searches.md#relays) did. Merging would save the
 coordinator work for each shard, but a coordinator's profile had no function of ours above 2%.
 
 ## Figures
