@@ -73,7 +73,7 @@ run on nine relaying processes (29 faults in 40 s) found no breach.
   failed, and never went direct. Ways now change only by their own failures.
 - **A node's price counted all the time since it was asked.** With round trips of 50 ms, any node at work was too dear to be a
   shard's home. It now counts from the round's median (71d97f8). That was found by reading, after the rate on larger shards had
-  fallen, and we did not show that it was the cause.
+  fallen. It was probably not the cause: a build without the fix had the rate back on 40 machines. Its own effect is unmeasured.
 
 ## Not done
 
