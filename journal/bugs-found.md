@@ -72,3 +72,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **Highlighting one huge document outlived its search** (reading). It is now asked to stop at every token.
 - **One broken link could keep a cluster from being founded, or a node from ever being ready** (400 machines, and then a
   simulation that never heals): see [late leaders](late-leaders.md#links-that-stay-broken). No answer was affected.
+- **A collection created in a new cluster's first moments was refused for good** (the test that kills `serve`, which asks
+  at once). The log had a leader but no node yet, so one replica was "too many". That is now a retryable `no_quorum`.
