@@ -63,6 +63,30 @@ With sweeps full, the profile is flat. About a fifth of it was paid for each seg
   virtual machine whose fresh pages are dear). Only codes have them now. The price is more misses of the TLB in the dictionaries.
 - Keyword scans of up to 262,144 rows stay on the thread that has just looked their terms up, if those terms are rare.
 
+## Filters and weighted sums: still missed
+
+Sets are now counted with the processor's own instruction, matches only if asked for, and a weighted sum's window holds 4,096
+*passing* documents. CPU ms a search, 48 at once on one core and a million documents, shared, three runs each side by side.
+"After" has the other changes of these days too.
+
+| | before (`88d0225`) | after | target |
+|---|---|---|---|
+| vector | 4.2, 6.4, 6.4 | 5.1, 5.3, 5.4 | |
+| 1% by `cluster_by` | 0.30, 0.31, 0.35 | 0.40, 0.34, 0.42 | 3%, and it is 6 to 8% |
+| 1% by date | 2.8, 1.6, 2.3 | 1.5, 1.5, 2.3 | 10%, and it is 27 to 43% |
+| text | 0.78, 0.62, 0.80 | 0.84, 0.57, 0.57 | |
+| weighted sum | 8.0, 9.8, 9.7 | 8.6, 12.0, 8.9 | 1.3 times its sides, and it is 1.4 to 2.0 |
+| text, 1% by date | 0.9, 1.3, 0.9 | 1.1, 1.5, 0.9 | |
+| weighted sum, 1% by date | 5.4, 6.3, 4.1 | 4.3, 7.1, 4.2 | 1.3 to 2.4 times its sides |
+
+The noise is larger than any gain. By `cluster_by`, multiplying is a tenth of the profile, and the rest is the request: HTTP, the
+receipt, allocation and the exact scores. By date it is 28%, for rows that no other search wants, and the query is coded again for
+each block of some 160 wanted rows. A weighted sum writes a 4-byte bound for every row and reads it back once the block has left
+the cache. We think that is most of its excess, and did not get to narrower bounds.
+
+In the default mix (quiet, at saturation) multiplying is now 17% of all cores. The screen and the close bounds behind it are about
+14%, largely while a shortlist warms up. Async threads, with the load generator's, have 33%.
+
 ## What lost
 
 - **Scanning all shards on the coordinator** for vectors too, which saves two nodes' frames and a round of statistics. At 12,000

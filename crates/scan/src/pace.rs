@@ -50,6 +50,14 @@ impl Pace {
         self.resting_until = now + took.mul_f64((1.0 / self.cores - 1.0).max(0.0));
     }
 
+    /// The pool has had nothing to do for a while, and then a thread woke so `late`. If that was
+    /// prompt, the cores are idle: clients who take turns may all be waiting for a sweep.
+    pub fn observe_lull(&mut self, late: Duration, now: Instant) {
+        if late < TOLERATED_PER_START {
+            (self.cores, self.resting_until) = ((2.0 * self.cores).min(self.threads as f64), now);
+        }
+    }
+
     pub fn observe(&mut self, CoreTime { ran, waited, starts }: CoreTime, now: Instant) {
         let passed = now.saturating_duration_since(std::mem::replace(&mut self.updated_at, now));
         let tolerated = TOLERATED_PER_START.mul_f64(starts as f64) + (ran + passed).mul_f64(TOLERATED_SHARE);

@@ -40,6 +40,8 @@ struct State {
     threads: usize,
     backlog: usize,
     idle_threads: usize,
+    /// Drawn so far.
+    turns: u64,
     /// Whether an idle thread will wake by itself, to look at the circuits.
     is_watched: bool,
     closed: bool,
@@ -150,7 +152,8 @@ impl State {
 impl Pool {
     fn new(threads: usize, backlog: usize) -> Self {
         let queue = Queue::new(threads, Instant::now());
-        let state = State { queue, threads, backlog, idle_threads: 0, is_watched: false, closed: false };
+        let state =
+            State { queue, threads, backlog, idle_threads: 0, turns: 0, is_watched: false, closed: false };
         Self { state: Mutex::new(state), filled: Condvar::new() }
     }
 
@@ -187,6 +190,7 @@ impl Pool {
         loop {
             let now = Instant::now();
             if let Some(turn) = state.queue.draw(now) {
+                state.turns += 1;
                 let helpers = state.threads_to_wake(now).min(WAKING_FAN_OUT);
                 drop(state);
                 (0..helpers).for_each(|_| _ = self.filled.notify_one());
@@ -203,8 +207,13 @@ impl Pool {
         state.idle_threads += 1;
         if state.closed || state.queue.has_circuits() && !state.is_watched {
             state.is_watched = true;
-            self.filled.wait_for(state, REVIEW_INTERVAL);
+            let (deadline, turns) = (Instant::now() + REVIEW_INTERVAL, state.turns);
+            self.filled.wait_until(state, deadline);
             state.is_watched = false;
+            let now = Instant::now();
+            if now >= deadline && state.turns == turns && state.idle_threads == state.threads {
+                state.queue.pace.observe_lull(now - deadline, now);
+            }
         } else {
             self.filled.wait(state);
         }
