@@ -45,6 +45,11 @@ passes, ten runs of several variants at that rate gave 52 to 76 ms in seven, and
 coordinated at most 1,024 searches, which had become 0.4 s of a burst. It is now 4,096. The load generator's own limit of 8,192 came
 next: offered 12,000 a second, it queued them itself, and the nodes saw no reason to refuse any.
 
+**Clients who take turns were still held beside idle cores.** On four shared cores, one run, 16 such clients got 483 searches a second at
+a p99 of 175 ms, and 64 got 910, where 256 got 1,454. (Before all this: 512, 428 and 961.) Their own bursts shrink the allowance, and it
+grew back only with turns, of which there were none. Now it doubles whenever a pool has done nothing for 2 ms and a thread then wakes on
+time. That last rule passes the tests, but **has not been timed**. Nor was the highest rate found again after the limits were raised.
+
 The same number of spare cores now decides whether a search is spread over more threads, and whether a thread is woken for a short
 turn. Without the second rule a search cost 3.00 and 2.50 ms, and with it 2.99 and 2.38 in the runs next to them (quiet), which is
 within the drift. It is kept because on separate machines a tenth of the time went to waking threads.
