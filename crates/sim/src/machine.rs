@@ -50,13 +50,18 @@ impl Machine {
             .unhandled_panic(UnhandledPanic::ShutdownRuntime)
             .build()
             .expect("a runtime without IO needs nothing of the system");
+        let mut settings = Settings::small();
+        // Half the processes search through relays, and half directly, as a small cluster does.
+        if seed.is_multiple_of(2) {
+            settings.search.direct_nodes = usize::MAX;
+        }
         let config = Config {
             me: self.spec.clone(),
             voters: seeds.len(),
             seeds,
             marks: Arc::new(self.marks.clone()),
             engine: Engine::inline(),
-            settings: Settings::small(),
+            settings,
         };
         let host = Host::simulated(Arc::new(self.disk.clone()), seed);
         let node = runtime.block_on(async { Node::start(host, Arc::new(port), config) });
