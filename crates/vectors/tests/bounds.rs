@@ -47,7 +47,7 @@ fn bitset(rows: usize, mut holds: impl FnMut(usize) -> bool) -> Vec<u64> {
     words
 }
 
-/// Returns the mean distance between the bounds, for each instruction set. Portable code is last.
+/// Returns the mean distance between the bounds, for each instruction set.
 fn check(rows: &[Row], queries: &[Vec<f32>], case: &str) -> Vec<f64> {
     let dimensions = queries[0].len();
     let bytes = build(dimensions, rows);
@@ -184,10 +184,10 @@ fn a_common_direction_does_not_loosen_the_bounds() {
         check(&rows, &[vector(), vector()], "leaning")
     };
     let (upright, leaning) = (gap(0.0), gap(20.0));
-    assert!(upright.last() < Some(&3.0), "{upright:?}");
-    for (upright, leaning) in upright.into_iter().zip(leaning) {
-        // With AVX2 a query's code is coarser.
-        assert!(upright < 10.0 && leaning < 1.5 * upright, "{upright} and {leaning}");
+    for ((isa, upright), leaning) in Isa::available().zip(upright).zip(leaning) {
+        // With AVX2 a query's code is coarser, on purpose.
+        let widest = if format!("{isa:?}").contains("Avx2") { 5.0 } else { 3.0 };
+        assert!(upright < widest && leaning < 1.5 * upright, "{isa:?}: {upright} and {leaning}");
     }
 }
 
