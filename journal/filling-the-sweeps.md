@@ -87,7 +87,9 @@ Sets are now counted with the processor's own instruction, matches only if asked
 The noise is larger than any gain. By `cluster_by`, multiplying is a tenth of the profile, and the rest is the request: HTTP, the
 receipt, allocation and the exact scores. By date it is 28%, for rows that no other search wants, and the query is coded again for
 each block of some 160 wanted rows. A weighted sum writes a 4-byte bound for every row and reads it back once the block has left
-the cache. We think that is most of its excess, and did not get to narrower bounds.
+the cache. We took that for most of its excess, but a profile shows no one cause. In the engine alone (`scan_cost`, 500,000 documents,
+48 at once, VNNI, shared) a sum cost 3.15 ms beside 1.92 and 0.17 for its sides. Multiplying was half of it. Writing the bounds, walking
+the text's candidates, and close bounds on rows that had left the cache were each 3 to 5%, and the rest was spread as thinly.
 
 In the default mix (quiet, at saturation) multiplying is now 17% of all cores. The screen and the close bounds behind it are about
 14%, largely while a shortlist warms up. Async threads, with the load generator's, have 33%.
