@@ -7,6 +7,7 @@
 
 use std::fmt::Write;
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -37,13 +38,13 @@ pub fn save(folder: &Path, step: &Step, samples: &[Sample]) -> Result<()> {
     write().with_context(|| format!("can't write to {}", folder.display()))
 }
 
-/// Checks the samples of runs on one corpus, all in the same two passes over it.
-pub async fn check_records(corpus: Arc<Corpus>, folders: &[PathBuf]) -> Result<()> {
+/// Checks one in `every` of the samples of runs on one corpus, all in the same two passes over it.
+pub async fn check_records(corpus: Arc<Corpus>, folders: &[PathBuf], every: NonZeroUsize) -> Result<()> {
     let mut samples = Vec::new();
     for path in folders.iter().map(|folder| folder.join(SAMPLES)) {
         let bytes = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
         samples.append(&mut postcard::from_bytes(&bytes)?);
     }
-    report::print_checked(check(corpus, samples).await?);
+    report::print_checked(check(corpus, samples.into_iter().step_by(every.get()).collect()).await?);
     Ok(())
 }

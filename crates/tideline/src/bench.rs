@@ -111,6 +111,9 @@ struct TrafficArguments {
     /// Only check the answers in these folders, which needs the corpus's options and no cluster
     #[arg(long, value_name = "FOLDER", num_args = 1.., conflicts_with = "record")]
     check: Vec<PathBuf>,
+    /// Check only every N-th of those answers
+    #[arg(long, value_name = "N", default_value = "1", requires = "check")]
+    check_every: NonZeroUsize,
     /// Milliseconds for which each class then runs alone, to find its CPU; 0 skips that
     #[arg(long, default_value_t = 400)]
     class_ms: u64,
@@ -125,8 +128,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn connect_and_measure(arguments: Arguments) -> Result<()> {
-    if !arguments.traffic.check.is_empty() {
-        return check_records(arguments.corpus.corpus(), &arguments.traffic.check).await;
+    let TrafficArguments { check, check_every, .. } = &arguments.traffic;
+    if !check.is_empty() {
+        return check_records(arguments.corpus.corpus(), check, *check_every).await;
     }
     let ClusterArguments { url, login, nodes, data, .. } = &arguments.cluster;
     if !url.is_empty() {
