@@ -13,7 +13,7 @@ use tideline_node::{Config, Node, Settings};
 use tideline_reference::History;
 use tideline_scan::Engine;
 use tideline_search::Options;
-use tideline_wire::{LocalHub, LocalNetwork, Network, decode_first, encode};
+use tideline_wire::{LocalHub, LocalNetwork, Network, decode, decode_first, encode};
 
 pub const CASES: &str = "cases";
 pub const SHARDS: u32 = 7;
@@ -33,6 +33,11 @@ type Tamper = Box<dyn FnMut(Packet) -> Vec<(Duration, Bytes)> + Send>;
 impl Packet {
     pub fn after(&self, delay: Duration) -> Vec<(Duration, Bytes)> {
         vec![(delay, [&encode(&self.frame)[..], &self.rest].concat().into())]
+    }
+
+    /// The order or reply, whether or not it is being relayed.
+    pub fn content(&self) -> Frame {
+        decode(&self.rest).unwrap_or_else(|| self.frame.clone())
     }
 
     pub fn pass(self) -> Vec<(Duration, Bytes)> {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tideline_cutoff::Frame;
 use tideline_model::{ErrorCode, NodeId};
-use tideline_wire::Handler;
+use tideline_wire::{Handler, encode};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, Packet};
@@ -104,6 +105,23 @@ async fn a_broken_link_costs_no_wait_on_either_side_of_the_relay() {
         assert!(failovers > 0 && took < tideline_cutoff::TICK, "{from} to {to}: {took:?}");
         assert_eq!(timed(&mut cluster).await.1, 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_word_that_a_node_is_unreachable_changes_no_answer() {
+    let (mut cluster, mut failovers) = (Cluster::of(NODES, 1, 3).await, 0);
+    for slandered in (1..=NODES).map(NodeId) {
+        // Each relay says so just before it passes on its first reply.
+        let mut liars = BTreeSet::new();
+        cluster.tamper(move |packet| {
+            let is_reply = matches!(packet.frame, Frame::Relayed { to, .. } if to == packet.to && to.0 == 13);
+            let lie = (Duration::ZERO, encode(&Frame::Unreachable(slandered)));
+            let lie = (is_reply && liars.insert(packet.from)).then_some(lie);
+            lie.into_iter().chain(packet.after(Duration::from_millis(1))).collect()
+        });
+        failovers += timed(&mut cluster).await.1;
+    }
+    assert!(failovers > 0);
 }
 
 #[tokio::test(start_paused = true)]

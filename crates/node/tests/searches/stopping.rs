@@ -25,15 +25,19 @@ struct MidScan {
 
 impl MidScan {
     async fn reach(options: Options) -> Self {
-        let mut cluster = Cluster::start(1, 3).await;
+        Self::reach_among(3, options).await
+    }
+
+    async fn reach_among(nodes: u32, options: Options) -> Self {
+        let mut cluster = Cluster::of(nodes, 1, 3).await;
         let (begin, endings) = (Instant::now() + HELD, Arc::new(AtomicU32::new(0)));
         let counter = endings.clone();
         cluster.tamper(move |packet| {
             counter.fetch_add(
-                matches!(packet.frame, Frame::Reply(_, Reply::Ended(..))).into(),
+                matches!(packet.content(), Frame::Reply(_, Reply::Ended(..))).into(),
                 Ordering::Relaxed,
             );
-            match packet.frame {
+            match packet.content() {
                 Frame::Order(_, Order::Ask(_)) => packet.after(begin - Instant::now()),
                 Frame::Order(_, Order::Probe) => Vec::new(),
                 _ => packet.pass(),
@@ -75,6 +79,14 @@ async fn a_cancellation_sent_to_any_node_stops_every_scan() {
     let other = &mid_scan.cluster.nodes[2].searcher;
     assert!(!other.cancel("r2").await);
     assert!(other.cancel("r1").await);
+    mid_scan.assert_incomplete("was cancelled").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_stops_the_scans_behind_relays() {
+    let options = Options { request_id: Some("r1".into()), ..Options::default() };
+    let mid_scan = MidScan::reach_among(16, options).await;
+    assert!(mid_scan.cluster.nodes[10].searcher.cancel("r1").await);
     mid_scan.assert_incomplete("was cancelled").await;
 }
 
