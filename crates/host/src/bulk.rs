@@ -2,12 +2,20 @@
 
 use std::ops::Deref;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 /// Work on fewer bytes ends before its priority could matter, and someone may be waiting for it.
 pub const BULK_BYTES: u64 = 1 << 20;
+/// After so long without a search, bulk work may have every core again.
+const SEARCHING_SECONDS: u64 = 2;
+
+static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// In seconds since `STARTED`.
+static SEARCHING_UNTIL: AtomicU64 = AtomicU64::new(0);
 
 /// Only its pool for blocking work is used. A thread may lower its priority but not raise it again,
 /// so these can't be the ordinary ones.
@@ -23,12 +31,42 @@ fn give_way() {
     let _ = rustix::process::nice(10);
 }
 
-/// Like `spawn_blocking`, but at a low priority if it is work on many `bytes`.
+/// Keeps bulk work that begins in the next moments off most cores.
+pub fn expect_searches() {
+    SEARCHING_UNTIL.store(STARTED.elapsed().as_secs() + SEARCHING_SECONDS, Relaxed);
+}
+
+/// Linux takes a core that runs a nice thread for busy, and would queue searches behind each other on
+/// the rest. So while there are searches, this thread keeps to a quarter of the process's cores.
+#[cfg(target_os = "linux")]
+fn choose_cores() -> std::io::Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let mut cores = sched_getaffinity(Some(rustix::process::getpid()))?;
+    if STARTED.elapsed().as_secs() < SEARCHING_UNTIL.load(Relaxed) {
+        let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
+        let quarter = all.len().div_ceil(4);
+        // Several nodes may share a machine, and should not all choose the same.
+        let first = std::process::id() as usize % 4 * quarter;
+        cores.clear();
+        all.iter().cycle().skip(first).take(quarter).for_each(|core| cores.set(*core));
+    }
+    Ok(sched_setaffinity(None, &cores)?)
+}
+
+/// Like `spawn_blocking`, but giving way if it is work on many `bytes`.
 pub fn spawn_sized<T: Send + 'static>(
     bytes: u64,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
-    if bytes < BULK_BYTES { tokio::task::spawn_blocking(work) } else { POOL.spawn_blocking(work) }
+    if bytes < BULK_BYTES {
+        return tokio::task::spawn_blocking(work);
+    }
+    POOL.spawn_blocking(|| {
+        #[cfg(target_os = "linux")]
+        let _ = choose_cores();
+        work()
+    })
 }
 
 /// To unmap a buffer or a removed file is to free its pages, and the last to let go of it may be a search.
@@ -43,7 +81,22 @@ impl<M: Deref<Target = [u8]> + Send> AsRef<[u8]> for Map<M> {
 impl<M: Deref<Target = [u8]> + Send> Drop for Map<M> {
     fn drop(&mut self) {
         if let Some(map) = self.0.take_if(|map| map.len() as u64 >= BULK_BYTES) {
-            POOL.spawn_blocking(|| drop(map));
+            spawn_sized(BULK_BYTES, || drop(map));
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn bulk_work_keeps_to_a_quarter_of_the_cores_only_while_there_are_searches() {
+        let count = || rustix::thread::sched_getaffinity(None).unwrap().count();
+        SEARCHING_UNTIL.store(u64::MAX, Relaxed);
+        assert_eq!(spawn_sized(BULK_BYTES, count).await.unwrap(), count().div_ceil(4));
+        assert_eq!(spawn_sized(BULK_BYTES - 1, count).await.unwrap(), count());
+        SEARCHING_UNTIL.store(0, Relaxed);
+        assert_eq!(spawn_sized(BULK_BYTES, count).await.unwrap(), count());
     }
 }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use bulk::{BULK_BYTES, spawn_sized};
+pub use bulk::{BULK_BYTES, expect_searches, spawn_sized};
 pub use core_time::{CoreClock, CoreTime};
 pub use disk::{Disk, File};
 pub use memory_disk::{Fault, MemoryDisk};

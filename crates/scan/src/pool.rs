@@ -61,6 +61,7 @@ impl Pools {
     }
 
     pub fn submit(&self, job: Job) {
+        tideline_host::expect_searches();
         self.0.enqueue(Arc::new(job));
     }
 }
