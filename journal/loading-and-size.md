@@ -73,7 +73,7 @@ That fits the suspicion but does not prove it: we could not reproduce the stall 
 a longer latency goal and a shorter step. Nor have we measured what the low priority gains by itself, or explained the 3.8.
 Other rows were writing to the same disk.
 
-## The 3.8, and a target that is still missed
+## The 3.8
 
 We traced the scheduler on two cores during a load. No thread of a search slept for long on the disk or a kernel lock. We found three things:
 
@@ -97,7 +97,7 @@ of a series ran at once, on one disk. In the first round of the first series all
 | | **with 1 and 2** | 59 to 122 | 223, 216, 200, 218 | 3.8, 2.6, 2.4, 1.8 | 6,000 to 8,500 |
 | | with 1, 2 and niceness 19 | 84 to 129 | 213, 193, 249, 231 | 1.7, 2.2, 2.4, 2.7 | 7,600 to 8,800 |
 
-So 3.8 was no rare accident. Pacing halves p99 and the load's rate, and **p99 still more than doubles in three runs of four.**
+So 3.8 was no rare accident. Pacing halves p99 and the load's rate, and **p99 still more than doubled in three runs of four.**
 
 Only `SCHED_IDLE`, set from outside the program, met the target, for Linux does count such a core as free. We did not take it. Such a
 thread gets 0.3% of a busy core, and searches kept nearly nine tenths of these cores busy. Checkpoints and merges would all but stop at the
@@ -106,6 +106,28 @@ peak, and they hold a lock that applying a write needs, which searches wait for.
 Holding each scan thread to a core of its own, also from outside, looks better. On two cores of a busy machine, in the dev profile, p99
 while loading was 507 and 572 ms (2.7 and 2.6 times) against 1,405 and 1,751 (5.6 and 4.8 times). We did not build it, since several
 nodes may share a machine and we had not measured that.
+
+## A quarter of the cores
+
+The other way round needs no such promise: hold the *load's* threads to some cores, and the rest are really free. For up to two seconds
+after a search, bulk work that begins keeps to a quarter of the process's cores. It keeps its niceness, so it can't starve. We also tried
+switching off the [pace of thin sweeps](filling-the-sweeps.md), which takes a wait behind bulk work for a lack of cores. The variants ran
+side by side as above, and were switches in a throwaway build:
+
+| | | p99 without, ms | p99 while loading | times | loaded a second |
+|---|---|---|---|---|---|
+| quiet Zen 3 | before | 97, 127, 185 | 353, 309, 288 | 3.6, 2.4, 1.6 | 5,000 to 5,400 |
+| | **a quarter** | 100, 88, 102 | 173, 148, 149 | 1.7, 1.7, 1.5 | 3,700 to 4,100 |
+| | no pace | 79, 98, 71 | 183, 135, 275 | 2.3, 1.4, 3.9 | 4,000 to 4,200 |
+| | both | 85, 80, 99 | 132, 108, 152 | 1.6, 1.3, 1.5 | 3,500 to 4,000 |
+| Zen 5, load average up to 94 | before | 57 to 74 | 227, 553, 372, 227 | 4.0, 9.4, 6.2, 3.1 | 4,100 to 5,600 |
+| | **a quarter** | 55 to 72 | 68, 194, 187, 103 | 1.2, 3.5, 2.7, 1.4 | 2,400 to 3,300 |
+| | both | 48 to 77 | 66, 105, 104, 100 | 1.1, 2.2, 1.7, 1.3 | 2,300 to 3,200 |
+
+It won all seven rounds, and **costs a quarter to a half of the load's rate** on a node that is searched, however lightly. The pace does add to the
+tail, but it is what fills the sweeps at the peak, so it stays. With three replicas on six cores that searches saturated, 50,000 documents
+loaded in 17.7 s against 15.7, and no search failed (one run, busy machine). A merge that began before the searches keeps all cores until it ends.
+Under a container's CPU quota without a set of cores, the quarter is of the machine's, and may do nothing.
 
 ## A shard whose vectors stay on the disk
 
