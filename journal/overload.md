@@ -72,6 +72,13 @@ then served 66 to 94% over 15 s, and next to nothing where costs are equal. At 0
 The grace after an election is gone, since a leader that changed often would have turned admission off. Instead the wait
 for the log doesn't make a search count as late. Work is not dropped at the goal: only a deadline or a client that leaves ends it.
 
+## A load that begins on an idle cluster
+
+On 400 machines, a load well under the highest rate had 4 to 5% refused for four seconds, a minute after an overload, and 20% just
+after one. The model had always begun from some load. From none it refused up to 8.9%. The idle time itself counted towards a surge, and
+a throttle that had been shedding came out of it with no capacity and still wary. Now a goal in which nothing arrives or ends clears all but the
+peak rate, and the model refuses none. That was not tried on the machines.
+
 ## A budget for hedges
 
 A coordinator earns one move to another replica for every 20 shards that it asks about, and saves up to 512. Hedges may use

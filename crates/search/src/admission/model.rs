@@ -32,6 +32,8 @@ struct Run {
     load: f64,
     /// The same, until the second from which searches are counted.
     lead_in: f64,
+    /// Nothing is offered for this long, at the end of the lead-in.
+    quiet: f64,
     may_refuse: bool,
     /// Nothing is done for this long, from the sixth second on.
     stall: f64,
@@ -95,7 +97,7 @@ impl World {
         let luck = self.dice.fraction() as f32;
         match self.gates[gate].0.admit(now, if self.run.may_refuse { luck } else { -1.0 }) {
             true => self.scanning.push(Reverse(((self.given + cost) as u64, (second * 1e6) as u64, gate))),
-            false => self.refused += 1,
+            false => self.refused += usize::from(second >= LEAD_IN || self.run.lead_in <= 1.0),
         }
     }
 
@@ -134,6 +136,9 @@ fn play(run: Run) -> World {
         while arrival <= second.min(end) {
             world.offer(second, now);
             arrival += world.dice.exponential() / world.rate(arrival);
+            if (LEAD_IN - run.quiet..LEAD_IN).contains(&arrival) {
+                arrival = LEAD_IN;
+            }
         }
         world.work(second, now);
         world.report(now);
@@ -148,6 +153,7 @@ fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
         highest: 0.0,
         load: 1.0,
         lead_in: 0.7,
+        quiet: 0.0,
         may_refuse: false,
         stall: 0.0,
         delay,
@@ -192,6 +198,17 @@ fn a_little_too_much_is_no_collapse() {
 fn the_highest_rate_with_its_bursts_is_admitted() {
     for lead_in in [0.1, 0.7] {
         assert_eq!(worst(|run| Run { lead_in, ..run }).0, 0.0);
+    }
+}
+
+#[test]
+fn a_load_that_begins_on_an_idle_cluster_is_admitted() {
+    for (lead_in, quiet) in [(0.7, LEAD_IN), (2.0, 3.0)] {
+        assert_eq!(
+            worst(|run| Run { load: 0.9, lead_in, quiet, ..run }).0,
+            0.0,
+            "after {lead_in} times the rate"
+        );
     }
 }
 

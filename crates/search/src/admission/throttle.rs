@@ -34,6 +34,8 @@ const SETTLING: f64 = 0.7;
 const CALM_AFTER: f64 = 1.0;
 /// For this long afterwards, it begins again without waiting for searches to be late.
 const WARY_FOR: f64 = 6.0;
+/// If nothing arrives or ends for this long, what comes next is a new load.
+const IDLE_AFTER: f64 = 1.0;
 
 /// What has happened since the last tally.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,8 +72,7 @@ impl Throttle {
 
     /// The share to admit from now on. `floor` searches may always be at work, however slow they are.
     pub fn observe(&mut self, now: Instant, tally: Tally, working: u32, floor: u32) -> f32 {
-        let passed = (now - self.at).div_duration_f64(self.goal);
-        self.at = now;
+        let passed = self.advance_to(now);
         self.count(passed, tally);
         if self.level.is_none() && working >= floor && self.is_overloaded(working.into()) {
             self.level = Some(LOWEST_LEVEL);
@@ -89,6 +90,16 @@ impl Throttle {
         }
         self.level = self.level.filter(|_| self.since_refusing < CALM_AFTER);
         1.0
+    }
+
+    /// Returns the time that has passed. An idle time is none, and ends all suspicion.
+    fn advance_to(&mut self, now: Instant) -> f64 {
+        let passed = (now - std::mem::replace(&mut self.at, now)).div_duration_f64(self.goal);
+        if passed < IDLE_AFTER {
+            return passed;
+        }
+        *self = Self { capacity: self.capacity * (-passed / PEAK_MEMORY).exp(), ..Self::new(self.goal, now) };
+        0.0
     }
 
     fn count(&mut self, passed: f64, tally: Tally) {
