@@ -74,3 +74,5 @@ Every bug that a test, the simulation or a model found, and how.
   simulation that never heals): see [late leaders](late-leaders.md#links-that-stay-broken). No answer was affected.
 - **A collection created in a new cluster's first moments was refused for good** (the test that kills `serve`, which asks
   at once). The log had a leader but no node yet, so one replica was "too many". That is now a retryable `no_quorum`.
+- **Searches were refused when a load began on an idle cluster** (400 machines): see
+  [overload](overload.md#a-load-that-begins-on-an-idle-cluster). No answer was affected.
