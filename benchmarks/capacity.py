@@ -12,10 +12,11 @@ import argparse
 import math
 
 # Core seconds at the highest rate, with the kernel, the network and the slack that bursts need. Fitted
-# to forty 2-core machines with 20,000 and with 100,000 documents each. A shard's part is its frames,
-# those that it relays, its term statistics and its share of coordinating.
-SECONDS_A_SHARD = 180e-6
-SECONDS_A_DOCUMENT = 5.77e-9
+# afterwards to 10, 100 and 400 machines of 2 cores, with 20,000 and with 100,000 documents each. The
+# best machines that we had needed half as much. A shard's part is its frames, those that it relays,
+# its term statistics and its share of coordinating.
+SECONDS_A_SHARD = 300e-6
+SECONDS_A_DOCUMENT = 11.5e-9
 # Of all machines together, merges included. From ten machines with 20 and with 200 writes a second.
 SECONDS_A_WRITE = 25e-3
 # A search waits for its slowest machine. Estimated from 10 and 100 machines at equal writes for each.

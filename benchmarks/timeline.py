@@ -3,6 +3,7 @@
 
 benchmarks/timeline.py reduce FOLDER/searches.csv > benchmarks/results/scale/NAME.csv
 benchmarks/timeline.py plot docs/plots/NAME.png benchmarks/results/scale/NAME.csv...
+benchmarks/timeline.py growth docs/plots/growth.png benchmarks/results/scale/highest-rates.csv
 """
 
 import csv
@@ -54,5 +55,28 @@ def plot(target, *paths):
     figure.savefig(target, dpi=80)
 
 
+def growth(target, path):
+    import matplotlib.pyplot as plt
+
+    sizes = defaultdict(lambda: defaultdict(list))
+    with open(path) as file:
+        for run in csv.DictReader(file):
+            sizes[int(run["documents_each"])][run["series"]].append(run)
+    figure, panels = plt.subplots(1, len(sizes), figsize=(10, 3.5))
+    for axes, (size, series) in zip(panels, sizes.items(), strict=True):
+        for name, runs in series.items():
+            machines, passed = ([int(run[field]) for run in runs] for field in ("machines", "passed"))
+            if name == "predicted":
+                axes.plot(machines, passed, "--", color="grey", label="predicted, not measured")
+                continue
+            gaps = [int(run["failed"]) - int(run["passed"]) for run in runs]
+            axes.errorbar(machines, passed, [[0] * len(gaps), gaps], fmt="o-", capsize=3, label=name)
+        axes.set(title=f"{size:,} documents a machine", xlabel="machines", xscale="log", ylim=0)
+        axes.set(ylabel="highest rate passed; the bar's end failed")
+        axes.legend(loc="lower left", ncols=2, fontsize=7)
+    figure.tight_layout()
+    figure.savefig(target, dpi=80)
+
+
 if __name__ == "__main__":
-    {"reduce": reduce, "plot": plot}[sys.argv[1]](*sys.argv[2:])
+    {"reduce": reduce, "plot": plot, "growth": growth}[sys.argv[1]](*sys.argv[2:])

@@ -1,6 +1,11 @@
 # From three nodes to 400 machines
 
-[docs/scale.md](../docs/scale.md) has the results and the machines. [Load](load.md) has replica choice and admission.
+[docs/scale.md](../docs/scale.md) has the latest results and the machines. [Load](load.md) has replica choice and admission.
+
+The first large run (88ef731) held 1,500 searches a second at p99 736 ms on 8 million documents, and failed on 20 million. It
+kept 78% of the rate of ten machines on a hundred, and 39% on 400. A coordinator took 12 to 30 ms for a search, an overload through
+392 of them collapsed, and 12% of searches timed out on 1,000 cold nodes. All below is of that run, up to
+[the second time](#the-second-time-on-400-machines).
 
 ## The log (9acc758, 88ef731)
 
@@ -67,3 +72,64 @@ also share the request's connection, and so its acknowledgements.
 Beside Sphinx, 24 clients in closed loops on four nodes each waited about 25 ms for a search that took 2.7 ms of CPU. The
 likely cause is ours: a crowded read waits out 3 ms on its node and 8 ms at the leader, and may just miss both. It costs
 no throughput under open load, but the pauses should grow from nothing with the leader's load.
+
+## The second time on 400 machines
+
+After [relays](relays.md), [pooled admission](overload.md) and [quicker elections](late-leaders.md). Highest rates in steps of
+10 s, with 200 writes a second and every node coordinating. Each group of rows is another set of machines.
+
+| program | machines | 20,000 documents each | 100,000 |
+|---|---|---|---|
+| 88d0225 | 10 of one core | 859 | |
+| 88d0225 | 10 | 2,648 | 1,135 |
+| | | | |
+| 11593b7 | 10 | 3,400 | 1,342 |
+| 11593b7, 20 writes a second | 10 | 4,500 or more | 1,900 or more |
+| 11593b7 | 100 | 4,500 | 1,820 |
+| b950ef6 | 100 | 4,700 failed | 1,360; 1,700 failed |
+| | | | |
+| 2ad7a83 | 40 | 5,875 | 2,250 |
+| | | | |
+| 513e2f3 | 400 | 3,200 | 1,020 |
+| 513e2f3 | 100 | 3,200 | |
+| | | | |
+| 513e2f3 | 10 | 2,719 | 1,100 |
+
+**One core is a third of two,** so the plan to buy twice the time with smaller machines was dropped. Of that core, scans got 20%.
+
+**Voters apart (11593b7).** Larger voters with shards would have been half of a cluster of ten and nothing of 400. Draining a voter
+takes its vote, so nodes in the zone `no-replicas` now get no replicas. A zone needs no change to the ledger's format.
+
+**Was the last program slower, or its machines?** Its ten did no better than the oldest code had. So three programs ran in turn on those
+ten, on the same data, once each:
+
+| | 1,100 a second, 100,000 each | 2,700 a second, 20,000 each |
+|---|---|---|
+| 11593b7 | 11% missed | 17% missed |
+| 2ad7a83 | p99 814 ms | 2.9% missed |
+| 513e2f3 | p99 940 ms | p99 867 ms |
+
+It was the machines, at least where nothing is relayed. Their stolen time did not show it. **We fitted the model to the best set that
+we had, once, and took it for the usual one.** The ten and the hundred should have been measured first, among the 400, and the prediction made
+from them. Nor did we rule out that the last program relays worse than 2ad7a83: they never ran on the same large cluster.
+
+**Slow machines.** On 40 million documents, the eight machines with most stolen time scanned a third as much as the rest, so the choice of
+replicas does avoid them. They are still relays. We stopped the nine worst, and it got worse: at 1,500 a second p99 was over 2 s for seven
+seconds, against a failure by less at 1,600 before. That step began about 6 s after they were stopped. One killed machine also
+more than doubled p99 in the next burst. A likely cause is that a lost node's sweeps all go to one of its two fellows, but we did not show it.
+Stalls of one to three seconds that reach all searches, while the mean machine has time to spare, are what limits the rate at 400. They are unexplained.
+
+**Two ways of sending that lost.** Searches through 12 of 100 nodes served 2,984 of 4,500 a second, which all 100 passed. Writes through 8
+of 400 nodes, to spare cold connections, gave no gain, and their p99 went from under 0.6 s to 0.9 and 2.0.
+
+### What went wrong this time
+
+- Starting 400 machines took 14 minutes, two fifths of what we could spend on them. There was no time for a profile, a second
+  try at anything, or a hundred machines with 100,000 documents each. Most steps that looked for a rate saved no answers, to save six seconds each.
+- Two of a hundred machines kept the old program through an upgrade, and never became ready. The first steps with b950ef6, and its faults, ran with
+  one or both taking requests, so 1% or more of searches failed throughout. Their p99 by the second is that of the answered ones.
+  With them out, 100,000 documents each served 900 a second.
+- A load generator of four cores could not offer 11,800 searches a second, so twice the rate on forty machines is known only for the larger shards.
+- Steps that followed an overload, or began from idle, were partly refused. That was a [fault of admission](overload.md#a-load-that-begins-on-an-idle-cluster),
+  and it may have lowered the highest rates: 3,000 a second failed on 8 million documents before 3,200 passed.
+- A check of answers costs about four minutes of a core for each million documents, so `--check-every` now takes a share of them.
