@@ -36,7 +36,9 @@ mod tests {
         let keys = |ids: &str| {
             Vec::from_iter(ids.split(' ').map(|id| RankKey { score: Score::ZERO, id: id.into() }))
         };
-        for pages in [["a b", "c d"], ["c d", "a b"], ["a b", "b c d"], ["b a", "c d"], ["a b", "c c d"]] {
+        let late = [["c d", "a b"], ["b c d", "a"]];
+        let repeated = [["a b", "b c d"], ["a b", "c c d"]];
+        for pages in [[["a b", "c d"], ["b a", "c d"]], late, repeated].concat() {
             let mut set = KeySet::default();
             pages.into_iter().for_each(|page| set.add(keys(page)));
             assert_eq!(set.keys(), keys("a b c d"), "{pages:?}");

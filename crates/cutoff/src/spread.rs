@@ -37,3 +37,34 @@ impl Spread {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_model::ShardId;
+
+    use super::*;
+    use crate::Pruning;
+
+    #[test]
+    fn each_node_gets_its_own_order_back() {
+        let ask = |shard| {
+            let (lineage, collection, snapshot, task) = Default::default();
+            let pruning = Pruning::Advised { cutoff: None, shards: 2 };
+            let parts = vec![Part { shard: ShardId(shard), ..Part::default() }];
+            Order::Ask(Ask { lineage, collection, snapshot, task, pruning, is_watched: false, parts })
+        };
+        let attempt = |round, number| AttemptId { round: RoundId { life: 0, number: round }, number };
+        let orders = [
+            (NodeId(1), attempt(0, 1), ask(1)),
+            (NodeId(2), attempt(0, 2), ask(2)),
+            (NodeId(1), attempt(0, 1), Order::Cancel),
+            (NodeId(2), attempt(1, 1), Order::Cancel),
+        ];
+        let mut spreads = Vec::new();
+        for (node, attempt, order) in orders.clone() {
+            Spread::add(&mut spreads, node, attempt, order);
+        }
+        assert_eq!(spreads.len(), 3);
+        assert_eq!(Vec::from_iter(spreads.into_iter().flat_map(Spread::into_orders)), orders);
+    }
+}

@@ -88,3 +88,91 @@ impl Guesser {
         missed.map(unlisted).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_postings::DocSet;
+
+    use super::*;
+    use crate::plan::Stop;
+    use crate::shortlist::tests::survivor;
+
+    const LIMIT: u32 = 300;
+    const NO_CUTOFF: f32 = f32::NEG_INFINITY;
+
+    /// Sweeps a slice in which the document `n` surely scores `best - n`.
+    fn sweep(guesser: &mut Guesser, fair_hits: f64, best: f32) {
+        let slice =
+            Slice { segment: 0, passing: DocSet::range(0..100), documents: 100, stop: Stop::default() };
+        let mut list = guesser.shortlist(LIMIT, NO_CUTOFF, fair_hits);
+        for (ordinal, score) in (0..100).map(|ordinal| (ordinal, best - ordinal as f32)) {
+            if score >= list.least() {
+                list.push(survivor(ordinal, score, score));
+            }
+        }
+        guesser.learn(&slice, fair_hits, &list);
+    }
+
+    fn guess(guesser: &Guesser) -> Option<f32> {
+        guesser.shortlist(LIMIT, NO_CUTOFF, MIN_FAIR_HITS).guess()
+    }
+
+    #[test]
+    fn likely_hits_are_over_two_deviations_above_the_mean() {
+        assert_eq!([0.0, 9.0, 100.0].map(likely_hits), [1, 16, 121]);
+    }
+
+    #[test]
+    fn a_first_slice_keeps_three_times_its_share_if_that_is_fewer_than_the_limit() {
+        let kept = |fair_hits| {
+            let mut list = Guesser::default().shortlist(LIMIT, NO_CUTOFF, fair_hits);
+            (0..1000).for_each(|ordinal| list.push(survivor(ordinal, -(ordinal as f32), 0.0)));
+            (-list.least(), list.guess().is_some())
+        };
+        assert_eq!(
+            [7.0, 8.0, 99.0, 100.0].map(kept),
+            [(300.0, false), (24.0, true), (297.0, true), (300.0, false)]
+        );
+    }
+
+    #[test]
+    fn the_guess_is_the_lowest_level_so_far_unless_a_slice_fell_short_of_it() {
+        let mut guesser = Guesser::default();
+        let mut after = |fair_hits, best| {
+            sweep(&mut guesser, fair_hits, best);
+            guess(&guesser).map(f32::round)
+        };
+        assert_eq!(after(8.0, 114.0), Some(100.0));
+        assert_eq!(after(8.0, 150.0), Some(100.0));
+        assert_eq!(after(7.0, 50.0), Some(100.0), "too small a share to learn from");
+        assert_eq!(after(8.0, 113.5), None, "one document too few for a level");
+        assert_eq!(after(8.0, 150.0), None);
+        assert_eq!(after(8.0, 114.0), Some(100.0));
+        assert_eq!(after(8.0, 50.0), None);
+        assert_eq!(after(8.0, 64.0), Some(50.0));
+    }
+
+    #[test]
+    fn a_guess_never_replaces_a_true_cutoff_that_has_reached_it() {
+        let guesser = Guesser { lowest: Some(5.0), ..Guesser::default() };
+        let lists = [4.0, 5.0, 6.0].map(|least| guesser.shortlist(LIMIT, least, MIN_FAIR_HITS));
+        assert_eq!(lists.map(|it| (it.least(), it.guess())), [(5.0, Some(5.0)), (5.0, None), (6.0, None)]);
+    }
+
+    #[test]
+    fn all_that_a_guess_left_out_is_swept_again_unless_a_true_cutoff_has_reached_it() {
+        let slices = MAX_SWEPT_AGAIN + 1;
+        for (least, missed) in [(100f32.next_down(), slices), (100.0, 0), (101.0, 0)] {
+            let mut guesser = Guesser { lowest: Some(100.0), ..Guesser::default() };
+            (0..slices).for_each(|_| sweep(&mut guesser, MIN_FAIR_HITS, 150.0));
+            let mut again = Vec::new();
+            for _ in 0..missed.div_ceil(MAX_SWEPT_AGAIN).max(1) {
+                assert!(guesser.has_doubts());
+                again.extend(guesser.take_missed(least).iter().map(|it| Vec::from_iter(it.passing.iter())));
+            }
+            assert_eq!(again, vec![Vec::from_iter(51..100); missed]);
+            assert!(!guesser.has_doubts());
+            assert_eq!(guess(&guesser), None, "a second sweep is final");
+        }
+    }
+}

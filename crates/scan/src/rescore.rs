@@ -193,3 +193,39 @@ impl Job {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_postings::DocSet;
+
+    use super::*;
+    use crate::plan::Stop;
+    use crate::shortlist::tests::survivor;
+
+    #[test]
+    fn any_work_that_is_left_keeps_a_backlog_from_being_settled() {
+        let slice = Slice { segment: 0, passing: DocSet::range(0..1), documents: 1, stop: Stop::default() };
+        let is_settled = |change: &dyn Fn(&mut Backlog)| {
+            let mut backlog = Backlog::new(1);
+            change(&mut backlog);
+            backlog.is_settled()
+        };
+        assert!(is_settled(&|_| ()));
+        assert!(!is_settled(&|it| it.waiting.push(survivor(0, 0.0, 0.0))));
+        assert!(!is_settled(&|it| it.due.push(survivor(0, 0.0, 0.0))));
+        assert!(!is_settled(&|it| it.missed.push(slice.clone())));
+        assert!(!is_settled(&|it| it.readers = 1));
+        assert!(!is_settled(&|it| it.guesser.learn(&slice, 0.0, &Shortlist::guessed(1, 0.0, 0.0))));
+    }
+
+    #[test]
+    fn those_that_wait_and_those_that_are_due_share_one_limit() {
+        let mut backlog = Backlog::new(10);
+        (0..1000).for_each(|ordinal| backlog.waiting.push(survivor(ordinal, 0.0, 1.0)));
+        backlog.waiting.take_best(0, 0.0);
+        backlog.due = vec![survivor(0, 0.0, 1.0); MAX_WAITING + 10 * MAX_WAITING_PER_HIT - 1000];
+        assert!(!backlog.is_overfull());
+        backlog.due.push(survivor(0, 0.0, 1.0));
+        assert!(backlog.is_overfull());
+    }
+}

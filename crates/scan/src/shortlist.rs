@@ -164,3 +164,75 @@ fn keep<T: Copy>(items: &mut Vec<T>, mut is_kept: impl FnMut(T) -> bool) {
     }
     items.truncate(kept);
 }
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    const NO_CUTOFF: f32 = f32::NEG_INFINITY;
+
+    pub fn survivor(ordinal: u32, lower: f32, upper: f32) -> Survivor {
+        Survivor { lower, upper, text: Score::ZERO, segment: 0, ordinal }
+    }
+
+    fn list_of(bounds: impl IntoIterator<Item = (f32, f32)>) -> Shortlist {
+        let mut list = Shortlist::new(10, NO_CUTOFF);
+        (0..).zip(bounds).for_each(|(ordinal, (lower, upper))| list.push(survivor(ordinal, lower, upper)));
+        list
+    }
+
+    #[test]
+    fn a_point_lies_between_the_bounds() {
+        assert_eq!([0.0, 0.25, 1.0].map(|share| survivor(0, 4.0, 12.0).between(share)), [4.0, 6.0, 12.0]);
+    }
+
+    #[test]
+    fn the_cutoff_rises_to_what_one_more_than_the_limit_surely_score() {
+        let mut list = Shortlist::new(10, NO_CUTOFF);
+        let mut rises = Vec::new();
+        for ordinal in 0..200 {
+            let before = list.least();
+            list.push(survivor(ordinal, ordinal as f32, 1000.0));
+            rises.extend((list.least() != before).then_some((ordinal, list.least())));
+        }
+        assert_eq!(rises, [(79, 69.0), (148, 138.0)]);
+    }
+
+    #[test]
+    fn only_a_proven_cutoff_passes_to_the_list_that_waits() {
+        let lists =
+            [Shortlist::new(10, 5.0), Shortlist::guessed(10, 5.0, 4.0), Shortlist::guessed(10, 5.0, 5.0)];
+        let passed = |list| {
+            let mut waiting = Shortlist::new(10, NO_CUTOFF);
+            waiting.append(list);
+            waiting.least()
+        };
+        assert_eq!(lists.map(passed), [5.0, 5.0, NO_CUTOFF]);
+    }
+
+    #[test]
+    fn a_list_is_pruned_whenever_it_has_doubled() {
+        let (mut waiting, mut prunings) = (Shortlist::new(10, 1.0), Vec::new());
+        for _ in 0..200 {
+            waiting.append(list_of([(0.0, 1.0)]));
+            prunings.push(waiting.pruned_len());
+        }
+        prunings.dedup();
+        assert_eq!(prunings, [0, 65, 195]);
+        assert!(!waiting.is_empty() && waiting.take_best(1, 2.0).is_empty() && waiting.is_empty());
+    }
+
+    #[test]
+    fn exactly_the_most_promising_are_taken_and_the_rest_stay() {
+        let uppers = [2.0, 3.0, 0.0, 2.0, 1.0, 2.0, 3.0];
+        let ranked = [1, 6, 0, 3, 5, 4];
+        let ordinals = |survivors: &[Survivor]| Vec::from_iter(survivors.iter().map(|it| it.ordinal));
+        for count in 0..=ranked.len() {
+            let mut list = list_of(uppers.map(|upper| (0.0, upper)));
+            let taken = list.take_best(count, 1.0);
+            let among = |some: &[u32]| Vec::from_iter((0..7).filter(|ordinal| some.contains(ordinal)));
+            assert_eq!(ordinals(&taken), among(&ranked[..count]));
+            assert_eq!(ordinals(list.survivors()), among(&ranked[count..]));
+        }
+    }
+}

@@ -67,3 +67,15 @@ fn least_enough(is_enough: impl Fn(Score) -> bool) -> Score {
     }
     score(low)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_that_is_enough_is_found_to_the_bit() {
+        for least in [0.0, 0f32.next_up(), 0.3, 7.0, f32::MAX].map(Score::new) {
+            assert_eq!(least_enough(|score| score >= least), least);
+        }
+    }
+}

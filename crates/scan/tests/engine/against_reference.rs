@@ -9,7 +9,7 @@ use tideline_model::{
     Advisor, Change, DocId, Document, Metric, NoAdvice, RankKey, Ranking, Schema, Score, Search, Snapshot,
     TextQuery, Weights, Write,
 };
-use tideline_scan::Engine;
+use tideline_scan::{Engine, Settings};
 use tideline_vectors::BLOCK_ROWS;
 
 use crate::twin::{Case, Twin, engines};
@@ -214,6 +214,39 @@ async fn a_wrong_guess_at_the_cutoff_loses_no_hit() {
         };
         let search = Search { count: true, ..Search::top(*dice.pick(&[200, 1000, 2500]), ranking) };
         check_search(&engines, &twin, search, Snapshot(1), adversary, &number.to_string()).await;
+    }
+    // For one of these the first slice, which has nothing to guess from, holds half the hits.
+    // The scores are tiny, so that no tolerance can hide in a comparison with the guess.
+    let engine = Engine::with_settings(Settings { slice_rows: 256, ..Settings::small() });
+    for axis in 0..8 {
+        let vector = (0..8).map(|i| if i == axis { 1e-9 } else { 0.0 }).collect();
+        let search = Search::top(200, Ranking::Vector(vector));
+        check(&engine, &twin.case(&search, Snapshot(1)).unwrap(), adversary, &format!("axis {axis}")).await;
+    }
+}
+
+/// Ordinals and rows of codes differ only from the second block on.
+#[tokio::test(start_paused = true)]
+async fn a_second_block_is_summed_and_counted() {
+    let schema = Schema { dimensions: Some(2), metric: Metric::Dot, ..Schema::default() };
+    let (mut twin, mut dice) = (Twin::new(&schema), Dice::new(&[0]));
+    let document = |number: u32| {
+        let (id, text) = (format!("{number:05}").into(), if dice.percent(30) { "word" } else { "" }.into());
+        // The best two are in different blocks, and are read together.
+        let vector = match number {
+            1 | BLOCK_ROWS => Some(vec![6.0, -8.0]),
+            _ => dice.percent(70).then(|| vec![dice.normal(), dice.normal()]),
+        };
+        Change::Upsert(Document { id, text, vector, ..Document::default() })
+    };
+    twin.write(&Write { changes: (0..BLOCK_ROWS + 2000).map(document).collect() });
+    let (vector, weights) = (vec![0.6, -0.8], Weights { text: 1.0, vector: 1.0 });
+    let sum = Ranking::Sum { text: TextQuery::new("word"), vector: vector.clone(), weights };
+    for (k, ranking) in [(1, Ranking::Vector(vector)), (500, sum)] {
+        let case = twin.case(&Search { count: true, ..Search::top(k, ranking) }, Snapshot(1)).unwrap();
+        for engine in engines() {
+            check(&engine, &case, &mut Adversary::new(0), "two blocks").await;
+        }
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
+use parking_lot::Mutex;
 use tideline_corpus::{Corpus, Shape};
 use tideline_model::{Advisor, ErrorCode, Filter, NoAdvice, RankKey, Ranking, Score, Search, Snapshot};
 use tideline_scan::{Engine, Settings};
@@ -36,6 +37,42 @@ impl<F: Fn(u32) -> bool + Send + Sync> Advisor for Watcher<F> {
 
 pub fn watcher<F: Fn(u32) -> bool>(on_report: F) -> Arc<Watcher<F>> {
     Arc::new(Watcher { on_report, reports: AtomicU32::new(0), cancelled: AtomicBool::new(false) })
+}
+
+/// Notes each new share that is reported as done, and how many documents had been reported by then.
+struct Progress {
+    listens: bool,
+    found: AtomicUsize,
+    steps: Mutex<Vec<(f32, usize)>>,
+}
+
+impl Advisor for Progress {
+    fn cutoff(&self) -> Option<RankKey> {
+        None
+    }
+
+    fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
+        let (before, mut steps) = (self.found.fetch_add(found.count(), SeqCst), self.steps.lock());
+        if done != steps.last().map_or(0.0, |step| step.0) {
+            steps.push((done, before));
+        }
+    }
+
+    fn listens(&self) -> bool {
+        self.listens
+    }
+
+    fn is_cancelled(&self) -> bool {
+        false
+    }
+}
+
+/// The [`Progress`] of a search, whose answer is checked.
+pub async fn progress(engine: &Engine, case: &Case, listens: bool) -> Vec<(f32, usize)> {
+    let advisor = Arc::new(Progress { listens, found: AtomicUsize::new(0), steps: Mutex::default() });
+    let answer = engine.search(case.view.clone(), case.query.clone(), advisor.clone()).await;
+    assert_eq!(answer.unwrap(), case.unadvised());
+    advisor.steps.lock().clone()
 }
 
 /// At snapshot 1 the shard has four documents, and at snapshot 2 all.
@@ -215,4 +252,19 @@ async fn a_vector_of_another_length_is_refused() {
     case.query.ranking = Ranking::Vector(vec![1.0]);
     let error = one_thread().search(case.view, case.query, Arc::new(NoAdvice)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidRequest);
+}
+
+#[tokio::test]
+async fn vectors_are_read_at_milestones_only_if_the_advisor_listens() {
+    let (engine, case) = (Engine::with_settings(Settings::small()), case(&twin(), 100, 2));
+    let percents = |steps: &[(f32, usize)]| Vec::from_iter(steps.iter().map(|step| (step.0 * 100.0).round()));
+    assert_eq!(percents(&progress(&engine, &case, false).await), [100.0]);
+
+    let steps = progress(&engine, &case, true).await;
+    assert_eq!(percents(&steps), [4.0, 8.0, 16.0, 33.0, 58.0, 83.0, 100.0]);
+    // Each milestone reads its share of the hits, and a few more.
+    for &(done, found) in &steps[..steps.len() - 1] {
+        let fair = (done * 100.0) as usize;
+        assert!((fair..fair + 25).contains(&found), "{found} were reported at {done}");
+    }
 }

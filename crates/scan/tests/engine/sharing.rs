@@ -10,7 +10,7 @@ use tideline_model::{
 use tideline_scan::{Engine, Settings};
 
 use crate::against_reference::check;
-use crate::running::watcher;
+use crate::running::{progress, watcher};
 use crate::twin::{Case, Twin};
 
 fn engine(threads: usize, slice_rows: u32) -> Engine {
@@ -96,16 +96,20 @@ async fn lifelike_corpora_searched_all_at_once() {
 /// They are too close for the codes to tell apart, and more than may wait for the end of the scan.
 #[tokio::test]
 async fn a_flood_of_near_duplicates_is_read_along_the_way() {
-    let mut twin = Twin::new(&Schema { dimensions: Some(3), metric: Metric::Dot, ..Schema::default() });
+    let mut twin = Twin::new(&Schema { dimensions: Some(4), metric: Metric::Dot, ..Schema::default() });
     let document = |number: u32| {
         let side = if number.is_multiple_of(2) { 1.0 } else { -1.0 };
-        let vector = Some(vec![side * 0.7, side * 0.3, (number * 7919 % 5000) as f32 * 1e-8]);
+        // The query ignores the noise, but it makes the codes coarse.
+        let (detail, noise) = ((number * 7919 % 5000) as f32 * 1e-8, (number % 997) as f32 * 1e-3);
+        let vector = Some(vec![side * 0.7, side * 0.3, detail, noise]);
         Change::Upsert(Document { id: number.to_string().into(), vector, ..Document::default() })
     };
     twin.write(&Write { changes: (0..80_000).map(document).collect() });
-    let case = twin.case(&Search::top(10, Ranking::Vector(vec![0.1, 0.2, 0.9])), Snapshot(1)).unwrap();
+    let case = twin.case(&Search::top(10, Ranking::Vector(vec![0.1, 0.2, 0.9, 0.0])), Snapshot(1)).unwrap();
     for engine in [engine(0, 1 << 14), engine(1, 4096), engine(4, 1024)] {
         let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;
         assert_eq!(answer.unwrap(), case.unadvised());
     }
+    let steps = progress(&engine(0, 1024), &case, false).await;
+    assert!(steps[0].0 < 1.0, "all waited for the end");
 }
