@@ -4,7 +4,7 @@ Passing tests say little about what they would miss. `scripts/mutants` has cargo
 the bounds, the rank key and the commit rules in one small way after another, and runs that crate's quick tests
 on each. [.cargo/mutants.toml](../.cargo/mutants.toml) lists the files and the excused mutants, each with its reason.
 
-**61 of 468 mutants survived. 50 now fail a test, and 11 have a reason. None showed a bug in the code.**
+**At first 61 of 468 mutants survived. 50 now fail a test, and 11 have a reason. None showed a bug in the code.**
 
 | code | mutants | caught | missed | timed out | unviable | after: caught | missed | excused |
 |---|---|---|---|---|---|---|---|---|
@@ -45,7 +45,8 @@ and 4 change only speed.
 ## What went wrong
 
 - All of the model's tests took 31 s unoptimised, and all of the scan's 19, for each mutant. The script now
-  picks the tests and the optimisation for each crate, and takes about 20 minutes with three jobs.
+  picks the tests and the optimisation for each crate, and took about 20 minutes with three jobs. It has nearly
+  twice as many mutants now, and has not been timed since.
 - `keys.rs` was renamed between the runs, and its mutants dropped out without a word. We saw it only because 20
   survivors were tried again, not 24. The script now fails on a missing file.
 
@@ -55,17 +56,62 @@ The scorer and its sums were first mutated at about 10675a2: **131 mutants, 104 
 None showed a bug.** 11 of the 23 were in `good_window`, which no test of that crate called, and which now has one. The
 others have a reason: 2 are equivalent, and 10 choose another of the ways that all give the same candidates.
 
-Two runs beside it were stopped, since the machine was too busy for them to end. Of the rank key and its sort, 70 of 134
-mutants ran and 17 were missed; 2 got a test, and the rest are equivalent or change only speed. Of the scan's top and
-collector, 23 of 64 ran and 4 were missed, which change only speed. So these two have not had a whole run since
-[they were rewritten](cost-of-a-hit.md), and the script may find survivors there that are yet to be judged.
+## After the speed work
+
+The proof, the rank key and the scan [were rewritten](cost-of-a-hit.md), and deep searches began to guess their cutoff.
+Two runs over them were stopped halfway, on a machine too busy for them to end. This one, at 366604e, was whole.
+
+**All 519 mutants ran, and 85 survived. 35 now fail a test, and 50 have a reason. None showed a bug in the code.**
+
+| code | mutants | caught | missed | timed out | unviable | missed, now caught | excused |
+|---|---|---|---|---|---|---|---|
+| the rank key and its sort | 134 | 107 | 18 | 1 | 8 | 0 | 18 |
+| the proof and `KeySet` | 31 | 27 | 1 | 0 | 3 | 1 | 0 |
+| top and collector | 67 | 46 | 13 | 0 | 8 | 0 | 13 |
+| the guess and the shortlist | 129 | 122 | 2 | 0 | 5 | 0 | 2 |
+| sum and sweep | 55 | 41 | 8 | 3 | 3 | 7 | 1 |
+| rescoring | 103 | 54 | 43 | 5 | 1 | 27 | 16 |
+| all | 519 | 397 | 85 | 9 | 28 | 35 | 50 |
+
+Of the 50 excused, 8 are equivalent and 42 change only speed. Each of the 9 that time out makes a loop or a job endless,
+by our reading of it. Only the survivors were run a second time. The guess and the shortlist had no tests of their own, and
+7 of the first 9 mutants of the guess survived. So we stopped and wrote ten, and their row counts only the unit tests.
+
+No mutant of `proof.rs` survived. These did, and would have mattered:
+
+- **The flood of near duplicates was no flood.** Its test is there for a backlog that overfills, but the bounds tell most
+  of its vectors apart: about 13,000 waited, and the limit is 16,464. `is_overfull` could be `false`, so nothing tested
+  the bound on a search's memory. The vectors now carry noise, and the test asserts that reading began early.
+- **No quick test summed or counted a second block of codes**, where ordinals and rows first differ. Nor did one read the
+  best of two blocks together.
+- **A page of hits in reverse order** could be taken for sorted. The test had one, but its next page set it right.
+- **The check that a job ends with no work left** could be `true`, and the share reported as done could be always 0 or 1.
+
+### Bugs planted in the guess
+
+cargo-mutants removes no statement, so we planted 12 by hand, such as a doubt that is not noted, a guess that passes for
+a proof, and a second sweep whose catch is dropped. The engine's quick tests caught 5, and with the new unit tests 10.
+
+One that only a unit test caught made a first slice's guess a proof: no search had a first slice rich enough to lose a hit
+by it. One that none caught lifted a doubt when the cutoff came within 0.1 of the guess. Searches for such a slice, with
+tiny scores, now catch both. **The twelfth still survives.** It sweeps again when only half the slices are done. We think
+that it loses a hit only if another thread resumes guessing just then.
+
+`fair_hits` is excused, since any guess is safe. But if it were 0, nothing would be guessed and no test would say so.
+
+### Beside the table
+
+One line of the commit rules had changed, in `layout_for`, whose 6 mutants were caught. Of 17 in a scan's ending, only the
+one already excused survived. A stray mutant showed that `Spread` could lose its parts unnoticed by its crate's tests. It
+has a test now, which catches all 6 of its mutants that compile. The rest of the ledger, the leases, the tally, the
+frontiers, MaxScore and [the vector bound](a-faster-sweep.md) were not run again.
 
 ## What was not run
 
 - Only a crate's own tests ran, and of those not the replication model check, the scan's three largest corpora, or
   any of the model's and the postings' that are about something else. So "missed" doesn't mean that the simulation
   or the cluster tests would have missed it too.
-- The vectors' `split` and sweep, the kernels, the scan's rescoring, and the ledger's custody,
+- The vectors' `split` and sweep, the kernels, the scan's jobs, plans and threads, and the ledger's custody,
   access and repair rules were not mutated.
 - cargo-mutants changes operators and return values. It doesn't swap `min` for `max`, drop a `next_down` or remove
   a statement; [planted bugs](planted-pruning-bugs.md) are the check by hand.
