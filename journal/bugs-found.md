@@ -76,3 +76,6 @@ Every bug that a test, the simulation or a model found, and how.
   at once). The log had a leader but no node yet, so one replica was "too many". That is now a retryable `no_quorum`.
 - **Searches were refused when a load began on an idle cluster** (400 machines): see
   [overload](overload.md#a-load-that-begins-on-an-idle-cluster). No answer was affected.
+- **A `match` could miss the very text that it quoted** (a property test, on a case that hundreds of runs had not drawn). Thai's and
+  Lao's AM begin with a mark once taken apart. Right after an ASCII separator a document kept that letter, and a `match` dropped it.
+  The reference shares the parser, so it agreed. Documents' tokens and old receipts are unchanged. A test now tries every character.

@@ -95,6 +95,14 @@ mod tests {
         }
     }
 
+    /// A few letters, such as Thai's and Lao's AM, begin with a mark once they are taken apart.
+    #[test]
+    fn a_match_reads_any_character_after_a_separator_as_a_document_does() {
+        for text in (char::MIN..=char::MAX).map(|c| format!("a {c}b")) {
+            assert_eq!(tokens_keeping(&text, &[]), tokens(&text), "{text:?}");
+        }
+    }
+
     /// A search is sent on as its tokens, in receipts for one, and then analyzed again.
     #[test]
     fn a_token_analyzes_to_itself() {

@@ -2,7 +2,7 @@
 //! tables, which move with the toolchain.
 //!
 //! 1. Invisible characters are dropped, except the zero-width space, which separates.
-//! 2. The rest is cut into clusters: a character and the marks that follow it.
+//! 2. The rest is cut into clusters: a character and the marks that follow it. An ASCII separator takes none.
 //! 3. A cluster that starts with anything but a letter or a number separates tokens.
 //! 4. Every other cluster is case folded and brought to NFKC.
 //! 5. In scripts that don't put spaces between words each cluster is a token, and a phrase finds a
@@ -73,7 +73,8 @@ pub fn split(text: &str, bytes: Range<usize>, kept: &[char], visit: &mut Visit) 
         if class(c, kept) == Class::Invisible {
             continue;
         }
-        if cluster.is_empty() || !continues_cluster(&cluster, c) {
+        let is_closed = matches!(*cluster.as_bytes(), [byte] if class(byte.into(), kept) == Class::Separator);
+        if cluster.is_empty() || is_closed || !continues_cluster(&cluster, c) {
             token.add_cluster(&cluster, cluster_bytes.clone());
             cluster.clear();
             cluster_bytes.start = start;
