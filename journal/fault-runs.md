@@ -165,3 +165,25 @@ Read by someone who had changed none of them.
   It passes, with 1.6 million states.
 - **`former_voters_do_not_revive_their_old_group`** was made stricter by its author, but asked one node for one read. It
   now asks all three former voters to read and to commit, and looks for the collection by name.
+
+### From `88d0225` to `1e98894`
+
+Again read by someone who had changed none. No fault test's timing, load or seeds were changed to make it pass. Two had lost strictness,
+and got it back.
+
+- **The simulation had stopped searching directly.** The small thresholds make four nodes relay, so what clusters of 4 to 32 nodes
+  really do was simulated only with three. Now half of its processes relay.
+- **The width of the vector bounds** had to average under 3.0. That became 10 for every instruction set but portable code, though only
+  AVX2's had widened (4.65, against 2.04). It is 5 for AVX2 and 3 for the rest now. No answer rests on this limit.
+- **The engine's reports** are compared as scores, no longer as keys, since they no longer hold ids. Each score must still occur no more
+  often than in the reference, and each hit's must be there. A repeat could now hide behind a tie that went unreported. Reports are
+  only advice, and hits and floors are compared as before.
+- **A shard's vectors** are compared through one exact dot product, no longer by component, as scans now read them only so. Fetched
+  documents and the history are still compared whole.
+- **Admission's two tests** went with the code that they tested. A model of a cluster covers the same cases. It doesn't run
+  `Admission` itself, and asks for 90% served at twice the rate, where the old test asked for a cluster that was never idle.
+- **The test of shared confirmations** has other times, as rounds now rest. It still shows that no read uses a round that began before it.
+- **The voters' model** keeps all its old scopes and adds five. Former voters don't count towards its one old disk, which is stricter.
+- **Seeds that once failed** are other runs now, since messages changed. Only the staged tests still guard those bugs.
+- **The mutation tester** skips more mutants, each with a reason, and covers more files. Two of them shrink a bound's margin by less than
+  it has to spare, so no test shows that those terms are needed.
