@@ -22,3 +22,25 @@ answers against the reference, and all were right.
 - The new commit uses more of the 1% of misses that a rate is allowed. A miss is a refusal or a late answer, and only
   the new commit refuses early.
 - An earlier comparison at `539501c`, with steps half as long, gave 47.6 and 188.
+
+## Again, at `a00251c`
+
+The same command on the same kind of machine, after [the faster sweep](a-faster-sweep.md), [fuller sweeps](filling-the-sweeps.md)
+and [cheaper hits](cost-of-a-hit.md).
+
+| run | commit | searches a second | per core | p99 ms | missed | CPU ms a search |
+|---|---|---|---|---|---|---|
+| 1 | `baseline` | 1,195 | 37.3 | 777 | 1 of 11,997 | 20.1 |
+| | `a00251c` | 9,578 | 299.3 | 860 | 248 of 97,094 | 2.7 |
+| 2 | `baseline` | 1,459 | 45.6 | 957 | 68 of 14,723 | 19.6 |
+| | `a00251c` | 8,446 | 263.9 | 935 | 482 of 85,783 | 3.0 |
+| 3 | `baseline` | 1,348 | 42.1 | 725 | 0 of 13,518 | 18.8 |
+| | `a00251c` | 8,882 | 277.6 | 745 | 4 of 89,755 | 2.9 |
+
+The medians are 42.1 and 277.6, a ratio of 6.6; the worst new run against the best old one is 5.8. All 40 answers that each run
+checked were right.
+
+**Just past the highest rate it can fall a long way.** Of four steps that failed, two still answered 97% or more in time. But at 1.23 times
+the highest rate one answered 34%, and at 1.08 times another 30%; in that run the host kept the cores waiting for 143 core-seconds.
+The next step was well again each time. We have not found the cause. The load generator shares these cores, and a queue
+inside it is one that [admission](overload.md) can't see. The bound on searches at once also rose from 1,024 to 4,096 a node.
