@@ -2,6 +2,7 @@
 
 import json
 import re
+from pathlib import Path
 from statistics import median
 
 from rig import ROOT
@@ -9,6 +10,12 @@ from targets import TARGETS
 
 RESULTS = ROOT / "benchmarks/results"
 PAGE = ROOT / "docs/performance.md"
+# Results are kept apart by the instructions that multiply codes.
+MACHINES = ("vnni", "avx2")
+
+
+def this_machine():
+    return "vnni" if "avx512_vnni" in Path("/proc/cpuinfo").read_text() else "avx2"
 
 
 def runs_of(figures, term):
@@ -33,34 +40,48 @@ def short(number):
     return f"{number:,.0f}" if number >= 100 else f"{number:.3g}"
 
 
-def table(results):
-    lines = ["| row | | from | median | range | target | |", "|---|---|---|---|---|---|---|"]
-    for target, over, under, ratios in measured(results):
-        unit = "ms" if str(target.under).endswith(("_ms", "_ms')")) else ""
-        is_ratio = not isinstance(target.over, float) and target.under != 1
-        sides = f"{short(median(over))} / {short(median(under))} {unit}".strip() if is_ratio else ""
-        goal = verdict = ""
-        if target.at_least or target.at_most:
-            goal = f"≥ {short(target.at_least)}" if target.at_least else f"≤ {short(target.at_most)}"
-            met = sum(is_met(target, ratio) for ratio in ratios)
-            verdict = {len(ratios): "met", 0: "**missed**"}.get(met, f"met in {met} of {len(ratios)}")
-        spread = f"{short(min(ratios))} to {short(max(ratios))}"
-        lines.append(
-            f"| `{target.row}` | {target.what} | {sides} | {short(median(ratios))} | {spread} | {goal} | {verdict} |"
-        )
-    return "\n".join(lines)
+def goal(target):
+    if target.at_least:
+        return f"≥ {short(target.at_least)}"
+    return f"≤ {short(target.at_most)}" if target.at_most else ""
 
 
-def save(results):
+def cells(target, over, under, ratios):
+    """The median with its range and any miss, and the two sides' medians."""
+    figure = short(median(ratios))
+    if short(min(ratios)) != short(max(ratios)):
+        figure += f" ({short(min(ratios))} to {short(max(ratios))})"
+    if misses := sum(not is_met(target, ratio) for ratio in ratios if goal(target)):
+        figure += " **missed**" if misses == len(ratios) else f" **missed in {misses} of {len(ratios)}**"
+    unit = " ms" if str(target.under).endswith(("_ms", "_ms')")) else ""
+    is_ratio = not isinstance(target.over, float) and target.under != 1
+    return [figure, f"{short(median(over))} / {short(median(under))}{unit}" if is_ratio else ""]
+
+
+def table(machines):
+    """Two columns for each kind of processor."""
+    columns = [{it[0]: cells(*it) for it in measured(results)} for results in machines.values()]
+    head = ["row", "", "target", *(word for name in machines for word in (name.upper(), "from"))]
+    lines = [head, ["---"] * len(head)]
+    for target in TARGETS:
+        if any(target in column for column in columns):
+            figures = (cell for column in columns for cell in column.get(target, ["not run", ""]))
+            lines.append([f"`{target.row}`", target.what, goal(target), *figures])
+    return "\n".join(f"| {' | '.join(line)} |" for line in lines)
+
+
+def save(machine, results):
     # Only this needs matplotlib.
     import plots
 
-    RESULTS.mkdir(exist_ok=True)
+    (RESULTS / machine).mkdir(parents=True, exist_ok=True)
     for row, figures in results.items():
         lines = ",\n".join(f"  {json.dumps(name)}: {runs}" for name, runs in figures.items())
-        (RESULTS / f"{row}.json").write_text(f"{{\n{lines}\n}}\n")
-    everything = {path.stem: json.loads(path.read_text()) for path in RESULTS.glob("*.json")}
+        (RESULTS / machine / f"{row}.json").write_text(f"{{\n{lines}\n}}\n")
+    machines = {
+        name: {path.stem: json.loads(path.read_text()) for path in (RESULTS / name).glob("*.json")} for name in MACHINES
+    }
     PAGE.write_text(
-        re.sub(r"^\| row \|.*\n(\|.*\n)*", lambda _: table(everything) + "\n", PAGE.read_text(), count=1, flags=re.M)
+        re.sub(r"^\| row \|.*\n(\|.*\n)*", lambda _: table(machines) + "\n", PAGE.read_text(), count=1, flags=re.M)
     )
-    plots.draw(everything)
+    plots.draw(machines)

@@ -87,9 +87,9 @@ def main():
         with ThreadPoolExecutor(len(names) if arguments.side_by_side else 1) as pool:
             list(pool.map(measure, names))
     print(json.dumps(results))
-    print(report.table(results))
+    print(report.table({report.this_machine(): results}))
     if arguments.save:
-        report.save({name: figures for name, figures in results.items() if figures})
+        report.save(report.this_machine(), {name: figures for name, figures in results.items() if figures})
     sys.exit("\n".join(failures) or None)
 
 

@@ -129,6 +129,8 @@ tail, but it is what fills the sweeps at the peak, so it stays. With three repli
 loaded in 17.7 s against 15.7, and no search failed (one run, busy machine). A merge that began before the searches keeps all cores until it ends.
 Under a container's CPU quota without a set of cores, the quarter is of the machine's, and may do nothing.
 
+The final runs gave 1.2 to 1.5 times on the quiet Zen 3, but **2.4 to 3.2 times on the busy Zen 5**, in all four. We did not trace those.
+
 ## A shard whose vectors stay on the disk
 
 Dropping the vectors from the page cache before a start let 11 to 29% of them come back. Linux drops no page that is mapped, so the
