@@ -67,7 +67,7 @@ and it started with them, empty and with no mark. It joined the cluster, and fou
 - The corpus is some 30,000 documents. Nothing here says how long a large shard takes to rejoin.
 - Neither run had receipts, purges or restores, which came to the load later.
 
-## The last run on separate machines
+## A third run on separate machines
 
 Nine machines of 4 cores and one for the clients, the release build, 140 errands a second, seed 103, eight minutes.
 It began on `8849137`. After five minutes all nodes were killed and started on `801e8e9`, which mends what the
@@ -100,6 +100,58 @@ repeated on `801e8e9`. The largest collection had some 20,000 documents. The cou
 
 On one machine, `801e8e9` then passed `tideline chaos run --seconds 100` on seeds 301 to 306: 353 faults, no breach.
 
+## After relays and the work on speed
+
+Two clusters side by side, on the release build, in three rounds of seven or eight minutes with no fresh start between them.
+
+- **36 machines**, so that searches go through relays: five of 2 cores and the rest of one, five voters, the usual thresholds, 120 errands a second.
+- **Nine machines** of 2 cores, three voters, the small thresholds on every other one, 100 errands a second.
+
+A fault came every two or three seconds, and nearly half of those on one node were aimed at whoever led or voted at the time. Every node is
+a relay. Partitions, bad networks and power loss to all struck both clusters at once, and are counted for each.
+
+| machines, seed | 36, 601 | 36, 603 | 9, 602 | 9, 604 | 36, 605 | 9, 606 |
+|---|---|---|---|---|---|---|
+| commit | `1e98894` | `1e98894` | `1e98894` | `1e98894` | `a00251c` | `a00251c` |
+| kills (of the leader) | 59 (13) | 57 (18) | 28 (9) | 28 (5) | 50 (14) | 29 (11) |
+| pauses (of the leader) | 58 (17) | 52 (8) | 32 (11) | 32 (10) | 55 (10) | 23 (11) |
+| power loss of one machine, of several or all | 9, 2 | 5, 7 | 5, 2 | 3, 2 | 8, 2 | 3, 2 |
+| one node cut off, one way or both | 24 | 37 | 27 | 18 | 26 | 14 |
+| one link cut, one way or both | 33 | 22 | 19 | 11 | 27 | 14 |
+| partitions of groups, one way or both | 10 | 10 | 10 | 10 | 13 | 13 |
+| spells of delay, loss, reordering or slow disks | 11 | 8 | 8 | 3 | 8 | 3 |
+| empty disks, old disks, flipped bits | 6, 13, 8 | 8, 10, 3 | 8, 8, 3 | 6, 2, 1 | 10, 10, 5 | 0, 7, 5 |
+| stale voters, replaced machines | 3, 0 | 2, 1 | 3, 0 | 2, 1 | 2, 0 | 2, 0 |
+| clock jumps, drains | 9, 12 | 12, 8 | 2, 4 | 7, 8 | 8, 12 | 5, 8 |
+| **faults that struck** | **257** | **242** | **159** | **134** | **236** | **128** |
+| rejoins of a shard that was moving | 30 | 11 | 12 | 16 | 43 | 24 |
+| leaders lost during a bulk load | 22 | 33 | 16 | 19 | 19 | 15 |
+| top-10,000 searches during a partition | 65 | 79 | 52 | 49 | 73 | 51 |
+| purges during a rerun | 230 | 208 | 150 | 155 | 170 | 153 |
+| backups during a merge | 109 | 98 | 111 | 115 | 77 | 102 |
+| writes that took effect | 12,511 | 12,598 | 9,671 | 9,908 | 10,688 | 8,635 |
+| searches answered, and checked | 37,331 | 34,373 | 27,433 | 28,561 | 31,562 | 25,451 |
+| **breaches** | **0** | **0** | **0** | **0** | **0** | **0** |
+
+No node ended by itself. The audit began about 20 s after the last fault, and found every node ready, except once, when it waited 8.7 s.
+Most drains were of voters, so votes moved throughout.
+
+**Larger corpora**, on the 36 machines and through all of those faults:
+
+- `tideline bench` searched three, of 100,000 to 400,000 documents, and twice offered 4,000 searches a second for 20 s, so that most were
+  refused. All 3,842 sampled answers were right. Two of the corpora had 100,000 rows to a shard, and mostly deep vector searches.
+- We expected those to make guesses miss. On one local node with a line of logging, nearly every search guessed and **none swept again**,
+  even with `--shape winners-last`. So we added 300,000 vectors of small integers, clustered in eight groups that each lean their own way.
+  Their scores are exact in any order, so numpy gave the answers, with no code of ours. On the local node 84 of 237 such searches swept
+  again. On the machines all 17,195 answers were right, for k from 300 to 10,000.
+
+**The stale voter.** In 10 of the 14 stagings no node answered a read. In three, a planned power loss had restarted a voter with the writes
+a few seconds early, and in one the others came back while we asked. Then reads were answered, as they may be, and none was stale.
+
+**What fell short.** At this rate of faults, 16 to 34% of the benchmark's searches were refused or took over a second. No disk was filled,
+no machine was replaced on `a00251c`, and 58 losses of a disk were skipped since another was still lost. Nothing counts relayed frames: that
+they were relayed follows from the cluster's size.
+
 ## On one machine
 
 `tideline chaos run`, 3, 5 or 7 nodes, small thresholds for even seeds. The machine was very busy with other work.
@@ -119,6 +171,9 @@ On one machine, `801e8e9` then passed `tideline chaos run --seconds 100` on seed
 | `c5d4c4f`, or just before; with purges and backups | 300 | 45 | 33 | 0 |
 | | 301, 302, 304 | 100 | 146 | 0 |
 | `8849137` | 305 | 60 | | 0 |
+| `cc48b64`, with relays; 3 to 12 nodes | 402 to 406, 408, 410, 412 | 90 | 412 | 0 |
+| `2069d5d`, with a line of logging | 414, 416, 418, 420 | 100 | 213 | 0 |
+| `1e98894` | 422 to 424, 426 | 80 | 164 | 0 |
 
 Seed 20 showed that the slow copies on the nine machines were not only slow. A copy that outlasts what the peers
 keep for stragglers must be followed by another, and each came from the other peer, whose files all differ. So each
@@ -184,6 +239,8 @@ and got it back.
   `Admission` itself, and asks for 90% served at twice the rate, where the old test asked for a cluster that was never idle.
 - **The test of shared confirmations** has other times, as rounds now rest. It still shows that no read uses a round that began before it.
 - **The voters' model** keeps all its old scopes and adds five. Former voters don't count towards its one old disk, which is stricter.
+- **The flood of near duplicates** got other vectors just after, in `f4d4f6c`. It now also asserts that some were read before the end of
+  the scan, which it only assumed before. That is stricter.
 - **Seeds that once failed** are other runs now, since messages changed. Only the staged tests still guard those bugs.
 - **The mutation tester** skips more mutants, each with a reason, and covers more files. Two of them shrink a bound's margin by less than
   it has to spare, so no test shows that those terms are needed.

@@ -30,15 +30,19 @@ A test checks that a seed replays to the same trace of deliveries.
 | `70202c0` | 100,000 to 199,999 | 2,032,853 | 13,197,465 | 14,395,487 | 0 | 6 |
 | `8849137` | 200,000 to 299,999 | 2,032,643 | 13,131,034 | 14,384,469 | 0 | 0, but see below |
 | `801e8e9` | 97,375 of 400,000 to 499,999 | 1,977,924 | 12,821,328 | 14,032,451 | 0 | 0 |
+| `1e98894` | 1,000,000 to 1,099,999 | 2,036,438 | 13,953,921 | 15,232,108 | 0 | 0 |
 
 The totals are of the runs that passed. [Bugs found](bugs-found.md) has each failure.
 
 On `8849137` one seed, 295992, failed in a third way: a purged note stayed on a disk, in a file that no manifest named.
 `801e8e9` mends that. The seed fails before the fix and passes after it, and so does a staged test, which stops an erasure at each step.
 
-The last run was stopped for time with 2,625 seeds unfinished, and we kept no list of them. To see whether any hangs, we ran the
+The run on `801e8e9` was stopped for time with 2,625 seeds unfinished, and we kept no list of them. To see whether any hangs, we ran the
 end of the range again on the same code, 125 seeds to a process with a limit on its CPU. All 35,500 from 464,500 to 499,999 ended and
 passed. The other 64,500 were not run again.
+
+On `1e98894` every seed ended and passed. It is the first run with relays, which half the processes use, and with reads through other
+voters. It was not repeated on `a00251c`, which changes only how a `match` reads a few letters after a space.
 
 ## What we learnt
 
