@@ -107,7 +107,7 @@ Two clusters side by side, on the release build, in three rounds of seven or eig
 - **36 machines**, so that searches go through relays: five of 2 cores and the rest of one, five voters, the usual thresholds, 120 errands a second.
 - **Nine machines** of 2 cores, three voters, the small thresholds on every other one, 100 errands a second.
 
-A fault came every two or three seconds, and nearly half of those on one node were aimed at whoever led or voted at the time. Every node is
+A fault came every two or three seconds, and half or more of those on one node struck whoever led or voted at the time. Every node is
 a relay. Partitions, bad networks and power loss to all struck both clusters at once, and are counted for each.
 
 | machines, seed | 36, 601 | 36, 603 | 9, 602 | 9, 604 | 36, 605 | 9, 606 |
