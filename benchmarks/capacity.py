@@ -13,7 +13,7 @@ import math
 
 # Core seconds at the highest rate, with the kernel, the network and the slack that bursts need. Fitted
 # afterwards to 10, 100 and 400 machines of 2 cores, with 20,000 and with 100,000 documents each. The
-# best machines that we had needed half as much. A shard's part is its frames, those that it relays,
+# best machines that we had needed a third as much. A shard's part is its frames, those that it relays,
 # its term statistics and its share of coordinating.
 SECONDS_A_SHARD = 300e-6
 SECONDS_A_DOCUMENT = 11.5e-9

@@ -44,7 +44,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
 - [Overload](overload.md): coordinators that pool their counts, six controllers in a model, and a budget for hedges.
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
-- [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and five wrong predictions.
+- [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
 
 ## Custody and access
 

@@ -113,6 +113,10 @@ It was the machines, at least where nothing is relayed. Their stolen time did no
 we had, once, and took it for the usual one.** The ten and the hundred should have been measured first, among the 400, and the prediction made
 from them. Nor did we rule out that the last program relays worse than 2ad7a83: they never ran on the same large cluster.
 
+Refitted to those slow runs, the model was then nearly three times too *low* for a last set of ten, with a00251c. Scaled by that run, it was 24%
+too low for a corpus 3.5 times as large on the same machines. So the cost of a document, against that of a shard, is probably set too high. We
+made no further tries, and left the constants as they were.
+
 **Slow machines.** On 40 million documents, the eight machines with most stolen time scanned a third as much as the rest, so the choice of
 replicas does avoid them. They are still relays. We stopped the nine worst, and it got worse: at 1,500 a second p99 was over 2 s for seven
 seconds, against a failure by less at 1,600 before. That step began about 6 s after they were stopped. One killed machine also
