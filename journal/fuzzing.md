@@ -48,3 +48,8 @@ were still finding new paths when they ended.
 They ran again for 10 minutes each on the last code (`83b37dc`, and `a6d72ec` for `wire`), all with the sanitizer, on
 258,069, 290,106, 177,577 and 15,931 inputs. The only finding was [a leak in the `wire` harness](bugs-found.md), before
 its fix.
+
+## After relays and the new kernels
+
+All four ran for five minutes at `73a33ab`, on a busy machine, and found nothing: 179,204 inputs for `http`, 84,788 for `expression`,
+52,116 for `wire` and 6,303 for `segment`.
