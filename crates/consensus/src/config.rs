@@ -31,6 +31,8 @@ pub struct Settings {
     pub feed_commands: usize,
     /// How many nodes follow each node.
     pub fan_out: usize,
+    /// In a cluster of more nodes than this, frames and small calls go through relays.
+    pub direct_nodes: usize,
     /// How long a node may be silent before its vote and its replicas move.
     pub dead_after: Duration,
     pub tick_interval: Duration,
@@ -45,6 +47,7 @@ impl Default for Settings {
             snapshot_chunk_bytes: 1 << 20,
             feed_commands: 4096,
             fan_out: 16,
+            direct_nodes: 32,
             dead_after: Duration::from_secs(5 * 60),
             tick_interval: TICK_INTERVAL,
             concurrent_moves: 8,
@@ -60,6 +63,7 @@ impl Settings {
             snapshot_chunk_bytes: 1024,
             feed_commands: 8,
             fan_out: 1,
+            direct_nodes: 3,
             dead_after: Duration::from_secs(10),
             tick_interval: Duration::from_secs(5),
             concurrent_moves: 2,

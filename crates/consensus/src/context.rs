@@ -1,19 +1,21 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_host::Host;
 use tideline_model::NodeId;
-use tideline_wire::{Network, NoReply, Service, encode};
+use tideline_wire::{Network, NoReply, Service, decode, encode};
+use tokio::sync::Semaphore;
 
+use crate::Config;
 use crate::advice::Hearsay;
 use crate::feed::Feed;
 use crate::message::Request;
+use crate::parcel::{MAX_PASSING_BYTES, Parcel};
 use crate::types::Membership;
-use crate::{Config, HANDLING_LIMIT};
 
 /// What the parts of one node's log share, whether or not it votes.
 pub struct Context {
@@ -26,7 +28,10 @@ pub struct Context {
     pub pulling: tokio::sync::Mutex<()>,
     /// Likewise, through a relay. Two nodes may relay for each other, so one lock would deadlock.
     pub pulling_through: tokio::sync::Mutex<()>,
-    network: Arc<dyn Network>,
+    /// Room for the parcels of others, in bytes.
+    pub passing: Semaphore,
+    pub parcels_passed: AtomicU64,
+    pub network: Arc<dyn Network>,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
 }
@@ -36,7 +41,7 @@ impl Context {
         for (&seed, address) in &config.seeds {
             network.introduce(seed, address);
         }
-        let feed = Arc::new(Feed::new(network.clone(), config.settings.feed_commands));
+        let feed = Arc::new(Feed::new(network.clone(), &config.settings));
         let contacts = Mutex::new(config.seeds.keys().copied().collect());
         Self {
             me: config.me.id,
@@ -46,6 +51,8 @@ impl Context {
             hearsay: Hearsay::default(),
             pulling: Default::default(),
             pulling_through: Default::default(),
+            passing: Semaphore::new(MAX_PASSING_BYTES),
+            parcels_passed: AtomicU64::new(0),
             network,
             contacts,
         }
@@ -81,13 +88,11 @@ impl Context {
         request: Request,
         timeout: Duration,
     ) -> Result<Reply, NoReply> {
-        let request =
-            if via == to { request } else { Request::Forward { to, request: encode(&request), timeout } };
-        self.ask(via, request, timeout).await
-    }
-
-    pub async fn forward(&self, to: NodeId, request: Bytes, timeout: Duration) -> Option<Bytes> {
-        self.network.call(to, Service::Log, request, timeout.min(HANDLING_LIMIT)).await.ok()
+        if via == to {
+            return self.ask(to, request, timeout).await;
+        }
+        let reply = self.send_parcel(via, &Parcel::new(to, Service::Log, encode(&request), timeout)).await;
+        reply.and_then(|reply| decode(&reply)).ok_or(NoReply::Lost)
     }
 
     /// The contacts that might reach `to` when this node can't.

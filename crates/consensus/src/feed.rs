@@ -13,6 +13,8 @@ use tideline_model::{Lineage, Snapshot};
 use tideline_wire::Network;
 use tokio::sync::watch;
 
+use crate::{Grid, Settings};
+
 /// A command that took effect, and its position.
 pub type Effect = (Snapshot, Arc<Command>);
 
@@ -38,6 +40,9 @@ impl Update {
 pub struct Feed {
     network: Arc<dyn Network>,
     capacity: usize,
+    direct_nodes: usize,
+    /// Of the ledger's nodes. It is replaced only when it changes.
+    grid: Mutex<Arc<Grid>>,
     /// Changed only while `recent` is locked.
     ledger: watch::Sender<Arc<Ledger>>,
     recent: Mutex<Recent>,
@@ -62,8 +67,14 @@ impl Recent {
 }
 
 impl Feed {
-    pub fn new(network: Arc<dyn Network>, capacity: usize) -> Self {
-        Self { network, capacity, ledger: watch::Sender::default(), recent: Mutex::default() }
+    pub fn new(network: Arc<dyn Network>, settings: &Settings) -> Self {
+        let (capacity, direct_nodes) = (settings.feed_commands, settings.direct_nodes);
+        let (grid, ledger, recent) = Default::default();
+        Self { network, capacity, direct_nodes, grid, ledger, recent }
+    }
+
+    pub fn grid(&self) -> Arc<Grid> {
+        self.grid.lock().clone()
     }
 
     pub fn ledger(&self) -> Arc<Ledger> {
@@ -138,6 +149,11 @@ impl Feed {
             if before.node(spec.id).is_none_or(|known| known.spec.address != spec.address) {
                 self.network.introduce(spec.id, &spec.address);
             }
+        }
+        let nodes = ledger.nodes().map(|node| node.spec.id).collect();
+        let grid = Grid::new(self.network.me(), nodes, self.direct_nodes);
+        if *self.grid() != grid {
+            *self.grid.lock() = Arc::new(grid);
         }
     }
 }

@@ -4,6 +4,8 @@
 //! that makes up for an old or empty disk. Every node follows the committed commands through a tree
 //! (`follow`, `feed`), which also carries who leads and who is alive (`advice`). Any node takes
 //! commits and reads to the leader (`errands`, `ways`), and the leader repairs the cluster (`repair`).
+//! Knowing who is there and who is alive, it also lays a large cluster out (`grid`) and takes any
+//! small call along that (`parcel`).
 
 mod advice;
 mod config;
@@ -11,8 +13,10 @@ mod context;
 mod errands;
 mod feed;
 mod follow;
+mod grid;
 mod machine;
 pub mod message;
+mod parcel;
 pub mod recovery;
 mod repair;
 mod store;
@@ -33,6 +37,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use config::{Config, Settings};
+pub use grid::Grid;
 
 use advice::{BEAT, CUT_OFF_AFTER};
 use context::Context;
@@ -94,6 +99,10 @@ impl Log {
         self.waiting_for().is_none()
     }
 
+    pub fn grid(&self) -> Arc<Grid> {
+        self.context.feed.grid()
+    }
+
     pub fn seems_alive(&self, node: NodeId) -> bool {
         self.context.hearsay.seems_alive(node)
     }
@@ -149,7 +158,7 @@ impl Log {
                 Request::Relay { errand, position } => {
                     Some(encode(&(self.relay(errand, position).await, self.context.hearsay.leader())))
                 }
-                Request::Forward { to, request, timeout } => self.context.forward(to, request, timeout).await,
+                Request::Forward(parcel) => self.context.take_parcel(parcel).await,
                 Request::Meet(membership) => {
                     self.context.meet(&membership);
                     Some(encode(&()))

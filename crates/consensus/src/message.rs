@@ -13,6 +13,7 @@ use tideline_model::{Error, NodeId, Snapshot};
 
 use crate::advice::{Advice, Edition};
 use crate::feed::Update;
+use crate::parcel::Parcel;
 use crate::recovery::{Ask, Report};
 use crate::types::{LogId, Membership, Types, Vote};
 
@@ -34,8 +35,8 @@ pub enum Request {
     Raft(RaftRequest),
     /// As for `Lead`, from a node that takes the errand to the leader.
     Relay { errand: Errand, position: Snapshot },
-    /// Whatever `to` replies to the encoded request. It takes voters round a broken link.
-    Forward { to: NodeId, request: Bytes, timeout: Duration },
+    /// The sealed reply of the node that it is for.
+    Forward(Parcel),
 }
 
 #[derive(Serialize, Deserialize)]

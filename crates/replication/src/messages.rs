@@ -1,4 +1,5 @@
-//! What nodes ask of each other. Any request may be handled twice.
+//! What nodes ask of each other. Any request may be handled twice. Those of `Service::Replication`
+//! may come through a relay, and so must not depend on who sent them.
 
 use std::sync::Arc;
 

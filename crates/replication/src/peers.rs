@@ -7,8 +7,9 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
+use tideline_host::BULK_BYTES;
 use tideline_model::NodeId;
-use tideline_wire::{decode, encode};
+use tideline_wire::{Service, decode, encode};
 use tokio::time::timeout;
 
 use crate::messages::{Request, Supply};
@@ -37,9 +38,29 @@ impl Replication {
     where
         Reply: DeserializeOwned + Send + 'static,
     {
-        let service = request.service();
+        self.ask_among(to, request, bytes, bytes).await
+    }
+
+    /// One of several calls that move `all_bytes` together. If that is little, they take the links that
+    /// searches keep open. Bulk would be in their way, and is worth connections of its own.
+    pub(crate) async fn ask_among<Reply>(
+        &self,
+        to: NodeId,
+        request: Request,
+        bytes: u64,
+        all_bytes: u64,
+    ) -> Option<Reply>
+    where
+        Reply: DeserializeOwned + Send + 'static,
+    {
+        let (service, limit) = (request.service(), self.settings.timeout_for(bytes));
         let request = self.transcode(bytes, move || encode(&request)).await;
-        let reply = self.network.call(to, service, request, self.settings.timeout_for(bytes)).await.ok()?;
+        let reply = match service {
+            Service::Replication if all_bytes < BULK_BYTES => {
+                self.log.call(to, service, request, limit).await?
+            }
+            _ => self.network.call(to, service, request, limit).await.ok()?,
+        };
         self.transcode(reply.len() as u64, move || decode(&reply)).await
     }
 

@@ -52,7 +52,7 @@ impl Replication {
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
         let split = self.host.blocking_on(bytes as u64, split).await?;
-        let _loan = self.coordinating.lend(split.parts.iter().map(|(part, _)| part.size()).sum())?;
+        let _loan = self.coordinating.lend(split.bytes())?;
         let Some(key) = key.map(|key| Key::chosen(id, key)) else {
             return self.store_and_commit(id, &split, Key::drawn(salt), Command::Commit, check).await;
         };
@@ -141,7 +141,7 @@ impl Replication {
         let collection = ledger.collection_by_id(id)?;
         let expires = Snapshot(ledger.position().0 + self.settings.part_lifetime);
         let mut tally = Tally::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
-        let mut replies = FuturesUnordered::new();
+        let (mut replies, all_bytes) = (FuturesUnordered::new(), split.bytes());
         for (&node, shards) in tally.shares() {
             let parts = split.parts.iter().map(|(part, _)| part);
             let share = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
@@ -149,7 +149,7 @@ impl Replication {
             let (this, collection) = (self.clone(), collection.clone());
             // A task of its own, so that slower replicas still get their parts after the commit.
             tokio::spawn(async move {
-                sender.send((node, this.store_on(node, &collection, expires, share).await))
+                sender.send((node, this.store_on(node, &collection, expires, share, all_bytes).await))
             });
             replies.push(reply);
         }
@@ -179,6 +179,7 @@ impl Replication {
         collection: &Collection,
         expires: Snapshot,
         parts: Vec<Part>,
+        all_bytes: u64,
     ) -> Result<Incarnation> {
         let schema = collection.schema.clone();
         if node == self.me() {
@@ -187,7 +188,7 @@ impl Replication {
         let bytes = parts.iter().map(Part::size).sum();
         let budget = || Budget::new(self.settings.memory_bytes / 2);
         let _loan = self.sending.lock().entry(node).or_insert_with(budget).lend(bytes)?;
-        let reply = self.ask(node, Request::Store { schema, expires, parts }, bytes).await;
+        let reply = self.ask_among(node, Request::Store { schema, expires, parts }, bytes, all_bytes).await;
         reply.unwrap_or_else(|| Err(Error::new(ErrorCode::ShardUnavailable, "no reply")))
     }
 }

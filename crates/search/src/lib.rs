@@ -3,7 +3,7 @@
 //!
 //! Every node has one [`Searcher`], which both coordinates the searches sent to the node
 //! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`). In a large
-//! cluster it also passes on the frames of others (`relay`, on the grid of `routes`).
+//! cluster it also passes on the frames of others (`relay`, by the ways of `routes`).
 
 mod admission;
 mod budget;
@@ -61,8 +61,6 @@ pub struct Settings {
     pub page_hits: usize,
     /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
     pub reporting_rows: u64,
-    /// In a cluster of more nodes than this, frames go through relays.
-    pub direct_nodes: usize,
 }
 
 impl Default for Settings {
@@ -75,7 +73,6 @@ impl Default for Settings {
             content_bytes: 1 << 30,
             page_hits: 1024,
             reporting_rows: 1 << 18,
-            direct_nodes: 32,
         }
     }
 }
@@ -90,7 +87,6 @@ impl Settings {
             content_bytes: 32 << 20,
             page_hits: 4,
             reporting_rows: 0,
-            direct_nodes: 3,
             ..Self::default()
         }
     }
@@ -138,7 +134,7 @@ impl Searcher {
             room: fetch::Room::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
             admission: Admission::start(settings.latency_goal, network.clone(), log.clone()),
-            rounds: Rounds::new(host.random(), network.clone(), log.clone(), settings.direct_nodes),
+            rounds: Rounds::new(host.random(), network.clone(), log.clone()),
             relay: Relay::new(network.clone()),
             worker: Worker::start(host.clone(), network.clone(), log.clone(), replication, engine, &settings),
             host,
@@ -214,7 +210,7 @@ impl Searcher {
 
     /// Cancels the searches sent to any node under `request_id`. Returns whether one was found.
     pub async fn cancel(&self, request_id: &str) -> bool {
-        requests::cancel_everywhere(&self.network, &self.log.ledger(), request_id).await
+        requests::cancel_everywhere(&self.log, self.network.me(), request_id).await
     }
 
     pub fn counters(&self) -> Counters {

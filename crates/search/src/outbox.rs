@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
 use tideline_cutoff::{AttemptId, Frame, Order, Spread};
-use tideline_ledger::Ledger;
 use tideline_model::NodeId;
 use tideline_wire::{Network, encode};
 
@@ -15,26 +14,18 @@ use crate::routes::{Routes, Way};
 pub(crate) struct Outbox {
     network: Arc<dyn Network>,
     log: Arc<Log>,
-    direct_nodes: usize,
-    /// With the ledger whose nodes they were laid out for.
-    routes: Mutex<(Routes, Arc<Ledger>)>,
+    routes: Mutex<Routes>,
 }
 
 impl Outbox {
-    pub fn new(network: Arc<dyn Network>, log: Arc<Log>, direct_nodes: usize) -> Self {
-        let routes = Mutex::new((Routes::new(network.me()), Arc::default()));
-        Self { network, log, direct_nodes, routes }
+    pub fn new(network: Arc<dyn Network>, log: Arc<Log>) -> Self {
+        Self { network, log, routes: Mutex::default() }
     }
 
-    pub fn routes(&self) -> MappedMutexGuard<'_, Routes> {
-        let ledger = self.log.ledger();
-        MutexGuard::map(self.routes.lock(), |(routes, known)| {
-            if !ledger.shares_nodes_with(known) {
-                routes.lay_out(ledger.nodes().map(|node| node.spec.id).collect(), self.direct_nodes);
-            }
-            *known = ledger;
-            routes
-        })
+    pub fn routes(&self) -> MutexGuard<'_, Routes> {
+        let mut routes = self.routes.lock();
+        routes.lay_out(self.log.grid());
+        routes
     }
 
     /// Each relay gets one frame for all like orders.

@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tideline_ledger::Ledger;
-use tideline_model::{Error, ErrorCode, Result};
-use tideline_wire::{Network, Service};
+use tideline_consensus::Log;
+use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_wire::{Service, decode, encode};
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::Report;
@@ -98,13 +98,14 @@ impl Drop for Ticket<'_> {
 }
 
 /// Asks every node. That is dear for the rare cancellation, and free for every other search.
-pub(crate) async fn cancel_everywhere(network: &Arc<dyn Network>, ledger: &Ledger, request_id: &str) -> bool {
+pub(crate) async fn cancel_everywhere(log: &Arc<Log>, me: NodeId, request_id: &str) -> bool {
     let call = |node| {
-        let (network, cancel) = (network.clone(), Call::Cancel { request_id: request_id.to_owned() });
+        let (log, cancel) = (log.clone(), encode(&Call::Cancel { request_id: request_id.to_owned() }));
         // On its own task, so that the first node to find a search doesn't cut the others short.
-        tokio::spawn(async move { network.ask(node, Service::Search, &cancel, CANCEL_TIMEOUT).await })
+        tokio::spawn(async move { decode(&log.call(node, Service::Search, cancel, CANCEL_TIMEOUT).await?) })
     };
-    let others = ledger.nodes().map(|node| node.spec.id).filter(|&node| node != network.me());
-    let calls: FuturesUnordered<_> = others.chain([network.me()]).map(call).collect();
-    calls.any(|reply| async move { matches!(reply, Ok(Ok(true))) }).await
+    let ledger = log.ledger();
+    let others = ledger.nodes().map(|node| node.spec.id).filter(|&node| node != me);
+    let calls: FuturesUnordered<_> = others.chain([me]).map(call).collect();
+    calls.any(|reply| async move { matches!(reply, Ok(Some(true))) }).await
 }

@@ -73,12 +73,12 @@ struct Path {
 
 impl Rounds {
     /// `life` tells this start of the node from all others.
-    pub fn new(life: u64, network: Arc<dyn Network>, log: Arc<Log>, direct_nodes: usize) -> Self {
+    pub fn new(life: u64, network: Arc<dyn Network>, log: Arc<Log>) -> Self {
         Self {
             life,
             begun: AtomicU64::new(0),
             me: network.me(),
-            outbox: Outbox::new(network, log.clone(), direct_nodes),
+            outbox: Outbox::new(network, log.clone()),
             log,
             peers: Peers::default(),
             budget: Budget::default(),

@@ -1,13 +1,11 @@
-//! The way from a coordinator to each node. A large cluster is laid out as a square grid, and a node
-//! talks only to its row and its column. So it has about 2 √N links, which all searches share.
-//!
-//! Any other node is reached through a relay, at one of the two corners of the rectangle between
-//! them. The coordinator names the relay and replies retrace the path, so nodes need not agree on the
-//! grid. After a failure it takes the other corner, and then goes direct.
+//! The way from a coordinator to each node, on the log's [`Grid`]. After a failure it takes the other
+//! corner, and then goes direct.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tideline_consensus::Grid;
 use tideline_cutoff::RoundId;
 use tideline_model::NodeId;
 use tokio::time::Instant;
@@ -28,12 +26,9 @@ pub(crate) enum Way {
     Via(NodeId),
 }
 
+#[derive(Default)]
 pub(crate) struct Routes {
-    me: NodeId,
-    /// Row by row, ascending. Empty if all frames go direct.
-    grid: Vec<NodeId>,
-    width: usize,
-    my_place: usize,
+    grid: Arc<Grid>,
     detours: BTreeMap<NodeId, Detour>,
 }
 
@@ -47,17 +42,10 @@ struct Detour {
 }
 
 impl Routes {
-    pub fn new(me: NodeId) -> Self {
-        Self { me, grid: Vec::new(), width: 1, my_place: 0, detours: BTreeMap::new() }
-    }
-
-    /// `nodes` ascend. A cluster of no more than `direct_nodes` gets no grid.
-    pub fn lay_out(&mut self, nodes: Vec<NodeId>, direct_nodes: usize) {
-        let my_place = nodes.binary_search(&self.me).ok().filter(|_| nodes.len() > direct_nodes);
-        let grid = if my_place.is_some() { nodes } else { Vec::new() };
-        if grid != self.grid {
-            let (width, my_place) = (grid.len().saturating_sub(1).isqrt() + 1, my_place.unwrap_or(0));
-            *self = Self { grid, width, my_place, ..Self::new(self.me) };
+    /// Another grid has other ways, so what was known of the last is forgotten.
+    pub fn lay_out(&mut self, grid: Arc<Grid>) {
+        if !Arc::ptr_eq(&grid, &self.grid) {
+            *self = Self { grid, ..Self::default() };
         }
     }
 
@@ -109,16 +97,8 @@ impl Routes {
         }
     }
 
-    /// Along this node's row and then down a column, the other way round, and direct.
     fn ways_to(&self, node: NodeId) -> impl Iterator<Item = Way> + Clone {
-        let cell = |place: usize| (place / self.width, place % self.width);
-        let (my_row, my_column) = cell(self.my_place);
-        let far =
-            self.grid.binary_search(&node).map(cell).ok().filter(|it| it.0 != my_row && it.1 != my_column);
-        let corners = far.into_iter().flat_map(move |(row, column)| [(my_row, column), (row, my_column)]);
-        // The last row may be short of a corner.
-        let relays = corners.filter_map(|(row, column)| self.grid.get(row * self.width + column));
-        relays.map(|&relay| Way::Via(relay)).chain([Way::Direct])
+        self.grid.relays_to(node).map(Way::Via).chain([Way::Direct])
     }
 
     fn usual_way_to(&self, node: NodeId) -> Way {
@@ -138,7 +118,7 @@ impl Routes {
     }
 
     fn shun(&mut self, way: Way, may_go_direct: bool, now: Instant) {
-        let behind = self.grid.iter().copied().filter(|&node| self.way_to(node) == way);
+        let behind = self.grid.nodes().iter().copied().filter(|&node| self.way_to(node) == way);
         for node in behind.collect::<Vec<_>>() {
             self.turn_from(node, way, may_go_direct, now);
         }
@@ -147,14 +127,11 @@ impl Routes {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn routes(me: u32, nodes: u32) -> Routes {
-        let mut routes = Routes::new(NodeId(me));
-        routes.lay_out((0..nodes).map(NodeId).collect(), 32);
-        routes
+        let grid = Grid::new(NodeId(me), (0..nodes).map(NodeId).collect(), 32);
+        Routes { grid: Arc::new(grid), ..Routes::default() }
     }
 
     fn way(routes: &Routes, node: u32) -> Way {
@@ -163,24 +140,6 @@ mod tests {
 
     fn via(relay: u32) -> Way {
         Way::Via(NodeId(relay))
-    }
-
-    #[test]
-    fn links_grow_with_the_root_of_the_cluster_whatever_its_size() {
-        for (nodes, most) in [(32, 31), (33, 10), (100, 18), (101, 19), (400, 38), (1000, 62)] {
-            let mut links = vec![BTreeSet::new(); nodes as usize];
-            for me in 0..nodes {
-                let routes = routes(me, nodes);
-                for node in (0..nodes).filter(|&node| node != me) {
-                    let relay = if let Way::Via(relay) = way(&routes, node) { relay.0 } else { node };
-                    for (from, to) in [(me, relay), (relay, node)].into_iter().filter(|it| it.0 != it.1) {
-                        links[from as usize].insert(to);
-                        links[to as usize].insert(from);
-                    }
-                }
-            }
-            assert_eq!(links.iter().map(BTreeSet::len).max(), Some(most), "{nodes} nodes");
-        }
     }
 
     #[test]

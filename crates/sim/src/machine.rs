@@ -51,9 +51,9 @@ impl Machine {
             .build()
             .expect("a runtime without IO needs nothing of the system");
         let mut settings = Settings::small();
-        // Half the processes search through relays, and half directly, as a small cluster does.
+        // Half the processes search and write through relays, and half directly, as a small cluster does.
         if seed.is_multiple_of(2) {
-            settings.search.direct_nodes = usize::MAX;
+            settings.log.direct_nodes = usize::MAX;
         }
         let config = Config {
             me: self.spec.clone(),

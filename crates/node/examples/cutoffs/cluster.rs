@@ -71,7 +71,7 @@ async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Re
 fn config(id: NodeId, engine: Engine) -> Config {
     let (name, mut settings) = (format!("n{id}"), Settings::default());
     // The channel acts on plain orders, and relays would not change what is in them.
-    settings.search.direct_nodes = usize::MAX;
+    settings.log.direct_nodes = usize::MAX;
     // Even these small shards get cutoffs, so that their cost is seen.
     settings.search.reporting_rows = 0;
     Config {

@@ -2,7 +2,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tideline_corpus::{Adversary, Limits};
 use tideline_cutoff::Frame;
@@ -13,7 +15,7 @@ use tideline_node::{Config, Node, Settings};
 use tideline_reference::History;
 use tideline_scan::Engine;
 use tideline_search::Options;
-use tideline_wire::{LocalHub, LocalNetwork, Network, decode, decode_first, encode};
+use tideline_wire::{Handler, LocalHub, LocalNetwork, Network, Service, decode, decode_first, encode};
 
 pub const CASES: &str = "cases";
 pub const SHARDS: u32 = 7;
@@ -59,6 +61,65 @@ fn send_tampered(tamper: &Mutex<Tamper>, network: &Arc<LocalNetwork>, to: NodeId
     }
 }
 
+/// A call, as it reaches another node.
+pub struct Call {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub service: Service,
+    pub request: Bytes,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fate {
+    Arrives,
+    IsLost,
+    /// It arrives again a second later.
+    IsRepeated,
+    RequestIsChangedAt(usize),
+    ReplyIsChangedAt(usize),
+}
+
+type Fates = Arc<Mutex<Box<dyn FnMut(&Call) -> Fate + Send>>>;
+
+/// A node's way in, where calls meet their fates.
+struct Door {
+    id: NodeId,
+    node: Arc<Node>,
+    fates: Fates,
+}
+
+fn changed_at(bytes: &[u8], place: usize) -> Bytes {
+    bytes.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == place)).collect()
+}
+
+#[async_trait]
+impl Handler for Door {
+    async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
+        let call = Call { from, to: self.id, service, request: request.clone() };
+        let fate = if from == self.id { Fate::Arrives } else { self.fates.lock()(&call) };
+        let handle = |request| self.node.clone().call(from, service, request);
+        match fate {
+            Fate::Arrives => handle(request).await,
+            Fate::IsLost => std::future::pending().await,
+            Fate::IsRepeated => {
+                let again = handle(request.clone());
+                tokio::spawn(tokio::time::sleep(Duration::from_secs(1)).then(|()| again));
+                handle(request).await
+            }
+            Fate::RequestIsChangedAt(place) => handle(changed_at(&request, place)).await,
+            Fate::ReplyIsChangedAt(place) => Some(changed_at(&handle(request).await?, place)),
+        }
+    }
+
+    fn frame(&self, from: NodeId, frame: Bytes) {
+        self.node.frame(from, frame);
+    }
+
+    fn link_lost(&self, peer: NodeId) {
+        self.node.link_lost(peer);
+    }
+}
+
 /// Nodes that hold a nasty corpus, and the same corpus on one machine.
 pub struct Cluster {
     pub nodes: Vec<Arc<Node>>,
@@ -66,6 +127,7 @@ pub struct Cluster {
     pub history: History,
     pub snapshots: Vec<Snapshot>,
     tamper: Arc<Mutex<Tamper>>,
+    fates: Fates,
 }
 
 impl Cluster {
@@ -75,8 +137,10 @@ impl Cluster {
 
     pub async fn of(nodes: u32, seed: u64, replicas: u32) -> Self {
         let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
+        let fates: Fates = Arc::new(Mutex::new(Box::new(|_| Fate::Arrives)));
         let hub = LocalHub::default();
-        let nodes: Vec<_> = (1..=nodes).map(|id| start_node(NodeId(id), &hub, tamper.clone())).collect();
+        let nodes: Vec<_> =
+            (1..=nodes).map(|id| start_node(NodeId(id), &hub, tamper.clone(), fates.clone())).collect();
         while !nodes.iter().all(|node| node.is_ready()) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -87,7 +151,7 @@ impl Cluster {
             .await
             .unwrap();
         let mut cluster =
-            Self { nodes, adversary, history: History::default(), snapshots: Vec::new(), tamper };
+            Self { nodes, adversary, history: History::default(), snapshots: Vec::new(), tamper, fates };
         while cluster.snapshots.last().is_none_or(|&last| cluster.history.live(last).count() < 800) {
             cluster.write().await;
         }
@@ -95,7 +159,7 @@ impl Cluster {
         cluster
     }
 
-    async fn write(&mut self) {
+    pub async fn write(&mut self) {
         let write = self.adversary.write();
         let number = self.nodes[0].replication.write(CASES, write.clone(), None).await.unwrap();
         self.history.apply(number, &self.adversary.schema().admit_write(write).unwrap());
@@ -104,6 +168,10 @@ impl Cluster {
 
     pub fn tamper(&self, tamper: impl FnMut(Packet) -> Vec<(Duration, Bytes)> + Send + 'static) {
         *self.tamper.lock() = Box::new(tamper);
+    }
+
+    pub fn decide_calls(&self, fate: impl FnMut(&Call) -> Fate + Send + 'static) {
+        *self.fates.lock() = Box::new(fate);
     }
 
     /// A search that needs no statistics and scans every document.
@@ -145,19 +213,20 @@ impl Cluster {
     }
 }
 
-fn start_node(id: NodeId, hub: &LocalHub, tamper: Arc<Mutex<Tamper>>) -> Arc<Node> {
+fn start_node(id: NodeId, hub: &LocalHub, tamper: Arc<Mutex<Tamper>>, fates: Fates) -> Arc<Node> {
     let name = format!("n{id}");
+    let log = tideline_consensus::Settings { direct_nodes: 3, ..Default::default() };
     let config = Config {
         me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
         seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect::<BTreeMap<_, _>>(),
         voters: 3,
         marks: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
-        settings: Settings { search: tideline_search::Settings::small(), ..Settings::default() },
+        settings: Settings { log, search: tideline_search::Settings::small(), ..Settings::default() },
     };
     let network = hub.join(id).intercepted(move |plain, to, frame| send_tampered(&tamper, plain, to, &frame));
     let host = Host::simulated(Arc::new(MemoryDisk::default()), id.0.into());
     let node = Node::start(host, network.clone(), config);
-    network.serve(node.clone());
+    network.serve(Arc::new(Door { id, node: node.clone(), fates }));
     node
 }

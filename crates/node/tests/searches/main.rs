@@ -1,6 +1,7 @@
-//! Searches on real nodes, over a network that tampers with their frames. Time is simulated, so
+//! Searches on real nodes, over a network that tampers with their frames and calls. Time is simulated, so
 //! every run is the same.
 
+mod calls;
 mod cluster;
 mod failover;
 mod relays;

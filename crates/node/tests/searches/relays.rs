@@ -13,10 +13,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, Packet};
 
-const NODES: u32 = 16;
+pub const NODES: u32 = 16;
 /// Seven shards with one replica each leave the nodes from 8 on without any.
-const WITHOUT_SHARDS: NodeId = NodeId(14);
-const COORDINATOR: usize = 12;
+pub const WITHOUT_SHARDS: NodeId = NodeId(14);
+pub const COORDINATOR: usize = 12;
 
 /// Who sent frames to whom.
 type Links = Arc<Mutex<BTreeSet<(u32, u32)>>>;
@@ -31,7 +31,7 @@ fn watch_links(cluster: &Cluster) -> Links {
     links
 }
 
-fn is_on_the_grid(&(from, to): &(u32, u32)) -> bool {
+pub fn is_on_the_grid(&(from, to): &(u32, u32)) -> bool {
     (from - 1) / 4 == (to - 1) / 4 || (from - 1) % 4 == (to - 1) % 4
 }
 

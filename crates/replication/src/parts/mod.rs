@@ -60,6 +60,10 @@ impl Split {
         }
         Self { digest: Digest::of_set(all_digests), purges, parts }
     }
+
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|(part, _)| part.size()).sum()
+    }
 }
 
 pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardId, Vec<Change>> {
