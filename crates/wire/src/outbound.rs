@@ -1,4 +1,4 @@
-//! The calling half of the real network: tonic over mutual TLS, connected on first use.
+//! The calling half of the real network: tonic over mutual TLS, connected on first use and closed when idle.
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Response, Status};
 
@@ -36,6 +36,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// for minutes after a partition.
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
+/// A connection is idle once it has been unused for this long. They are looked over as often.
+const IDLE_AFTER: Duration = Duration::from_secs(20);
+/// Idle connections for urgent messages stay open, unless there are more than this in all. A node's
+/// usual links are fewer, also among thousands, so the rest were made to get round failures.
+const KEPT_CONNECTIONS: usize = 128;
+const URGENT_LANE: usize = 0;
 
 pub struct TlsNetwork {
     me: NodeId,
@@ -56,10 +62,15 @@ pub(crate) struct Links {
 struct Peer {
     address: String,
     /// By [`lane`].
-    connections: [Option<PeerClient<Channel>>; 3],
+    connections: [Option<Connection>; 3],
     /// Our ends of the latest streams that we opened, and that it did.
     ours: Option<Arc<End>>,
     theirs: Option<Arc<End>>,
+}
+
+struct Connection {
+    client: PeerClient<Channel>,
+    used_at: Instant,
 }
 
 impl Peer {
@@ -78,12 +89,31 @@ impl Links {
         self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
         (end.clone(), end.batches(self.budget.share(Instant::now())))
     }
+
+    /// A call that is under way keeps its connection open until it ends.
+    fn close_idle(&self, now: Instant) {
+        let mut peers = self.peers.lock();
+        let urgent = peers.values().filter(|peer| peer.connections[URGENT_LANE].is_some()).count();
+        for peer in peers.values_mut() {
+            let is_kept = urgent <= KEPT_CONNECTIONS || peer.ours.as_ref().is_some_and(|end| end.is_open());
+            for (lane, slot) in peer.connections.iter_mut().enumerate() {
+                slot.take_if(|it| now >= it.used_at + IDLE_AFTER && !(lane == URGENT_LANE && is_kept));
+            }
+        }
+    }
+
+    async fn keep_closing_idle(self: Arc<Self>) {
+        loop {
+            sleep(IDLE_AFTER).await;
+            self.close_idle(Instant::now());
+        }
+    }
 }
 
 /// Which connection a service uses. Small urgent messages never wait behind a bulk load or a copy.
 fn lane(service: Service) -> usize {
     match service {
-        Service::Log | Service::Search => 0,
+        Service::Log | Service::Search => URGENT_LANE,
         Service::Replication => 1,
         Service::Copy => 2,
     }
@@ -105,16 +135,16 @@ impl TlsNetwork {
     pub fn serve(&self, handler: Arc<dyn Handler>) -> io::Result<()> {
         let listener = self.listener.lock().take().expect("a network is served once");
         let handler = self.handler.get_or_init(|| handler).clone();
+        self.runtime.spawn(self.links.clone().keep_closing_idle());
         inbound::listen(listener, &self.credentials, Inbound { handler, links: self.links.clone() })
     }
 
     fn connection(&self, to: NodeId, peer: &mut Peer, service: Service) -> Option<PeerClient<Channel>> {
         let slot = &mut peer.connections[lane(service)];
-        if slot.is_none() {
-            let connected = self.connect(to, &peer.address);
-            *slot = connected.inspect_err(|error| tracing::warn!(%to, %error, "can't address a peer")).ok();
-        }
-        slot.clone()
+        let client = slot.take().map_or_else(|| self.connect(to, &peer.address), |open| Ok(open.client));
+        let client = client.inspect_err(|error| tracing::warn!(%to, %error, "can't address a peer")).ok()?;
+        *slot = Some(Connection { client: client.clone(), used_at: Instant::now() });
+        Some(client)
     }
 
     fn connect(&self, to: NodeId, address: &str) -> Result<PeerClient<Channel>, tonic::transport::Error> {
@@ -213,6 +243,35 @@ impl Network for TlsNetwork {
             if let Some(end) = &peer.ours {
                 _ = end.push(frame);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tls::Authority;
+
+    #[tokio::test]
+    async fn idle_connections_are_closed_but_for_a_bounded_number_of_urgent_ones() {
+        for (peers, kept) in [(KEPT_CONNECTIONS, KEPT_CONNECTIONS), (KEPT_CONNECTIONS + 1, 0)] {
+            let credentials = Authority::generate().unwrap().issue(NodeId(0)).unwrap();
+            let network = TlsNetwork::bind(NodeId(0), "127.0.0.1:0", credentials).await.unwrap();
+            let began = Instant::now();
+            for node in (1..=peers as u32).map(NodeId) {
+                let mut peer = Peer { address: "127.0.0.1:1".into(), ..Peer::default() };
+                assert!(
+                    Service::ALL
+                        .iter()
+                        .all(|&service| network.connection(node, &mut peer, service).is_some())
+                );
+                network.links.peers.lock().insert(node, peer);
+            }
+            let left_at = |now| {
+                network.links.close_idle(now);
+                network.links.peers.lock().values().flat_map(|peer| &peer.connections).flatten().count()
+            };
+            assert_eq!((left_at(began), left_at(Instant::now() + IDLE_AFTER)), (3 * peers, kept));
         }
     }
 }
