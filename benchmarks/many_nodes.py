@@ -1,0 +1,143 @@
+#!/usr/bin/env python3
+"""What a large cluster costs each of its nodes, with all of them as processes on this machine: the time
+to form, CPU when idle, threads and connections, and exact answers while every twentieth is killed.
+
+    cargo build --release && benchmarks/many_nodes.py --nodes 1000
+
+Needs Linux, and about 40 MB of memory for each node. The first six hold no replicas; five of them vote.
+"""
+
+import argparse
+import os
+import shutil
+import statistics
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from rig import CHECKPOINT_SECONDS, ROOT, Node, output, wait_until
+
+WITHOUT_REPLICAS = 6
+DOCUMENTS_A_SHARD = 100
+KILLED_ONE_IN = 20
+OUTAGE_SECONDS = 10
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--nodes", type=int, default=1000)
+    parser.add_argument("--searches", type=int, default=10, help="a second")
+    parser.add_argument("--writes", type=int, default=50, help="a second")
+    parser.add_argument("--seconds", type=int, default=30, help="of each phase")
+    parser.add_argument("--first-port", type=int, default=24_000)
+    parser.add_argument("--program", type=Path, default=ROOT / "target/release/tideline")
+    parser.add_argument("--work", type=Path, help="by default the folder for temporary files")
+    return parser.parse_args()
+
+
+class Cluster:
+    def __init__(self, arguments, folder):
+        self.program, self.folder, self.processes, self.nodes = arguments.program, folder, {}, {}
+        self.ports = [arguments.first_port + 2 * number for number in range(arguments.nodes)]
+        zones = ["@no-replicas" * (number < WITHOUT_REPLICAS) for number in range(arguments.nodes)]
+        hosts = [f"127.0.0.1:{port}{zone}" for port, zone in zip(self.ports, zones, strict=True)]
+        output([self.program, "cluster", "init", "--insecure", "--folder", folder, *hosts])
+
+    def start(self, numbers):
+        """Returns the seconds until all of them are ready."""
+        began, quiet = time.monotonic(), os.environ | {"TIDELINE_LOG": "error,openraft=off"}
+        for number in numbers:
+            home = self.folder / f"n{number + 1}"
+            command = [self.program, "node", "--threads", "2", "--config", home / "node.toml"]
+            self.processes[number] = subprocess.Popen(command, stdout=subprocess.DEVNULL, env=quiet)
+            url = f"http://127.0.0.1:{self.ports[number]}"
+            self.nodes[number] = Node(None, url, self.processes[number].pid, home / "data")
+        for number in numbers:
+            wait_until(self.nodes[number].is_ready)
+        return time.monotonic() - began
+
+    def kill(self, numbers):
+        for number in numbers:
+            self.processes[number].kill()
+        for number in numbers:
+            self.processes[number].wait()
+
+    def bench(self, numbers, *options):
+        shards = len(self.ports) - WITHOUT_REPLICAS
+        urls = ",".join(self.nodes[number].url for number in numbers)
+        command = ["bench", "--url", urls, "--shards", shards, "--documents", shards * DOCUMENTS_A_SHARD, *options]
+        return subprocess.Popen([self.program, *map(str, command)], stdout=subprocess.PIPE, text=True)
+
+    def report(self, name, figure):
+        figures = [figure(node) for node in self.nodes.values()]
+        few, many = figures[:WITHOUT_REPLICAS], figures[WITHOUT_REPLICAS:]
+        others = " ".join(f"{it:.4g}" for it in few)
+        print(f"{name}: mean {statistics.mean(many):.3g}, most {max(many):.3g}; without replicas {others}", flush=True)
+
+    def take_census(self, phase):
+        self.report(f"{phase}, sockets", sockets)
+        self.report(f"{phase}, threads", lambda node: node.counter("status", "Threads"))
+        self.report(f"{phase}, MB", lambda node: node.counter("status", "RssAnon") / 1000)
+
+    def measure_cpu(self, phase, seconds):
+        before = {node.pid: (node.cpu_seconds(), time.monotonic()) for node in self.nodes.values()}
+        time.sleep(seconds)
+
+        def percent(node):
+            cpu_seconds, since = before[node.pid]
+            return 100 * (node.cpu_seconds() - cpu_seconds) / (time.monotonic() - since)
+
+        self.report(f"{phase}, % of a core", percent)
+
+
+def sockets(node):
+    return sum(it.is_socket() for it in Path(f"/proc/{node.pid}/fd").iterdir())
+
+
+def finish(bench):
+    report = bench.communicate()[0]
+    print(*(line for line in report.splitlines() if line.split()[:1] == ["all"] or "writes" in line or "checked" in line), sep="\n")
+    assert bench.returncode == 0, report
+
+
+def measure(cluster, arguments):
+    everyone, seconds = range(arguments.nodes), arguments.seconds
+    print(f"{arguments.nodes} nodes formed a cluster in {cluster.start(everyone):.1f} s")
+    holders, began = everyone[WITHOUT_REPLICAS:], time.monotonic()
+    assert cluster.bench(holders[:1], "--load-only", "0/1").wait() == 0
+    print(f"loaded in {time.monotonic() - began:.1f} s")
+    time.sleep(CHECKPOINT_SECONDS + 5)
+    cluster.measure_cpu("idle", seconds)
+    cluster.take_census("idle")
+
+    rates = ["--rate", arguments.searches, "--writes", arguments.writes]
+    load = ["--skip-load", *rates, "--seconds", seconds, "--class-ms", 0]
+    bench = cluster.bench(holders, *load)
+    cluster.measure_cpu("busy", seconds)
+    cluster.take_census("busy")
+    finish(bench)
+
+    victims = holders[::KILLED_ONE_IN]
+    bench = cluster.bench([number for number in holders if number not in victims], *load, "--stream", 1)
+    time.sleep(seconds / 3)
+    cluster.kill(victims)
+    for number in victims[::2]:
+        shutil.rmtree(cluster.nodes[number].folder)
+    time.sleep(OUTAGE_SECONDS)
+    print(f"{len(victims)} were killed, half with their disks, and rejoined in {cluster.start(victims):.1f} s")
+    finish(bench)
+
+
+def main():
+    arguments = parse_arguments()
+    with tempfile.TemporaryDirectory(dir=arguments.work) as folder:
+        cluster = Cluster(arguments, Path(folder) / "cluster")
+        try:
+            measure(cluster, arguments)
+        finally:
+            cluster.kill(cluster.processes)
+
+
+if __name__ == "__main__":
+    main()
