@@ -3,7 +3,7 @@
 //! Like a lift, it goes round and round, and stops only where someone waits. A search boards at once
 //! by waiting at the stop of each of its slices, whatever its filter or snapshot, and is done within
 //! one round. The longer a round takes, the more searches meet at each stop, and the less each of
-//! them costs. So a circuit that is neither full nor late moves only at the pool's `Pace`.
+//! them costs. So a circuit that is neither full nor late moves only at the pool's `Allowance`.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};

@@ -7,15 +7,15 @@
 //! Vectors take two steps. All jobs on a shard ride one `Circuit`, which `sweep`s each slice of
 //! codes once for all of them. What the codes cannot rule out waits on the job's `Shortlist`, and
 //! is `rescore`d as late as possible. A deep search keeps that list short with a `guess`.
-//! While cores are short, the `Pace` holds a circuit back until it has filled.
+//! While cores are short, the `Allowance` holds a circuit back until it has filled.
 
+mod allowance;
 mod circuit;
 mod collector;
 mod engine;
 mod guess;
 mod job;
 mod listing;
-mod pace;
 mod plan;
 mod pool;
 mod queue;

@@ -20,7 +20,7 @@ const WAKING_FAN_OUT: usize = 2;
 /// With no core to spare, waking a thread costs more than most turns do. So each one that is awake may
 /// have this many light turns waiting. A heavy turn can be long, so none waits for one.
 const LIGHT_BACKLOG: usize = 8;
-/// A thread tells the pace how it has fared no more often than this.
+/// A thread tells the allowance how it has fared no more often than this.
 const LAP: Duration = Duration::from_millis(2);
 
 pub struct Pools(Arc<Shared>);
@@ -105,10 +105,10 @@ impl Shared {
             if now >= lapped_at + LAP {
                 lapped_at = now;
                 let time = clock.lap();
-                pool.state.lock().queue.pace.observe(time, now);
+                pool.state.lock().queue.allowance.observe(time, now);
             }
             if is_thin {
-                pool.state.lock().queue.pace.end_thin_sweep(now - began, now);
+                pool.state.lock().queue.allowance.end_thin_sweep(now - began, now);
             }
         }
     }
@@ -145,7 +145,7 @@ fn let_go(job: Arc<Job>) {
 impl State {
     fn threads_to_wake(&self, now: Instant) -> usize {
         let awake = self.threads - self.idle_threads;
-        let may_wait = if awake < self.queue.pace.cores() { 0 } else { awake * self.backlog };
+        let may_wait = if awake < self.queue.allowance.cores() { 0 } else { awake * self.backlog };
         self.queue.turns_ready(now).saturating_sub(may_wait).min(self.idle_threads)
     }
 }
@@ -171,7 +171,7 @@ impl Pool {
     fn requeue(&self, job: Arc<Job>, turns: usize) {
         let mut state = self.state.lock();
         let taken = state.threads - state.idle_threads + state.queue.turns_ready(Instant::now());
-        let spare_cores = state.queue.pace.cores().saturating_sub(taken);
+        let spare_cores = state.queue.allowance.cores().saturating_sub(taken);
         (0..spare_cores.min(turns - 1)).for_each(|_| state.queue.add(job.clone()));
         state.queue.add(job);
     }
@@ -213,7 +213,7 @@ impl Pool {
             state.is_watched = false;
             let now = Instant::now();
             if now >= deadline && state.turns == turns && state.idle_threads == state.threads {
-                state.queue.pace.observe_lull(now - deadline, now);
+                state.queue.allowance.observe_lull(now - deadline, now);
             }
         } else {
             self.filled.wait(state);

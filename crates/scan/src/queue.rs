@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crate::allowance::Allowance;
 use crate::circuit::Circuit;
 use crate::job::Job;
-use crate::pace::Pace;
 
 /// How often held circuits are looked at again.
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
@@ -23,7 +23,7 @@ pub type Ride = (Arc<Job>, usize);
 pub enum Turn {
     Job(Arc<Job>),
     Sweep(Vec<Ride>),
-    /// It counts against the pace until it ends.
+    /// It counts against the allowance until it ends.
     ThinSweep(Vec<Ride>),
 }
 
@@ -41,13 +41,20 @@ pub struct Queue {
     reviewed_at: Instant,
     /// Whether the last search to board found no other. Then none is likely to come.
     is_lonely: bool,
-    pub pace: Pace,
+    pub allowance: Allowance,
 }
 
 impl Queue {
     pub fn new(threads: usize, now: Instant) -> Self {
         let (tickets, circuits, held) = Default::default();
-        Self { tickets, circuits, held, reviewed_at: now, is_lonely: true, pace: Pace::new(threads, now) }
+        Self {
+            tickets,
+            circuits,
+            held,
+            reviewed_at: now,
+            is_lonely: true,
+            allowance: Allowance::new(threads, now),
+        }
     }
 
     pub fn add(&mut self, job: Arc<Job>) {
@@ -72,7 +79,8 @@ impl Queue {
 
     /// About how many turns could be drawn at once.
     pub fn turns_ready(&self, now: Instant) -> usize {
-        let thin = self.held.front().map_or(0, |shard| self.circuits[shard].stops().min(self.pace.room(now)));
+        let thin =
+            self.held.front().map_or(0, |shard| self.circuits[shard].stops().min(self.allowance.room(now)));
         self.tickets.len() + thin
     }
 
@@ -90,8 +98,8 @@ impl Queue {
                 Ticket::Circuit(shard) => self.held.push_back(shard),
             }
         }
-        let shard = self.held.pop_front_if(|_| self.pace.room(now) > 0)?;
-        self.pace.begin_thin_sweep();
+        let shard = self.held.pop_front_if(|_| self.allowance.room(now) > 0)?;
+        self.allowance.begin_thin_sweep();
         Some(Turn::ThinSweep(self.move_on(shard)))
     }
 

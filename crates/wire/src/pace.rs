@@ -35,7 +35,7 @@ struct Census {
 }
 
 /// One link's token bucket, kept as the time until which its share is spent.
-pub(crate) struct Pace {
+pub(crate) struct Bucket {
     budget: Arc<Budget>,
     counted_in: Option<Instant>,
     spent_until: Instant,
@@ -51,12 +51,12 @@ impl Budget {
         })
     }
 
-    pub fn share(self: &Arc<Self>, now: Instant) -> Pace {
-        Pace { budget: self.clone(), counted_in: None, spent_until: now }
+    pub fn share(self: &Arc<Self>, now: Instant) -> Bucket {
+        Bucket { budget: self.clone(), counted_in: None, spent_until: now }
     }
 }
 
-impl Pace {
+impl Bucket {
     /// Pays for one batch, and says when it may go if that is later. All links that wait go on the
     /// same beat, so the node wakes once for them.
     pub fn reserve(&mut self, now: Instant) -> Option<Instant> {
@@ -98,9 +98,9 @@ mod tests {
         let mut turns = Vec::from_iter((0..links).map(|_| (began, budget.share(began))));
         let mut sent = Vec::new();
         loop {
-            let (turn, pace) = turns.iter_mut().min_by_key(|(turn, _)| *turn).unwrap();
+            let (turn, bucket) = turns.iter_mut().min_by_key(|(turn, _)| *turn).unwrap();
             *turn += Duration::from_micros(100);
-            *turn = pace.reserve(*turn).unwrap_or(*turn);
+            *turn = bucket.reserve(*turn).unwrap_or(*turn);
             match (*turn - began).as_secs() {
                 0 => {}
                 1 => sent.push(*turn),
@@ -124,9 +124,9 @@ mod tests {
     fn a_link_within_its_share_never_waits() {
         let mut now = Instant::now();
         let budget = Budget::new(2, now);
-        let mut paces = Vec::from_iter((0..9).map(|_| budget.share(now)));
+        let mut buckets = Vec::from_iter((0..9).map(|_| budget.share(now)));
         for _ in 0..100 {
-            assert!(paces.iter_mut().all(|pace| (0..3).all(|_| pace.reserve(now).is_none())));
+            assert!(buckets.iter_mut().all(|bucket| (0..3).all(|_| bucket.reserve(now).is_none())));
             now += BURST;
         }
     }

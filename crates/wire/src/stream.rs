@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Status, Streaming};
 
 use crate::Handler;
-use crate::pace::Pace;
+use crate::pace::Bucket;
 use crate::proto::Batch;
 
 /// An end that sends nothing for this long closes the stream, so that an idle cluster sends no pings.
@@ -96,14 +96,14 @@ impl End {
     }
 
     /// All that is waiting when its turn comes goes in one batch, so batches grow with the load.
-    pub fn batches(self: Arc<Self>, pace: Pace) -> impl Stream<Item = Batch> + Send {
-        futures::stream::unfold((self, pace), |(end, mut pace)| async move {
+    pub fn batches(self: Arc<Self>, bucket: Bucket) -> impl Stream<Item = Batch> + Send {
+        futures::stream::unfold((self, bucket), |(end, mut bucket)| async move {
             if end.waiting_bytes().await? < BATCH_BYTES
-                && let Some(turn) = pace.reserve(Instant::now())
+                && let Some(turn) = bucket.reserve(Instant::now())
             {
                 sleep_until(turn).await;
             }
-            Some((Batch { frames: end.take() }, (end, pace)))
+            Some((Batch { frames: end.take() }, (end, bucket)))
         })
     }
 

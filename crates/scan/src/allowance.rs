@@ -17,7 +17,7 @@ const TOLERATED_SHARE: f64 = 0.2;
 const RESPONSE: Duration = Duration::from_millis(8);
 const MIN_CORES: f64 = 1.0 / 32.0;
 
-pub struct Pace {
+pub struct Allowance {
     threads: usize,
     /// Below 1, a rest follows each sweep.
     cores: f64,
@@ -26,7 +26,7 @@ pub struct Pace {
     resting_until: Instant,
 }
 
-impl Pace {
+impl Allowance {
     pub fn new(threads: usize, now: Instant) -> Self {
         Self { threads, cores: threads as f64, updated_at: now, sweeping: 0, resting_until: now }
     }
@@ -76,18 +76,18 @@ mod tests {
     #[test]
     fn thin_sweeps_give_way_while_threads_wait_for_cores() {
         let mut now = Instant::now();
-        let mut pace = Pace::new(8, now);
-        let mut fare = |pace: &mut Pace, waited| {
+        let mut allowance = Allowance::new(8, now);
+        let mut fare = |allowance: &mut Allowance, waited| {
             for _ in 0..200 {
                 now += MS;
-                pace.observe(CoreTime { ran: 2 * MS, waited, starts: 1 }, now);
+                allowance.observe(CoreTime { ran: 2 * MS, waited, starts: 1 }, now);
             }
-            pace.begin_thin_sweep();
-            pace.end_thin_sweep(MS, now);
-            [pace.room(now), pace.room(now + 40 * MS)]
+            allowance.begin_thin_sweep();
+            allowance.end_thin_sweep(MS, now);
+            [allowance.room(now), allowance.room(now + 40 * MS)]
         };
-        assert_eq!(fare(&mut pace, MS / 10), [8, 8]);
-        assert_eq!(fare(&mut pace, 4 * MS), [0, 1]);
-        assert_eq!(fare(&mut pace, MS / 10), [8, 8]);
+        assert_eq!(fare(&mut allowance, MS / 10), [8, 8]);
+        assert_eq!(fare(&mut allowance, 4 * MS), [0, 1]);
+        assert_eq!(fare(&mut allowance, MS / 10), [8, 8]);
     }
 }
