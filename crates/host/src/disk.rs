@@ -1,6 +1,7 @@
 use std::io;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
 /// Files that only grow, under paths like `shards/3/manifest`. Folders come and go as needed.
 ///
@@ -72,6 +73,11 @@ pub trait File: Send {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
 
     fn sync(&mut self) -> io::Result<()>;
+}
+
+/// Whether the process was short of descriptors, memory or maps. That says nothing about the file.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 pub(crate) fn folder_of(path: &str) -> &str {

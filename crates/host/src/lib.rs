@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use bulk::{BULK_BYTES, expect_searches, spawn_sized};
 pub use core_time::{CoreClock, CoreTime};
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, is_shortage};
 pub use memory_disk::{Fault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;

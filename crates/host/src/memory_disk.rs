@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::io::Errno;
 
 use crate::disk::{Disk, File, folder_of};
 
@@ -20,6 +21,8 @@ pub enum Fault {
     Full,
     /// Every sync fails.
     FailingSync,
+    /// The process has no file descriptor left, so nothing can be opened.
+    NoDescriptors,
     /// This many more changes succeed, and then none, as if the machine stopped there.
     StopAfter(u64),
 }
@@ -107,6 +110,10 @@ impl MemoryDisk {
         self.0.lock().files.get(path).cloned().ok_or_else(|| ErrorKind::NotFound.into())
     }
 
+    fn take_descriptor(&self) -> io::Result<()> {
+        if self.0.lock().fault == Fault::NoDescriptors { Err(Errno::MFILE.into()) } else { Ok(()) }
+    }
+
     /// Counts one change to the disk, and fails it under the fault `stopped_by`.
     fn step(&self, stopped_by: Option<Fault>) -> io::Result<()> {
         match &mut self.0.lock().fault {
@@ -143,6 +150,7 @@ fn below<'a>(folder: &str, path: &'a str) -> Option<&'a str> {
 
 impl Disk for MemoryDisk {
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
+        self.take_descriptor()?;
         self.step(Some(Fault::Full))?;
         let inode = Inode::default();
         self.change_names(vec![(path.to_owned(), Some(inode.clone()))]);
@@ -150,6 +158,7 @@ impl Disk for MemoryDisk {
     }
 
     fn reopen(&self, path: &str, length: u64) -> io::Result<Box<dyn File>> {
+        self.take_descriptor()?;
         self.step(None)?;
         let inode = self.inode(path)?;
         {
@@ -166,6 +175,7 @@ impl Disk for MemoryDisk {
     }
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
+        self.take_descriptor()?;
         let inode = self.inode(path)?;
         let bytes = &inode.lock().bytes;
         let mut padded = vec![0; bytes.len() + 64];
@@ -175,6 +185,7 @@ impl Disk for MemoryDisk {
     }
 
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.take_descriptor()?;
         let inode = self.inode(path)?;
         let content = inode.lock();
         let rest = content.bytes.get(offset as usize..).unwrap_or_default();
@@ -203,6 +214,7 @@ impl Disk for MemoryDisk {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.take_descriptor()?;
         let state = self.0.lock();
         let names = state.files.keys().filter_map(|path| below(folder, path)?.split('/').next());
         let mut names: Vec<String> = names.map(str::to_owned).collect();
@@ -212,6 +224,7 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        self.take_descriptor()?;
         self.step(Some(Fault::FailingSync))?;
         let state = &mut *self.0.lock();
         for change in state.unsynced.extract_if(.., |change| folder_of(&change[0].0) == folder) {

@@ -11,8 +11,8 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_host::Disk;
-use tideline_model::{Digest, Error, Result, Snapshot};
+use tideline_host::{Disk, is_shortage};
+use tideline_model::{Digest, Error, ErrorCode, Result, Snapshot};
 
 const MAGIC: &[u8] = b"TLMF";
 const VERSION: u32 = 1;
@@ -168,8 +168,12 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|error| Error::corrupt(error.to_string()))
 }
 
+/// A damaged replica is given up, so a shortage must not pass for damage: it may strike every node at once.
 pub(crate) fn unreadable(path: &str) -> impl Fn(io::Error) -> Error {
-    move |error| Error::corrupt(format!("reading {path}: {error}"))
+    move |error| {
+        let code = if is_shortage(&error) { ErrorCode::Overloaded } else { ErrorCode::CorruptData };
+        Error::new(code, format!("reading {path}: {error}"))
+    }
 }
 
 pub(crate) fn unwritable(path: &str) -> impl Fn(io::Error) -> Error {

@@ -88,8 +88,9 @@ impl PartFiles {
     pub fn read(&self, name: Digest) -> Option<Part> {
         let entry = || self.catalog.lock().entries.get(&name).copied();
         let first = entry()?;
+        let read = |entry| self.read_entry(name, entry).ok().flatten();
         // A collection may have moved it meanwhile.
-        self.read_entry(name, first).or_else(|| self.read_entry(name, entry().filter(|now| *now != first)?))
+        read(first).or_else(|| read(entry().filter(|now| *now != first)?))
     }
 
     pub fn extend(&self, name: Digest, lease: Lease) {
@@ -126,19 +127,21 @@ impl PartFiles {
     /// Removes these files now, after moving what is needed of them to a new one.
     fn sweep(&self, tail: &mut Tail, files: &[u64]) -> io::Result<()> {
         tail.file.take_if(|_| files.contains(&tail.number));
+        let mut outcome = Ok(());
         for &file in files {
-            self.vacate(tail, file)?;
-            self.remove(tail, file)?;
+            outcome = self.vacate(tail, file).and_then(|()| self.remove(tail, file)).and(outcome);
         }
-        Ok(())
+        outcome
     }
 
     /// Copies a file's needed parts to the tail, so that the next collection frees it.
     fn vacate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
-        let read = |(name, entry): (Digest, Entry)| Some((self.read_entry(name, entry)?, entry.lease));
-        let parts: Vec<_> = entries.into_iter().filter_map(read).collect();
+        let mut parts = Vec::new();
+        for (name, entry) in entries {
+            parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
+        }
         if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts) }
     }
 
@@ -188,9 +191,12 @@ impl PartFiles {
         Ok(file)
     }
 
-    fn read_entry(&self, name: Digest, entry: Entry) -> Option<Part> {
-        let bytes = self.disk.read_at(&path_of(entry.file), entry.offset, entry.length).ok()?;
-        Some(Part { shard: entry.shard, name, bytes }).filter(Part::is_intact)
+    /// `None` if the part is surely lost. After an error it may well be there.
+    fn read_entry(&self, name: Digest, entry: Entry) -> io::Result<Option<Part>> {
+        match self.disk.read_at(&path_of(entry.file), entry.offset, entry.length) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Some(Part { shard: entry.shard, name, bytes: bytes? }).filter(Part::is_intact)),
+        }
     }
 }
 

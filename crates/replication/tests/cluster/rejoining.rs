@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tideline_host::{Disk, MemoryDisk};
+use tideline_host::{Disk, Fault, MemoryDisk};
 use tideline_model::ErrorCode;
 use tideline_replication::{Phase, Settings};
 use tideline_wire::Service::{Copy, Log, Replication};
@@ -212,4 +212,15 @@ async fn a_write_that_every_replica_has_lost_is_named() {
         }
         cluster.check().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shortage_of_descriptors_is_not_taken_for_damage() {
+    let mut cluster = with_checkpoints(Settings::small(), 3).await;
+    (1..=3).for_each(|node| cluster.node(node).disk.set_fault(Fault::NoDescriptors));
+    sleep(3 * Settings::small().scrub_interval).await;
+    (1..=3).for_each(|node| cluster.node(node).disk.set_fault(Fault::None));
+    cluster.write(2).await;
+    cluster.check().await;
+    assert_eq!(cluster.copied_bytes(), 0);
 }

@@ -66,10 +66,9 @@ fn one_needed_part_does_not_pin_a_file_nor_is_it_lost_on_the_way_out() {
     }
 }
 
-#[test]
-fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
-    let (disk, mut ledger) = (MemoryDisk::default(), Ledger::default());
-    let spec = CollectionSpec::default();
+/// Collection 20 has been dropped, and 99 is yet to come.
+fn after_a_drop() -> Ledger {
+    let (mut ledger, spec) = (Ledger::default(), CollectionSpec::default());
     let commands = [
         Command::AddNodes(vec![NodeSpec::default()]),
         Command::CreateCollection { spec, seen: Snapshot(0) },
@@ -78,6 +77,12 @@ fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
     for (at, command) in [10, 20, 30].into_iter().zip(&commands) {
         ledger.apply(Snapshot(at), command).unwrap();
     }
+    ledger
+}
+
+#[test]
+fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
+    let (disk, ledger) = (MemoryDisk::default(), after_a_drop());
     let files = open(&disk);
     files.append(&[part(0, 99)]).unwrap();
     for fill in [1, 2] {
@@ -85,4 +90,18 @@ fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
         files.collect(&ledger).unwrap();
         assert_eq!(readable(&open(&disk.copy())), [0]);
     }
+}
+
+#[test]
+fn a_sweep_that_cannot_read_a_needed_part_keeps_its_file() {
+    let (disk, ledger) = (MemoryDisk::default(), after_a_drop());
+    let files = open(&disk);
+    files.append(&[part(0, 99), part(1, 20)]).unwrap();
+    disk.set_fault(Fault::NoDescriptors);
+    let outcome = files.collect(&ledger);
+    disk.set_fault(Fault::None);
+    assert_eq!(readable(&files), [0]);
+    outcome.unwrap_err();
+    files.collect(&ledger).unwrap();
+    assert_eq!(readable(&open(&disk.copy())), [0]);
 }
