@@ -38,6 +38,10 @@ fn make_folder(folder: &Path) -> io::Result<()> {
 }
 
 fn sync_tree(path: &Path) -> io::Result<()> {
+    // A disk that is mounted here has this folder, which only the superuser may open.
+    if path.ends_with("lost+found") {
+        return Ok(());
+    }
     if path.is_dir() {
         for entry in fs::read_dir(path)? {
             sync_tree(&entry?.path())?;
@@ -163,5 +167,18 @@ impl File for fs::File {
 
     fn sync(&mut self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_systems_own_folder_is_left_alone() {
+        let root = tempfile::tempdir().unwrap();
+        // A link to nothing can't be opened even by the superuser.
+        std::os::unix::fs::symlink("absent", root.path().join("lost+found")).unwrap();
+        RealDisk::open(root.path().into()).unwrap();
     }
 }
