@@ -1,3 +1,4 @@
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::{Error, ErrorCode, Filter, Match, Pattern, Result, Search, analyzer};
@@ -6,57 +7,70 @@ use crate::{Error, ErrorCode, Filter, Match, Pattern, Result, Search, analyzer};
 /// query, and each occurrence of a word or phrase that a `match` filter asks for and doesn't
 /// negate. The sides of a W/n are marked wherever they occur, near each other or not.
 ///
-/// It takes the text's tokens times the filter's words, so it asks `is_cancelled` at every step.
+/// It takes the text's tokens times the filter's words, so it asks `is_cancelled` at every step. A text
+/// may have tens of millions of tokens, so only as many are held as the longest phrase has.
 pub fn highlights(
     text: &str,
     search: &Search,
     is_cancelled: &impl Fn() -> bool,
 ) -> Result<Vec<Range<usize>>> {
-    let go_on = || match is_cancelled() {
-        true => Err(Error::new(ErrorCode::Incomplete, "the search was cancelled")),
-        false => Ok(()),
-    };
-    go_on()?;
     let terms = search.query.text().map_or(&[][..], |query| &query.terms);
     let mut phrases = Vec::new();
     if let Some(filter) = &search.filter {
         filter.wanted_phrases(true, &mut phrases);
     }
-    let mut marked = Vec::new();
-    let mut tokens = Vec::new();
+    let mut recent = Recent::new(phrases.iter().map(|phrase| phrase.len()).max().unwrap_or(0));
+    let (mut marked, mut is_stopped) = (Vec::new(), false);
+    let mut goes_on = || {
+        is_stopped = is_stopped || is_cancelled();
+        !is_stopped
+    };
     analyzer::for_each_token(text, |token, bytes| {
-        if terms.binary_search_by(|term| term.term.as_str().cmp(token)).is_ok() {
-            marked.push(bytes.clone());
+        if !goes_on() {
+            return;
         }
-        if !phrases.is_empty() {
-            tokens.push((token.to_owned(), bytes));
+        recent.push(token, bytes.start);
+        let is_term = terms.binary_search_by(|term| term.term.as_str().cmp(token)).is_ok();
+        let starts = phrases.iter().take_while(|_| goes_on()).filter_map(|phrase| recent.start_of(phrase));
+        if let Some(start) = starts.chain(is_term.then_some(bytes.start)).min() {
+            mark(&mut marked, start..bytes.end);
         }
     });
-    for phrase in phrases {
-        for window in tokens.windows(phrase.len()) {
-            go_on()?;
-            if phrase.iter().zip(window).all(|(pattern, (token, _))| pattern.matches(token)) {
-                marked.push(window[0].1.start..window[phrase.len() - 1].1.end);
-            }
-        }
-        // Thousands of phrases may each mark every token. Once merged, there is at most one for each.
-        if marked.len() > 2 * tokens.len() {
-            marked = merge_overlaps(marked);
-        }
-    }
-    Ok(merge_overlaps(marked))
+    goes_on().then_some(marked).ok_or_else(|| Error::new(ErrorCode::Incomplete, "the search was cancelled"))
 }
 
-fn merge_overlaps(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, kept| {
-        let overlaps = next.start < kept.end;
-        if overlaps {
-            kept.end = kept.end.max(next.end);
+/// Adds a range that ends no sooner than the others, in place of those that it overlaps.
+fn mark(marked: &mut Vec<Range<usize>>, mut range: Range<usize>) {
+    while let Some(overlapped) = marked.pop_if(|last| range.start < last.end) {
+        range.start = range.start.min(overlapped.start);
+    }
+    marked.push(range);
+}
+
+/// The last few tokens, newest first, each with the byte at which it starts.
+struct Recent {
+    tokens: VecDeque<(String, usize)>,
+    most: usize,
+}
+
+impl Recent {
+    fn new(most: usize) -> Self {
+        Self { tokens: VecDeque::new(), most }
+    }
+
+    fn push(&mut self, token: &str, start: usize) {
+        if self.most > 0 {
+            self.tokens.push_front((token.to_owned(), start));
+            self.tokens.truncate(self.most);
         }
-        overlaps
-    });
-    ranges
+    }
+
+    /// Where `phrase` starts, if it ends with the last token.
+    fn start_of(&self, phrase: &[Pattern]) -> Option<usize> {
+        let &(_, start) = self.tokens.get(phrase.len().checked_sub(1)?)?;
+        let mut pairs = phrase.iter().rev().zip(&self.tokens);
+        pairs.all(|(pattern, (token, _))| pattern.matches(token)).then_some(start)
+    }
 }
 
 impl Filter {

@@ -1,7 +1,7 @@
 use std::cell::Cell;
 
 use proptest::prelude::*;
-use tideline_model::{ErrorCode, Filter, Match, Ranking, Search, TextQuery, highlights};
+use tideline_model::{ErrorCode, Filter, Match, Ranking, Search, TextQuery, analyzer, highlights};
 
 #[test]
 fn operators_bind_from_w_n_down_to_or() {
@@ -75,13 +75,35 @@ fn highlights_are_the_same_however_often_a_word_is_asked_for() {
 #[test]
 fn highlighting_stops_within_a_document_once_it_is_cancelled() {
     let filter = Some(Filter::Match(Match::parse("a*").unwrap()));
-    let (search, asked) = (Search { filter, ..Search::top(1, Ranking::Listing) }, Cell::new(0));
-    let is_cancelled = || asked.replace(asked.get() + 1) >= 10;
-    let error = highlights(&"a ".repeat(1000), &search, &is_cancelled).unwrap_err();
-    assert_eq!((error.code, asked.get()), (ErrorCode::Incomplete, 11));
+    let by_text = Search::top(1, Ranking::Text(TextQuery::new("a")));
+    for search in [Search { filter, ..Search::top(1, Ranking::Listing) }, by_text] {
+        let asked = Cell::new(0);
+        let is_cancelled = || asked.replace(asked.get() + 1) >= 10;
+        let error = highlights(&"a ".repeat(1000), &search, &is_cancelled).unwrap_err();
+        assert_eq!((error.code, asked.get()), (ErrorCode::Incomplete, 11));
+    }
 }
 
 proptest! {
+    #[test]
+    fn highlights_are_the_occurrences_with_those_that_overlap_joined(
+        text in "(a|b|½|東| ){0,16}",
+        phrases in prop::collection::vec("(a|b|1|2|東)( (a|b|1|2|東)){0,2}", 1..4),
+    ) {
+        let mut found = Vec::new();
+        analyzer::for_each_token(&text, |token, bytes| found.push((token.to_owned(), bytes)));
+        let mut occurrences = Vec::new();
+        for words in phrases.iter().map(|phrase| analyzer::tokens(phrase)) {
+            let hits = found.windows(words.len()).filter(|it| it.iter().map(|it| &it.0).eq(&words));
+            occurrences.extend(hits.map(|it| it[0].1.start..it[words.len() - 1].1.end));
+        }
+        occurrences.sort_by_key(|range| range.start);
+        occurrences.dedup_by(|next, kept| (next.start < kept.end).then(|| kept.end = kept.end.max(next.end)).is_some());
+        let filter = Some(Filter::Match(Match::parse(&format!("\"{}\"", phrases.join("\" OR \""))).unwrap()));
+        let search = Search { filter, ..Search::top(1, Ranking::Listing) };
+        prop_assert_eq!(highlights(&text, &search, &|| false), Ok(occurrences));
+    }
+
     #[test]
     fn whatever_parses_is_written_back(source in r#"(a|É\*|東|\PC| |"|\(|\)| AND | OR | NOT | W/2 ){0,9}"#) {
         if let Ok(expression) = Match::parse(&source) {
