@@ -9,7 +9,7 @@ RUN apt-get update && apt-get install --yes --no-install-recommends ca-certifica
     && rm -rf /var/lib/apt/lists/* \
     && useradd --uid 10001 tideline && install --directory --owner tideline /data
 COPY --from=build /source/target/release/tideline /usr/local/bin/
-USER tideline
+USER 10001
 WORKDIR /data
 VOLUME /data
 ENV TIDELINE_DATA=/data TIDELINE_LISTEN=0.0.0.0:7700
