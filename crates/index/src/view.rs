@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use tideline_kernels::Isa;
 use tideline_model::{
     Change, Digest, DocId, Document, Filter, HistoryPage, Result, Schema, Snapshot, Statistics, TextQuery,
-    Value, Write,
+    Write,
 };
 use tideline_postings::{DocSet, Postings, look_up};
 use tideline_vectors::Codes;
@@ -213,13 +213,8 @@ impl View {
 
 fn rough_bytes(change: &Change) -> usize {
     const PER_FIELD: usize = 64;
-    let content = change.document().map_or(0, |Document { text, vector, attributes, .. }| {
-        let keyword = |value: &Value| if let Value::Keyword(word) = value { word.len() } else { 0 };
-        let attributes: usize =
-            attributes.iter().map(|(name, value)| PER_FIELD + name.len() + keyword(value)).sum();
-        text.len() + size_of_val(vector.as_deref().unwrap_or_default()) + attributes
-    });
-    PER_FIELD + change.id().as_str().len() + content
+    let content = |document: &Document| document.total_bytes() + PER_FIELD * document.attributes.len();
+    PER_FIELD + change.document().map_or(change.id().as_str().len(), content)
 }
 
 impl SegmentView {

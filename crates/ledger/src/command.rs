@@ -84,8 +84,8 @@ pub enum Command {
     RevokeKey(String),
 }
 
-/// A write whose parts are stored.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A write whose parts are stored. The default has none, and has expired.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Commit {
     pub collection: CollectionId,
     pub key: Key,
@@ -139,7 +139,7 @@ pub struct Progress {
 }
 
 /// An idempotency key, hashed with its collection to a fixed size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key([u8; 16]);
 
 impl Key {

@@ -113,15 +113,7 @@ impl Replication {
     /// What the log says of a key that it knows. The commit that asks has expired, so it can't take effect.
     async fn recall(&self, collection: CollectionId, split: &Split, key: Key) -> Option<Result<Snapshot>> {
         let Split { digest, purges, .. } = *split;
-        let commit = Commit {
-            collection,
-            key,
-            digest,
-            expires: Snapshot(0),
-            parts: Vec::new(),
-            purges,
-            checked_at: None,
-        };
+        let commit = Commit { collection, key, digest, purges, ..Commit::default() };
         match self.log.commit(Command::Commit(commit)).await {
             Ok(Err(Refusal::Expired)) => None,
             Ok(outcome) => Some(outcome.map_err(Error::from)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::response::Response;
-use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search, Value};
+use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search};
 use tokio::sync::Semaphore;
 
 use crate::body::{Share, sized};
@@ -15,8 +15,9 @@ const BUDGET_BYTES: usize = 3 << 30;
 const MAX_SHARE_BYTES: usize = BUDGET_BYTES / 4 * 3;
 /// In JSON, about.
 const HIT_BYTES: usize = 80;
-const COMPONENT_BYTES: usize = 20;
 const HIGHLIGHT_BYTES: usize = 50;
+/// What spelling a number out adds to it.
+const NUMBER_BYTES: usize = 16;
 
 pub struct Answers(Arc<Semaphore>);
 
@@ -72,11 +73,9 @@ pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
     request_bytes + hits.sum::<usize>()
 }
 
-pub fn document_bytes(Document { text, vector, attributes, .. }: &Document) -> usize {
-    let value_bytes =
-        |value: &Value| if let Value::Keyword(word) = value { word.len() } else { COMPONENT_BYTES };
-    let attributes: usize = attributes.iter().map(|(name, value)| name.len() + value_bytes(value)).sum();
-    text.len() + COMPONENT_BYTES * vector.as_ref().map_or(0, Vec::len) + attributes
+pub fn document_bytes(document: &Document) -> usize {
+    let numbers = document.vector.as_ref().map_or(0, Vec::len) + document.attributes.len();
+    document.total_bytes() + NUMBER_BYTES * numbers
 }
 
 #[cfg(test)]

@@ -79,15 +79,7 @@ impl Story {
             holders,
         }];
         let (key, expires) = (Key::drawn(self.length.into()), Snapshot(self.ledger.position().0 + 3));
-        Commit {
-            collection: self.key().collection,
-            key,
-            digest,
-            expires,
-            parts,
-            purges: false,
-            checked_at: None,
-        }
+        Commit { collection: self.key().collection, key, digest, expires, parts, ..Commit::default() }
     }
 
     fn commit(&mut self, commit: &Commit) -> Outcome {

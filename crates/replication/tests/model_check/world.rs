@@ -257,8 +257,7 @@ impl World {
             digest,
             expires,
             parts,
-            purges: false,
-            checked_at: None,
+            ..Commit::default()
         }));
         (self.ledger.position() > before.position()).then_some(())?;
         self.committed.push((self.ledger.position(), write));
