@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Keyword searches on Sphinx's distributed index and on Tideline: the same cores, shards, texts,
-queries and clients. Each runs as several processes, and any of them takes a search.
+queries and clients. Each runs as several processes, and any of them takes a search. The two
+take turns.
 
     apt-get install sphinxsearch && pip install -r benchmarks/requirements.txt
     benchmarks/sphinx.py --documents 1000000
@@ -12,6 +13,7 @@ over all shards, signs a receipt, and has a sample of its answers checked agains
 import argparse
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import socket
@@ -30,26 +32,26 @@ TEXTS = ROOT / "target/release/examples/texts"
 NODES, SHARDS, CORES, CLIENTS = 4, 16, 8, 24
 DEPTHS = (10, 10_000)
 QUERIES = 240_000
-FIRST_PORT = 17_700
+FIRST_PORTS = {"sphinx": 17_700, "tideline": 17_800}
 SERVER_CORES, CLIENT_CORES = sorted(os.sched_getaffinity(0))[:CORES], sorted(os.sched_getaffinity(0))[CORES:]
 
 
-def port(node):
+def port(engine, node):
     """For clients. The next is for other nodes."""
-    return FIRST_PORT + 2 * node
+    return FIRST_PORTS[engine] + 2 * node
 
 
-def is_listening(node):
+def is_listening(engine, node):
     with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port(node))) == 0
+        return probe.connect_ex(("127.0.0.1", port(engine, node))) == 0
 
 
 @contextlib.contextmanager
-def servers(commands):
+def servers(engine, commands):
     quiet = {"stdout": subprocess.DEVNULL, "env": os.environ | {"TIDELINE_LOG": "error"}}
     processes = [subprocess.Popen(pinned(SERVER_CORES, *command), **quiet) for command in commands]
     try:
-        wait_until(lambda: all(map(is_listening, range(NODES))))
+        wait_until(lambda: all(is_listening(engine, node) for node in range(NODES)))
         yield [process.pid for process in processes]
     finally:
         for process in processes:
@@ -61,6 +63,9 @@ def sphinx_configuration(work, node):
     def held(holder):
         return [f"s{shard}" for shard in range(holder, SHARDS, NODES)]
 
+    def address(holder, offset):
+        return f"127.0.0.1:{port('sphinx', holder) + offset}"
+
     lines = []
     for name in held(node):
         source = f"type = tsvpipe\ntsvpipe_command = cat {work}/{name}.tsv\ntsvpipe_field = text"
@@ -68,9 +73,9 @@ def sphinx_configuration(work, node):
     lines += ["index whole {", "type = distributed", "agent_query_timeout = 60000"]
     lines += [f"local = {name}" for name in held(node)]
     others = (other for other in range(NODES) if other != node)
-    lines += [f"agent_persistent = 127.0.0.1:{port(other) + 1}:{','.join(held(other))}" for other in others]
-    lines += ["}", "indexer {\nmem_limit = 512M\n}", "searchd {", f"listen = 127.0.0.1:{port(node)}:mysql41"]
-    lines += [f"listen = 127.0.0.1:{port(node) + 1}", "workers = threads", "persistent_connections_limit = 64"]
+    lines += [f"agent_persistent = {address(other, 1)}:{','.join(held(other))}" for other in others]
+    lines += ["}", "indexer {\nmem_limit = 512M\n}", "searchd {", f"listen = {address(node, 0)}:mysql41"]
+    lines += [f"listen = {address(node, 1)}", "workers = threads", "persistent_connections_limit = 64"]
     lines += ["listen_backlog = 128", "binlog_path =", f"pid_file = {work}/{node}.pid", f"log = {work}/{node}.log", "}"]
     path = work / f"{node}.conf"
     path.write_text("\n".join(lines) + "\n")
@@ -89,17 +94,17 @@ def sphinx(work, documents):
     configurations = [sphinx_configuration(work, node) for node in range(NODES)]
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda path: output(["indexer", "--config", path, "--all", "--quiet"]), configurations))
-    with servers(["searchd", "--config", path, "--nodetach"] for path in configurations) as pids:
+    with servers("sphinx", [["searchd", "--config", path, "--nodetach"] for path in configurations]) as pids:
         yield pids
 
 
 @contextlib.contextmanager
 def tideline(work, documents):
-    hosts = [f"127.0.0.1:{port(number)}" for number in range(NODES)]
+    hosts = [f"127.0.0.1:{port('tideline', number)}" for number in range(NODES)]
     output([PROGRAM, "cluster", "init", "--insecure", "--folder", work / "t", *hosts])
     node = [PROGRAM, "node", "--threads", CORES // NODES, "--config"]
-    bench = [PROGRAM, "bench", "--url", f"http://127.0.0.1:{port(0)}", "--documents", documents, "--dimensions", 0]
-    with servers([*node, work / f"t/n{number + 1}/node.toml"] for number in range(NODES)) as pids:
+    bench = [PROGRAM, "bench", "--url", f"http://{hosts[0]}", "--documents", documents, "--dimensions", 0]
+    with servers("tideline", [[*node, work / f"t/n{number + 1}/node.toml"] for number in range(NODES)]) as pids:
         wait_until(lambda: json.loads(request(connect_tideline(0), "GET", "/v1/cluster"))["nodes"][NODES - 1 :])
         output(pinned(CLIENT_CORES, *bench, "--shards", SHARDS, "--replicas", 1, "--load-only", "0/1"))
         time.sleep(2 * CHECKPOINT_SECONDS)
@@ -110,7 +115,7 @@ def tideline(work, documents):
 
 
 def connect_tideline(node):
-    return http.client.HTTPConnection("127.0.0.1", port(node))
+    return http.client.HTTPConnection("127.0.0.1", port("tideline", node))
 
 
 def request(connection, method, path, body=None):
@@ -127,7 +132,7 @@ def tideline_client(node):
 
 
 def sphinx_client(node):
-    cursor = pymysql.connect(host="127.0.0.1", port=port(node), autocommit=None, conv={}).cursor()
+    cursor = pymysql.connect(host="127.0.0.1", port=port("sphinx", node), autocommit=None, conv={}).cursor()
     query = "SELECT id, WEIGHT() FROM whole WHERE MATCH('{}') LIMIT {k} OPTION ranker = bm25, max_matches = {k}"
     return lambda words, k: cursor.execute(query.format(words.replace(" ", " | "), k=k))
 
@@ -150,28 +155,27 @@ def measure(client, pids, queries, k, seconds):
         runs = [pool.submit(keep_busy, client, n % NODES, queries[n::CLIENTS], k, seconds) for n in range(CLIENTS)]
         results = sorted(result for run in runs for result in run.result())
         cpu, took = sum(map(cpu_seconds, pids)) - before, time.monotonic() - began
-    return {
-        "searches_a_second": round(len(results) / took, 1),
-        "cpu_ms": round(cpu * 1e3 / len(results), 2),
-        "busy_cores": round(cpu / took, 1),
-        "p99_ms": round(results[len(results) * 99 // 100][0] * 1e3, 1),
-        "mean_hits": round(sum(hits for _, hits in results) / len(results)),
-    }
+    count = len(results)
+    p99_ms, mean_hits = results[count * 99 // 100][0] * 1e3, sum(hits for _, hits in results) / count
+    return [round(figure, 2) for figure in (count / took, cpu * 1e3 / count, cpu / took, p99_ms, mean_hits)]
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--documents", type=int, default=1_000_000)
     parser.add_argument("--seconds", type=float, default=8)
+    parser.add_argument("--runs", type=int, default=3)
     arguments = parser.parse_args()
     output("cargo build -q --release -p tideline -p tideline-corpus --bins --example texts".split(), cwd=ROOT)
     queries = output([TEXTS, "queries", str(arguments.documents), str(QUERIES)]).splitlines()
-    for engine, client in ((sphinx, sphinx_client), (tideline, tideline_client)):
-        with tempfile.TemporaryDirectory() as work, engine(Path(work), arguments.documents) as pids:
-            for k in DEPTHS:
-                measure(client, pids, queries[::-1], k, arguments.seconds / 4)
-                figures = measure(client, pids, queries, k, arguments.seconds)
-                print(json.dumps({"engine": engine.__name__, "k": k} | figures), flush=True)
+    clients = {sphinx: sphinx_client, tideline: tideline_client}
+    with tempfile.TemporaryDirectory() as work, contextlib.ExitStack() as stack:
+        pids = {engine: stack.enter_context(engine(Path(work), arguments.documents)) for engine in clients}
+        print("engine,k,searches_a_second,cpu_ms,busy_cores,p99_ms,mean_hits")
+        for _, k, engine in itertools.product(range(arguments.runs), DEPTHS, clients):
+            measure(clients[engine], pids[engine], queries[::-1], k, arguments.seconds / 4)
+            figures = measure(clients[engine], pids[engine], queries, k, arguments.seconds)
+            print(engine.__name__, k, *figures, sep=",", flush=True)
 
 
 if __name__ == "__main__":
