@@ -1,4 +1,4 @@
-//! Closed loops. They say nothing true about latency, so they only guess a rate and measure CPU.
+//! Closed loops. They say nothing true about latency, so they only guess a rate and measure costs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use tideline_corpus::{Class, Mix};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::Bench;
 use crate::traffic::{Step, Traffic};
 
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -24,6 +25,21 @@ pub async fn saturated_rate(traffic: &Arc<Traffic>, cores: f64) -> Result<f64> {
     let answered = keep_busy(traffic, &traffic.bench.mix, at_once, WARM_UP).await?;
     ensure!(answered > 0, "the cluster answered no search in time while warming up");
     Ok(answered as f64 / start.elapsed().as_secs_f64())
+}
+
+/// Searches a second that `clients` get from the cluster beside the writes, and the CPU seconds of
+/// all nodes for one. A first quarter of the time opens connections, and is not counted.
+pub async fn closed_loop(traffic: &Arc<Traffic>, clients: usize) -> Result<(f64, Option<f64>)> {
+    let Bench { target, mix, step, .. } = &traffic.bench;
+    keep_busy(traffic, mix, clients, *step / 4).await?;
+    let (before, start) = (target.cpu().await, Instant::now());
+    let writes = tokio::spawn(traffic.clone().offer_writes(start));
+    let answered = keep_busy(traffic, mix, clients, *step).await? as f64;
+    let rate = answered / start.elapsed().as_secs_f64();
+    let cpu_seconds = target.cpu().await.seconds_since(&before);
+    ensure!(answered > 0.0, "the cluster answered no search in time");
+    ensure!(writes.await?.iter().all(Result::is_ok), "writes failed, so the searches had it too easy");
+    Ok((rate, cpu_seconds.map(|seconds| seconds / answered)))
 }
 
 /// CPU seconds over all nodes for one search of each class in `step`. A process's CPU can't be

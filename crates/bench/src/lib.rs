@@ -81,6 +81,13 @@ impl Bench {
         report::print_headline(&step, cores);
         Ok(())
     }
+
+    /// Prints what the cluster can do when `clients` each wait for their last answer. None is checked.
+    pub async fn saturate(self, clients: usize) -> Result<()> {
+        let (rate, cpu_seconds) = cost::closed_loop(&Traffic::new(self), clients).await?;
+        println!("{rate:.1} searches a second, {} ms of CPU each", report::milliseconds(cpu_seconds));
+        Ok(())
+    }
 }
 
 async fn highest_passing_step(traffic: &Arc<Traffic>, cores: f64) -> Result<Step> {

@@ -77,11 +77,15 @@ fn print_row(name: &str, searches: &[&Searched], cpu_seconds: Option<f64>) {
         searches.iter().filter(|search| search.is_miss()).count(),
         latencies.percentile(50),
         latencies.percentile(99),
-        cpu_seconds.map_or("-".to_owned(), |seconds| format!("{:.2}", seconds * 1e3)),
+        milliseconds(cpu_seconds),
         searches.iter().map(|search| search.bytes).sum::<u64>() / answered,
         searches.iter().map(|search| search.hits).sum::<u64>() / answered,
         searches.iter().map(|search| search.repairs).sum::<u32>(),
     );
+}
+
+pub fn milliseconds(seconds: Option<f64>) -> String {
+    seconds.map_or("-".to_owned(), |seconds| format!("{:.2}", seconds * 1e3))
 }
 
 pub fn print_summary(step: &Step) {

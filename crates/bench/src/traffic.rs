@@ -153,7 +153,7 @@ impl Traffic {
         })
     }
 
-    async fn offer_writes(self: Arc<Self>, start: Instant) -> Vec<Outcome> {
+    pub async fn offer_writes(self: Arc<Self>, start: Instant) -> Vec<Outcome> {
         let mut tasks = JoinSet::new();
         for offset in
             arrivals(self.bench.writes_per_second, self.bench.step, Dice::new(&[self.take_number()]))

@@ -84,6 +84,9 @@ struct TrafficArguments {
     /// Searches a second to hold [default: find the highest that passes]
     #[arg(long, value_parser = positive)]
     rate: Option<f64>,
+    /// In place of a rate, keep this many searches in flight, and print only their rate and CPU
+    #[arg(long, conflicts_with_all = ["rate", "record"])]
+    clients: Option<NonZeroUsize>,
     /// How long each rate is held
     #[arg(long, default_value = "10", value_parser = positive)]
     seconds: f64,
@@ -203,7 +206,10 @@ async fn measure(
         class_time: Duration::from_millis(traffic.class_ms),
         cores: cluster.cores,
     };
-    bench.run().await
+    match traffic.clients {
+        Some(clients) => bench.saturate(clients.get()).await,
+        None => bench.run().await,
+    }
 }
 
 fn positive(text: &str) -> Result<f64> {
