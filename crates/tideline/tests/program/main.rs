@@ -9,4 +9,5 @@ mod durability;
 mod http;
 mod layouts;
 mod membership;
+mod readiness;
 mod support;
