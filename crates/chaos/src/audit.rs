@@ -18,6 +18,7 @@ use crate::record::{Entry, Request};
 const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATS_AT_ONCE: usize = 16;
+const NODES_AT_ONCE: usize = 5;
 /// Each one reads the whole archive.
 const VERIFIED_RECEIPTS: usize = 3;
 
@@ -35,13 +36,14 @@ pub async fn run(load: &Load) {
     let repeats = stream::iter(nodes.clone().cycle().zip(repeats));
     repeats.for_each_concurrent(REPEATS_AT_ONCE, |(node, write)| stage.insist(node, write)).await;
 
-    let stage = Stage::begin(caller);
-    for node in nodes {
+    let stage = &Stage::begin(caller);
+    let duties = |node| async move {
         for collection in collections {
             stage.insist(node, collection.write(&format!("audit-{node}"))).await;
             stage.read_back(node, collection).await;
         }
-    }
+    };
+    stream::iter(nodes).for_each_concurrent(NODES_AT_ONCE, duties).await;
     join_all(
         collections.iter().zip(0..).map(|(each, n)| replace_from_archive(load, n % caller.nodes(), each)),
     )
@@ -75,7 +77,9 @@ impl<'a> Stage<'a> {
     async fn read_back(&self, node: usize, collection: &Collection) {
         let include = Include { text: true, attributes: true, vector: true, highlights: false };
         let everything = Search { count: true, include, ..Search::top(Search::MAX_K, Ranking::Listing) };
-        self.insist(node, collection.search(&everything, &SearchOptions::default())).await;
+        // With the small thresholds, each document of a shard takes a round trip of its own.
+        let options = SearchOptions { timeout: Some(PATIENCE), ..SearchOptions::default() };
+        self.insist(node, collection.search(&everything, &options)).await;
         let reruns = collection.to_rerun.lock().clone();
         join_all(reruns.into_values().map(|rerun| self.insist(node, rerun))).await;
     }

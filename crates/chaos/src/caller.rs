@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 
 use crate::record::{Entry, Exchange, Reply, Request, Writer};
 
-/// Short, so that a paused node doesn't soak up all the clients.
+/// Short, so that a paused node doesn't soak up all the clients. A search's own deadline is added.
 const PATIENCE: Duration = Duration::from_secs(10);
 const MAX_UNWRITTEN_ENTRIES: usize = 1024;
 
@@ -106,7 +106,10 @@ impl Caller {
             Request::Describe { collection } => on(Method::GET, collection, &[]),
             Request::Drop { collection } => on(Method::DELETE, collection, &[]),
             Request::Write { collection, body } => on(Method::POST, collection, &["write"]).json(body),
-            Request::Search { collection, body } => on(Method::POST, collection, &["search"]).json(body),
+            Request::Search { collection, body } => {
+                let deadline = Duration::from_millis(body.timeout_ms.unwrap_or(0).into());
+                on(Method::POST, collection, &["search"]).json(body).timeout(PATIENCE + deadline)
+            }
             Request::Fetch { collection, id, snapshot } => {
                 on(Method::GET, collection, &["documents", id.as_str()]).query(&[("snapshot", snapshot)])
             }
