@@ -1,9 +1,12 @@
 //! A small honest record passes, and each lie planted in it is caught under its own name.
 
+use std::time::SystemTime;
+
 use serde_json::{Value, json};
-use tideline_api::Receipt;
+use tideline_api::{Receipt, SearchResponse};
 use tideline_chaos::Breach::{self, *};
 use tideline_chaos::record::{Archiving, Entry, Exchange, Reply, Step, Writer};
+use tideline_signature::SecretKey;
 
 /// Each step's name, request, status and reply. A document's vector is its score.
 fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
@@ -15,8 +18,9 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
     let search = |body| json!({"search": {"collection": "c", "body": body}});
     let fetch = json!({"fetch": {"collection": "c", "id": "a"}});
     let create = json!({"create": {"collection": "c", "settings": {"dimensions": 1, "metric": "dot"}}});
-    let rerun = json!({"rerun": {"receipt": receipt(), "original": {"vector": [1], "snapshot": 5}}});
-    let all = [("c", 3.0), ("b", 2.0), ("a", 1.0)];
+    let (all, original) = ([("c", 3.0), ("b", 2.0), ("a", 1.0)], json!({"vector": [1], "snapshot": 5}));
+    let rerun =
+        json!({"rerun": {"receipt": receipt(&original, &answer(5, &all[2..])), "original": original}});
     let listed = ["a", "b", "c", "d"].map(|id| (id, 0.0));
     vec![
         ("create", create, 200, json!({})),
@@ -47,11 +51,24 @@ fn answer(snapshot: u64, hits: &[(&str, f32)]) -> Value {
         let bits = format!("{:08x}", score.to_bits());
         json!({"id": id, "score": f64::from(score), "score_bits": bits})
     };
-    json!({"snapshot": snapshot, "hits": Vec::from_iter(hits.iter().map(hit)), "receipt": receipt()})
+    json!({"snapshot": snapshot, "hits": Vec::from_iter(hits.iter().map(hit))})
 }
 
-fn receipt() -> Receipt {
-    Receipt { collection: "c".into(), ..Receipt::default() }
+fn receipt(search: &Value, answer: &Value) -> Receipt {
+    let mut answer = answer.clone();
+    answer["receipt"] = json!(Receipt::default());
+    let answer = serde_json::from_value::<SearchResponse>(answer).unwrap().into();
+    let search = serde_json::from_value(search.clone()).unwrap();
+    Receipt::new("c", &search, &answer, SystemTime::UNIX_EPOCH).signed(&SecretKey::from_seed(&[1; 32]))
+}
+
+/// A lying node signs its lie, so the receipt never gives it away.
+fn signed(request: &Value, mut reply: Value) -> Value {
+    if reply.get("snapshot").and(reply.get("hits")).is_some() && reply.get("receipt").is_none() {
+        let search = request.pointer("/search/body").unwrap_or(&request["rerun"]["original"]);
+        reply["receipt"] = json!(receipt(search, &reply));
+    }
+    reply
 }
 
 fn error(code: &str) -> Value {
@@ -77,7 +94,8 @@ fn breaches(tampered: &str, status: u16, body: Value) -> Vec<Breach> {
             record.append(&Entry::Archiving(restore)).unwrap();
             continue;
         }
-        let reply = Reply::Answered { status, has_retry_after: status > 500, body: body.to_string() };
+        let body = signed(&request, body.clone()).to_string();
+        let reply = Reply::Answered { status, has_retry_after: status > 500, body };
         let request = serde_json::from_value(request).unwrap();
         let exchange = Exchange { node: 0, sent_us, ended_us: sent_us + 1, request, deserves: None, reply };
         record.append(&Entry::Exchange(Box::new(exchange))).unwrap();
@@ -120,6 +138,34 @@ fn a_wrong_bit() {
     assert_eq!(breaches("old", 200, answer(5, &[("a", wrong)])), [WrongAnswer]);
     assert_eq!(breaches("rerun", 200, answer(5, &[("a", wrong)])), [WrongAnswer]);
     assert_eq!(breaches("fetch", 200, json!({"id": "a", "vector": [wrong]})), [WrongAnswer]);
+}
+
+#[test]
+fn a_receipt_that_does_not_vouch_for_its_answer() {
+    let (search, honest) = (json!({"vector": [1], "snapshot": 5}), answer(5, &[("a", 1.0)]));
+    let receipts = [
+        Receipt { asked_by: Some("another".into()), ..receipt(&search, &honest) },
+        receipt(&json!({"vector": [2]}), &honest),
+        receipt(&search, &answer(5, &[])),
+        receipt(&search, &answer(7, &[("a", 1.0)])),
+    ];
+    for receipt in receipts {
+        let mut reply = honest.clone();
+        reply["receipt"] = json!(receipt);
+        assert_eq!(breaches("old", 200, reply), [WrongAnswer]);
+    }
+}
+
+#[test]
+fn a_highlight_of_nothing() {
+    let mut reply = answer(5, &[("a", 1.0)]);
+    reply["hits"][0]["highlights"] = json!([{"start": 0, "end": 1, "text": "a"}]);
+    assert_eq!(breaches("old", 200, reply), [WrongAnswer]);
+}
+
+#[test]
+fn a_document_without_its_shape() {
+    assert_eq!(breaches("fetch", 200, json!({})), [WrongAnswer]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! this also catches one that is torn across shards, and an old snapshot that has changed.
 
 use tideline_api::{DocumentBody, HitBody, Receipt, SearchRequest, SearchResponse};
-use tideline_model::{DocId, Document, Hit, Include, RankKey, Search, Snapshot};
+use tideline_model::{DocId, Document, Hit, RankKey, Search, Snapshot, highlights};
 
 use super::writes::Collection;
 use super::{Breach, Verdict};
@@ -49,9 +49,10 @@ fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> 
         let breach = if got < wanted { Breach::ShortAnswer } else { Breach::WrongAnswer };
         return Err((breach, format!("{got} hits instead of {wanted}")));
     }
+    let is_receipt_right = vouches_for(&answer, search, collection);
     for (rank, (hit, key)) in answer.hits.into_iter().zip(&expected.hits).enumerate() {
         let document = collection.history.document(&key.id, answer.snapshot).expect("the reference found it");
-        if !is_exact(hit.clone(), key, document, search.include) {
+        if !is_exact(hit.clone(), key, document, search) {
             return Err((Breach::WrongAnswer, format!("hit {rank} is {hit:?} instead of {key:?}")));
         }
     }
@@ -61,12 +62,26 @@ fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> 
             format!("a count of {:?} instead of {}", answer.count, expected.count),
         ));
     }
+    if !is_receipt_right {
+        return Err((Breach::WrongAnswer, format!("its receipt is {:?}", answer.receipt)));
+    }
     Ok(())
 }
 
-fn is_exact(hit: HitBody, key: &RankKey, document: &Document, include: Include) -> bool {
-    let score = hit.score;
-    let Hit { key: got, document: included, .. } = hit.into();
+/// Whether the receipt is signed, and for this very search and answer. Few are ever rerun.
+fn vouches_for(answer: &SearchResponse, search: &Search, collection: &Collection) -> bool {
+    let receipt = &answer.receipt;
+    let keys = answer.hits.iter().map(|hit| RankKey { score: hit.score_bits.0, id: hit.id.clone() });
+    let named = receipt.search().and_then(|named| collection.schema.admit_search(named));
+    receipt.check().is_ok()
+        && receipt.is_for(Vec::from_iter(keys).iter(), answer.count)
+        && named.is_ok_and(|named| named == Search { snapshot: Some(answer.snapshot), ..search.clone() })
+}
+
+fn is_exact(hit: HitBody, key: &RankKey, document: &Document, search: &Search) -> bool {
+    let (score, include) = (hit.score, search.include);
+    let Hit { key: got, document: included, highlights: marked } = hit.into();
+    let spans = include.highlights.then(|| highlights(&document.text, search, &|| false).ok()).flatten();
     let included = Document { id: key.id.clone(), ..*included.unwrap_or_default() };
     let mut wanted = Document { id: key.id.clone(), ..Document::default() };
     if include.text {
@@ -78,7 +93,10 @@ fn is_exact(hit: HitBody, key: &RankKey, document: &Document, include: Include) 
     if include.vector {
         wanted.vector.clone_from(&document.vector);
     }
-    got == *key && score == f64::from(key.score.value()) && included == wanted
+    got == *key
+        && score == f64::from(key.score.value())
+        && included == wanted
+        && marked == spans.unwrap_or_default()
 }
 
 /// A fetch doesn't say which snapshot it read, so any that was possible at the time will do.
@@ -89,6 +107,9 @@ pub fn judge_fetch(
     collection: &Collection,
 ) -> Verdict {
     let got = exchange.reply.success::<DocumentBody>().map(Document::from);
+    if exchange.reply.is_success() && got.is_none() {
+        return Err((Breach::WrongAnswer, format!("document {id} has no document's shape")));
+    }
     let fits = |&snapshot: &Snapshot| collection.history.document(id, snapshot) == got.as_ref();
     let floor = asked.unwrap_or_else(|| collection.acknowledged.highest_before(exchange.sent_us));
     let mut racing = (collection.began_us.range(floor..))
