@@ -5,6 +5,8 @@ use tideline_model::Profile;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     pub running_searches: usize,
+    /// Those of them that wait at the door for room.
+    pub waiting_searches: usize,
     /// Shards of this node that are at work for some coordinator.
     pub running_scans: usize,
     pub repairs: u64,
@@ -27,7 +29,7 @@ impl Totals {
         totals.cutoffs_sent += profile.cutoffs_sent;
     }
 
-    pub fn read(&self, running_searches: usize, running_scans: usize) -> Counters {
-        Counters { running_searches, running_scans, ..*self.0.lock() }
+    pub fn read(&self) -> Counters {
+        *self.0.lock()
     }
 }

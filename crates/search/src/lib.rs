@@ -48,7 +48,7 @@ use worker::Worker;
 pub struct Settings {
     /// Searches that one node coordinates at once. More are `overloaded`.
     pub max_searches: usize,
-    /// Under a load that would make searches take longer than this, some are `overloaded`.
+    /// Under a load that would make searches take longer than this, some wait and some are `overloaded`.
     pub latency_goal: Duration,
     /// Requests of any coordinators that one node works on at once.
     pub max_attempts: usize,
@@ -173,11 +173,10 @@ impl Searcher {
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
         let mut trace = Trace::default();
-        trace.is_watched = options.is_watched;
+        (trace.is_watched, trace.is_in_overload) = (options.is_watched, self.admission.is_shedding());
         let work = async {
-            let mut working = self.admission.admit(self.host.random())?;
+            let _place = self.admission.admit(self.host.random()).await?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
-            working.start_clock();
             coordinator.salvage = salvage;
             coordinator.answer(search).await
         };
@@ -214,7 +213,12 @@ impl Searcher {
     }
 
     pub fn counters(&self) -> Counters {
-        self.totals.read(self.requests.running(), self.worker.running())
+        Counters {
+            running_searches: self.requests.running(),
+            waiting_searches: self.admission.waiting(),
+            running_scans: self.worker.running(),
+            ..self.totals.read()
+        }
     }
 
     /// Answers a call to `Service::Search`.

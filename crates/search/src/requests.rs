@@ -21,7 +21,7 @@ const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) enum Call {
     /// The reply is whether such a search was running.
     Cancel { request_id: String },
-    /// The reply is the share of searches to admit.
+    /// The reply is the rule of admission.
     Report(Report),
 }
 

@@ -50,6 +50,8 @@ pub(crate) struct Rounds {
 /// What a search's rounds leave behind, also when they are dropped halfway.
 pub(crate) struct Trace {
     pub is_watched: bool,
+    /// It came while others were being refused. Then shards are late from load, and moving them only adds to it.
+    pub is_in_overload: bool,
     began: Instant,
     profile: Mutex<Profile>,
     abandoned: Mutex<BTreeSet<ShardId>>,
@@ -199,9 +201,9 @@ impl<R: Round> Running<'_, R> {
 
     fn tick(&mut self) {
         let (budget, before) = (&self.rounds.budget, self.round.dispatch().failovers());
-        self.round.dispatch().set_patient(budget.is_spent());
+        self.round.dispatch().set_patient(budget.is_spent() || self.trace.is_in_overload);
         self.round.tick();
-        if self.debts.has_stragglers() && budget.allows_a_hedge() {
+        if self.debts.has_stragglers() && budget.allows_a_hedge() && !self.trace.is_in_overload {
             self.round.dispatch().hedge();
         }
         budget.spend(self.round.dispatch().failovers() - before);
@@ -264,6 +266,7 @@ impl Default for Trace {
     fn default() -> Self {
         Self {
             is_watched: false,
+            is_in_overload: false,
             began: Instant::now(),
             profile: Mutex::default(),
             abandoned: Mutex::default(),

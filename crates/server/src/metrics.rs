@@ -102,6 +102,7 @@ impl Page {
             counters.running_searches,
             "Searches that this node coordinates",
         );
+        self.put("tideline_searches_waiting", counters.waiting_searches, "Those of them that wait for room");
         self.put("tideline_scan_queue_depth", counters.running_scans, "Shard scans waiting or running here");
         self.put("tideline_repairs_total", counters.repairs, "Shards asked again because the proof failed");
         self.put("tideline_failovers_total", counters.failovers, "Shards asked of another replica");

@@ -4,6 +4,7 @@
 mod calls;
 mod cluster;
 mod failover;
+mod overload;
 mod relays;
 mod stopping;
 mod tampering;

@@ -1,5 +1,7 @@
-//! Refuses searches that could only be answered late, before they cost any shard anything.
+//! Keeps no more searches at work than can end in time. The others wait at the door, or are refused
+//! before they cost any shard anything.
 
+mod history;
 #[cfg(test)]
 mod model;
 mod pool;
@@ -16,7 +18,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use pool::Report;
-use pool::{Gate, Pool};
+use pool::{Gate, Pool, Turn};
+use throttle::Rule;
 
 use crate::requests::Call;
 
@@ -34,9 +37,10 @@ pub(crate) struct Admission {
     news: Notify,
 }
 
-/// Counts one search as at work until it is dropped.
-pub(crate) struct Working<'a> {
+/// Counts one search, at the door or at work, until it is dropped.
+pub(crate) struct Place<'a> {
     admission: &'a Admission,
+    /// `None` while it waits.
     began: Option<Instant>,
 }
 
@@ -48,18 +52,41 @@ impl Admission {
         admission
     }
 
-    /// Fails with `overloaded`.
-    pub fn admit(&self, random: u64) -> Result<Working<'_>> {
+    /// Waits until there is room for one more search at work, or fails with `overloaded`.
+    pub async fn admit(&self, random: u64) -> Result<Place<'_>> {
+        let (came, luck) = (Instant::now(), f32::from(random as u16) / 65_536.0);
+        let is_taken = self.gate.lock().take_in(came, luck);
         self.news.notify_one();
-        let luck = f32::from(random as u16) / 65_536.0;
-        if !self.gate.lock().admit(Instant::now(), luck) {
-            let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
-            return Err(Error::new(ErrorCode::Overloaded, message));
+        if !is_taken {
+            return Err(self.refusal());
         }
-        Ok(Working { admission: self, began: None })
+        let mut place = Place { admission: self, began: None };
+        while place.began.is_none() {
+            let turn = self.gate.lock().turn(Instant::now(), came.elapsed());
+            self.news.notify_one();
+            match turn {
+                Turn::Begin => place.began = Some(Instant::now()),
+                Turn::Wait(time) => sleep(time).await,
+                Turn::Refused => return Err(self.refusal()),
+            }
+        }
+        Ok(place)
     }
 
-    pub fn take_report(&self, from: NodeId, report: Report) -> f32 {
+    pub fn waiting(&self) -> usize {
+        self.gate.lock().waiting() as usize
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.gate.lock().is_shedding(Instant::now())
+    }
+
+    fn refusal(&self) -> Error {
+        let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
+        Error::new(ErrorCode::Overloaded, message)
+    }
+
+    pub fn take_report(&self, from: NodeId, report: Report) -> Rule {
         self.pool.lock().take_report(Instant::now(), from, report)
     }
 
@@ -67,7 +94,7 @@ impl Admission {
         let mut failed: Option<(NodeId, Instant)> = None;
         loop {
             self.news.notified().await;
-            let report = self.gate.lock().take_report();
+            let report = self.gate.lock().take_report(Instant::now());
             let passed_over =
                 failed.filter(|(_, at)| at.elapsed() < KEEPER_PASSED_OVER).map(|(node, _)| node);
             let is_fit = |&node: &NodeId| log.seems_alive(node) && passed_over != Some(node);
@@ -75,7 +102,7 @@ impl Admission {
             let keeper = pool::fellows(network.me(), &nodes).find(is_fit);
             if let Some((report, keeper)) = report.zip(keeper) {
                 match network.ask(keeper, Service::Search, &Call::Report(report), REPORT_TIMEOUT).await {
-                    Ok(share) => self.gate.lock().take_share(Instant::now(), share),
+                    Ok(rule) => self.gate.lock().take_rule(Instant::now(), rule),
                     Err(_) => failed = Some((keeper, Instant::now())),
                 }
             }
@@ -84,17 +111,13 @@ impl Admission {
     }
 }
 
-impl Working<'_> {
-    /// Called once the search has its snapshot. A wait for a leader is no sign that demand is too high.
-    pub fn start_clock(&mut self) {
-        self.began = Some(Instant::now());
-    }
-}
-
-impl Drop for Working<'_> {
+impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let is_late = self.began.is_some_and(|began| began.elapsed() > self.admission.goal);
-        self.admission.gate.lock().end(Instant::now(), is_late);
+        let mut gate = self.admission.gate.lock();
+        match self.began {
+            Some(began) => gate.end(Instant::now(), began.elapsed()),
+            None => gate.give_up(),
+        }
         self.admission.news.notify_one();
     }
 }

@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use tideline_corpus::Dice;
@@ -10,7 +11,7 @@ use tideline_model::NodeId;
 use tokio::time::Instant;
 
 use super::REPORT_PACE;
-use super::pool::{Gate, Pool, fellows};
+use super::pool::{Gate, Pool, Turn, fellows};
 
 const GOAL: Duration = Duration::from_secs(1);
 const STEP: Duration = Duration::from_millis(2);
@@ -20,7 +21,6 @@ const COORDINATORS: [usize; 4] = [1, 10, 100, 400];
 const CLUSTERS: [(f64, f64); 4] = [(0.1, 0.04), (0.5, 0.04), (0.5, 0.3), (0.5, 0.45)];
 const CAPACITY: f64 = 1500.0;
 const LEAD_IN: f64 = 10.0;
-const SECONDS: f64 = 15.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Run {
@@ -38,10 +38,17 @@ struct Run {
     /// Nothing is done for this long, from the sixth second on.
     stall: f64,
     delay: f64,
+    /// The delay is this much less during the lead-in.
+    slowdown: f64,
+    seconds: f64,
 }
 
+/// Its times are in microseconds, and its cost in millionths of a mean search.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Search {
-    began: f64,
+    came: u64,
+    began: u64,
+    cost: u64,
     gate: usize,
 }
 
@@ -54,11 +61,15 @@ struct World {
     pools: Vec<Pool>,
     /// The work that each search has been given so far, in millionths of a mean search.
     given: f64,
-    /// By the work given at which each ends; then when it began, in microseconds, and its gate.
-    scanning: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    /// By when each asks again.
+    waiting: BinaryHeap<Reverse<(Instant, Search)>>,
+    /// By the work given at which each ends.
+    scanning: BinaryHeap<Reverse<(u64, Search)>>,
     ending: VecDeque<(f64, Search)>,
     offered: usize,
     refused: usize,
+    /// Of those, the ones that had waited.
+    refused_late: usize,
     in_time: usize,
     counted: usize,
 }
@@ -74,10 +85,12 @@ impl World {
             gates: nodes.iter().map(gate).collect(),
             pools: nodes.iter().map(|_| Pool::new(GOAL, start)).collect(),
             given: 0.0,
+            waiting: BinaryHeap::new(),
             scanning: BinaryHeap::new(),
             ending: VecDeque::new(),
             offered: 0,
             refused: 0,
+            refused_late: 0,
             in_time: 0,
             counted: 0,
         }
@@ -95,9 +108,35 @@ impl World {
         self.offered += 1;
         self.counted += usize::from(second >= LEAD_IN);
         let luck = self.dice.fraction() as f32;
-        match self.gates[gate].0.admit(now, if self.run.may_refuse { luck } else { -1.0 }) {
-            true => self.scanning.push(Reverse(((self.given + cost) as u64, (second * 1e6) as u64, gate))),
-            false => self.refused += usize::from(second >= LEAD_IN || self.run.lead_in <= 1.0),
+        let search = Search { came: micros(second), began: micros(second), cost: cost as u64, gate };
+        if !self.run.may_refuse {
+            self.scanning.push(Reverse((self.given as u64 + search.cost, search)));
+        } else if self.gates[gate].0.take_in(now, luck) {
+            self.waiting.push(Reverse((now, search)));
+        } else {
+            self.refuse(search);
+        }
+    }
+
+    fn refuse(&mut self, search: Search) {
+        self.refused += usize::from(search.came >= micros(LEAD_IN) || self.run.lead_in <= 1.0);
+    }
+
+    fn let_in(&mut self, second: f64, now: Instant) {
+        while self.waiting.peek().is_some_and(|first| first.0.0 <= now) {
+            let Reverse((_, search)) = self.waiting.pop().unwrap();
+            let (gate, began) = (&mut self.gates[search.gate].0, micros(second));
+            match gate.turn(now, Duration::from_micros(began - search.came)) {
+                Turn::Begin => {
+                    self.scanning.push(Reverse((self.given as u64 + search.cost, Search { began, ..search })))
+                }
+                Turn::Wait(time) => self.waiting.push(Reverse((now + time, search))),
+                Turn::Refused => {
+                    gate.give_up();
+                    self.refuse(search);
+                    self.refused_late += usize::from(search.came >= micros(LEAD_IN));
+                }
+            }
         }
     }
 
@@ -108,29 +147,36 @@ impl World {
             self.given += 1e6 * STEP.as_secs_f64() * pace / queue;
         }
         while self.scanning.peek().is_some_and(|first| first.0.0 as f64 <= self.given) {
-            let Reverse((_, began, gate)) = self.scanning.pop().unwrap();
-            self.ending.push_back((second + self.run.delay, Search { began: began as f64 / 1e6, gate }));
+            let Reverse((_, search)) = self.scanning.pop().unwrap();
+            let delay = self.run.delay - if second < LEAD_IN { self.run.slowdown } else { 0.0 };
+            self.ending.push_back((second + delay, search));
         }
         while self.ending.front().is_some_and(|(end, _)| *end <= second) {
-            let (_, Search { began, gate }) = self.ending.pop_front().unwrap();
-            let is_late = second - began > GOAL.as_secs_f64();
-            self.gates[gate].0.end(now, is_late);
-            self.in_time += usize::from(!is_late && began >= LEAD_IN);
+            let (_, Search { came, began, gate, .. }) = self.ending.pop_front().unwrap();
+            let since = |then| Duration::from_micros(micros(second) - then);
+            if self.run.may_refuse {
+                self.gates[gate].0.end(now, since(began));
+            }
+            self.in_time += usize::from(since(came) <= GOAL && came >= micros(LEAD_IN));
         }
     }
 
     fn report(&mut self, now: Instant) {
         for (node, (gate, pool, due)) in self.gates.iter_mut().enumerate().filter(|(_, it)| it.2 <= now) {
-            if let Some(report) = gate.take_report() {
-                gate.take_share(now, self.pools[*pool].take_report(now, NodeId(node as u32), report));
+            if let Some(report) = gate.take_report(now) {
+                gate.take_rule(now, self.pools[*pool].take_report(now, NodeId(node as u32), report));
                 *due = now + REPORT_PACE;
             }
         }
     }
 }
 
+fn micros(seconds: f64) -> u64 {
+    (seconds * 1e6) as u64
+}
+
 fn play(run: Run) -> World {
-    let (mut world, end, mut arrival) = (World::new(run), LEAD_IN + SECONDS, 0.0);
+    let (mut world, end, mut arrival) = (World::new(run), LEAD_IN + run.seconds, 0.0);
     for time in (0..).map(|step| STEP * step).take_while(|time| time.as_secs_f64() < end + 1.0) {
         let (second, now) = (time.as_secs_f64(), world.start + time);
         while arrival <= second.min(end) {
@@ -140,6 +186,7 @@ fn play(run: Run) -> World {
                 arrival = LEAD_IN;
             }
         }
+        world.let_in(second, now);
         world.work(second, now);
         world.report(now);
     }
@@ -156,6 +203,8 @@ fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
         quiet: 0.0,
         may_refuse: false,
         stall: 0.0,
+        slowdown: 0.0,
+        seconds: 15.0,
         delay,
     };
     let holds = |&rate: &u32| {
@@ -169,13 +218,17 @@ fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
 /// The most that any run refuses, in percent, and the least that any serves in time, in percent of
 /// the highest rate.
 fn worst(change: impl Fn(Run) -> Run) -> (f64, f64) {
+    static AT_HIGHEST_RATE: LazyLock<[Run; 4]> = LazyLock::new(|| CLUSTERS.map(at_highest_rate));
     let mut worst = (0.0, f64::MAX);
-    for run in CLUSTERS.map(at_highest_rate).map(change) {
+    for run in AT_HIGHEST_RATE.map(change) {
         for coordinators in COORDINATORS {
-            let World { refused, counted, in_time, .. } = play(Run { coordinators, ..run });
+            let World { refused, refused_late, counted, in_time, .. } = play(Run { coordinators, ..run });
             let refused = 100.0 * refused as f64 / counted as f64;
-            let served = 100.0 * in_time as f64 / (run.highest * SECONDS);
-            println!("{coordinators} at {run:?}: {refused:.2}% refused, {served:.0}% served");
+            let served = 100.0 * in_time as f64 / (run.highest * run.seconds);
+            let late = 100.0 * refused_late as f64 / counted as f64;
+            println!(
+                "{coordinators} at {run:?}: {refused:.2}% refused ({late:.1}% after a wait), {served:.0}% served"
+            );
             worst = (refused.max(worst.0), served.min(worst.1));
         }
     }
@@ -184,8 +237,8 @@ fn worst(change: impl Fn(Run) -> Run) -> (f64, f64) {
 
 #[test]
 fn twice_the_highest_rate_leaves_nine_tenths_of_it_served() {
-    for lead_in in [0.1, 0.7] {
-        assert!(worst(|run| Run { load: 2.0, lead_in, ..run }).1 >= 90.0);
+    for (lead_in, quiet) in [(0.1, 0.0), (0.7, 0.0), (0.7, 3.0), (0.7, LEAD_IN)] {
+        assert!(worst(|run| Run { load: 2.0, lead_in, quiet, ..run }).1 >= 90.0);
     }
 }
 
@@ -214,11 +267,33 @@ fn a_load_that_begins_on_an_idle_cluster_is_admitted() {
 
 #[test]
 fn the_backlog_of_a_stall_is_served() {
-    assert_eq!(worst(|run| Run { load: 0.7, stall: 0.5, ..run }).0, 0.0);
+    for stall in [0.5, 1.5] {
+        assert_eq!(worst(|run| Run { load: 0.7, stall, ..run }).0, 0.0);
+    }
 }
 
 #[test]
 fn slow_searches_on_an_idle_cluster_are_admitted() {
     assert_eq!(worst(|run| Run { highest: 2.0, delay: 3.0, ..run }).0, 0.0);
     assert_eq!(worst(|run| Run { highest: 300.0, delay: 0.6, ..run }).0, 0.0);
+}
+
+#[test]
+fn a_sudden_five_times_the_rate_is_no_collapse() {
+    assert!(worst(|run| Run { load: 5.0, ..run }).1 >= 60.0);
+}
+
+#[test]
+fn a_long_overload_is_served_as_well_as_a_short_one() {
+    assert!(worst(|run| Run { load: 2.0, seconds: 90.0, ..run }).1 >= 90.0);
+}
+
+#[test]
+fn a_network_that_turns_slow_is_no_overload() {
+    assert_eq!(worst(|run| Run { load: 0.7, delay: run.delay + 0.2, slowdown: 0.2, ..run }).0, 0.0);
+}
+
+#[test]
+fn refusals_end_with_the_overload() {
+    assert!(worst(|run| Run { load: 0.7, lead_in: 2.0, ..run }).0 <= 1.0);
 }

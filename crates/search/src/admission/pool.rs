@@ -8,76 +8,135 @@ use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 use tokio::time::Instant;
 
-use super::throttle::{Tally, Throttle};
+use super::history::Tally;
+use super::throttle::{Present, Rule, Throttle};
 
 /// This many may always be at work on a coordinator, and twice as many in a pool of several.
-const ALWAYS_ADMITTED: u32 = 16;
+const ALWAYS_ADMITTED: u32 = 8;
 /// A coordinator at which this many end within a goal has evidence enough of its own.
 const SELF_RELIANT_FROM: f64 = 100.0;
-/// A report, and the share that answers it, count for this long.
+/// Long enough to outlast a stall.
+const SELF_RELIANT_FOR: Duration = Duration::from_secs(10);
+/// A report, and the rule that answers it, count for this long.
 const REPORT_LIFE: Duration = Duration::from_secs(2);
+/// During an overload, a search that has waited this many goals is refused.
+const PATIENCE: f64 = 0.25;
+/// A waiting search looks at the rule again after this long at most.
+const NAP: Duration = Duration::from_millis(64);
+const SHORTEST_NAP: Duration = Duration::from_millis(4);
 /// The most nodes in a pool. Fewer would be noisier; more would burden its keeper.
 const POOL_NODES: usize = 50;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     tally: Tally,
-    working: u32,
+    present: Present,
+}
+
+/// What a search at the door is told.
+#[derive(Debug, PartialEq)]
+pub(super) enum Turn {
+    Begin,
+    /// And ask again.
+    Wait(Duration),
+    Refused,
 }
 
 /// One coordinator's end.
 pub(super) struct Gate {
+    goal: Duration,
     own: Throttle,
-    working: u32,
+    present: Present,
     unreported: Tally,
-    pooled_share: Option<(f32, Instant)>,
+    reported: Present,
+    self_reliant_until: Instant,
+    pooled: Option<(Rule, Instant)>,
 }
 
 /// The keeper's end.
 pub(super) struct Pool {
     throttle: Throttle,
-    /// How many searches each member has at work, as of when.
-    members: BTreeMap<NodeId, (u32, Instant)>,
+    /// What each member has, as of when.
+    members: BTreeMap<NodeId, (Present, Instant)>,
 }
 
 impl Gate {
     pub fn new(goal: Duration, now: Instant) -> Self {
-        Self { own: Throttle::new(goal, now), working: 0, unreported: Tally::default(), pooled_share: None }
+        let (present, unreported, reported, pooled) = Default::default();
+        Self {
+            goal,
+            own: Throttle::new(goal, now),
+            present,
+            unreported,
+            reported,
+            self_reliant_until: now,
+            pooled,
+        }
     }
 
-    /// `luck` is drawn evenly from 0 up to 1.
-    pub fn admit(&mut self, now: Instant, luck: f32) -> bool {
-        let own_share = self.count(now, Tally { offered: 1, ..Tally::default() });
-        let pooled = self.pooled_share.filter(|&(_, at)| now < at + REPORT_LIFE && !self.is_self_reliant());
-        let is_admitted = luck < pooled.map_or(own_share, |(share, _)| share);
-        self.working += u32::from(is_admitted);
-        is_admitted
+    /// Whether a new search may come to the door. `luck` is drawn evenly from 0 up to 1.
+    pub fn take_in(&mut self, now: Instant, luck: f32) -> bool {
+        let is_taken =
+            self.count(now, Tally { offered: 1, ..Tally::default() }).share.is_none_or(|it| luck < it);
+        self.present.waiting += u32::from(is_taken);
+        self.count(now, Tally { taken: is_taken.into(), ..Tally::default() });
+        is_taken
     }
 
-    pub fn end(&mut self, now: Instant, is_late: bool) {
-        self.working -= 1;
-        self.count(now, Tally { offered: 0, ended: 1, late: is_late.into() });
+    /// For a search that has `waited` at the door. Unless it begins, it must `give_up` in the end.
+    pub fn turn(&mut self, now: Instant, waited: Duration) -> Turn {
+        let Rule { wait, share } = self.count(now, Tally::default());
+        let patience = if share.is_some() { self.goal.mul_f64(PATIENCE) } else { Duration::MAX };
+        let is_out_of_patience = waited < wait && waited >= patience;
+        // Those that waited long before the shedding began would only be late.
+        if is_out_of_patience || waited > patience.saturating_add(NAP) {
+            return Turn::Refused;
+        }
+        if waited < wait {
+            return Turn::Wait((wait.min(patience) - waited).clamp(SHORTEST_NAP, NAP));
+        }
+        self.present = Present { waiting: self.present.waiting - 1, working: self.present.working + 1 };
+        Turn::Begin
     }
 
-    /// `None` if there is no news, or if this coordinator needs no pool. Its troubles may be its own.
-    pub fn take_report(&mut self) -> Option<Report> {
-        let report = Report { tally: std::mem::take(&mut self.unreported), working: self.working };
-        (report.tally != Tally::default() && !self.is_self_reliant()).then_some(report)
+    pub fn waiting(&self) -> u32 {
+        self.present.waiting
     }
 
-    pub fn take_share(&mut self, now: Instant, share: f32) {
-        self.pooled_share = Some((share, now));
+    pub fn is_shedding(&mut self, now: Instant) -> bool {
+        self.count(now, Tally::default()).share.is_some()
     }
 
-    fn is_self_reliant(&self) -> bool {
-        self.own.capacity() >= SELF_RELIANT_FROM
+    pub fn give_up(&mut self) {
+        self.present.waiting -= 1;
     }
 
-    fn count(&mut self, now: Instant, tally: Tally) -> f32 {
-        self.unreported.offered += tally.offered;
-        self.unreported.ended += tally.ended;
-        self.unreported.late += tally.late;
-        self.own.observe(now, tally, self.working, ALWAYS_ADMITTED)
+    pub fn end(&mut self, now: Instant, worked: Duration) {
+        self.present.working -= 1;
+        self.count(now, Tally::of_ending(worked.div_duration_f64(self.goal)));
+    }
+
+    /// `None` if there is no news. A coordinator that needs no pool looks empty: its troubles may be its own.
+    pub fn take_report(&mut self, now: Instant) -> Option<Report> {
+        let all = (std::mem::take(&mut self.unreported), self.present);
+        let (tally, present) = if now < self.self_reliant_until { Default::default() } else { all };
+        let has_changed = std::mem::replace(&mut self.reported, present) != present;
+        let is_news = has_changed || present.waiting > 0 || tally != Tally::default();
+        is_news.then_some(Report { tally, present })
+    }
+
+    pub fn take_rule(&mut self, now: Instant, rule: Rule) {
+        self.pooled = Some((rule, now));
+    }
+
+    fn count(&mut self, now: Instant, tally: Tally) -> Rule {
+        self.unreported.add(tally);
+        let own = self.own.observe(now, tally, self.present, ALWAYS_ADMITTED);
+        if self.own.usual_rate() >= SELF_RELIANT_FROM {
+            self.self_reliant_until = now + SELF_RELIANT_FOR;
+        }
+        let pooled = self.pooled.filter(|&(_, at)| now < at + REPORT_LIFE && now >= self.self_reliant_until);
+        pooled.map_or(own, |(rule, _)| rule)
     }
 }
 
@@ -86,13 +145,18 @@ impl Pool {
         Self { throttle: Throttle::new(goal, now), members: BTreeMap::new() }
     }
 
-    /// The share that every member should admit.
-    pub fn take_report(&mut self, now: Instant, from: NodeId, report: Report) -> f32 {
-        self.members.insert(from, (report.working, now));
+    /// The rule for every member.
+    pub fn take_report(&mut self, now: Instant, from: NodeId, Report { mut tally, present }: Report) -> Rule {
+        let known = self.members.insert(from, (present, now)).map_or(0, |(before, _)| before.all());
+        // Those that no report told of, as when a member is new here, count as having just come.
+        tally.taken = tally.taken.max(present.all().saturating_sub(known));
         self.members.retain(|_, &mut (_, at)| now < at + REPORT_LIFE);
-        let working = self.members.values().fold(0, |sum, &(working, _)| working.saturating_add(sum));
+        let sum = |count: fn(&Present) -> u32| {
+            self.members.values().fold(0, |sum, (present, _)| count(present).saturating_add(sum))
+        };
+        let present = Present { waiting: sum(|it| it.waiting), working: sum(|it| it.working) };
         let floor = ALWAYS_ADMITTED * self.members.len().min(2) as u32;
-        self.throttle.observe(now, report.tally, working, floor)
+        self.throttle.observe(now, tally, present, floor)
     }
 }
 
