@@ -17,11 +17,14 @@ use crate::coordinator::Coordinator;
 const IDS_A_SHARD_AND_ROUND: usize = 512;
 /// A highlight's range, and what the reply adds to it.
 const HIGHLIGHT_BYTES: usize = 64;
+/// Highlighting may take minutes, on the same blocking threads that writes need for the disk.
+const HIGHLIGHTING_THREADS: usize = 16;
 
-/// The memory for the documents that a coordinator collects.
+/// The memory and the threads for the documents that a coordinator collects.
 pub(crate) struct Room {
     for_one: usize,
     free: Arc<Semaphore>,
+    highlighting: Semaphore,
 }
 
 /// One answer's part of the [`Room`].
@@ -32,7 +35,8 @@ struct Claim {
 
 impl Room {
     pub fn new(for_one: usize) -> Self {
-        Self { for_one, free: Arc::new(Semaphore::new(2 * for_one)) }
+        let (free, highlighting) = (Semaphore::new(2 * for_one).into(), Semaphore::new(HIGHLIGHTING_THREADS));
+        Self { for_one, free, highlighting }
     }
 
     fn claim(&self) -> Claim {
@@ -94,7 +98,8 @@ impl Coordinator<'_> {
         if !search.include.highlights {
             return Ok(hits);
         }
-        // A blocking thread outlives a search that is dropped, and this may take minutes.
+        let _turn = self.searcher.room.highlighting.acquire().await.expect("it is never closed");
+        // A blocking thread outlives a search that is dropped.
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
         let highlight = move |mut hit: Hit| {

@@ -9,7 +9,7 @@ use tracing_subscriber::EnvFilter;
 
 /// More than a node's bounded kinds of heavy work take together, so the log always finds a thread.
 const BLOCKING_THREADS_A_CORE: usize = 4;
-const SPARE_BLOCKING_THREADS: usize = 24;
+const SPARE_BLOCKING_THREADS: usize = 40;
 const DEFAULT_LOG_LEVELS: &str = "info,openraft=off";
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
 

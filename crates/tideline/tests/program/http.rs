@@ -158,6 +158,34 @@ async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
 }
 
 #[tokio::test]
+async fn slow_highlights_leave_threads_for_writes() {
+    // More than the node has blocking threads.
+    const SEARCHES: u32 = 64;
+    let folder = tempfile::tempdir().unwrap();
+    let serve = Serve::spawn(folder.path(), &["--latency-goal-ms", "600000"]);
+    insist(|| serve.client.ready()).await.unwrap();
+    serve.ok("PUT /v1/collections/cases", json!({"shards": 1})).await;
+    let write = |id, text| {
+        serve.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": id, "text": text}]}))
+    };
+    write("long", "a ".repeat(1 << 20)).await;
+
+    let body = json!({"filter": {"match": "b OR ".repeat(10_000) + "a"}, "include": ["highlights"], "timeout_ms": 600_000});
+    let searches =
+        (0..SEARCHES).map(|_| Box::pin(serve.send("POST /v1/collections/cases/search", body.to_string())));
+    let meanwhile = async {
+        await_metric(&serve.client, "tideline_searches_running", SEARCHES.into()).await;
+        await_metric(&serve.client, "tideline_scan_queue_depth", 0.0).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        write("short", "b".into()).await
+    };
+    tokio::select! {
+        (raw, ..) = futures::future::select_all(searches) => panic!("a search ended first: {}", raw.body),
+        _ = meanwhile => {}
+    }
+}
+
+#[tokio::test]
 async fn the_client_fetches_ids_that_a_path_cannot_hold() {
     let (_folder, serve) = Serve::fresh().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
