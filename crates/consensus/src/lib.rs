@@ -178,7 +178,9 @@ impl Log {
     fn waiting_for(&self) -> Option<String> {
         let Some(voter) = self.voter.get() else { return Some("its log to be read from disk".into()) };
         let Some(advice) = self.context.hearsay.recent_advice(CUT_OFF_AFTER) else {
-            return Some(voter.recovering().unwrap_or_else(|| "a leader of the log".into()));
+            // A recovery that its own disk holds up would blame the other voters.
+            let recovering = voter.recovering().map(|reason| voter.obstacle().unwrap_or(reason));
+            return Some(recovering.unwrap_or_else(|| "a leader of the log".into()));
         };
         if advice.membership.voter_ids().any(|id| id == self.context.me)
             && let Some(obstacle) = voter.obstacle()

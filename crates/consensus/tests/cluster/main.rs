@@ -131,6 +131,18 @@ async fn failing_disks_refuse_writes_by_name_but_not_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_voter_that_starts_on_a_full_disk_says_so() {
+    let mut cluster = Cluster::ready(1, 1, 0).await;
+    cluster.crash(1);
+    cluster.disks[&1].set_fault(Fault::Full);
+    cluster.start(1);
+    sleep(A_WHILE).await;
+    assert!(cluster.log(1).status().waiting_for.unwrap().starts_with("its disk"));
+    cluster.disks[&1].set_fault(Fault::None);
+    cluster.wait_ready().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_with_a_full_disk_hands_over() {
     let cluster = Cluster::ready(3, 3, 0).await;
     let leader = cluster.leader();
