@@ -8,10 +8,10 @@ mod extract;
 mod gate;
 mod metrics;
 mod observe;
-mod pace;
 mod port;
 mod reply;
 mod routes;
+mod write_turns;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +25,8 @@ use crate::answers::Answers;
 pub use crate::audit::Audit;
 use crate::body::Budget;
 use crate::metrics::Metrics;
-use crate::pace::Pace;
 pub use crate::port::Port;
+use crate::write_turns::WriteTurns;
 
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 
@@ -42,7 +42,7 @@ struct App {
     write_bodies: Budget,
     other_bodies: Budget,
     answers: Answers,
-    pace: Pace,
+    write_turns: WriteTurns,
     /// Writes run as tasks of their own, to their end even if the client hangs up.
     writes: TaskTracker,
 }
@@ -70,7 +70,7 @@ pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<
         write_bodies: Budget::for_writes(),
         other_bodies: Budget::for_searches_and_settings(),
         answers: Answers::new(),
-        pace: Pace::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        write_turns: WriteTurns::new(tokio::runtime::Handle::current().metrics().num_workers()),
         writes: tasks.clone(),
     };
     tokio::select! {

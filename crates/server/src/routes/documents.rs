@@ -28,7 +28,7 @@ pub async fn write(
 ) -> Reply {
     let read = |json: &[u8]| Ok((parse::<WriteRequest>(json)?.into_parts()?, json.len()));
     let (((write, key), bytes), share) = app.write_bodies.read(body, read).await?;
-    let turn = app.pace.writing(bytes).await;
+    let turn = app.write_turns.writing(bytes).await;
     caller.confirm(&app).await?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {

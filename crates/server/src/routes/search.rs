@@ -37,7 +37,7 @@ pub async fn search(
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let (include, options) = (search.include, Options { timeout, request_id, is_watched });
     let _candidates = app.answers.reserve(&search)?;
-    let _searching = app.pace.searching();
+    let _searching = app.write_turns.searching();
     let answer = app.node.searcher.search(&name, search, options).await?;
     let key = app.node.notary.key().await?;
     let (collection, snapshot, bytes) = (name.clone(), answer.snapshot, answer_bytes(&answer, request_bytes));

@@ -1,7 +1,8 @@
 //! Lets few large writes run at once while searches do.
 //!
-//! A load's threads have a low priority each, but a dozen of them together still take a good part
-//! of the cores. An idle node takes writes as fast as they come.
+//! This holds a load back at its coordinator, before any replica has work from it. `host::spawn_sized`
+//! then keeps that work off most cores of a node that scans. It takes both to keep searches prompt: see
+//! `journal/loading-and-size.md`. An idle node takes writes as fast as they come.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,13 +15,13 @@ const CORES_A_LARGE_WRITE: usize = 4;
 /// Writes that are stuck on a failing shard must not stop those to others.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
-pub struct Pace {
+pub struct WriteTurns {
     /// Each running search holds a clone.
     searches: Arc<()>,
     turns: Arc<Semaphore>,
 }
 
-impl Pace {
+impl WriteTurns {
     pub fn new(cores: usize) -> Self {
         Self { searches: Arc::new(()), turns: Arc::new(Semaphore::new(cores.div_ceil(CORES_A_LARGE_WRITE))) }
     }
@@ -47,10 +48,10 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_large_write_waits_and_only_while_a_search_runs() {
-        let (pace, large) = (Pace::new(1), BULK_BYTES as usize);
-        let goes_at_once = |bytes| pace.writing(bytes).now_or_never().is_some();
-        let search = pace.searching();
-        let _first = pace.writing(large).await;
+        let (write_turns, large) = (WriteTurns::new(1), BULK_BYTES as usize);
+        let goes_at_once = |bytes| write_turns.writing(bytes).now_or_never().is_some();
+        let search = write_turns.searching();
+        let _first = write_turns.writing(large).await;
         assert!(goes_at_once(large - 1) && !goes_at_once(large));
         drop(search);
         assert!(goes_at_once(large));
