@@ -79,3 +79,8 @@ Every bug that a test, the simulation or a model found, and how.
 - **A `match` could miss the very text that it quoted** (a property test, on a case that hundreds of runs had not drawn). Thai's and
   Lao's AM begin with a mark once taken apart. Right after an ASCII separator a document kept that letter, and a `match` dropped it.
   The reference shares the parser, so it agreed. Documents' tokens and old receipts are unchanged. A test now tries every character.
+- **A read that failed for want of a file descriptor could delete a stored part, or give up every replica of a shard** (reading, and
+  then staged tests): see [a third reading](reading-the-tree.md#a-third-reading-what-the-simulation-has-no-model-of), also for the next three.
+- **Slow highlights could stop a node's writes, and one could take 2 GB** (reading, and then trying it).
+- **A node could not start as its own user on a disk with a `lost+found`** (running the unit under systemd).
+- **A node that started on a full disk blamed the other voters** (filling a real one).

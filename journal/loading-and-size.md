@@ -131,6 +131,27 @@ Under a container's CPU quota without a set of cores, the quarter is of the mach
 
 The final runs gave 1.2 to 1.5 times on the quiet Zen 3, but **2.4 to 3.2 times on the busy Zen 5**, in all four. We did not trace those.
 
+## Does the quarter make the turns needless?
+
+The turns of large writes (`server/src/write_turns.rs`) and the quarter (`host/src/bulk.rs`) each work out that searches are
+running, and the second came later. So we timed 0203abe with a switch that skips the turns. One shard of 600,000 documents on
+four cores of the quiet machine took the default mix at 330 a second, for 6 s alone and then for 14 s beside a load. The four
+variants ran at once, on one disk, and changed cores in each of six rounds:
+
+| requests go to | turns | p99 while loading, ms | times the p99 before it | loaded a second |
+|---|---|---|---|---|
+| the shard's node | with | 100, 82, 117, 114, 99, 83 | 1.2, 1.2, 1.99, 1.2, 1.1, 1.2 | 4,100 to 5,400 |
+| | without | 130, 96, 111, 121, 91, 92 | 2.6, 1.4, 1.3, 2.02, 1.2, 2.2 | 3,400 to 6,300 |
+| another, on two cores | with | 87, 93, 88, 95, 144, 76 | 1.8, 1.5, 1.6, 1.8, 1.8, 1.4 | 4,000 to 5,400 |
+| | without | 125, 111, 125, 282, 88, 100 | 2.4, 2.3, 1.6, 4.3, 1.2, 1.5 | 4,600 to 7,900 |
+
+We expected to delete the turns, and they stay. **Without them p99 more than doubled in 6 runs of 12, and with them in none.** On one
+node the difference is within the noise: the medians are 100 and 103 ms, and the p99 before the load itself went from 43 to 96.
+Through another node they are 90 and 118. The price is 14% and 29% of the load's median rate.
+
+The two signs of searching differ on purpose. One is a search in flight at this coordinator. The other is a scan here in the last two
+seconds, since a thread's cores are chosen once for its whole piece of work. We did not try the second for both.
+
 ## A shard whose vectors stay on the disk
 
 Dropping the vectors from the page cache before a start let 11 to 29% of them come back. Linux drops no page that is mapped, so the

@@ -37,11 +37,37 @@ Python client and the scripts that run the benchmarks. It found no bug, no publi
 A page of history was outside the budget for answers, and no longer is. The longest functions are the table of routes and
 the tables of faults, which read better whole. The recorder in `chaos` speaks HTTP by itself and retries at a fixed pace on purpose.
 
+## A third reading: what the simulation has no model of
+
+The simulated disk fills up and loses power, but every read of it succeeds. It has no owners, and blocking work never waits for a
+thread. So this time we asked of each read what happens if it fails, and of each pool who can fill it. Each fault was first shown on
+the code as it was, and each fix has a test.
+
+| what we did | what happened | fix |
+|---|---|---|
+| Left three nodes without file descriptors during a scrub | Any failed read counted as damage. All replicas gave themselves up, and the shard stayed lost when the shortage was over. | A shortage of descriptors, memory or maps is not damage. |
+| The same while the log of parts was swept, as after a purge or a drop | The sweep copied the needed parts that it could read, which was none, and **deleted their file**. | A file goes only once they are copied or surely lost. |
+| Ran the unit under systemd, with a `lost+found` on the data disk | The node syncs its whole folder at the start, could not open that one, and never started. | It is left alone. |
+| Sent 40 searches with slow highlights to a node of two cores | They took all its blocking threads. A write waited 5.1 s, until their deadline, which the client chooses. | At most 16 threads highlight. |
+| Highlighted a `match` in one document of 60 MB | The node's memory rose by 2.0 GB, which no budget knew of. | Only as many tokens are held as the longest phrase has. |
+| Restarted a node on a disk that was really full | It said that it was waiting for other voters. | It names its disk. |
+
+The second needs a failing read in the moment between a write and its checkpoint, on a majority of the replicas, to lose the write for good.
+On a single node that is one failure. Nothing suggests that it ever happened.
+
+The reading took in all that a node runs, the command line and both clients. It found no wrong answer. It found no public item without a
+user either, and little that was doubled: three estimates of a document's size now share one. Three types were named `Pace`, and are now
+`wire::Bucket`, `scan::Allowance` and `server::WriteTurns`. The last looked needless, and
+[is not](loading-and-size.md#does-the-quarter-make-the-turns-needless).
+
 ## Seen and left
 
 - A token has no greatest length, and neither can the test of one wildcard against one token be stopped.
-- The frames that wait for a peer are bounded by their number, not their bytes.
-- Beside `Document::total_bytes`, answers and pages of history each estimate a document's size in their own way.
+- A cancelled highlight still cuts the rest of its document into tokens, though it does nothing with them.
+- Sixteen slow highlights make all others on that node wait.
+- The frames that wait for a peer are now bounded by their bytes, but for each peer: 256 MiB, with no bound on the sum.
+- The voters keep every write's idempotency key for a day, also one that the cluster drew itself. Only the rate of writes bounds them.
+- After a read error of any other kind, a replica doesn't look at its own files again until its node restarts.
 
 ## What we would do differently
 
