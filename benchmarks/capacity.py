@@ -1,80 +1,139 @@
 #!/usr/bin/env python3
-"""What a corpus and a search rate need, for the default mix and corpus of `tideline bench`.
+"""What a corpus and a mix of searches need, from the costs that benchmarks/calibrate.py measured.
 
-    benchmarks/capacity.py                                        2 billion documents, 1,500 a second
-    benchmarks/capacity.py --documents 40e6 --machines 400 --cores 2
+    benchmarks/capacity.py costs.json                     cores for 2 billion documents on 400 machines
+    benchmarks/capacity.py costs.json --cores 32          machines, if each has 32 cores
+    benchmarks/capacity.py costs.json --cores 2 --machines 10 --documents 1e6 --kinds vector   the highest rate
 
-Every search visits every shard, so a machine's work for one search is a fixed part and a part for
-each document. Writes are shared out among the machines. docs/scale.md says how well it predicted.
+The mix is given as for `tideline bench`, and documents are like its own: 768 dimensions and 200 words.
+docs/capacity.md explains the model, and says how well it predicted.
 """
 
 import argparse
+import itertools
+import json
 import math
+from dataclasses import dataclass, replace
+from pathlib import Path
 
-# Core seconds at the highest rate, with the kernel, the network and the slack that bursts need. Fitted
-# afterwards to 10, 100 and 400 machines of 2 cores, with 20,000 and with 100,000 documents each. The
-# best machines that we had needed a third as much. A shard's part is its frames, those that it relays,
-# its term statistics and its share of coordinating.
-SECONDS_A_SHARD = 300e-6
-SECONDS_A_DOCUMENT = 11.5e-9
-# Of all machines together, merges included. From ten machines with 20 and with 200 writes a second.
-SECONDS_A_WRITE = 25e-3
-# A search waits for its slowest machine. Estimated from 10 and 100 machines at equal writes for each.
-KEPT_BY_TEN_TIMES_THE_MACHINES = 0.92
-# Packets cost a fixed budget, and frames pay by waiting: see crates/wire/src/pace.rs.
-BATCHES_A_CORE_SECOND = 750
-LONGEST_GAP_SECONDS = 0.02
-GAPS_A_SEARCH = 6
-# The queue that a burst leaves grows by this much for all of the rate.
-QUEUE_SECONDS = 2
+# The classes that are measured. Rank fusion is a text search and a vector search.
+KINDS, SCOPES, DEPTHS = ("text", "vector", "sum"), {"everywhere": 0, "one matter": 100}, (10, 1000, 10_000)
+FUSION_WINDOW = 1000
+# A search waits for its slowest machine, and more links share fewer packets. The only fitted number.
+KEPT_BY_TEN_TIMES_THE_MACHINES = 0.8
+MAX_MACHINES = MAX_CORES = 10_000
 
 DISK_BYTES_A_DOCUMENT = 5_500
-# Codes, postings and columns. Exact vectors and texts are read only for a search's last candidates.
-HOT_BYTES_A_DOCUMENT = 1_300
-PROCESS_BYTES = 1e9
 # Merges and the log of parts need room beside the segments.
 DISK_HEADROOM = 1.5
-# Half of the searches carry a vector of 3 KB to each shard. The rest is hits, answers and writes.
-NETWORK_BYTES_A_SHARD = 2_000
-NETWORK_BYTES_A_SEARCH = 40_000
+# Codes, postings and columns, of every replica.
+HOT_BYTES_A_DOCUMENT = 1_300
+# The costs were measured with exact vectors in the page cache. One replica of each shard reads them.
+VECTOR_BYTES = 3_072
+PROCESS_BYTES = 1e9
+FRAME_BYTES, HIT_BYTES, ANSWER_BYTES_A_HIT, WRITE_BYTES = 400, 20, 70, 11_000
 
 
-def highest_rate(documents, machines, cores, writes):
-    gap = min(LONGEST_GAP_SECONDS, 2 * math.sqrt(machines) / (BATCHES_A_CORE_SECOND * cores))
-    kept = KEPT_BY_TEN_TIMES_THE_MACHINES ** math.log10(machines / 10)
-    kept *= 1 - GAPS_A_SEARCH * gap / QUEUE_SECONDS
-    free_cores = cores - writes * SECONDS_A_WRITE / machines
-    return free_cores * kept / (SECONDS_A_SHARD + SECONDS_A_DOCUMENT * documents / machines)
+@dataclass
+class Load:
+    documents: float
+    machines: int
+    shards_each: int = 1
+    replicas: int = 3
+    writes: float = 200
+    kinds: str = "text=50,vector=30,sum=10,rrf=10"
+    k: str = "10=80,100=15,1000=3,10000=2"
+    in_one_matter: float = 50
+
+    def mean(self, of):
+        """Of a function of (kind, scope, k), for a search of the mix."""
+        scopes = {"everywhere": 1 - self.in_one_matter / 100, "one matter": self.in_one_matter / 100}
+        total = 0
+        for (kind, a), (scope, b), (k, c) in itertools.product(shares(self.kinds), scopes.items(), shares(self.k)):
+            sides, depth = (("text", "vector"), max(int(k), FUSION_WINDOW)) if kind == "rrf" else ((kind,), int(k))
+            total += a * b * c * sum(of(side, scope, depth) for side in sides)
+        return total
 
 
-def cores_for(rate, documents, machines, writes):
-    cores = 1
-    while highest_rate(documents, machines, cores, writes) < rate:
-        cores += 1
-    return cores
+def shares(text):
+    weights = {name: float(weight or 1) for name, _, weight in (it.partition("=") for it in text.split(","))}
+    return [(name, weight / sum(weights.values())) for name, weight in weights.items()]
+
+
+def quota(k, machines):
+    """About as many hits as one machine keeps: see crates/cutoff/src/quota.rs."""
+    return min(k, k / machines + 4.2 * math.sqrt(k * (machines - 1)) / machines + 3)
+
+
+def along(xs, ys, x):
+    """Straight lines through the points, carried on at both ends."""
+    at = sum(x > it for it in xs[1:-1])
+    return ys[at] + (ys[at + 1] - ys[at]) * (x - xs[at]) / (xs[at + 1] - xs[at])
+
+
+def search_ms(costs, load):
+    """CPU of all machines. A search costs something once, and on each machine by its documents and its quota."""
+    quotas, documents = [quota(k, costs["machines"]) for k in DEPTHS], load.documents / load.machines
+
+    def machine_ms(kind, scope, k):
+        by_depth = [along(costs["documents_each"], it, documents) for it in costs["class_ms"][f"{kind}, {scope}"]]
+        measured = along(quotas, by_depth, max(quotas[0], quota(k, load.machines)))
+        return (measured - costs["search_ms"]) / costs["machines"] + costs["extra_shard_ms"] * (load.shards_each - 1)
+
+    return costs["search_ms"] + load.machines * load.mean(machine_ms)
+
+
+def usable_share(costs):
+    """How much of the cores those costs explain at a real highest rate. Bursts, tails and the kernel have the rest."""
+    machines, busy = costs["machines"], []
+    for documents, rate in zip(costs["documents_each"], costs["highest_rates"], strict=True):
+        busy.append(rate * search_ms(costs, Load(documents * machines, machines)) + costs["writes"] * costs["write_ms"])
+    return math.sqrt(math.prod(busy)) / (1000 * machines * costs["cores"])
+
+
+def highest_rate(costs, load, cores):
+    kept = KEPT_BY_TEN_TIMES_THE_MACHINES ** math.log10(load.machines / costs["machines"])
+    ms_a_second = 1000 * cores * load.machines * usable_share(costs) * kept
+    return (ms_a_second - load.writes * costs["write_ms"]) / search_ms(costs, load)
+
+
+def print_needs(load, cores, rate):
+    def asking_bytes(kind, _, k):
+        return FRAME_BYTES + VECTOR_BYTES * (kind != "text") + HIT_BYTES * quota(k, load.machines)
+
+    documents, mean_k = load.documents / load.machines, sum(int(k) * share for k, share in shares(load.k))
+    memory = PROCESS_BYTES + documents * (load.replicas * HOT_BYTES_A_DOCUMENT + VECTOR_BYTES)
+    shared_out = rate * ANSWER_BYTES_A_HIT * mean_k + load.writes * WRITE_BYTES * load.replicas
+    network = rate * load.mean(asking_bytes) + shared_out / load.machines
+    print(f"{rate:,.0f} searches a second on {load.machines:,} machines, and the voters. Each has:")
+    print(f"  cores    {cores} ({cores * load.machines:,} in all)")
+    print(f"  memory   {memory / 1e9:,.1f} GB")
+    print(f"  disk     {documents * load.replicas * DISK_BYTES_A_DOCUMENT * DISK_HEADROOM / 1e9:,.1f} GB")
+    print(f"  network  {network * 8 / 1e6:,.0f} Mbit/s each way")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("costs", type=Path)
     parser.add_argument("--documents", type=float, default=2e9)
-    parser.add_argument("--machines", type=int, default=400, help="with one shard for each, and no voters")
-    parser.add_argument("--replicas", type=int, default=3)
-    parser.add_argument("--rate", type=float, default=1500, help="searches a second")
-    parser.add_argument("--writes", type=float, default=200, help="small writes a second")
-    parser.add_argument("--cores", type=int, help="of a machine: also print the highest rate")
-    given = parser.parse_args()
+    parser.add_argument("--machines", type=int, help="with replicas")
+    parser.add_argument("--cores", type=int, help="of a machine")
+    parser.add_argument("--rate", type=float, default=1500, help="searches a second, unless both of those are given")
+    for name in ("shards_each", "replicas", "writes", "kinds", "k", "in_one_matter"):
+        default = getattr(Load, name)
+        parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default, help=f"[{default}]")
+    given = vars(parser.parse_args())
+    costs, machines = json.loads(given.pop("costs").read_text()), given.pop("machines")
+    cores, rate, load = given.pop("cores"), given.pop("rate"), Load(machines=machines or 400, **given)
 
-    cores = cores_for(given.rate, given.documents, given.machines, given.writes)
-    held = given.documents / given.machines * given.replicas
-    sent = given.rate * (NETWORK_BYTES_A_SHARD + NETWORK_BYTES_A_SEARCH / given.machines)
-    print(f"each of {given.machines} machines, for {given.rate:,.0f} searches a second:")
-    print(f"  cores    {cores} ({cores * given.machines:,} in all)")
-    print(f"  memory   {(PROCESS_BYTES + held * HOT_BYTES_A_DOCUMENT) / 1e9:,.1f} GB")
-    print(f"  disk     {held * DISK_BYTES_A_DOCUMENT * DISK_HEADROOM / 1e9:,.1f} GB")
-    print(f"  network  {sent * 8 / 1e6:,.0f} Mbit/s each way")
-    if given.cores:
-        rate = highest_rate(given.documents, given.machines, given.cores, given.writes)
-        print(f"with {given.cores} cores each, the highest rate is {rate:,.0f} a second")
+    if machines and cores:
+        return print_needs(load, cores, highest_rate(costs, load, cores))
+    if cores:
+        choices = ((replace(load, machines=it), cores) for it in range(costs["machines"], MAX_MACHINES))
+    else:
+        choices = ((load, it) for it in range(1, MAX_CORES))
+    enough = next((it for it in choices if highest_rate(costs, *it) >= rate), None)
+    return print_needs(*enough, rate) if enough else parser.exit(1, "no such cluster is enough\n")
 
 
 if __name__ == "__main__":

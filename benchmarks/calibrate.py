@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""Measures what searches and writes cost on your machines, for benchmarks/capacity.py. It takes a few minutes.
+
+    benchmarks/calibrate.py --documents 200000 > costs.json       four nodes here, on 16 cores or more
+    benchmarks/calibrate.py --url A,B,C,D --cores 2 > costs.json  four empty machines, whose voters are apart
+
+The second also measures your network. Make --documents as near to your real shards as patience and memory allow.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import re
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from capacity import DEPTHS, KINDS, SCOPES
+from rig import CHECKPOINT_SECONDS, ROOT, Node, output, pinned, wait_until
+
+NODES, VOTERS, FIRST_PORT = 4, 3, 29_000
+# Enough to fill sweeps and packets, and too few to be refused. By k.
+CLIENTS_A_CORE = dict(zip(DEPTHS, (32, 16, 6), strict=True))
+MAX_CLIENTS = 512
+# Some writes always run, since they leave the small segments that real shards have.
+FEW_WRITES_A_CORE, MANY_WRITES_A_CORE = 2, 22
+
+
+@contextlib.contextmanager
+def local_cluster(program, places, voter_cores):
+    """Yields the URLs of a node for each list of cores in `places`."""
+    hosts = [f"127.0.1.{number + 1}:{FIRST_PORT + 2 * number}" for number in range(VOTERS + len(places))]
+    with tempfile.TemporaryDirectory() as work, contextlib.ExitStack() as stack:
+        folder, voters = Path(work) / "cluster", [f"{host}@no-replicas" for host in hosts[:VOTERS]]
+        output([program, "cluster", "init", "--insecure", "--folder", folder, *voters])
+        output([program, "cluster", "add", "--folder", folder, *hosts[VOTERS:]])
+        quiet = {"stdout": subprocess.DEVNULL, "env": os.environ | {"TIDELINE_LOG": "error"}}
+        for number, cores in enumerate([voter_cores] * VOTERS + places):
+            command = pinned(cores, program, "node", "--config", folder / f"n{number + 1}/node.toml")
+            stack.callback(stack.enter_context(subprocess.Popen(command, **quiet)).kill)
+        urls = [f"http://{host}" for host in hosts[VOTERS:]]
+        wait_until(lambda: all(Node(None, url, None, None).is_ready() for url in urls))
+        yield urls
+
+
+@dataclass
+class Cluster:
+    program: Path
+    urls: list[str]
+    # Of all nodes together.
+    cores: int
+    load_cores: list[int]
+    documents: dict[str, int] = field(default_factory=dict)
+    streams: itertools.count = field(default_factory=itertools.count)
+
+    def bench(self, collection, *options):
+        target = ["--url", ",".join(self.urls), "--collection", collection, "--documents", self.documents[collection]]
+        return output(pinned(self.load_cores, self.program, "bench", *target, "--stream", next(self.streams), *options))
+
+    def load(self, collection, documents, shards, replicas=3):
+        self.documents[collection] = documents
+        self.bench(collection, "--shards", shards, "--replicas", replicas, "--load-only", "0/1")
+
+    def saturate(self, collection, *mix, k=10, writes=FEW_WRITES_A_CORE, seconds=1.2):
+        """Returns searches a second, and CPU ms for one."""
+        clients = min(MAX_CLIENTS, CLIENTS_A_CORE[k] * self.cores)
+        options = ["--skip-load", "--clients", clients, "--seconds", seconds, "--writes", writes * self.cores]
+        return tuple(map(float, re.findall(r"[\d.]+", self.bench(collection, *options, *mix))))
+
+    def cpu_ms(self, collection, kinds, scope, k):
+        return self.saturate(collection, "--kinds", kinds, "--k", k, "--in-one-matter", SCOPES[scope], k=k)[1]
+
+    def highest_rate(self, collection):
+        """Of the default mix. It fails if a sampled answer is wrong."""
+        options = ["--skip-load", "--seconds", 5, "--class-ms", 0, "--cores", self.cores, "--checks", 1]
+        report = self.bench(collection, *options, "--writes", FEW_WRITES_A_CORE * self.cores)
+        return float(report.splitlines()[-1].split()[0])
+
+    def write_ms(self):
+        """From the searches that more writes displace, since CPU is all used either way."""
+        few, many = (self.saturate("large", writes=it, seconds=4)[0] for it in (FEW_WRITES_A_CORE, MANY_WRITES_A_CORE))
+        return round(max(0, 1 - many / few) * 1000 / (MANY_WRITES_A_CORE - FEW_WRITES_A_CORE), 2)
+
+
+def calibrate(cluster, documents):
+    machines, sizes = len(cluster.urls), {"small": documents // 8, "large": documents}
+    for size, each in reversed(sizes.items()):
+        cluster.load(size, each * machines, machines)
+    # Every node has all of "single" and so answers alone. That parts a search's own cost from its shards'.
+    cluster.load("single", sizes["small"], 1, replicas=machines)
+    cluster.load("split", sizes["small"] * machines, 4 * machines)
+    time.sleep(CHECKPOINT_SECONDS)
+    single, small, split = (cluster.cpu_ms(it, "text,vector", "one matter", 10) for it in ("single", "small", "split"))
+    return {
+        "machines": machines,
+        "cores": cluster.cores // machines,
+        "documents_each": list(sizes.values()),
+        "search_ms": round(max(0, machines * single - small) / (machines - 1), 3),
+        "extra_shard_ms": round(max(0, split - small) / (3 * machines), 4),
+        "class_ms": {
+            f"{kind}, {scope}": [[cluster.cpu_ms(size, kind, scope, k) for size in sizes] for k in DEPTHS]
+            for kind, scope in itertools.product(KINDS, SCOPES)
+        },
+        "highest_rates": [cluster.highest_rate(size) for size in sizes],
+        "writes": FEW_WRITES_A_CORE * cluster.cores,
+        "write_ms": cluster.write_ms(),
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--program", type=Path, default=ROOT / "target/release/tideline")
+    parser.add_argument("--documents", type=int, default=100_000, help="in a shard")
+    parser.add_argument("--url", help="four or more nodes with replicas")
+    parser.add_argument("--cores", type=int, help="of each of those")
+    given, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))
+    if bool(given.url) != bool(given.cores):
+        parser.error("--url and --cores go together")
+    with contextlib.ExitStack() as stack:
+        if given.url:
+            urls, each, spare = given.url.split(","), given.cores, cores
+        else:
+            # The nodes fill the machine, because a core is slower when its neighbours are busy too.
+            each = len(cores) * 3 // 4 // NODES
+            places, spare = [cores[node * each :][:each] for node in range(NODES)], cores[NODES * each :]
+            voter_cores, spare = spare[: len(spare) // 4], spare[len(spare) // 4 :]
+            urls = stack.enter_context(local_cluster(given.program, places, voter_cores))
+        print(json.dumps(calibrate(Cluster(given.program, urls, each * len(urls), spare), given.documents)))
+
+
+if __name__ == "__main__":
+    main()
