@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures what searches and writes cost on your machines, for benchmarks/capacity.py. It takes a few minutes.
 
-    benchmarks/calibrate.py --documents 200000 > costs.json       four nodes here, on 16 cores or more
-    benchmarks/calibrate.py --url A,B,C,D --cores 2 > costs.json  four empty machines, whose voters are apart
+    benchmarks/calibrate.py > costs.json                          many nodes here, on 16 cores or more
+    benchmarks/calibrate.py --url A,B,C,D --cores 2 > costs.json  four or more empty machines, whose voters are apart
 
 The second also measures your network. Make --documents as near to your real shards as patience and memory allow.
 """
@@ -11,6 +11,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import math
 import os
 import re
 import subprocess
@@ -22,10 +23,9 @@ from pathlib import Path
 from capacity import DEPTHS, KINDS, SCOPES
 from rig import CHECKPOINT_SECONDS, ROOT, Node, output, pinned, wait_until
 
-NODES, VOTERS, FIRST_PORT = 4, 3, 29_000
-# Enough to fill sweeps and packets, and too few to be refused. By k.
-CLIENTS_A_CORE = dict(zip(DEPTHS, (32, 16, 6), strict=True))
-MAX_CLIENTS = 512
+CORES_A_NODE, VOTERS, FIRST_PORT = 2, 3, 29_000
+# So many clients that each waits this long fill the sweeps and the packets, and are not refused.
+WAIT_MS, FEW_CLIENTS, MAX_CLIENTS = 500, 48, 1000
 # Some writes always run, since they leave the small segments that real shards have.
 FEW_WRITES_A_CORE, MANY_WRITES_A_CORE = 2, 22
 
@@ -65,14 +65,18 @@ class Cluster:
         self.documents[collection] = documents
         self.bench(collection, "--shards", shards, "--replicas", replicas, "--load-only", "0/1")
 
-    def saturate(self, collection, *mix, k=10, writes=FEW_WRITES_A_CORE, seconds=1.2):
+    def closed_loop(self, collection, clients, seconds, writes, *mix):
         """Returns searches a second, and CPU ms for one."""
-        clients = min(MAX_CLIENTS, CLIENTS_A_CORE[k] * self.cores)
         options = ["--skip-load", "--clients", clients, "--seconds", seconds, "--writes", writes * self.cores]
         return tuple(map(float, re.findall(r"[\d.]+", self.bench(collection, *options, *mix))))
 
+    def saturate(self, collection, *mix, writes=FEW_WRITES_A_CORE, seconds=1):
+        _, rough_ms = self.closed_loop(collection, FEW_CLIENTS, 0.1, 0, *mix)
+        clients = min(MAX_CLIENTS, math.ceil(WAIT_MS * self.cores / max(rough_ms, 0.1)))
+        return self.closed_loop(collection, clients, seconds, writes, *mix)
+
     def cpu_ms(self, collection, kinds, scope, k):
-        return self.saturate(collection, "--kinds", kinds, "--k", k, "--in-one-matter", SCOPES[scope], k=k)[1]
+        return self.saturate(collection, "--kinds", kinds, "--k", k, "--in-one-matter", SCOPES[scope])[1]
 
     def highest_rate(self, collection):
         """Of the default mix. It fails if a sampled answer is wrong."""
@@ -125,8 +129,8 @@ def main():
             urls, each, spare = given.url.split(","), given.cores, cores
         else:
             # The nodes fill the machine, because a core is slower when its neighbours are busy too.
-            each = len(cores) * 3 // 4 // NODES
-            places, spare = [cores[node * each :][:each] for node in range(NODES)], cores[NODES * each :]
+            each, nodes = CORES_A_NODE, len(cores) * 3 // 4 // CORES_A_NODE
+            places, spare = [cores[node * each :][:each] for node in range(nodes)], cores[nodes * each :]
             voter_cores, spare = spare[: len(spare) // 4], spare[len(spare) // 4 :]
             urls = stack.enter_context(local_cluster(given.program, places, voter_cores))
         print(json.dumps(calibrate(Cluster(given.program, urls, each * len(urls), spare), given.documents)))

@@ -20,7 +20,7 @@ from pathlib import Path
 KINDS, SCOPES, DEPTHS = ("text", "vector", "sum"), {"everywhere": 0, "one matter": 100}, (10, 1000, 10_000)
 FUSION_WINDOW = 1000
 # A search waits for its slowest machine, and more links share fewer packets. The only fitted number.
-KEPT_BY_TEN_TIMES_THE_MACHINES = 0.8
+KEPT_BY_TEN_TIMES_THE_MACHINES = 0.7
 MAX_MACHINES = MAX_CORES = 10_000
 
 DISK_BYTES_A_DOCUMENT = 5_500
