@@ -49,7 +49,7 @@ the code as it was, and each fix has a test.
 | The same while the log of parts was swept, as after a purge or a drop | The sweep copied the needed parts that it could read, which was none, and **deleted their file**. | A file goes only once they are copied or surely lost. |
 | Ran the unit under systemd, with a `lost+found` on the data disk | The node syncs its whole folder at the start, could not open that one, and never started. | It is left alone. |
 | Sent 40 searches with slow highlights to a node of two cores | They took all its blocking threads. A write waited 5.1 s, until their deadline, which the client chooses. | At most 16 threads highlight. |
-| Highlighted a `match` in one document of 60 MB | The node's memory rose by 2.0 GB, which no budget knew of. | Only as many tokens are held as the longest phrase has. |
+| Highlighted a `match` in one document of 60 MB | The node's memory rose by 2.0 GB, which no budget knew of. | Only as many tokens are held as the longest phrase has. It now rises by 0.17 GB. |
 | Restarted a node on a disk that was really full | It said that it was waiting for other voters. | It names its disk. |
 
 The second needs a failing read in the moment between a write and its checkpoint, on a majority of the replicas, to lose the write for good.
