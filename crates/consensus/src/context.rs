@@ -1,6 +1,5 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -8,13 +7,12 @@ use serde::de::DeserializeOwned;
 use tideline_host::Host;
 use tideline_model::NodeId;
 use tideline_wire::{Network, NoReply, Service, decode, encode};
-use tokio::sync::Semaphore;
 
 use crate::Config;
 use crate::advice::Hearsay;
 use crate::feed::Feed;
 use crate::message::Request;
-use crate::parcel::{MAX_PASSING_BYTES, Parcel};
+use crate::parcel::Depot;
 use crate::types::Membership;
 
 /// What the parts of one node's log share, whether or not it votes.
@@ -28,9 +26,7 @@ pub struct Context {
     pub pulling: tokio::sync::Mutex<()>,
     /// Likewise, through a relay. Two nodes may relay for each other, so one lock would deadlock.
     pub pulling_through: tokio::sync::Mutex<()>,
-    /// Room for the parcels of others, in bytes.
-    pub passing: Semaphore,
-    pub parcels_passed: AtomicU64,
+    pub depot: Depot,
     pub network: Arc<dyn Network>,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
@@ -51,8 +47,7 @@ impl Context {
             hearsay: Hearsay::default(),
             pulling: Default::default(),
             pulling_through: Default::default(),
-            passing: Semaphore::new(MAX_PASSING_BYTES),
-            parcels_passed: AtomicU64::new(0),
+            depot: Depot::new(),
             network,
             contacts,
         }
@@ -91,7 +86,7 @@ impl Context {
         if via == to {
             return self.ask(to, request, timeout).await;
         }
-        let reply = self.send_parcel(via, &Parcel::new(to, Service::Log, encode(&request), timeout)).await;
+        let reply = self.send_parcel(via, &self.parcel(to, Service::Log, encode(&request), timeout)).await;
         reply.and_then(|reply| decode(&reply)).ok_or(NoReply::Lost)
     }
 

@@ -46,7 +46,7 @@ impl Replication {
                 "these writes do not continue the collection's hash chain",
             ));
         }
-        let _loan = self.coordinating.lend(split.parts.iter().map(|(part, _)| part.size()).sum())?;
+        let _loan = self.coordinating.lend(split.bytes())?;
         let command =
             |commit| Command::Restore(Restore { commit, after, head, shard_heads: shard_heads.clone() });
         self.store_and_commit(id, &split, Key::drawn(salt), command, None).await.map(drop)
