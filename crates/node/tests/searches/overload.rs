@@ -82,3 +82,21 @@ async fn a_search_that_waits_for_room_can_be_cancelled() {
     assert_eq!(cancelled.unwrap().unwrap_err().code, ErrorCode::Incomplete);
     assert_eq!(waiting(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deadline_runs_while_a_search_waits_for_room() {
+    let mut cluster = narrow_cluster().await;
+    let search = cluster.vector_search();
+    let searcher = &cluster.nodes[0].searcher;
+    let waiting = || searcher.counters().waiting_searches;
+    let hasty = async {
+        while waiting() == 0 {
+            sleep(SERVICE).await;
+        }
+        let (before, began, timeout) = (waiting(), Instant::now(), Duration::from_millis(1));
+        let answer = searcher.search(CASES, search.clone(), Options { timeout, ..Options::default() });
+        let (answer, ()) = futures::join!(answer, async { assert_eq!(waiting(), before + 1) });
+        assert_eq!((answer.unwrap_err().code, began.elapsed()), (ErrorCode::Incomplete, timeout));
+    };
+    futures::join!(flood(&cluster, &search, 600), tokio::time::timeout(4 * GOAL, hasty)).1.unwrap();
+}
