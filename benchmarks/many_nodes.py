@@ -97,7 +97,10 @@ def sockets(node):
 
 def finish(bench):
     report = bench.communicate()[0]
-    print(*(line for line in report.splitlines() if line.split()[:1] == ["all"] or "writes" in line or "checked" in line), sep="\n")
+    print(
+        *(line for line in report.splitlines() if line.split()[:1] == ["all"] or "writes" in line or "checked" in line),
+        sep="\n",
+    )
     assert bench.returncode == 0, report
 
 
