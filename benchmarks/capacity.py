@@ -106,7 +106,7 @@ def print_needs(load, cores, rate):
     shared_out = rate * ANSWER_BYTES_A_HIT * mean_k + load.writes * WRITE_BYTES * load.replicas
     network = rate * load.mean(asking_bytes) + shared_out / load.machines
     print(f"{rate:,.0f} searches a second on {load.machines:,} machines, and the voters. Each has:")
-    print(f"  cores    {cores} ({cores * load.machines:,} in all)")
+    print(f"  cores    {cores:g} ({cores * load.machines:,g} in all)")
     print(f"  memory   {memory / 1e9:,.1f} GB")
     print(f"  disk     {documents * load.replicas * DISK_BYTES_A_DOCUMENT * DISK_HEADROOM / 1e9:,.1f} GB")
     print(f"  network  {network * 8 / 1e6:,.0f} Mbit/s each way")
@@ -117,7 +117,7 @@ def main():
     parser.add_argument("costs", type=Path)
     parser.add_argument("--documents", type=float, default=2e9)
     parser.add_argument("--machines", type=int, help="with replicas")
-    parser.add_argument("--cores", type=int, help="of a machine")
+    parser.add_argument("--cores", type=float, help="of a machine")
     parser.add_argument("--rate", type=float, default=1500, help="searches a second, unless both of those are given")
     for name in ("shards_each", "replicas", "writes", "kinds", "k", "in_one_matter"):
         default = getattr(Load, name)
