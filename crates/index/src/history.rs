@@ -63,7 +63,7 @@ impl Visible {
 
 impl Removals {
     pub fn new(rows: &Rows) -> Self {
-        let (documents, tokens) = (rows.documents(), rows.lengths.iter().copied().map(u64::from).sum());
+        let (documents, tokens) = (rows.documents(), rows.tokens());
         let live = Visible { set: DocSet::range(0..documents), documents, tokens, removals: None };
         Self(Mutex::new(Log { entries: Vec::new(), live, holding: BTreeMap::new() }))
     }

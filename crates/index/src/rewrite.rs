@@ -44,7 +44,8 @@ impl Shard {
             return Ok(state.durable);
         }
         let mut outputs = Vec::new();
-        for inputs in policy::batches(&claim.segments.clone(), |it| it.bytes, self.settings.max_segment_bytes)
+        for inputs in
+            policy::batches(&claim.segments.clone(), |it| it.merge_bytes, self.settings.max_segment_bytes)
         {
             outputs.push(claim.write(inputs, sources(inputs).collect(), &[])?);
         }
@@ -202,7 +203,7 @@ fn sources(inputs: &[Arc<Segment>]) -> impl Iterator<Item = Source> {
 }
 
 fn size(segment: &Segment) -> Size {
-    Size { bytes: segment.bytes, documents: segment.rows.documents(), dead: segment.removals.dead() }
+    Size { bytes: segment.merge_bytes, documents: segment.rows.documents(), dead: segment.removals.dead() }
 }
 
 fn is_among(segment: &Arc<Segment>, segments: &[Arc<Segment>]) -> bool {

@@ -31,6 +31,9 @@ use crate::history::Removals;
 use file::Section;
 use rows::IdTable;
 
+/// Less than a token of any ordinary text takes on disk.
+const LEAST_TOKEN_BYTES: u64 = 2;
+
 pub(crate) struct Segment {
     pub rows: Rows,
     pub removals: Removals,
@@ -38,6 +41,8 @@ pub(crate) struct Segment {
     pub file: Option<Mapped>,
     /// What it takes on disk, or about what it will.
     pub bytes: u64,
+    /// The same, unless its text repeats itself. That takes next to nothing, but a merge unpacks every token.
+    pub merge_bytes: u64,
     ids: IdTable,
     vectors: Bytes,
     records: Bytes,
@@ -85,7 +90,8 @@ impl Segment {
     fn new(rows: Rows, vectors: Bytes, records: Bytes, bytes: u64, file: Option<Mapped>) -> Self {
         let rows = rows.with_id_length();
         let (ids, removals) = (IdTable::new(&rows), Removals::new(&rows));
-        Self { rows, removals, file, bytes, ids, vectors, records, resident: Mutex::default() }
+        let merge_bytes = bytes.max(LEAST_TOKEN_BYTES * rows.tokens());
+        Self { rows, removals, file, bytes, merge_bytes, ids, vectors, records, resident: Mutex::default() }
     }
 
     fn in_memory(rows: Rows, body: Body) -> Self {

@@ -124,6 +124,10 @@ impl Rows {
         self.lengths.len() as u32
     }
 
+    pub fn tokens(&self) -> u64 {
+        self.lengths.iter().copied().map(u64::from).sum()
+    }
+
     pub fn is_upsert(&self, ordinal: u32) -> bool {
         ordinal < self.documents()
     }

@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tideline_corpus::Limits;
 use tideline_host::{MemoryDisk, RealDisk};
-use tideline_index::{Settings, prepare};
+use tideline_index::{Settings, Shard, prepare};
 use tideline_model::{Change, Document, ErrorCode, Filter, Schema, Snapshot, Value};
 
 use crate::world::{FOLDER, World, assert_no_leftovers, scrub};
@@ -154,4 +154,20 @@ fn a_closed_shard_answers_but_leaves_its_folder_alone() {
     assert_eq!(shard.checkpoint().unwrap_err().code, ErrorCode::ShardUnavailable);
     assert_eq!(disk.files(), []);
     world.check_all(&shard).unwrap();
+}
+
+#[test]
+fn text_that_packs_into_nothing_is_not_merged_without_end() {
+    let (schema, settings) = (Schema::default(), Settings::small());
+    let shard = Shard::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), settings).unwrap();
+    for number in 1..=12 {
+        let zeros =
+            Document { id: number.to_string().into(), text: "0 ".repeat(5000), ..Document::default() };
+        shard.apply(Snapshot(number), prepare(&schema, &[Change::Upsert(zeros)])).unwrap();
+    }
+    shard.checkpoint().unwrap();
+    while shard.merge_once().unwrap() {}
+    let view = shard.view(Snapshot(12));
+    let most = view.segments().unwrap().iter().map(|segment| segment.postings().tokens()).max();
+    assert!(most <= Some(settings.max_segment_bytes), "{most:?} tokens were merged at once");
 }
