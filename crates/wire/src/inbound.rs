@@ -23,10 +23,18 @@ use crate::{Handler, MAX_MESSAGE_BYTES, Service, dispatch};
 /// Only frees the connections of peers that vanished; callers notice silence themselves.
 const TCP_KEEPALIVE: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// As when the process has no file descriptor left. tonic would try again at once, and take a core.
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
 pub(crate) fn listen(listener: TcpListener, credentials: &Credentials, inbound: Inbound) -> io::Result<()> {
     let service = PeerServer::new(inbound).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE));
+    let incoming = incoming.then(|accepted| async {
+        if accepted.is_err() {
+            tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+        }
+        accepted
+    });
     let server = Server::builder()
         .tls_config(credentials.as_server().timeout(HANDSHAKE_TIMEOUT))
         .map_err(io::Error::other)?
