@@ -84,3 +84,4 @@ Every bug that a test, the simulation or a model found, and how.
 - **Slow highlights could stop a node's writes, and one could take 2 GB** (reading, and then trying it).
 - **A node could not start as its own user on a disk with a `lost+found`** (running the unit under systemd).
 - **A node that started on a full disk blamed the other voters** (filling a real one).
+- **A merge of very repetitive texts had no bound on its memory, and the peer port spun when out of descriptors** (the same reading).

@@ -41,7 +41,7 @@ the tables of faults, which read better whole. The recorder in `chaos` speaks HT
 
 The simulated disk fills up and loses power, but every read of it succeeds. It has no owners, and blocking work never waits for a
 thread. So this time we asked of each read what happens if it fails, and of each pool who can fill it. Each fault was first shown on
-the code as it was, and each fix has a test.
+the code as it was, and each fix but the last has a test.
 
 | what we did | what happened | fix |
 |---|---|---|
@@ -51,6 +51,8 @@ the code as it was, and each fix has a test.
 | Sent 40 searches with slow highlights to a node of two cores | They took all its blocking threads. A write waited 5.1 s, until their deadline, which the client chooses. | At most 16 threads highlight. |
 | Highlighted a `match` in one document of 60 MB | The node's memory rose by 2.0 GB, which no budget knew of. | Only as many tokens are held as the longest phrase has. It now rises by 0.17 GB. |
 | Restarted a node on a disk that was really full | It said that it was waiting for other voters. | It names its disk. |
+| Wrote 32 documents of five million zeros each | They pack into next to nothing, so nothing kept them from one merge, at 7 bytes of memory a token: 1.1 GB, and rising. | A token counts for at least 2 bytes of a merge's limit: 0.6 GB. The worst case is still about 7 GB. |
+| Connected to the peer port of a node with no descriptor left | It tried to accept without a pause, and took over a core. | It pauses, as the HTTP port did. |
 
 The second needs a failing read in the moment between a write and its checkpoint, on a majority of the replicas, to lose the write for good.
 On a single node that is one failure. Nothing suggests that it ever happened.
