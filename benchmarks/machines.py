@@ -19,7 +19,7 @@ from pathlib import Path
 
 from rig import output, pinned
 
-ROUTER = "10.77.0.1"
+ROUTER = "10.200.0.1"
 # Short, so that a machine which has used up its share seems slow and not stopped.
 PERIOD_US = 10_000
 GROUPS = next(path for path in map(Path, ("/sys/fs/cgroup/cpu", "/sys/fs/cgroup")) if path.exists())
@@ -63,7 +63,7 @@ def make_late_route():
 
 
 def address(number):
-    return f"10.77.{1 + number // 250}.{1 + number % 250}"
+    return f"10.200.{1 + number // 250}.{1 + number % 250}"
 
 
 class Machine(contextlib.AbstractContextManager):
