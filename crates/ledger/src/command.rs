@@ -24,10 +24,9 @@ pub enum Command {
         /// Drawn once for each start.
         nonce: u64,
     },
-    /// Its outcome is the collection's id, also if it was there already.
-    CreateCollection {
+    /// Only in old logs, which must replay as they ran: a `CreateCollection` that may place in groups.
+    CreateInGroups {
         spec: CollectionSpec,
-        /// The position of a fresh ledger. Refused if the name has been dropped since.
         seen: Snapshot,
     },
     /// Fine if it is gone already. Refused under a legal hold.
@@ -55,8 +54,8 @@ pub enum Command {
     },
     /// The leader proposes `ticks() + 1` once it has seen `ticks()` for [`crate::TICK_INTERVAL`].
     Tick(u64),
-    /// Like `CreateCollection`, but for an archive's history, which `Restore`s then bring in.
-    BeginRestore {
+    /// Only in old logs: likewise a `BeginRestore`.
+    BeginRestoreInGroups {
         spec: CollectionSpec,
         seen: Snapshot,
         origin: Origin,
@@ -82,6 +81,18 @@ pub enum Command {
     CreateKey(Arc<ApiKey>),
     /// By its name. Fine if it is revoked already.
     RevokeKey(String),
+    /// Its outcome is the collection's id, also if it was there already.
+    CreateCollection {
+        spec: CollectionSpec,
+        /// The position of a fresh ledger. Refused if the name has been dropped since.
+        seen: Snapshot,
+    },
+    /// Like `CreateCollection`, but for an archive's history, which `Restore`s then bring in.
+    BeginRestore {
+        spec: CollectionSpec,
+        seen: Snapshot,
+        origin: Origin,
+    },
 }
 
 /// A write whose parts are stored. The default has none, and has expired.

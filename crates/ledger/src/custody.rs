@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot};
 use tideline_signature::PublicKey;
 
+use crate::placement::Deal;
 use crate::{Collection, CollectionSpec, Commit, Ledger, Link, Outcome, Refusal};
 
 const MAX_HOLDS: usize = 1024;
@@ -118,14 +119,15 @@ impl Ledger {
         spec: &CollectionSpec,
         seen: Snapshot,
         origin: &Origin,
+        deal: Deal,
     ) -> Outcome {
         if let Ok(existing) = self.collection(&spec.name) {
             let message = format!("collection {} exists, and is not a restore of this archive", spec.name);
             let is_same = existing.origin.as_deref() == Some(origin);
             is_same.then_some(()).ok_or(Error::new(ErrorCode::Conflict, message))?;
-            return self.create_collection(at, spec, seen);
+            return self.create_collection(at, spec, seen, deal);
         }
-        self.create_collection(at, spec, seen)?;
+        self.create_collection(at, spec, seen, deal)?;
         self.skip_past(at, origin.through);
         let collection = self.collection_mut(CollectionId(at.0));
         collection.holds = Arc::new(origin.holds.iter().map(|label| (label.clone(), at)).collect());

@@ -8,6 +8,15 @@ pub struct Placer<'a> {
     candidates: Vec<Candidate<'a>>,
 }
 
+/// How a new collection's replicas are dealt round the nodes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Deal {
+    /// Each lap begins one node later, so the nodes are linked by shards, and can pass work along.
+    Ring,
+    /// Each lap begins at the first node. Nine nodes become three groups that can't help each other.
+    Groups,
+}
+
 struct Candidate<'a> {
     node: &'a Node,
     /// Replicas that this placer gave it. They count first, so a collection is even by itself.
@@ -40,10 +49,14 @@ impl<'a> Placer<'a> {
         Some(best.node.spec.id)
     }
 
-    pub(crate) fn place_shard(&mut self, replicas: u32) -> Vec<NodeId> {
+    pub(crate) fn place_shard(&mut self, replicas: u32, deal: Deal) -> Vec<NodeId> {
         let mut chosen = Vec::new();
         for _ in 0..replicas {
             chosen.push(self.place(&chosen, |_| true).expect("there are at least as many nodes as replicas"));
+        }
+        let ends_lap = self.candidates.windows(2).all(|pair| pair[0].given == pair[1].given);
+        if deal == Deal::Ring && ends_lap && (2..self.candidates.len()).contains(&chosen.len()) {
+            self.candidates.rotate_left(1);
         }
         chosen
     }

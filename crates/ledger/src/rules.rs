@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot};
 
+use crate::placement::Deal;
 use crate::{
     Backlog, Collection, CollectionSpec, Command, Commit, Incarnation, Ledger, Link, Move, Node, NodeSpec,
     Outcome, PartCopies, Placer, Progress, Refusal, Replica, Shard, ShardKey,
@@ -23,7 +24,8 @@ impl Ledger {
             Command::DrainNode { node, draining } => self.drain_node(at, *node, *draining),
             Command::RemoveNode(node) => self.remove_node(at, *node),
             Command::Register { node, replaces, nonce } => self.register(at, *node, *replaces, *nonce),
-            Command::CreateCollection { spec, seen } => self.create_collection(at, spec, *seen),
+            Command::CreateCollection { spec, seen } => self.create_collection(at, spec, *seen, Deal::Ring),
+            Command::CreateInGroups { spec, seen } => self.create_collection(at, spec, *seen, Deal::Groups),
             Command::DropCollection(id) => self.drop_collection(at, *id),
             Command::Commit(commit) => self.commit(at, commit),
             Command::Report { node, incarnation, progress, keep } => {
@@ -37,7 +39,12 @@ impl Ledger {
                 Ok(self.set_move(at, *shard, None))
             }
             Command::Tick(count) => self.tick(at, *count),
-            Command::BeginRestore { spec, seen, origin } => self.begin_restore(at, spec, *seen, origin),
+            Command::BeginRestore { spec, seen, origin } => {
+                self.begin_restore(at, spec, *seen, origin, Deal::Ring)
+            }
+            Command::BeginRestoreInGroups { spec, seen, origin } => {
+                self.begin_restore(at, spec, *seen, origin, Deal::Groups)
+            }
             Command::Restore(restore) => self.restore(at, restore),
             Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label),
             Command::ReleaseHold { collection, label, placed_at } => {
@@ -111,6 +118,7 @@ impl Ledger {
         at: Snapshot,
         spec: &CollectionSpec,
         seen: Snapshot,
+        deal: Deal,
     ) -> Outcome {
         if let Ok(existing) = self.collection(&spec.name) {
             let message = format!("collection {} exists with other settings", spec.name);
@@ -129,7 +137,9 @@ impl Ledger {
             replicas,
             last_write: at,
             chain: Digest::default(),
-            shards: (0..shards).map(|_| Arc::new(Shard::new(placer.place_shard(replicas), at))).collect(),
+            shards: (0..shards)
+                .map(|_| Arc::new(Shard::new(placer.place_shard(replicas, deal), at)))
+                .collect(),
             holds: Arc::default(),
             origin: None,
             is_restoring: false,

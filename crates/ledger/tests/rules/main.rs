@@ -391,3 +391,19 @@ fn a_late_duplicate_does_not_revive_a_revoked_key() {
     story.log(&creation).unwrap();
     assert!(story.ledger.api_key(hash).is_none());
 }
+
+#[test]
+fn nine_nodes_are_linked_in_a_ring_but_an_old_log_replays_into_groups() {
+    let placed = |creation: fn(Command) -> Command| {
+        let mut story = Story::with_nodes((0..9).map(|machine| (machine, machine % 3)));
+        story.log(&creation(story.creation(Some(9), None))).unwrap();
+        let nodes = |shard: &Shard| shard.replicas.iter().fold(0, |digits, it| 10 * digits + it.node.0);
+        Vec::from_iter(story.ledger.shards().map(|(_, shard)| nodes(shard)))
+    };
+    assert_eq!(placed(|command| command), [123, 456, 789, 234, 567, 891, 345, 678, 912]);
+    let old = |command| match command {
+        Command::CreateCollection { spec, seen } => Command::CreateInGroups { spec, seen },
+        other => other,
+    };
+    assert_eq!(placed(old), [123, 456, 789].repeat(3));
+}
