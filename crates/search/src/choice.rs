@@ -8,6 +8,8 @@ use tideline_model::{NodeId, Ranking, ShardQuery};
 const HOME_DISCOUNT: f32 = 0.25;
 /// A coordinator knows all of its own load and little of others', so it takes its own lightly.
 const OWN_DISCOUNT: f32 = 0.25;
+/// The sweeps of a node that is in doubt are shared by about this many others.
+const LONGEST_RELIEF: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Aim {
@@ -17,10 +19,22 @@ pub(crate) enum Aim {
     Homes,
 }
 
+/// Why a node is asked only if no other will do. The gravest is last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Doubt {
+    Slow,
+    /// It has refused, or has not answered in time.
+    Unready,
+    /// The log has not heard of it lately.
+    Missing,
+    /// It is unready, and has said nothing since.
+    Mute,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(crate) struct Standing {
-    /// The gravest first. No price makes up for one.
-    pub doubts: [bool; 3],
+    /// No price makes up for one.
+    pub doubt: Option<Doubt>,
     /// Of asking the node at all.
     pub price: f32,
 }
@@ -83,59 +97,127 @@ impl Holders {
     }
 
     /// Sorts each target's replicas, the choice first and then the others by their standing.
-    /// `standings` are those of `nodes`. Among equals the order stays as given.
-    pub fn choose(mut self, targets: &mut [Target], standings: &[Standing], aim: Aim, me: NodeId) {
+    /// `standings` are those of `nodes`. `chance` is a random number, which decides among equals.
+    pub fn choose(self, targets: &mut [Target], standings: &[Standing], aim: Aim, me: NodeId, chance: u64) {
+        let choice = Choice { holders: &self, standings, chance };
         let choices = match aim {
-            Aim::FewNodes => {
-                self.cover(|place| standings[place].discounted(self.nodes[place] == me, OWN_DISCOUNT))
-            }
-            Aim::Homes => self.homes(standings),
+            Aim::FewNodes => choice.few_nodes(me),
+            Aim::Homes => choice.homes(),
         };
-        let Lists { numbers, starts } = &mut self.replicas;
-        for ((target, choice), ends) in targets.iter_mut().zip(choices).zip(starts.windows(2)) {
-            let places = &mut numbers[ends[0]..ends[1]];
-            let rank = |&place: &usize| (Some(place) != choice, standings[place]);
+        let mut places = Vec::new();
+        for (number, (target, chosen)) in targets.iter_mut().zip(choices).enumerate() {
+            places.extend(choice.replicas(number));
+            let rank = |&place: &usize| (Some(place) != chosen, standings[place]);
             places.sort_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("prices are numbers"));
-            target.replicas.iter_mut().zip(places).for_each(|(node, place)| *node = self.nodes[*place]);
+            target.replicas.iter_mut().zip(places.drain(..)).for_each(|(node, at)| *node = self.nodes[at]);
         }
+    }
+}
+
+struct Choice<'a> {
+    holders: &'a Holders,
+    standings: &'a [Standing],
+    chance: u64,
+}
+
+impl Choice<'_> {
+    /// Covers the shards as if no node were in doubt, and then mends the holes. Going round a lost
+    /// node would bring all covers in step, and load two of its neighbours by half as much again.
+    fn few_nodes(&self, me: NodeId) -> Vec<Option<usize>> {
+        let is_me = |place: usize| self.holders.nodes[place] == me;
+        let standing = |place: usize| self.standings[place].discounted(is_me(place), OWN_DISCOUNT);
+        let prices = self.standings.iter().filter(|it| !it.is_doubted()).map(|it| it.price);
+        let mean = prices.clone().sum::<f32>() / prices.count().max(1) as f32;
+        let stand_in = Standing { doubt: None, price: mean };
+        let mut chosen =
+            self.cover(|place| if standing(place).is_doubted() { stand_in } else { standing(place) });
+        for (target, choice) in chosen.iter_mut().enumerate() {
+            if choice.is_some_and(|place| standing(place).is_doubted()) {
+                *choice = best(self.replicas(target), standing);
+            }
+        }
+        chosen
     }
 
     /// A weighted set cover, solved greedily: a shard goes to the node with the lowest price for
     /// each shard that it could take, and that node takes them all.
+    ///
+    /// It begins at any shard. From a fixed one, nearly all covers would use the same third of the nodes.
     fn cover(&self, standing: impl Fn(usize) -> Standing) -> Vec<Option<usize>> {
-        let mut chosen = vec![None; self.replicas.len()];
-        for target in 0..chosen.len() {
+        let Holders { replicas, holdings, .. } = self.holders;
+        let (mut chosen, first) = (vec![None; replicas.len()], self.draw(replicas.len()));
+        for target in (first..chosen.len()).chain(0..first) {
             if chosen[target].is_some() {
                 continue;
             }
-            let open =
-                |place| self.holdings.get(place).iter().filter(|&&held| chosen[held].is_none()).count();
-            chosen[target] =
-                self.best(target, |place| standing(place).discounted(true, 1.0 / open(place) as f32));
-            // A node in doubt gets only the shards that have no better one.
-            if let Some(place) = chosen[target].filter(|&place| !standing(place).doubts.contains(&true)) {
-                self.holdings.get(place).iter().for_each(|&held| _ = chosen[held].get_or_insert(place));
+            let open = |place| holdings.get(place).iter().filter(|&&held| chosen[held].is_none()).count();
+            let bid = |place| standing(place).discounted(true, 1.0 / open(place) as f32);
+            if let Some(place) = best(self.replicas(target), bid) {
+                holdings.get(place).iter().for_each(|&held| _ = chosen[held].get_or_insert(place));
             }
         }
         chosen
     }
 
     /// Homes are dealt out evenly, from the placement alone, so every coordinator has the same.
-    fn homes(&self, standings: &[Standing]) -> Vec<Option<usize>> {
-        let mut dealt = vec![0; self.nodes.len()];
+    fn homes(&self) -> Vec<Option<usize>> {
+        let Holders { nodes, replicas, .. } = self.holders;
+        let (mut dealt, mut homeless) = (vec![0; nodes.len()], Vec::new());
         let choose = |target| {
-            let home =
-                *self.replicas.get(target).iter().min_by_key(|&&place| (dealt[place], self.nodes[place]))?;
+            let home = *replicas.get(target).iter().min_by_key(|&&place| dealt[place])?;
             dealt[home] += 1;
-            self.best(target, |place| standings[place].discounted(place == home, HOME_DISCOUNT))
+            homeless.extend(self.standings[home].is_doubted().then_some(target));
+            best(self.replicas(target), |place| {
+                self.standings[place].discounted(place == home, HOME_DISCOUNT)
+            })
         };
-        (0..self.replicas.len()).map(choose).collect()
+        let mut chosen: Vec<_> = (0..replicas.len()).map(choose).collect();
+        homeless.into_iter().for_each(|target| self.relieve(&mut chosen, target));
+        chosen
     }
 
-    fn best(&self, target: usize, bid: impl Fn(usize) -> Standing) -> Option<usize> {
-        let bids = self.replicas.get(target).iter().map(|&place| (place, bid(place)));
-        bids.reduce(|best, next| if next.1 < best.1 { next } else { best }).map(|(place, _)| place)
+    /// Only two nodes can take a lost node's shard, and they have no room for it. So the one that does
+    /// passes on a shard of its own, and so on, for a random number of steps. Over many searches,
+    /// each node of such a chain ends up with a small part of the extra work.
+    ///
+    /// This is chained declustering (Hsiao and DeWitt, 1990), with chance in place of fractions.
+    fn relieve(&self, chosen: &mut [Option<usize>], homeless: usize) {
+        let holdings = &self.holders.holdings;
+        let (mut target, mut chain) = (homeless, Vec::new());
+        for _ in 0..self.draw(LONGEST_RELIEF) {
+            let Some(giver) = chosen[target] else { return };
+            chain.push(giver);
+            let given =
+                |place| holdings.get(place).iter().filter(|&&held| chosen[held] == Some(place)).count();
+            let is_full = |place| given(place) >= given(giver);
+            let bid = |place: usize| self.standings[place];
+            let can_take =
+                |&place: &usize| !chain.contains(&place) && !bid(place).is_doubted() && !is_full(place);
+            let mut own =
+                holdings.get(giver).iter().filter(|&&held| held != target && chosen[held] == Some(giver));
+            let step = own.find_map(|&held| Some((held, best(self.replicas(held).filter(can_take), bid)?)));
+            let Some((passed, taker)) = step else { return };
+            (target, chosen[passed]) = (passed, Some(taker));
+        }
     }
+
+    /// The places of a target's replicas, from one that chance picks.
+    fn replicas(&self, target: usize) -> impl Iterator<Item = usize> {
+        let places = self.holders.replicas.get(target);
+        let (before, after) = places.split_at(self.chance as u32 as usize % places.len().max(1));
+        after.iter().chain(before).copied()
+    }
+
+    /// Below `limit`, and independent of the order of replicas.
+    fn draw(&self, limit: usize) -> usize {
+        (self.chance >> u32::BITS) as usize % limit.max(1)
+    }
+}
+
+/// The first of the lowest bidders.
+fn best(places: impl Iterator<Item = usize>, bid: impl Fn(usize) -> Standing) -> Option<usize> {
+    let bids = places.map(|place| (place, bid(place)));
+    bids.reduce(|best, next| if next.1 < best.1 { next } else { best }).map(|(place, _)| place)
 }
 
 impl Aim {
@@ -146,6 +228,10 @@ impl Aim {
 }
 
 impl Standing {
+    fn is_doubted(self) -> bool {
+        self.doubt.is_some()
+    }
+
     fn discounted(self, applies: bool, share: f32) -> Self {
         Self { price: if applies { self.price * share } else { self.price }, ..self }
     }
@@ -154,23 +240,56 @@ impl Standing {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
+    use std::sync::Arc;
 
     use tideline_cutoff::Part;
+    use tideline_host::{Host, MemoryDisk};
 
     use super::*;
 
-    const FINE: Standing = Standing { doubts: [false; 3], price: 1.0 };
+    const FINE: Standing = Standing { doubt: None, price: 1.0 };
 
-    /// The nodes asked for as many shards as there are nodes, dealt out three at a time.
-    fn asked(aim: Aim, nodes: u32, standing: impl Fn(u32) -> Standing) -> BTreeSet<u32> {
+    /// The node asked for each of as many shards as there are nodes, dealt out three at a time.
+    fn choices(aim: Aim, nodes: u32, standing: impl Fn(u32) -> Standing, chance: u64) -> Vec<u32> {
         let replicas = |shard: u32| (0..3).map(|replica| NodeId((3 * shard + replica) % nodes)).collect();
         let mut targets: Vec<_> =
             (0..nodes).map(|shard| Target { part: Part::default(), replicas: replicas(shard) }).collect();
         let holders = Holders::of(&targets);
         let standings = Vec::from_iter(holders.nodes.iter().map(|node| standing(node.0)));
-        holders.choose(&mut targets, &standings, aim, NodeId(nodes));
+        holders.choose(&mut targets, &standings, aim, NodeId(nodes), chance);
         assert!(targets.iter().all(|target| BTreeSet::from_iter(&target.replicas).len() == 3));
         targets.iter().map(|target| target.replicas[0].0).collect()
+    }
+
+    fn asked(aim: Aim, nodes: u32, standing: impl Fn(u32) -> Standing) -> BTreeSet<u32> {
+        choices(aim, nodes, standing, 0).into_iter().collect()
+    }
+
+    /// The most shards that one of a hundred nodes gets in the mean, if prices differ by chance.
+    fn heaviest_load(aim: Aim, lost: Option<u32>) -> f32 {
+        let (host, mut shards) = (Host::simulated(Arc::new(MemoryDisk::default()), 1), [0; 100]);
+        for _ in 0..4000 {
+            let standing = |node| Standing {
+                doubt: (Some(node) == lost).then_some(Doubt::Mute),
+                price: 10.0 + (host.random() % 300) as f32 / 100.0,
+            };
+            choices(aim, 100, standing, host.random())
+                .into_iter()
+                .for_each(|node| shards[node as usize] += 1);
+        }
+        shards.into_iter().max().unwrap() as f32 / 4000.0
+    }
+
+    #[test]
+    fn all_nodes_get_the_same_work() {
+        assert_eq!(heaviest_load(Aim::Homes, None), 1.0);
+        assert!(heaviest_load(Aim::FewNodes, None) < 1.1);
+    }
+
+    #[test]
+    fn the_work_of_a_lost_node_is_shared_by_many() {
+        let loads = [Aim::Homes, Aim::FewNodes].map(|aim| heaviest_load(aim, Some(30)));
+        assert!(loads[0] < 1.15 && loads[1] < 1.4, "{loads:?}");
     }
 
     #[test]
@@ -182,7 +301,7 @@ mod tests {
     #[test]
     fn homes_are_spread_over_the_nodes() {
         assert_eq!(asked(Aim::Homes, 399, |_| FINE).len(), 399);
-        assert!(asked(Aim::Homes, 400, |_| FINE).len() >= 399);
+        assert_eq!(asked(Aim::Homes, 400, |_| FINE).len(), 400);
         assert!(
             !asked(Aim::Homes, 400, |node| Standing { price: if node == 30 { 5.0 } else { 1.0 }, ..FINE })
                 .contains(&30)
@@ -191,7 +310,7 @@ mod tests {
 
     #[test]
     fn a_dear_or_doubtful_node_is_left_out() {
-        for bad in [Standing { price: 4.0, ..FINE }, Standing { doubts: [false, true, false], price: 0.0 }] {
+        for bad in [Standing { price: 4.0, ..FINE }, Standing { doubt: Some(Doubt::Missing), price: 0.0 }] {
             let asked = asked(Aim::FewNodes, 400, |node| if node == 30 { bad } else { FINE });
             assert!(!asked.contains(&30) && asked.len() <= 136, "{}", asked.len());
         }

@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use tideline_cutoff::{Gather, Goal, Part, Plan, Ranked, Ranker, Target, Task, fuse};
 use tideline_ledger::Collection;
 use tideline_model::{
-    Answer, DocId, Error, ErrorCode, Query, RankKey, Ranking, Result, Rrf, Search, ShardId, ShardQuery,
-    Snapshot, Statistics, TextQuery,
+    Answer, DocId, Error, ErrorCode, NodeId, Query, RankKey, Ranking, Result, Rrf, Search, ShardId,
+    ShardQuery, Snapshot, Statistics, TextQuery,
 };
 use tideline_wire::{decode, encode};
 
@@ -30,7 +30,7 @@ pub(crate) struct Coordinator<'a> {
     pub collection: Arc<Collection>,
     pub snapshot: Snapshot,
     /// Breaks ties between replicas, the same way in each round.
-    rotation: usize,
+    chance: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
     pub salvage: Option<&'a Salvage>,
 }
@@ -52,14 +52,7 @@ impl<'a> Coordinator<'a> {
         let collection = ledger.collection(name)?.clone();
         let snapshot = ledger.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();
-        Ok(Self {
-            searcher,
-            trace,
-            collection,
-            snapshot,
-            rotation: searcher.host.random() as usize,
-            salvage: None,
-        })
+        Ok(Self { searcher, trace, collection, snapshot, chance: searcher.host.random(), salvage: None })
     }
 
     pub async fn answer(&self, search: Search) -> Result<Answer> {
@@ -172,14 +165,21 @@ impl<'a> Coordinator<'a> {
     fn targets(&self, shards: impl Iterator<Item = (ShardId, Vec<DocId>)>, aim: Aim) -> Vec<Target> {
         let target = |(shard, ids)| {
             let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
-            let mut replicas: Vec<_> = placed.replicas.iter().map(|replica| replica.node).collect();
-            let turn = self.rotation % replicas.len().max(1);
-            replicas.rotate_left(turn);
+            let replicas = placed.replicas.iter().map(|replica| replica.node).collect();
             Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
         };
         let mut targets: Vec<Target> = shards.map(target).collect();
-        self.searcher.rounds.prefer_replicas(&mut targets, aim);
+        for node in self.searcher.rounds.prefer_replicas(&mut targets, aim, self.chance) {
+            self.rehearse(node, &targets);
+        }
         targets
+    }
+
+    /// Asks `node` alone for the cheapest thing that needs its replicas to have caught up.
+    fn rehearse(&self, node: NodeId, targets: &[Target]) {
+        let held = targets.iter().filter(|target| target.replicas.contains(&node));
+        let alone = held.map(|target| Target { part: target.part.clone(), replicas: vec![node] });
+        tokio::spawn(self.searcher.rounds.clone().rehearse(node, self.plan(&Task::Chain, alone.collect())));
     }
 
     fn plan(&self, task: &Task, targets: Vec<Target>) -> Plan {

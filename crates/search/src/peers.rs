@@ -6,14 +6,22 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tideline_cutoff::Fault;
 use tideline_model::NodeId;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
-use crate::choice::Standing;
+use crate::choice::{Doubt, Standing};
 
 /// How often a mute node is probed while searches would have a use for it, and the log hears it.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a node that refused is asked only if no other will do.
-const REFUSAL_MEMORY: Duration = Duration::from_secs(1);
+/// After a rehearsal that failed.
+const REHEARSAL_PAUSE: Duration = Duration::from_millis(250);
+/// In a burst any node may be hedged, and the others have no room for its work. So it has this long
+/// to pass a rehearsal before it is doubted.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(250);
+/// If more than one node in this many is on probation, the cause is load, which rehearsals would add to.
+const NODES_A_PROBATION: usize = 3;
+/// The weight of the latest round in the usual time of a round.
+const LATEST_ROUND_SHARE: f32 = 0.05;
 /// A node that was late is forgiven at this pace, or it would never be tried again.
 const LATENESS_HALVES_IN: Duration = Duration::from_secs(2);
 /// The weight of the latest round in a node's lateness.
@@ -40,11 +48,34 @@ struct Peer {
     /// Set from a silence until its next reply: when to probe it. No search has to wait for it to
     /// learn that it is back.
     mute: Option<Instant>,
-    refused_at: Option<Instant>,
+    probation: Option<Probation>,
+}
+
+/// Lasts from a fault until the node has got through a rehearsal in good time.
+#[derive(Clone, Copy)]
+struct Probation {
+    doubt: Doubt,
+    doubted_from: Instant,
+    /// `None` during one.
+    next_rehearsal: Option<Instant>,
 }
 
 #[derive(Default)]
-pub(crate) struct Peers(Mutex<HashMap<NodeId, Peer>>);
+pub(crate) struct Peers {
+    known: Mutex<HashMap<NodeId, Peer>>,
+    /// How long the median node of a round tends to take.
+    usual: Mutex<Duration>,
+    /// Rung when a mute node speaks.
+    spoke: Notify,
+}
+
+#[derive(Default)]
+pub(crate) struct Verdict {
+    pub standings: Vec<Standing>,
+    pub to_probe: Vec<NodeId>,
+    /// Each must be followed by [`Peers::rehearsed`].
+    pub to_rehearse: Vec<NodeId>,
+}
 
 /// What one round has added to the peers' debts. Dropping it takes that off again.
 pub(crate) struct Debts<'a> {
@@ -71,6 +102,14 @@ impl Peer {
         self.lateness.map_or(0.0, faded)
     }
 
+    fn doubt(&self, now: Instant) -> Option<Doubt> {
+        match self.probation.filter(|it| it.doubted_from <= now).map(|it| it.doubt) {
+            doubt if self.mute.is_none() => doubt,
+            Some(Doubt::Unready) => Some(Doubt::Mute),
+            _ => Some(Doubt::Slow),
+        }
+    }
+
     fn price(&self, now: Instant) -> f32 {
         let quiet = self.quiet_since.map_or(0.0, |since| milliseconds(now - since));
         FRAMES_PRICE + self.owed as f32 * OWED_SHARD_PRICE + self.lateness(now).max(quiet)
@@ -84,47 +123,76 @@ impl Peer {
 }
 
 impl Peers {
-    /// Judges `nodes`, and returns the mute ones among them that are due for a probe.
-    pub fn judge(
-        &self,
-        nodes: &[NodeId],
-        seems_alive: impl Fn(NodeId) -> bool,
-    ) -> (Vec<Standing>, Vec<NodeId>) {
-        let (mut peers, now, mut to_probe) = (self.0.lock(), Instant::now(), Vec::new());
-        let judge = |&node: &NodeId| {
-            let peer = peers.entry(node).or_default();
-            let seems_alive = seems_alive(node);
+    pub fn judge(&self, nodes: &[NodeId], seems_alive: impl Fn(NodeId) -> bool) -> Verdict {
+        let (mut peers, now, mut verdict) = (self.known.lock(), Instant::now(), Verdict::default());
+        let is_on_probation = |node: &&NodeId| peers.get(node).is_some_and(|peer| peer.probation.is_some());
+        let is_amnesty =
+            nodes.iter().filter(is_on_probation).count() > (nodes.len() / NODES_A_PROBATION).max(1);
+        for &node in nodes {
+            let (peer, seems_alive) = (peers.entry(node).or_default(), seems_alive(node));
+            peer.probation.take_if(|_| is_amnesty);
             if seems_alive && peer.mute.is_some_and(|due| due <= now) {
                 peer.mute = Some(now + PROBE_INTERVAL);
-                to_probe.push(node);
+                verdict.to_probe.push(node);
             }
-            let refused = peer.refused_at.is_some_and(|at| now < at + REFUSAL_MEMORY);
-            let doubts = [peer.mute.is_some(), !seems_alive, refused];
-            Standing { doubts, price: peer.price(now) }
+            if let Some(probation) = peer.probation.as_mut().filter(|_| seems_alive) {
+                verdict.to_rehearse.extend(probation.next_rehearsal.take_if(|due| *due <= now).map(|_| node));
+            }
+            let doubt = peer.doubt(now).max((!seems_alive).then_some(Doubt::Missing));
+            verdict.standings.push(Standing { doubt, price: peer.price(now) });
+        }
+        verdict
+    }
+
+    /// Waits a moment for a mute node to answer its probe, and says whether it has.
+    pub async fn await_word(&self, node: NodeId) -> bool {
+        let heard = async {
+            let mut spoke = self.spoke.notified();
+            while self.is_mute(node) {
+                spoke.await;
+                spoke = self.spoke.notified();
+            }
         };
-        (nodes.iter().map(judge).collect(), to_probe)
+        timeout(PROBE_INTERVAL, heard).await.is_ok()
+    }
+
+    /// `took` is `None` if it failed.
+    pub fn rehearsed(&self, node: NodeId, took: Option<Duration>) {
+        let limit = *self.usual.lock() + STRAGGLER_GRACE;
+        let doubt = took.map_or(Some(Doubt::Unready), |took| (took > limit).then_some(Doubt::Slow));
+        let (mut peers, now) = (self.known.lock(), Instant::now());
+        let again =
+            |doubt| Probation { doubt, doubted_from: now, next_rehearsal: Some(now + REHEARSAL_PAUSE) };
+        let probation = &mut peers.entry(node).or_default().probation;
+        *probation = probation.and(doubt.map(again));
     }
 
     pub fn is_mute(&self, node: NodeId) -> bool {
-        self.0.lock().get(&node).is_some_and(|peer| peer.mute.is_some())
+        self.known.lock().get(&node).is_some_and(|peer| peer.mute.is_some())
     }
 
     pub fn blame(&self, node: NodeId, fault: &Fault) {
-        let mut peers = self.0.lock();
+        let (mut peers, now) = (self.known.lock(), Instant::now());
         let peer = peers.entry(node).or_default();
         match fault {
-            // One that is slow but alive answers its probe, and is then judged by its lateness.
-            Fault::Slow | Fault::Silent | Fault::Unreachable => {
-                peer.mute.get_or_insert_with(Instant::now);
-            }
-            Fault::Refused(_) => peer.refused_at = Some(Instant::now()),
-            Fault::Lost => {}
+            Fault::Slow | Fault::Silent | Fault::Unreachable => _ = peer.mute.get_or_insert(now),
+            Fault::Refused(_) => {}
+            Fault::Lost => return,
+        }
+        let (doubt, doubted_from) = (Doubt::Slow, now + BENEFIT_OF_DOUBT);
+        let probation =
+            peer.probation.get_or_insert(Probation { doubt, doubted_from, next_rehearsal: Some(now) });
+        if *fault != Fault::Slow {
+            (probation.doubt, probation.doubted_from) = (Doubt::Unready, now);
         }
     }
 
     pub fn heard_from(&self, node: NodeId) {
-        if let Some(peer) = self.0.lock().get_mut(&node) {
-            (peer.mute, peer.quiet_since) = (None, peer.quiet_since.map(|_| Instant::now()));
+        if let Some(peer) = self.known.lock().get_mut(&node) {
+            peer.quiet_since = peer.quiet_since.map(|_| Instant::now());
+            if peer.mute.take().is_some() {
+                self.spoke.notify_waiters();
+            }
         }
     }
 
@@ -136,7 +204,7 @@ impl Peers {
 impl Debts<'_> {
     /// Takes each new attempt's node and number of shards, in the order of the attempts.
     pub fn asked(&mut self, attempts: impl Iterator<Item = (NodeId, u32)>) {
-        let (mut peers, known) = (self.peers.0.lock(), self.debts.len());
+        let (mut peers, known) = (self.peers.known.lock(), self.debts.len());
         for (node, owed) in attempts {
             self.debts.push(Debt { node, owed, is_due: false, took: None });
             peers.entry(node).or_default().owed += owed;
@@ -153,7 +221,7 @@ impl Debts<'_> {
 
     /// The attempts from this one on are late from now, if they are open.
     fn fall_due(&mut self, attempt: usize) {
-        let (mut peers, now) = (self.peers.0.lock(), Instant::now());
+        let (mut peers, now) = (self.peers.known.lock(), Instant::now());
         for debt in self.debts[attempt..].iter_mut().filter(|debt| debt.owed > 0 && !debt.is_due) {
             let peer = peers.entry(debt.node).or_default();
             (debt.is_due, peer.overdue) = (true, peer.overdue + debt.owed);
@@ -165,7 +233,7 @@ impl Debts<'_> {
         let debt = self.debts.get_mut(attempt as usize);
         let Some(debt) = debt.filter(|debt| debt.node == node && debt.owed > 0) else { return };
         debt.owed -= 1;
-        self.peers.0.lock().entry(node).or_default().release(1, debt.is_due);
+        self.peers.known.lock().entry(node).or_default().release(1, debt.is_due);
         if debt.owed == 0 && (attempt as usize) < self.first {
             debt.took = Some(self.began.elapsed());
             self.settled += 1;
@@ -180,11 +248,22 @@ impl Debts<'_> {
     pub fn has_stragglers(&self) -> bool {
         self.median.is_some_and(|median| self.began.elapsed() > median * STRAGGLER_FACTOR + STRAGGLER_GRACE)
     }
+
+    /// For each attempt that the round began with, whether it took clearly longer than the median.
+    pub fn were_late(&self) -> impl Iterator<Item = bool> + Clone {
+        let (limit, elapsed) = (self.median.map(|median| median + STRAGGLER_GRACE), self.began.elapsed());
+        let was_late = move |debt: &Debt| limit.is_some_and(|limit| debt.took.unwrap_or(elapsed) > limit);
+        self.debts[..self.first].iter().map(was_late)
+    }
 }
 
 impl Drop for Debts<'_> {
     fn drop(&mut self) {
-        let (mut peers, now) = (self.peers.0.lock(), Instant::now());
+        if let Some(median) = self.median {
+            let mut usual = self.peers.usual.lock();
+            *usual = usual.mul_f32(1.0 - LATEST_ROUND_SHARE) + median.mul_f32(LATEST_ROUND_SHARE);
+        }
+        let (mut peers, now) = (self.peers.known.lock(), Instant::now());
         for (attempt, debt) in self.debts.iter().enumerate() {
             let peer = peers.entry(debt.node).or_default();
             peer.release(debt.owed, debt.is_due);
@@ -207,7 +286,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_node_is_dear_for_lagging_behind_the_others_and_not_for_the_round_trip() {
         let (peers, nodes) = (Peers::default(), [0, 1, 2, 3].map(NodeId));
-        let prices = || Vec::from_iter(peers.judge(&nodes, |_| true).0.iter().map(|it| it.price.round()));
+        let prices =
+            || Vec::from_iter(peers.judge(&nodes, |_| true).standings.iter().map(|it| it.price.round()));
         let mut debts = peers.debts();
         debts.asked(nodes[..3].iter().map(|&node| (node, 1)));
         tokio::time::advance(Duration::from_millis(80)).await;

@@ -3,24 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
-use tideline_cutoff::{AttemptId, Fault, Order, Reply, Round, RoundId, TICK, Target};
+use tideline_cutoff::{AttemptId, Fault, Gather, Order, Plan, Reply, Round, RoundId, TICK, Target};
 use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
 use tideline_wire::Network;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::budget::Budget;
 use crate::choice::{Aim, Holders};
 use crate::outbox::Outbox;
-use crate::peers::{Debts, Peers};
+use crate::peers::{Debts, Peers, Verdict};
 use crate::routes::Way;
 
 /// A frame that finds its round's inbox full is lost, like any other.
 const INBOX_EVENTS: usize = 65_536;
 const EVENTS_A_STEP: usize = 256;
+const REHEARSAL_LIMIT: Duration = Duration::from_secs(2);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a reply")]
 enum Event {
@@ -92,12 +94,24 @@ impl Rounds {
         RoundId { life: self.life, number: self.begun.fetch_add(1, Ordering::Relaxed) }
     }
 
-    /// Puts each target's live, serving and cheapest replica first.
-    pub fn prefer_replicas(&self, targets: &mut [Target], aim: Aim) {
+    /// Puts each target's live, serving and cheapest replica first. Returns the nodes to rehearse with.
+    pub fn prefer_replicas(&self, targets: &mut [Target], aim: Aim, chance: u64) -> Vec<NodeId> {
         let (holders, seems_alive) = (Holders::of(targets), |node| self.log.seems_alive(node));
-        let (standings, to_probe) = self.peers.judge(&holders.nodes, seems_alive);
-        holders.choose(targets, &standings, aim, self.me);
+        let Verdict { standings, to_probe, to_rehearse } = self.peers.judge(&holders.nodes, seems_alive);
+        holders.choose(targets, &standings, aim, self.me, chance);
         self.probe(&to_probe);
+        to_rehearse
+    }
+
+    /// A round that no search waits for, to learn whether a node that has failed is fit for one. That
+    /// it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
+    pub async fn rehearse(self: Arc<Self>, node: NodeId, plan: Plan) {
+        if !self.peers.await_word(node).await {
+            return self.peers.rehearsed(node, None);
+        }
+        let (trace, began) = (Trace::default(), Instant::now());
+        let answers = timeout(REHEARSAL_LIMIT, self.run(&trace, Gather::new(plan))).await;
+        self.peers.rehearsed(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
     }
 
     /// Sends the probes that no search waits for: to `mute` nodes, and along ways that failed.
@@ -246,6 +260,13 @@ impl<R: Round> Running<'_, R> {
         outbox.send(orders.into_iter().filter_map(|(node, id, order)| Some((way_of(id)?, node, id, order))));
     }
 
+    /// Otherwise the nodes behind a slow relay would take the blame, and lose their shards.
+    fn leave_late_relays(&self) {
+        let late = self.debts.were_late().zip(&self.paths);
+        let ways = late.filter_map(|(was_late, path)| Some((path.way?, was_late)));
+        self.rounds.outbox.routes().leave_late_relays(ways, Instant::now());
+    }
+
     fn latest_way_to(&self, node: NodeId) -> Option<Way> {
         self.paths.iter().rfind(|path| path.node == node)?.way
     }
@@ -258,6 +279,7 @@ impl<R: Round> Drop for Running<'_, R> {
         self.trace.abandoned.lock().extend(dispatch.awaited());
         dispatch.cancel();
         self.flush();
+        self.leave_late_relays();
         self.round.add_costs_to(&mut self.trace.profile());
     }
 }

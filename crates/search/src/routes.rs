@@ -69,6 +69,20 @@ impl Routes {
         self.shun(Way::Via(relay), true, now);
     }
 
+    /// Takes the way of each attempt of a round, and whether it was late. If all behind a relay were,
+    /// the fault is the relay's.
+    pub fn leave_late_relays(&mut self, attempts: impl Iterator<Item = (Way, bool)> + Clone, now: Instant) {
+        let mut late = BTreeMap::<Way, usize>::new();
+        for (way, _) in attempts.clone().filter(|&(way, was_late)| was_late && way != Way::Direct) {
+            *late.entry(way).or_default() += 1;
+        }
+        for (way, _) in late.into_iter().filter(|&(_, count)| count >= FAILURES_TO_SHUN) {
+            if !attempts.clone().any(|attempt| attempt == (way, false)) {
+                self.shun(way, false, now);
+            }
+        }
+    }
+
     /// A node that has answered nothing is about to be probed again.
     pub fn still_mute(&mut self, node: NodeId, now: Instant) {
         match self.detours.get(&node) {
@@ -158,6 +172,15 @@ mod tests {
             let (mut routes, now) = (routes(0, 100), Instant::now());
             (1..=3).for_each(|row| routes.failed(NodeId(row * 10 + 7), via(7), false, now + gap * row));
             assert_eq!(way(&routes, 97), last);
+        }
+    }
+
+    #[test]
+    fn a_relay_is_left_only_if_all_behind_it_were_late() {
+        for (late, next) in [([true, true, true, false], via(7)), ([true; 4], via(90))] {
+            let mut routes = routes(0, 100);
+            routes.leave_late_relays(late.into_iter().map(|was_late| (via(7), was_late)), Instant::now());
+            assert_eq!((way(&routes, 97), way(&routes, 98)), (next, via(8)));
         }
     }
 

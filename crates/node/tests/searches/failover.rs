@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tideline_cutoff::{Frame, Order, Part, Reply};
 use tideline_ledger::ShardKey;
-use tideline_model::{ErrorCode, NodeId, ShardId};
+use tideline_model::{Error, ErrorCode, NodeId, ShardId};
 use tideline_wire::Handler;
 use tokio::time::{Instant, sleep};
 
@@ -55,6 +56,51 @@ async fn a_slow_node_is_hedged_and_then_avoided() {
         assert_eq!(cluster.check(0, &search).await.profile.failovers > 0, is_first);
         assert!(began.elapsed() < Duration::from_millis(300), "on the paused clock, it waited for the node");
     }
+}
+
+/// One search meets the fault, and no other in 20 s. Once it is over, the node is used again.
+async fn only_one_search_meets(fault: fn(Packet) -> Vec<(Duration, Bytes)>) {
+    let mut cluster = Cluster::start(1, 3).await;
+    let search = cluster.vector_search();
+    cluster.tamper(move |packet| if packet.from == VICTIM { fault(packet) } else { packet.pass() });
+    for number in 0..40 {
+        assert_eq!(cluster.check(0, &search).await.profile.failovers > 0, number == 0, "search {number}");
+        sleep(Duration::from_millis(500)).await;
+    }
+
+    cluster.tamper(Packet::pass);
+    for _ in 0..10 {
+        cluster.check(0, &search).await;
+        sleep(Duration::from_millis(500)).await;
+    }
+    silence_victim(&cluster);
+    assert!(cluster.check(0, &search).await.profile.failovers > 0, "it is in use again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_search_is_spent_on_learning_that_a_node_is_still_late() {
+    only_one_search_meets(|packet| packet.after(Duration::from_millis(200))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_answers_probes_but_is_behind_gets_no_searches() {
+    only_one_search_meets(|packet| match packet.frame {
+        Frame::Reply(_, Reply::Running(_)) => packet.pass(),
+        _ => packet.after(Duration::from_secs(1)),
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejoining_node_gets_no_searches() {
+    only_one_search_meets(|mut packet| {
+        if let Frame::Reply(attempt, Reply::Ended(shard, ..) | Reply::Answer(shard, _)) = packet.frame {
+            let error = Error::new(ErrorCode::ShardRejoining, "the replica is rejoining");
+            packet.frame = Frame::Reply(attempt, Reply::Refused(shard, error));
+        }
+        packet.pass()
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]
