@@ -98,3 +98,28 @@ async fn a_relay_that_repeats_calls_late_changes_no_answer() {
         cluster.check_many(2).await;
     }
 }
+
+/// Among three nodes one is asked for every shard, so no others' speed shows that it is late.
+#[tokio::test(start_paused = true)]
+async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
+    for nodes in [3, NODES] {
+        let (mut cluster, mut failovers) = (Cluster::of(nodes, 1, 3).await, 0);
+        for starved in [2, 3].map(NodeId) {
+            cluster.decide_calls(move |call| {
+                let is_for_parts = is_parcel(call) || call.service != Service::Log;
+                if is_for_parts && [call.from, call.to].contains(&starved) {
+                    Fate::IsLost
+                } else {
+                    Fate::Arrives
+                }
+            });
+            cluster.write().await;
+            let (search, began) = (cluster.vector_search(), Instant::now());
+            failovers += cluster.check(starved.0 as usize - 1, &search).await.profile.failovers;
+            assert!(began.elapsed() < Duration::from_millis(300), "{nodes} nodes: {:?}", began.elapsed());
+            cluster.decide_calls(|_| Fate::Arrives);
+            tokio::time::sleep(Duration::from_secs(20)).await;
+        }
+        assert!(failovers > 0, "{nodes} nodes");
+    }
+}

@@ -5,8 +5,10 @@ mod follow;
 mod replay;
 mod upkeep;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_host::Disk;
@@ -14,11 +16,15 @@ use tideline_index::{Shard as Index, View};
 use tideline_ledger::{Backlog, Ledger, Progress, Shard, ShardKey};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot};
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 use crate::Replication;
 use crate::messages::Supply;
 
 const FOLDER: &str = "shards";
+/// How long a search waits for a replica that has to get a part from its peers, and so can ask two of
+/// them. After that it is better off with one of the majority that stored the part.
+const PATIENCE_WITH_FETCH: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
@@ -75,6 +81,8 @@ struct State {
     since: Option<Snapshot>,
     /// Why the last checkpoint failed, if it did.
     disk_error: Option<Error>,
+    /// The writes whose parts it has asked its peers for, so far in vain.
+    sought: BTreeSet<Snapshot>,
 }
 
 impl Phase {
@@ -89,8 +97,15 @@ impl Replica {
             |shard: &Arc<Shard>| shard.holder(node.me()).is_some_and(|me| me.since.0 == key.collection.0);
         let is_founder = is_new && ledger.shard(key).is_some_and(is_founder);
         let phase = if is_founder { Phase::Starting } else { Phase::Rejoining };
-        let state =
-            State { phase, index: None, is_damaged: false, is_suspect: false, since: None, disk_error: None };
+        let state = State {
+            phase,
+            index: None,
+            is_damaged: false,
+            is_suspect: false,
+            since: None,
+            disk_error: None,
+            sought: BTreeSet::new(),
+        };
         let (goal, state) = (watch::Sender::new(None), watch::Sender::new(state));
         let replica = Arc::new(Self { key, me: node.me(), goal, state, grown: Notify::new() });
         replica.aim(ledger);
@@ -124,8 +139,13 @@ impl Replica {
             Phase::Serving => state.applied() >= needs,
             _ => true,
         };
-        let state = states.wait_for(is_decided).await.expect("the replica holds the sender");
+        _ = timeout(PATIENCE_WITH_FETCH, states.wait_for(is_decided)).await;
+        let state = states.wait_for(|state| is_decided(state) || state.lacks_a_part_for(needs)).await;
+        let state = state.expect("the replica holds the sender");
         match (&state.phase, &state.index) {
+            _ if !is_decided(&state) => {
+                Err(Error::new(ErrorCode::ShardUnavailable, format!("lacks a part, up to write {needs}")))
+            }
             (Phase::Serving, Some(index)) => Ok(index.view(at)),
             (Phase::Lost(cause), _) => Err(cause.clone()),
             _ => Err(Error::new(ErrorCode::ShardRejoining, "the replica is rejoining")),
@@ -207,6 +227,10 @@ impl Replica {
 impl State {
     fn applied(&self) -> Snapshot {
         self.index.as_ref().map(|index| index.applied()).unwrap_or_default()
+    }
+
+    fn lacks_a_part_for(&self, needs: Snapshot) -> bool {
+        self.sought.iter().any(|&write| self.applied() < write && write <= needs)
     }
 }
 

@@ -73,7 +73,7 @@ impl Follower {
         };
         node.in_turn(&node.turns.applying, 0, move || prepared.into_iter().try_for_each(apply)).await?;
         node.parts().note_commit(write.part, number);
-        self.replica.state.send_modify(|_| {});
+        self.replica.state.send_modify(|state| state.sought.retain(|&sought| sought > number));
         Ok(())
     }
 
@@ -84,7 +84,7 @@ impl Follower {
         }
         let (from, part) = match self.node.parts().get(write.part).await {
             Some(part) => (None, part),
-            None => match first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await {
+            None => match self.seek(goal, write).await {
                 Supply::Here((peer, part)) => (Some(peer), part),
                 Supply::Unknown => return Ok(Supply::Unknown),
                 Supply::Absent => return Ok(Supply::Absent),
@@ -95,6 +95,16 @@ impl Follower {
             let _ = self.node.parts().put(vec![part.clone()], Lease::Committed(write.link.number)).await;
         }
         Ok(Supply::Here((from, self.node.index_part(goal.schema.clone(), part).await?)))
+    }
+
+    async fn seek(&self, goal: &Goal, write: Pending) -> Supply<(NodeId, Part)> {
+        let (state, number) = (&self.replica.state, write.link.number);
+        state.send_modify(|state| _ = state.sought.insert(number));
+        let supply = first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await;
+        if let Supply::Here(_) = supply {
+            state.send_modify(|state| _ = state.sought.remove(&number));
+        }
+        supply
     }
 
     async fn fetch(&self, peer: NodeId, write: Pending) -> Supply<Part> {
