@@ -33,7 +33,7 @@ pub struct Leader {
 /// A leader and its count of beats.
 pub type Edition = (Leader, u64);
 
-/// Issued only just after a majority has confirmed the leader.
+/// Issued only within about a heartbeat of a majority confirming the leader.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Advice {
     pub edition: Edition,

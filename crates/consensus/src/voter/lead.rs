@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
-use openraft::{LogIdOptionExt, ReadPolicy};
+use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
 use tideline_ledger::{Command, Health, Outcome};
 use tideline_model::{Error, ErrorCode, NodeId};
 use tokio::time::{Instant, sleep};
 
-use super::{Voter, metrics};
+use super::{HEARTBEAT_MS, Voter, metrics};
 use crate::advice::{Advice, BEAT, CUT_OFF_AFTER, Edition, Leader};
 use crate::context::Context;
 use crate::message::{Errand, Unserved};
@@ -76,7 +76,7 @@ impl Voter {
     async fn keep_advising(&self, raft: &Raft, leader: Leader) {
         let (mut listening_since, mut confirmed_at) = (Instant::now(), Instant::now());
         for beat in 0.. {
-            if confirm(raft).await {
+            if was_lately_confirmed(raft).await {
                 // Silence means nothing while this node is itself paused or cut off.
                 if confirmed_at.elapsed() > CUT_OFF_AFTER {
                     listening_since = Instant::now();
@@ -118,4 +118,10 @@ impl Voter {
 /// so, all that was committed before the call is in this node's ledger.
 async fn confirm(raft: &Raft) -> bool {
     raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
+}
+
+/// The last regular heartbeat will do, if a majority answered it. That is enough only for advice.
+async fn was_lately_confirmed(raft: &Raft) -> bool {
+    let age = Duration::from_millis(HEARTBEAT_MS * 5 / 4);
+    raft.ensure_linearizable(LinearizerOption::new(Some(age), true)).await.is_ok()
 }

@@ -26,10 +26,8 @@ use crate::recovery::{Floor, Tip};
 use crate::store::{Record, Store};
 use crate::types::{LogId, Raft, Runtime, Types, members};
 
-const HEARTBEAT_MS: u64 = 100;
-/// A voter that has answered within this time is spared the heartbeat. Ten a second were most of what an
-/// idle leader did. One that is lost is still repeated at the next.
-const HEARTBEAT_REST_MS: u64 = 240;
+/// They are most of what an idle leader does. Three in a row must be lost to start an election.
+const HEARTBEAT_MS: u64 = 300;
 /// openraft waits for the longest of these and then a random one, so 1.0 to 1.3 s in all.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 350..650;
 /// With no leader for this long, the log that set the floor may be gone. It doubles each time.
@@ -213,7 +211,6 @@ fn raft_config(snapshot_entries: u64) -> Arc<openraft::Config> {
     let config = openraft::Config {
         cluster_name: "tideline".into(),
         heartbeat_interval: HEARTBEAT_MS,
-        heartbeat_min_interval: Some(HEARTBEAT_REST_MS),
         election_timeout_min: ELECTION_TIMEOUT_MS.start,
         election_timeout_max: ELECTION_TIMEOUT_MS.end,
         enable_pre_vote: Some(true),
