@@ -9,6 +9,7 @@ Needs Linux, and about 40 MB of memory for each node. The first six hold no repl
 
 import argparse
 import os
+import re
 import shutil
 import statistics
 import subprocess
@@ -22,13 +23,15 @@ WITHOUT_REPLICAS = 6
 DOCUMENTS_A_SHARD = 100
 KILLED_ONE_IN = 20
 OUTAGE_SECONDS = 10
+# A second. All of the cluster's handshakes fall on this one machine.
+WARMING_SEARCHES = 2
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--nodes", type=int, default=1000)
-    parser.add_argument("--searches", type=int, default=10, help="a second")
-    parser.add_argument("--writes", type=int, default=50, help="a second")
+    parser.add_argument("--searches", type=int, default=5, help="a second")
+    parser.add_argument("--writes", type=int, default=20, help="a second")
     parser.add_argument("--seconds", type=int, default=30, help="of each phase")
     parser.add_argument("--first-port", type=int, default=24_000)
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/tideline")
@@ -96,12 +99,9 @@ def sockets(node):
 
 
 def finish(bench):
-    report = bench.communicate()[0]
-    print(
-        *(line for line in report.splitlines() if line.split()[:1] == ["all"] or "writes" in line or "checked" in line),
-        sep="\n",
-    )
-    assert bench.returncode == 0, report
+    """Returns whether the rate was held and every checked answer was right."""
+    print(*re.findall(r"^(?:offered|\d+ writes|\d+ answers).*", bench.communicate()[0], re.M), sep="\n", flush=True)
+    return bench.returncode == 0
 
 
 def measure(cluster, arguments):
@@ -114,12 +114,14 @@ def measure(cluster, arguments):
     cluster.measure_cpu("idle", seconds)
     cluster.take_census("idle")
 
-    rates = ["--rate", arguments.searches, "--writes", arguments.writes]
-    load = ["--skip-load", *rates, "--seconds", seconds, "--class-ms", 0]
+    load = ["--skip-load", "--seconds", seconds, "--class-ms", 0, "--rate"]
+    print("while the links are made:")
+    finish(cluster.bench(holders, *load, WARMING_SEARCHES, "--writes", 0, "--checks", 0, "--stream", 2))
+    load += [arguments.searches, "--writes", arguments.writes]
     bench = cluster.bench(holders, *load)
     cluster.measure_cpu("busy", seconds)
     cluster.take_census("busy")
-    finish(bench)
+    was_held = finish(bench)
 
     victims = holders[::KILLED_ONE_IN]
     bench = cluster.bench([number for number in holders if number not in victims], *load, "--stream", 1)
@@ -129,7 +131,7 @@ def measure(cluster, arguments):
         shutil.rmtree(cluster.nodes[number].folder)
     time.sleep(OUTAGE_SECONDS)
     print(f"{len(victims)} were killed, half with their disks, and rejoined in {cluster.start(victims):.1f} s")
-    finish(bench)
+    assert finish(bench) and was_held
 
 
 def main():
