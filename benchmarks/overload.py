@@ -21,7 +21,8 @@ LEAD_IN_SECONDS = 5
 SECONDS = 15
 REST_SECONDS = 3
 HEADING = (
-    "times  served, % of highest  % of all: in time   late  refused  failed   p99 ms  ms to refuse: p50    p90    p99"
+    "times  served % of highest   % of all: in time   late  refused  failed   p99 ms   ms to 429: p50    p90    p99"
+)
 )
 
 
@@ -58,7 +59,7 @@ def row(highest, times, usual, extra):
 
     served = 100 * outcomes.count("in_time") / SECONDS / highest
     shares = f"{times:>5}{served:>22.0f}{in_time:>19.1f}{late:>7.1f}{refused:>9.1f}{failed:>8.1f}"
-    return f"{shares}  {percentiles(['in_time', 'late'], 99)}{'':>12}{percentiles(['refused'], 50, 90, 99)}"
+    return f"{shares}  {percentiles(['in_time', 'late'], 99)}{'':>10}{percentiles(['refused'], 50, 90, 99)}"
 
 
 def main():

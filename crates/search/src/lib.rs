@@ -175,10 +175,10 @@ impl Searcher {
         let mut trace = Trace::default();
         (trace.is_watched, trace.is_in_overload) = (options.is_watched, self.admission.is_shedding());
         let work = async {
-            let _place = self.admission.admit(self.host.random()).await?;
+            let mut place = self.admission.admit(self.host.random()).await?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.salvage = salvage;
-            coordinator.answer(search).await
+            coordinator.answer(search).await.inspect(|_| place.is_served = true)
         };
         let answer = self.supervise(&trace, options, work).await;
         let profile = trace.into_profile();

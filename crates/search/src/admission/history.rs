@@ -20,6 +20,7 @@ const QUICKEST_RISE: f64 = 0.02;
 const UNAVOIDABLE_FACTOR: f64 = 1.4;
 const UNAVOIDABLE_MARGIN: f64 = 0.05;
 const MOST_UNAVOIDABLE: f64 = 0.75;
+const OVERTAKEN_FACTOR: f64 = 2.0;
 /// Searches that come closer together than this share a mark.
 const GRAIN: f64 = 0.005;
 const MARKS: usize = 2048;
@@ -34,10 +35,12 @@ pub(super) struct Tally {
     pub offered: u32,
     /// Those that were not refused at once.
     pub taken: u32,
+    pub begun: u32,
+    /// For having been overtaken.
+    pub set_aside: u32,
     pub ended: u32,
-    /// The sum of the times for which those were at work, and of their squares.
-    pub times: u64,
-    pub squares: u64,
+    /// Sums over those that were served: of 1, the time at work, and its square.
+    pub moments: [u64; 3],
 }
 
 #[derive(Default)]
@@ -45,11 +48,13 @@ pub(super) struct History {
     now: f64,
     pub offered: f64,
     pub ended: f64,
+    set_aside: f64,
     /// The rate of endings over a longer time.
     pub usual: f64,
-    /// Fading sums, over the searches that ended, of 1, the time and its square.
+    pub since_beginning: f64,
+    since_serving: f64,
+    /// Those of the tallies, fading.
     moments: [f64; 3],
-    ended_at: f64,
     /// The lowest that the mean time has been, and when that was last looked at.
     quickest: Option<(f64, f64)>,
     /// A time, and how many had been taken in before it.
@@ -58,17 +63,19 @@ pub(super) struct History {
 }
 
 impl Tally {
-    pub fn of_ending(time: f64) -> Self {
-        let time = (time.min(LONGEST_TIME) / UNIT).max(1.0) as u64;
-        Self { ended: 1, times: time, squares: time * time, ..Self::default() }
+    /// A search that fails has no time: it may have waited for a node that is down, or have been refused at once.
+    pub fn of_ending(time: Option<f64>) -> Self {
+        let time = time.map(|time| (time.min(LONGEST_TIME) / UNIT).max(1.0) as u64);
+        Self { ended: 1, moments: time.map_or([0; 3], |time| [1, time, time * time]), ..Self::default() }
     }
 
     pub fn add(&mut self, more: Self) {
         self.offered += more.offered;
         self.taken += more.taken;
         self.ended += more.ended;
-        self.times += more.times;
-        self.squares += more.squares;
+        self.begun += more.begun;
+        self.set_aside += more.set_aside;
+        self.moments = std::array::from_fn(|power| self.moments[power] + more.moments[power]);
     }
 }
 
@@ -80,12 +87,12 @@ impl History {
         let [moment, usual, times] = [RATE_MEMORY, USUAL_MEMORY, TIME_MEMORY].map(|it| (-passed / it).exp());
         self.offered = self.offered * moment + f64::from(tally.offered) / RATE_MEMORY;
         self.ended = self.ended * moment + f64::from(tally.ended) / RATE_MEMORY;
+        self.set_aside = self.set_aside * moment + f64::from(tally.set_aside) / RATE_MEMORY;
         self.usual = self.usual * usual + f64::from(tally.ended) / USUAL_MEMORY;
-        let more = [tally.ended.into(), tally.times as f64 * UNIT, tally.squares as f64 * UNIT * UNIT];
-        self.moments = std::array::from_fn(|power| self.moments[power] * times + more[power]);
-        if tally.ended > 0 {
-            self.ended_at = self.now;
-        }
+        let more = |power: usize| tally.moments[power] as f64 * UNIT.powi(power as i32);
+        self.moments = std::array::from_fn(|power| self.moments[power] * times + more(power));
+        self.since_beginning = if tally.begun > 0 { 0.0 } else { self.since_beginning + passed };
+        self.since_serving = if tally.moments[0] > 0 { 0.0 } else { self.since_serving + passed };
         self.mark(tally.taken);
         passed
     }
@@ -115,10 +122,20 @@ impl History {
         self.mean_and_deviation().0
     }
 
-    /// The mean time over a slow search's. It changes little with the queue, so it tells what mean is safe.
-    pub fn mean_over_slow(&self) -> f64 {
+    pub fn slow_time(&self) -> f64 {
         let (mean, deviation) = self.mean_and_deviation();
-        mean / (mean + SLOW_DEVIATIONS * deviation)
+        mean + SLOW_DEVIATIONS * deviation
+    }
+
+    /// The age from which a search has been overtaken by those that are served in time, if any are.
+    pub fn overtaken_age(&self) -> Option<f64> {
+        let slow = self.slow_time();
+        (slow < 1.0).then(|| self.since_serving + OVERTAKEN_FACTOR * slow + UNAVOIDABLE_MARGIN)
+    }
+
+    /// About how many of those at work have yet to be overtaken, and will be.
+    pub fn soon_overtaken(&self) -> f64 {
+        self.overtaken_age().map_or(0.0, |age| self.set_aside * age)
     }
 
     fn mean_and_deviation(&self) -> (f64, f64) {
@@ -132,10 +149,8 @@ impl History {
     /// It `may_rise` only while the throttle isn't what keeps a queue, or that would come to look unavoidable.
     pub fn learn_quickest(&mut self, may_rise: bool) {
         let (time, at) = self.quickest.unwrap_or((1.0, 0.0));
-        if self.ended_at > at {
-            let rise = if may_rise { QUICKEST_RISE * (self.now - at).min(TIME_MEMORY) } else { 0.0 };
-            self.quickest = Some(((time + rise).min(self.mean_time()), self.now));
-        }
+        let rise = if may_rise { QUICKEST_RISE * (self.now - at).min(TIME_MEMORY) } else { 0.0 };
+        self.quickest = Some(((time + rise).min(self.mean_time()), self.now));
     }
 
     /// About what a search takes with no queue at all. Fewer at work would not make it shorter.

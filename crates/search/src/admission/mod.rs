@@ -1,6 +1,7 @@
 //! Keeps no more searches at work than can end in time. The others wait at the door, or are refused
 //! before they cost any shard anything.
 
+mod gate;
 mod history;
 #[cfg(test)]
 mod model;
@@ -17,8 +18,9 @@ use tideline_wire::{Network, Service};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use gate::{Gate, Turn};
+use pool::Pool;
 pub(crate) use pool::Report;
-use pool::{Gate, Pool, Turn};
 use throttle::Rule;
 
 use crate::requests::Call;
@@ -40,8 +42,9 @@ pub(crate) struct Admission {
 /// Counts one search, at the door or at work, until it is dropped.
 pub(crate) struct Place<'a> {
     admission: &'a Admission,
-    /// `None` while it waits.
-    began: Option<Instant>,
+    /// Its number and when it began, once it has.
+    began: Option<(u64, Instant)>,
+    pub is_served: bool,
 }
 
 impl Admission {
@@ -60,12 +63,12 @@ impl Admission {
         if !is_taken {
             return Err(self.refusal());
         }
-        let mut place = Place { admission: self, began: None };
+        let mut place = Place { admission: self, began: None, is_served: false };
         while place.began.is_none() {
             let turn = self.gate.lock().turn(Instant::now(), came.elapsed());
             self.news.notify_one();
             match turn {
-                Turn::Begin => place.began = Some(Instant::now()),
+                Turn::Begin(number) => place.began = Some((number, Instant::now())),
                 Turn::Wait(time) => sleep(time).await,
                 Turn::Refused => return Err(self.refusal()),
             }
@@ -74,7 +77,7 @@ impl Admission {
     }
 
     pub fn waiting(&self) -> usize {
-        self.gate.lock().waiting() as usize
+        self.gate.lock().present().waiting as usize
     }
 
     pub fn is_shedding(&self) -> bool {
@@ -115,7 +118,9 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut gate = self.admission.gate.lock();
         match self.began {
-            Some(began) => gate.end(Instant::now(), began.elapsed()),
+            Some((number, began)) => {
+                gate.end(Instant::now(), number, self.is_served.then(|| began.elapsed()))
+            }
             None => gate.give_up(),
         }
         self.admission.news.notify_one();

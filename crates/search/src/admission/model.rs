@@ -11,7 +11,8 @@ use tideline_model::NodeId;
 use tokio::time::Instant;
 
 use super::REPORT_PACE;
-use super::pool::{Gate, Pool, Turn, fellows};
+use super::gate::{Gate, Turn};
+use super::pool::{Pool, fellows};
 
 const GOAL: Duration = Duration::from_secs(1);
 const STEP: Duration = Duration::from_millis(2);
@@ -20,6 +21,7 @@ const COORDINATORS: [usize; 4] = [1, 10, 100, 400];
 /// chance, the more searches are late at once.
 const CLUSTERS: [(f64, f64); 4] = [(0.1, 0.04), (0.5, 0.04), (0.5, 0.3), (0.5, 0.45)];
 const CAPACITY: f64 = 1500.0;
+const STUCK_FOR: f64 = 8.0;
 const LEAD_IN: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +43,8 @@ struct Run {
     /// The delay is this much less during the lead-in.
     slowdown: f64,
     seconds: f64,
+    /// After the lead-in, this share of the searches waits for a shard that is down, and fails.
+    stuck: f64,
 }
 
 /// Its times are in microseconds, and its cost in millionths of a mean search.
@@ -50,6 +54,7 @@ struct Search {
     began: u64,
     cost: u64,
     gate: usize,
+    number: u64,
 }
 
 struct World {
@@ -66,6 +71,7 @@ struct World {
     /// By the work given at which each ends.
     scanning: BinaryHeap<Reverse<(u64, Search)>>,
     ending: VecDeque<(f64, Search)>,
+    stuck: VecDeque<(f64, Search)>,
     offered: usize,
     refused: usize,
     /// Of those, the ones that had waited.
@@ -88,6 +94,7 @@ impl World {
             waiting: BinaryHeap::new(),
             scanning: BinaryHeap::new(),
             ending: VecDeque::new(),
+            stuck: VecDeque::new(),
             offered: 0,
             refused: 0,
             refused_late: 0,
@@ -108,7 +115,8 @@ impl World {
         self.offered += 1;
         self.counted += usize::from(second >= LEAD_IN);
         let luck = self.dice.fraction() as f32;
-        let search = Search { came: micros(second), began: micros(second), cost: cost as u64, gate };
+        let search =
+            Search { came: micros(second), began: micros(second), cost: cost as u64, gate, number: 0 };
         if !self.run.may_refuse {
             self.scanning.push(Reverse((self.given as u64 + search.cost, search)));
         } else if self.gates[gate].0.take_in(now, luck) {
@@ -127,9 +135,14 @@ impl World {
             let Reverse((_, search)) = self.waiting.pop().unwrap();
             let (gate, began) = (&mut self.gates[search.gate].0, micros(second));
             match gate.turn(now, Duration::from_micros(began - search.came)) {
-                Turn::Begin => {
-                    self.scanning.push(Reverse((self.given as u64 + search.cost, Search { began, ..search })))
+                Turn::Begin(number)
+                    if second >= LEAD_IN && ((search.cost % 100) as f64) < 100.0 * self.run.stuck =>
+                {
+                    self.stuck.push_back((second + STUCK_FOR, Search { number, ..search }))
                 }
+                Turn::Begin(number) => self
+                    .scanning
+                    .push(Reverse((self.given as u64 + search.cost, Search { began, number, ..search }))),
                 Turn::Wait(time) => self.waiting.push(Reverse((now + time, search))),
                 Turn::Refused => {
                     gate.give_up();
@@ -151,11 +164,15 @@ impl World {
             let delay = self.run.delay - if second < LEAD_IN { self.run.slowdown } else { 0.0 };
             self.ending.push_back((second + delay, search));
         }
+        while let Some((_, Search { gate, number, .. })) = self.stuck.pop_front_if(|(end, _)| *end <= second)
+        {
+            self.gates[gate].0.end(now, number, None);
+        }
         while self.ending.front().is_some_and(|(end, _)| *end <= second) {
-            let (_, Search { came, began, gate, .. }) = self.ending.pop_front().unwrap();
+            let (_, Search { came, began, gate, number, .. }) = self.ending.pop_front().unwrap();
             let since = |then| Duration::from_micros(micros(second) - then);
             if self.run.may_refuse {
-                self.gates[gate].0.end(now, since(began));
+                self.gates[gate].0.end(now, number, Some(since(began)));
             }
             self.in_time += usize::from(since(came) <= GOAL && came >= micros(LEAD_IN));
         }
@@ -205,6 +222,7 @@ fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
         stall: 0.0,
         slowdown: 0.0,
         seconds: 15.0,
+        stuck: 0.0,
         delay,
     };
     let holds = |&rate: &u32| {
@@ -244,7 +262,9 @@ fn twice_the_highest_rate_leaves_nine_tenths_of_it_served() {
 
 #[test]
 fn a_little_too_much_is_no_collapse() {
-    assert!(worst(|run| Run { load: 1.2, ..run }).1 >= 80.0);
+    for load in [1.1, 1.2, 1.4] {
+        assert!(worst(|run| Run { load, ..run }).1 >= 80.0);
+    }
 }
 
 #[test]
@@ -296,4 +316,11 @@ fn a_network_that_turns_slow_is_no_overload() {
 #[test]
 fn refusals_end_with_the_overload() {
     assert!(worst(|run| Run { load: 0.7, lead_in: 2.0, ..run }).0 <= 1.0);
+}
+
+#[test]
+fn searches_that_wait_for_a_lost_shard_are_in_nobodys_way() {
+    for stuck in [0.05, 0.5] {
+        assert_eq!(worst(|run| Run { load: 0.5, stuck, ..run }).0, 0.0);
+    }
 }
