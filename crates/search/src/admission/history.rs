@@ -130,7 +130,7 @@ impl History {
     /// The age from which a search has been overtaken by those that are served in time, if any are.
     pub fn overtaken_age(&self) -> Option<f64> {
         let slow = self.slow_time();
-        (slow < 1.0).then(|| self.since_serving + OVERTAKEN_FACTOR * slow + UNAVOIDABLE_MARGIN)
+        (slow < 1.0).then_some(self.since_serving + OVERTAKEN_FACTOR * slow + UNAVOIDABLE_MARGIN)
     }
 
     /// About how many of those at work have yet to be overtaken, and will be.
