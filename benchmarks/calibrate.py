@@ -70,13 +70,11 @@ class Cluster:
         options = ["--skip-load", "--clients", clients, "--seconds", seconds, "--writes", writes * self.cores]
         return tuple(map(float, re.findall(r"[\d.]+", self.bench(collection, *options, *mix))))
 
-    def saturate(self, collection, *mix, writes=FEW_WRITES_A_CORE, seconds=1):
+    def cpu_ms(self, collection, kinds, scope, k):
+        mix = ["--kinds", kinds, "--k", k, "--in-one-matter", SCOPES[scope]]
         _, rough_ms = self.closed_loop(collection, FEW_CLIENTS, 0.1, 0, *mix)
         clients = min(MAX_CLIENTS, math.ceil(WAIT_MS * self.cores / max(rough_ms, 0.1)))
-        return self.closed_loop(collection, clients, seconds, writes, *mix)
-
-    def cpu_ms(self, collection, kinds, scope, k):
-        return self.saturate(collection, "--kinds", kinds, "--k", k, "--in-one-matter", SCOPES[scope])[1]
+        return self.closed_loop(collection, clients, 1, FEW_WRITES_A_CORE, *mix)[1]
 
     def highest_rate(self, collection):
         """Of the default mix. It fails if a sampled answer is wrong."""
@@ -85,9 +83,12 @@ class Cluster:
         return float(report.splitlines()[-1].split()[0])
 
     def write_ms(self):
-        """From the searches that more writes displace, since CPU is all used either way."""
-        few, many = (self.saturate("large", writes=it, seconds=4)[0] for it in (FEW_WRITES_A_CORE, MANY_WRITES_A_CORE))
-        return round(max(0, 1 - many / few) * 1000 / (MANY_WRITES_A_CORE - FEW_WRITES_A_CORE), 2)
+        """CPU of all nodes, beside one client whose searches make the replicas keep up."""
+        few, many = (
+            math.prod(self.closed_loop("large", 1, 3, writes, "--kinds", "text", "--k", 10))
+            for writes in (FEW_WRITES_A_CORE, MANY_WRITES_A_CORE)
+        )
+        return round((many - few) / (MANY_WRITES_A_CORE - FEW_WRITES_A_CORE) / self.cores, 2)
 
 
 def calibrate(cluster, documents):
