@@ -110,3 +110,34 @@ fn a_replica_moves_from_a_node_that_has_it_to_one_that_has_not() {
         assert!(error.message.starts_with("shard 0 of collection"), "{error}");
     }
 }
+
+#[test]
+fn snapshots_go_up_to_the_position_and_back_to_the_last_creation_after_a_drop() {
+    let mut story = Story::new();
+    let find = |story: &Story, asked| {
+        story.ledger.snapshot_for(story.cases(), Some(Snapshot(asked))).map(drop).map_err(|error| error.code)
+    };
+    assert_eq!(find(&story, 1), Ok(()));
+    story.log(&Command::DropCollection(story.key().collection)).unwrap();
+    let Snapshot(id) = story.create(None, None).unwrap();
+    let found = [id - 1, id, id + 1].map(|asked| find(&story, asked));
+    assert_eq!(found, [Err(ErrorCode::SnapshotPurged), Ok(()), Err(ErrorCode::InvalidRequest)]);
+}
+
+#[test]
+fn ids_that_share_a_bit_do_not_cancel_out() {
+    let id = "a".into();
+    assert_eq!(IdBits::of([&id, &id]), IdBits::of([&id]));
+}
+
+#[test]
+fn the_ledger_lists_what_it_has_and_knows_when_its_nodes_change() {
+    let mut story = Story::new();
+    assert_eq!(story.ledger.collections().count(), 1);
+    assert_eq!(story.ledger.replicas_by_node(), [1, 2, 3].map(|node| (NodeId(node), 1)).into());
+    let before = story.ledger.clone();
+    story.tick(1);
+    assert!(story.ledger.shares_nodes_with(&before));
+    story.restart(1);
+    assert!(!story.ledger.shares_nodes_with(&before));
+}

@@ -1,5 +1,6 @@
 //! Each rule of the ledger, told as a short story.
 
+mod custody;
 mod edges;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -325,44 +326,6 @@ fn replicas_are_placed_apart_and_evenly() {
 }
 
 #[test]
-fn a_purge_outlives_no_older_part_and_waits_for_no_straggler() {
-    let mut story = Story::new();
-    let abandoned = Commit { key: Key::drawn(0), expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
-    story.write_on(&[1, 2]).unwrap();
-    let purge = Commit { purges: true, expires: Snapshot(1_001), ..story.commit_on(&[1, 2]) };
-    let purge = story.commit(&purge).unwrap();
-    assert_eq!(story.shard().needed_for(Snapshot(1)), purge);
-    story.report(1, purge);
-    assert_eq!((story.shard().pending.len(), story.commit(&abandoned)), (2, Err(Refusal::Expired)));
-    story.report(2, purge);
-    assert_eq!((story.shard().pending.len(), story.ledger.discarded_at()), (0, story.ledger.position()));
-    assert_eq!(story.cases().erasing(), [NodeId(3)].into());
-}
-
-#[test]
-fn a_late_release_does_not_lift_a_newer_hold() {
-    let mut story = Story::new();
-    let (collection, label) = (story.key().collection, "27-cv-1".to_owned());
-    let (place, purge) = (Command::PlaceHold { collection, label: label.clone() }, story.commit_on(&[1, 2]));
-    let release = Command::ReleaseHold { collection, label, placed_at: story.log(&place).unwrap() };
-    assert_eq!(code(story.commit(&Commit { purges: true, ..purge })), ErrorCode::Conflict);
-    [&release, &place, &release].into_iter().for_each(|command| _ = story.log(command).unwrap());
-    assert_eq!(code(story.log(&Command::DropCollection(collection))), ErrorCode::Conflict);
-}
-
-#[test]
-fn a_restore_over_a_dropped_collection_knows_only_the_archives_snapshots() {
-    let mut story = Story::new();
-    let origin = story.ledger.origin_for(story.cases());
-    let (archived, lost) = (origin.through, story.write_on(&[1, 2]).unwrap());
-    let seen = story.log(&Command::DropCollection(story.key().collection)).unwrap();
-    let spec = CollectionSpec { name: "cases".into(), ..CollectionSpec::default() };
-    story.log(&Command::BeginRestore { spec, seen, origin }).unwrap();
-    let find = |asked| story.ledger.snapshot_for(story.cases(), Some(asked)).map_err(|error| error.code);
-    assert_eq!([archived, lost].map(find), [Ok(archived), Err(ErrorCode::SnapshotPurged)]);
-}
-
-#[test]
 fn a_checked_write_is_refused_once_its_ids_may_have_changed() {
     let mut story = Story::new();
     let write = |story: &mut Story, id: &str, checked_at| {
@@ -378,18 +341,6 @@ fn a_checked_write_is_refused_once_its_ids_may_have_changed() {
     // Once the rival has left the queue, nothing says which ids it had.
     (1..=3).for_each(|node| story.report(node, rival));
     assert_eq!(write(&mut story, "c", checked_at), Err(Refusal::Overtaken(ShardId(0))));
-}
-
-#[test]
-fn a_late_duplicate_does_not_revive_a_revoked_key() {
-    let (mut story, hash) = (Story::new(), Digest::of(b"secret"));
-    let grant = tideline_model::Grant::EVERYTHING;
-    let creation = Command::CreateKey(ApiKey { name: "k".into(), hash, grant }.into());
-    story.log(&creation).unwrap();
-    assert!(story.ledger.api_key(hash).is_some());
-    story.log(&Command::RevokeKey("k".into())).unwrap();
-    story.log(&creation).unwrap();
-    assert!(story.ledger.api_key(hash).is_none());
 }
 
 #[test]

@@ -1,0 +1,132 @@
+//! Purges, holds, restores, and the keys that sign receipts or let clients in.
+
+use tideline_model::Grant;
+use tideline_signature::{PublicKey, SecretKey};
+
+use super::*;
+
+fn signing_key(seed: u8) -> PublicKey {
+    SecretKey::from_seed(&[seed; 32]).public()
+}
+
+fn api_key(name: &str, secret: &str) -> Command {
+    let (name, hash) = (name.into(), Digest::of(secret.as_bytes()));
+    Command::CreateKey(ApiKey { name, hash, grant: Grant::EVERYTHING }.into())
+}
+
+fn beginning(story: &Story, origin: Origin) -> Command {
+    let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
+    Command::BeginRestore { spec, seen: story.ledger.position(), origin }
+}
+
+/// Of an archive whose writes are numbered 101 to 103, each with its number's digest for a chain.
+fn origin() -> Origin {
+    let (signers, holds) = ([signing_key(9)].into(), BTreeSet::new());
+    let Link { number, chain } = link(103);
+    Origin { created: Snapshot(100), last_write: number, through: number, chain, signers, holds }
+}
+
+fn link(number: u64) -> Link {
+    Link { number: Snapshot(number), chain: Digest::of(&number.to_le_bytes()) }
+}
+
+#[test]
+fn a_purge_outlives_no_older_part_and_waits_for_no_straggler() {
+    let mut story = Story::new();
+    let abandoned = Commit { key: Key::drawn(0), expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
+    story.write_on(&[1, 2]).unwrap();
+    assert_eq!(story.cases().erasing(), [].into());
+    let purge = Commit { purges: true, expires: Snapshot(1_001), ..story.commit_on(&[1, 2]) };
+    let purge = story.commit(&purge).unwrap();
+    assert_eq!(story.shard().needed_for(Snapshot(1)), purge);
+    story.report(1, purge);
+    assert_eq!((story.shard().pending.len(), story.commit(&abandoned)), (2, Err(Refusal::Expired)));
+    story.report(2, purge);
+    assert_eq!((story.shard().pending.len(), story.ledger.discarded_at()), (0, story.ledger.position()));
+    assert_eq!(story.cases().erasing(), [NodeId(3)].into());
+}
+
+#[test]
+fn a_late_release_does_not_lift_a_newer_hold() {
+    let mut story = Story::new();
+    let (collection, label) = (story.key().collection, "27-cv-1".to_owned());
+    let (place, purge) = (Command::PlaceHold { collection, label: label.clone() }, story.commit_on(&[1, 2]));
+    let release = Command::ReleaseHold { collection, label, placed_at: story.log(&place).unwrap() };
+    assert_eq!(code(story.commit(&Commit { purges: true, ..purge })), ErrorCode::Conflict);
+    story.log(&release).unwrap();
+    assert!(story.cases().holds.is_empty());
+    [&place, &release].into_iter().for_each(|command| _ = story.log(command).unwrap());
+    assert_eq!(code(story.log(&Command::DropCollection(collection))), ErrorCode::Conflict);
+}
+
+#[test]
+fn a_restore_over_a_dropped_collection_knows_only_the_archives_snapshots() {
+    let mut story = Story::new();
+    let origin = story.ledger.origin_for(story.cases());
+    let (archived, lost) = (origin.through, story.write_on(&[1, 2]).unwrap());
+    let seen = story.log(&Command::DropCollection(story.key().collection)).unwrap();
+    let spec = CollectionSpec { name: "cases".into(), ..CollectionSpec::default() };
+    story.log(&Command::BeginRestore { spec, seen, origin }).unwrap();
+    let find = |asked| story.ledger.snapshot_for(story.cases(), Some(asked)).map_err(|error| error.code);
+    assert_eq!([archived, lost].map(find), [Ok(archived), Err(ErrorCode::SnapshotPurged)]);
+}
+
+#[test]
+fn a_restore_takes_its_runs_once_and_in_turn_and_opens_with_the_last() {
+    let mut story = Story::with_nodes([(0, 0); 3]);
+    let id = story.log(&beginning(&story, origin())).unwrap();
+    assert_eq!(story.log(&beginning(&story, origin())), Ok(id));
+    let other = Origin { through: Snapshot(104), ..origin() };
+    assert_eq!(code(story.log(&beginning(&story, other))), ErrorCode::Conflict);
+    assert_eq!(code(story.write_on(&[1, 2])), ErrorCode::Conflict);
+
+    let run = |story: &mut Story, after: Link, head: Link| {
+        let commit = story.commit_on(&[1, 2]);
+        story.log(&Command::Restore(Restore { commit, after: after.chain, head, shard_heads: vec![head] }))
+    };
+    assert_eq!(run(&mut story, link(101), link(103)), Err(Refusal::Outdated));
+    let first = run(&mut story, Link::default(), link(101)).unwrap();
+    assert_eq!(run(&mut story, Link::default(), link(101)), Ok(first));
+    run(&mut story, link(101), link(103)).unwrap();
+    assert_eq!(run(&mut story, link(103), link(104)), Err(Refusal::Outdated));
+    assert_eq!((story.cases().last_write, story.shard().pending.len()), (Snapshot(103), 2));
+    assert!(story.write_on(&[1, 2]).unwrap() > Snapshot(103));
+}
+
+#[test]
+fn a_rotation_retires_the_keys_before_it_and_a_late_one_no_others() {
+    let mut story = Story::with_nodes([(0, 0); 3]);
+    story.log(&beginning(&story, origin())).unwrap();
+    let add = |seed| Command::AddSigner { key: signing_key(seed), node: NodeId(1) };
+    let rotate = Command::RotateSigners { seen: story.log(&add(1)).unwrap() };
+    [&rotate, &add(2), &rotate].into_iter().for_each(|command| _ = story.log(command).unwrap());
+
+    let ledger = &story.ledger;
+    let is_retired = |seed| ledger.signer(&signing_key(seed)).map(|signer| ledger.is_retired(signer));
+    assert_eq!(([1, 2, 9].map(is_retired), ledger.signers().count()), ([Some(true), Some(false), None], 2));
+    let is_honoured = |seed| ledger.honours(story.cases(), &signing_key(seed));
+    assert_eq!([1, 2, 9, 3].map(is_honoured), [true, true, true, false]);
+}
+
+#[test]
+fn a_late_duplicate_does_not_revive_a_revoked_key() {
+    let (mut story, creation) = (Story::new(), api_key("k", "secret"));
+    let state = |ledger: &Ledger| {
+        let is_valid = ledger.api_key(Digest::of(b"secret")).is_some();
+        (is_valid, ledger.api_keys().count(), ledger.has_had_api_keys())
+    };
+    assert_eq!(state(&story.ledger), (false, 0, false));
+    story.log(&creation).unwrap();
+    assert_eq!(state(&story.ledger), (true, 1, true));
+    story.log(&Command::RevokeKey("k".into())).unwrap();
+    story.log(&creation).unwrap();
+    assert_eq!(code(story.log(&api_key("k", "another"))), ErrorCode::Conflict);
+    assert_eq!(state(&story.ledger), (false, 0, true));
+}
+
+#[test]
+fn a_cluster_makes_100_000_keys_and_no_more() {
+    let mut ledger = Ledger::default();
+    let is_made = |number: &u64| ledger.apply(Snapshot(*number), &api_key(&number.to_string(), "")).is_ok();
+    assert_eq!((1..=100_001).filter(is_made).count(), 100_000);
+}
