@@ -23,7 +23,6 @@ REST_SECONDS = 3
 HEADING = (
     "times  served % of highest   % of all: in time   late  refused  failed   p99 ms   ms to 429: p50    p90    p99"
 )
-)
 
 
 def offer(cluster, highest, times):
