@@ -43,6 +43,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
 - [Overload](overload.md): coordinators that pool their counts, six controllers in a model, and a budget for hedges.
+- [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
 

@@ -44,3 +44,4 @@ checked were right.
 the highest rate one answered 34%, and at 1.08 times another 30%; in that run the host kept the cores waiting for 143 core-seconds.
 The next step was well again each time. We have not found the cause. The load generator shares these cores, and a queue
 inside it is one that [admission](overload.md) can't see. The bound on searches at once also rose from 1,024 to 4,096 a node.
+(It was [admission itself](the-door.md).)

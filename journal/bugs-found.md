@@ -85,3 +85,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **A node could not start as its own user on a disk with a `lost+found`** (running the unit under systemd).
 - **A node that started on a full disk blamed the other voters** (filling a real one).
 - **A merge of very repetitive texts had no bound on its memory, and the peer port spun when out of descriptors** (the same reading).
+- **An overload could make nearly every search late** (three nodes, with the load generator apart). The first cure let stuck searches shut out all others (an
+  independent check and a review, before its release): see [the door](the-door.md). No answer was affected.

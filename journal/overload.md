@@ -1,5 +1,7 @@
 # Overload with any number of coordinators
 
+The pools are still there. [The door](the-door.md) has since replaced the throttle described here.
+
 **Problem.** [The first admission](load.md#admission) let each coordinator judge from its own searches, and always
 admitted 16. With 392 coordinators that was four seconds of work, and the cluster collapsed. At four searches a second a
 coordinator has no evidence: two late searches may be bad luck.
