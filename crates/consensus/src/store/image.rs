@@ -38,10 +38,10 @@ pub struct Image {
 
 impl Image {
     /// Reads the two files, and says whether they are intact. If they aren't, the image is what
-    /// came before the damage, and is not `whole`.
-    pub fn load(journal: &[u8], snapshot: Option<Bytes>) -> (Self, bool) {
+    /// came before the damage, and is not `whole`. `None` if a sound frame holds an unknown record.
+    pub fn load(journal: &[u8], snapshot: Option<Bytes>) -> Option<(Self, bool)> {
         let mut image = Image::default();
-        let mut is_intact = image.replay(journal);
+        let mut is_intact = image.replay(journal)?;
         if let Some(file) = snapshot {
             image.snapshot = open_snapshot(file);
             is_intact &= image.snapshot.is_some();
@@ -53,17 +53,16 @@ impl Image {
             (image.entries, image.purged) = (VecDeque::new(), covered);
         }
         image.whole &= is_intact;
-        (image, is_intact)
+        Some((image, is_intact))
     }
 
-    fn replay(&mut self, mut journal: &[u8]) -> bool {
+    fn replay(&mut self, mut journal: &[u8]) -> Option<bool> {
         let mut place = 0;
         while let Some((payload, rest)) = frame::open(place, journal) {
-            let Some(records) = decode::<Vec<Record>>(payload) else { return false };
-            records.into_iter().for_each(|record| self.apply(record));
+            decode::<Vec<Record>>(payload)?.into_iter().for_each(|record| self.apply(record));
             (place, journal) = (place + 1, rest);
         }
-        frame::is_torn(place, journal)
+        Some(frame::is_torn(place, journal))
     }
 
     pub fn apply(&mut self, record: Record) {

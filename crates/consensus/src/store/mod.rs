@@ -221,7 +221,10 @@ impl Journal {
 
 fn load(disk: &dyn Disk) -> io::Result<Image> {
     let (journal, snapshot) = (disk.read(JOURNAL)?, disk.read(SNAPSHOT)?);
-    let (image, is_intact) = Image::load(journal.as_deref().unwrap_or_default(), snapshot.clone());
+    let loaded = Image::load(journal.as_deref().unwrap_or_default(), snapshot.clone());
+    // Taken for damage, it would be cut off on every voter that went back to this program.
+    let (image, is_intact) =
+        loaded.ok_or_else(|| io::Error::other("a later version of Tideline wrote it"))?;
     if !is_intact {
         tracing::error!("the log is damaged; its files are kept as log/*.damaged, and it counts as empty");
         for (path, content) in [(JOURNAL, journal), (SNAPSHOT, snapshot)] {

@@ -40,7 +40,7 @@ async fn filled() -> (MemoryDisk, Store) {
 
 /// Whether the journal loads as whole, and how many entries it has.
 fn verdict(journal: &[u8]) -> (bool, u64) {
-    let (image, _) = Image::load(journal, None);
+    let (image, _) = Image::load(journal, None).unwrap();
     (image.whole, image.last().next_index())
 }
 
@@ -120,4 +120,12 @@ async fn a_flush_waits_until_the_disk_works_again() {
         let reopened = open(&disk.after_power_loss(0)).await;
         assert_eq!(reopened.read(|image| (image.whole, image.last())), (true, Some(log_id(ENTRIES))));
     }
+}
+
+#[test]
+fn a_journal_of_a_later_version_is_refused_and_left_alone() {
+    let (disk, unknown_record) = (MemoryDisk::default(), frame::seal(0, &[1, 99]));
+    disk.replace(JOURNAL, &unknown_record).unwrap();
+    assert!(load(&disk).is_err());
+    assert_eq!(disk.read(JOURNAL).unwrap().unwrap(), unknown_record);
 }
