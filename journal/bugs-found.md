@@ -87,3 +87,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **A merge of very repetitive texts had no bound on its memory, and the peer port spun when out of descriptors** (the same reading).
 - **An overload could make nearly every search late** (three nodes, with the load generator apart). The first cure let stuck searches shut out all others (an
   independent check and a review, before its release): see [the door](the-door.md). No answer was affected.
+- **Going back to an earlier program cut the log off** (reading the first change that added a command, and then trying it). A sound
+  frame that could not be decoded counted as damage, and going forward again did not mend it. Such a log is now refused and left alone.
