@@ -4,6 +4,7 @@
 benchmarks/timeline.py reduce FOLDER/searches.csv > benchmarks/results/scale/NAME.csv
 benchmarks/timeline.py plot docs/plots/NAME.png benchmarks/results/scale/NAME.csv...
 benchmarks/timeline.py growth docs/plots/growth.png benchmarks/results/scale/highest-rates.csv
+benchmarks/timeline.py predictions docs/plots/predictions.png benchmarks/results/capacity/predictions.csv
 """
 
 import csv
@@ -66,9 +67,6 @@ def growth(target, path):
     for axes, (size, series) in zip(panels, sizes.items(), strict=True):
         for name, runs in series.items():
             machines, passed = ([int(run[field]) for run in runs] for field in ("machines", "passed"))
-            if name == "predicted":
-                axes.plot(machines, passed, "--", color="grey", label="predicted, not measured")
-                continue
             gaps = [int(run["failed"]) - int(run["passed"]) for run in runs]
             axes.errorbar(machines, passed, [[0] * len(gaps), gaps], fmt="o-", capsize=3, label=name)
         axes.set(title=f"{size:,} documents a machine", xlabel="machines", xscale="log", ylim=0)
@@ -78,5 +76,25 @@ def growth(target, path):
     figure.savefig(target, dpi=80)
 
 
+def predictions(target, path):
+    import matplotlib.pyplot as plt
+
+    with open(path) as file:
+        runs = list(csv.DictReader(file))
+    figure, axes = plt.subplots(figsize=(5, 4))
+    ends = [300, 6000]
+    axes.fill_between(ends, [0.75 * it for it in ends], [1.25 * it for it in ends], color="#dddddd", label="within 25%")
+    for costs in sorted({run["costs"] for run in runs}):
+        points = [(int(run["served"]), int(run["predicted"])) for run in runs if run["costs"] == costs]
+        axes.plot(*zip(*points, strict=True), "o", label=costs)
+    axes.set(xlabel="served a second", ylabel="predicted beforehand", xscale="log", yscale="log", xlim=ends)
+    for axis in (axes.xaxis, axes.yaxis):
+        axis.set_ticks([500, 1000, 2000, 4000], ["500", "1,000", "2,000", "4,000"])
+    axes.minorticks_off()
+    axes.legend()
+    figure.tight_layout()
+    figure.savefig(target, dpi=80)
+
+
 if __name__ == "__main__":
-    {"reduce": reduce, "plot": plot, "growth": growth}[sys.argv[1]](*sys.argv[2:])
+    {"reduce": reduce, "plot": plot, "growth": growth, "predictions": predictions}[sys.argv[1]](*sys.argv[2:])
