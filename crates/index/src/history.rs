@@ -199,3 +199,25 @@ pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Rows) {
         segment.release_if_history();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_model::Digest;
+
+    use super::*;
+
+    /// Without that, the answers are right, but each search counts a common term's postings anew.
+    #[test]
+    fn a_snapshot_knows_how_much_of_the_log_it_sees_unless_a_document_is_too_new_for_it() {
+        let mut rows = Rows::new(None);
+        for (id, number) in [("a", 1), ("b", 1), ("c", 2)] {
+            rows.push(id, Snapshot(number), Digest::default());
+            rows.lengths.push(1);
+        }
+        rows.finish();
+        let removals = Removals::new(&rows);
+        removals.extend(&rows, vec![(Snapshot(3), 0)]);
+        let seen = |snapshot| removals.visible(&rows, Snapshot(snapshot)).unwrap().removals;
+        assert_eq!([1, 2, 3].map(seen), [None, Some(0), Some(1)]);
+    }
+}

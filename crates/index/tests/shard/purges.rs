@@ -1,13 +1,16 @@
 //! A purged shard must look the same before and after its files are rewritten.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use tideline_host::{Fault, MemoryDisk};
-use tideline_index::{Shard, prepare};
-use tideline_model::{Change, DocId, ErrorCode, Ranking, Search, Snapshot, TextQuery, Write};
+use tideline_host::{Disk, Fault, MemoryDisk};
+use tideline_index::{Settings, Shard, prepare};
+use tideline_model::{
+    Change, DocId, Document, ErrorCode, Ranking, Schema, Search, Snapshot, TextQuery, Write,
+};
 use tideline_reference::History;
 
-use crate::world::{World, assert_no_leftovers};
+use crate::world::{FOLDER, World, assert_no_leftovers};
 
 /// `world` does not know of the purge.
 fn check(world: &mut World, shard: &Shard, purged: &BTreeSet<DocId>) {
@@ -58,6 +61,39 @@ fn a_purge_is_seen_at_once_and_erased_without_a_change() {
         check(&mut world, &reopened, &purged);
         assert_eq!(reopened.view(purge).digest(), digest);
     }
+}
+
+#[test]
+fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
+    let (disk, schema) = (MemoryDisk::default(), Schema::default());
+    let shard = Shard::open(Arc::new(disk.clone()), FOLDER, schema.clone(), Settings::small()).unwrap();
+    let apply = |number, change| shard.apply(Snapshot(number), prepare(&schema, &[change])).unwrap();
+    let version =
+        |text: &str| Change::Upsert(Document { id: "a".into(), text: text.into(), ..Document::default() });
+    let erase = || (0..4).for_each(|_| shard.erase_once().unwrap());
+    let is_on_disk = |word: &str| {
+        let mut files = disk.files().into_iter().map(|(path, _)| disk.read(&path).unwrap().unwrap());
+        files.any(|file| file.windows(word.len()).any(|bytes| bytes == word.as_bytes()))
+    };
+    apply(1, version("before"));
+    shard.checkpoint().unwrap();
+    apply(2, Change::Purge("a".into()));
+    erase();
+    assert!(is_on_disk("before") && shard.erased_through() == Snapshot(1));
+
+    shard.checkpoint().unwrap();
+    erase();
+    assert!(!is_on_disk("before") && shard.erased_through() == Snapshot(2));
+
+    apply(3, version("between"));
+    shard.checkpoint().unwrap();
+    while shard.merge_once().unwrap() {}
+    assert_eq!(shard.erased_through(), Snapshot(3));
+    apply(4, Change::Purge("a".into()));
+    apply(5, version("afterwards"));
+    shard.checkpoint().unwrap();
+    erase();
+    assert_eq!(["between", "afterwards"].map(is_on_disk), [false, true]);
 }
 
 /// The machine stops at each step of an erasure in turn, and comes back with a disk that can't sync,

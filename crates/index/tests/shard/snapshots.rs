@@ -171,3 +171,19 @@ fn text_that_packs_into_nothing_is_not_merged_without_end() {
     let most = view.segments().unwrap().iter().map(|segment| segment.postings().tokens()).max();
     assert!(most <= Some(settings.max_segment_bytes), "{most:?} tokens were merged at once");
 }
+
+#[test]
+fn a_file_of_dead_versions_leaves_memory_until_an_old_snapshot_asks_for_it() {
+    let schema = Schema::default();
+    let shard =
+        Shard::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), Settings::small()).unwrap();
+    for number in 1..=2 {
+        let version = Document { id: "a".into(), text: number.to_string(), ..Document::default() };
+        shard.apply(Snapshot(number), prepare(&schema, &[Change::Upsert(version)])).unwrap();
+        shard.checkpoint().unwrap();
+    }
+    let are_in_memory = || [1, 2].map(|snapshot| shard.view(Snapshot(snapshot)).is_in_memory());
+    assert_eq!(are_in_memory(), [false, true]);
+    shard.view(Snapshot(1)).segments().unwrap();
+    assert_eq!(are_in_memory(), [true, true]);
+}
