@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_consensus::message::Request;
-use tideline_model::{Change, Document, ErrorCode, NodeId, Result, Snapshot, Write};
+use tideline_model::{
+    Change, Document, ErrorCode, NodeId, Ranking, Result, Search, Snapshot, TextQuery, Write,
+};
 use tideline_wire::{Service, decode};
 use tokio::time::Instant;
 
@@ -114,7 +116,7 @@ async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
                 }
             });
             cluster.write().await;
-            let (search, began) = (cluster.vector_search(), Instant::now());
+            let (search, began) = (Search::top(10, Ranking::Text(TextQuery::new("bid"))), Instant::now());
             failovers += cluster.check(starved.0 as usize - 1, &search).await.profile.failovers;
             assert!(began.elapsed() < Duration::from_millis(300), "{nodes} nodes: {:?}", began.elapsed());
             cluster.decide_calls(|_| Fate::Arrives);
