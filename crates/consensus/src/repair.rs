@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
-use tideline_ledger::{Command, Ledger, plan_moves, plan_voters};
-use tideline_model::NodeId;
+use tideline_ledger::{Command, Health, Ledger, plan_moves, plan_voters};
+use tideline_model::{NodeId, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use crate::advice::Advice;
@@ -25,10 +25,13 @@ struct Repair<'a> {
     raft: &'a Raft,
     /// A count of ticks, and when it was first seen.
     ticked: (u64, Instant),
+    /// The ledger's position and the missing nodes for which no move was wanted. Planning reads every
+    /// shard, and would only find the same.
+    settled: Option<(Snapshot, BTreeMap<NodeId, Health>)>,
 }
 
 pub async fn keep_repairing(context: &Context, raft: &Raft, store: &Store) {
-    let mut repair = Repair { context, raft, ticked: (0, Instant::now()) };
+    let mut repair = Repair { context, raft, ticked: (0, Instant::now()), settled: None };
     loop {
         sleep(ROUND).await;
         if let Some(advice) = context.hearsay.recent_advice(ROUND).filter(|_| store.failure().is_none()) {
@@ -39,9 +42,8 @@ pub async fn keep_repairing(context: &Context, raft: &Raft, store: &Store) {
 
 impl Repair<'_> {
     async fn round(&mut self, advice: &Advice) {
-        let (ledger, settings) = (self.context.feed.ledger(), &self.context.config.settings);
-        let tick = self.tick(&ledger);
-        let moves = plan_moves(&ledger, |node| advice.health(node), settings.concurrent_moves);
+        let ledger = self.context.feed.ledger();
+        let (tick, moves) = (self.tick(&ledger), self.moves(&ledger, advice));
         for command in tick.into_iter().chain(moves) {
             tracing::info!(?command, "upkeep");
             _ = self.raft.client_write(Proposal(Arc::new(command))).await;
@@ -50,6 +52,17 @@ impl Repair<'_> {
             tracing::info!(?change, "changing the voters");
             _ = self.raft.change_membership(change, false).await;
         }
+    }
+
+    fn moves(&mut self, ledger: &Ledger, advice: &Advice) -> Vec<Command> {
+        let facts = (ledger.position(), advice.missing.clone());
+        if self.settled.as_ref() == Some(&facts) {
+            return Vec::new();
+        }
+        let moves =
+            plan_moves(ledger, |node| advice.health(node), self.context.config.settings.concurrent_moves);
+        self.settled = moves.is_empty().then_some(facts);
+        moves
     }
 
     fn tick(&mut self, ledger: &Ledger) -> Option<Command> {
