@@ -114,10 +114,10 @@ def measure(cluster, arguments):
     cluster.measure_cpu("idle", seconds)
     cluster.take_census("idle")
 
-    load = ["--skip-load", "--seconds", seconds, "--class-ms", 0, "--rate"]
+    load = ["--skip-load", "--seconds", seconds, "--class-ms", 0, "--writes", arguments.writes, "--rate"]
     print("while the links are made:")
-    finish(cluster.bench(holders, *load, WARMING_SEARCHES, "--writes", 0, "--checks", 0, "--stream", 2))
-    load += [arguments.searches, "--writes", arguments.writes]
+    finish(cluster.bench(holders, *load, WARMING_SEARCHES, "--checks", 0, "--stream", 2))
+    load.append(arguments.searches)
     bench = cluster.bench(holders, *load)
     cluster.measure_cpu("busy", seconds)
     cluster.take_census("busy")
