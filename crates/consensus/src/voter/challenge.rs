@@ -12,11 +12,12 @@ use futures::future::join_all;
 use openraft::raft::TransferLeaderRequest;
 use tideline_model::NodeId;
 use tideline_wire::NoReply;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Voter;
 use crate::advice::Leader;
 use crate::message::{Doubt, RaftRequest, Request};
+use crate::types::Vote;
 
 /// A read that has taken this long is late.
 const LATE: Duration = Duration::from_millis(40);
@@ -28,6 +29,8 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(150);
 /// is late, the second bounds how often it changes.
 const ELECTION_PEACE: Duration = Duration::from_millis(150);
 const LEADER_PEACE: Duration = Duration::from_secs(2);
+/// How long a voter that has doubted takes no entries from that leader: until the poll and the election are over.
+const DEAF_FOR: Duration = Duration::from_millis(150);
 /// How often a voter names an heir to one leader. After that it trusts Raft's timers.
 const NOMINATIONS: u32 = 2;
 
@@ -57,7 +60,20 @@ impl Voter {
         let may_only_be_busy = vote.committed && leads == Err(NoReply::Lost);
         let peace = if may_only_be_busy { LEADER_PEACE } else { ELECTION_PEACE };
         let objects = self.store.has_voted_within(peace) || self.store.is_voting() || raft.is_leader();
-        (leads != Ok(true) && self.may_support(last)).then_some(Doubt { vote, last, objects })
+        let doubts = leads != Ok(true) && self.may_support(last);
+        if doubts && !objects {
+            self.state.lock().deaf_to = Some((vote, Instant::now() + DEAF_FOR));
+        }
+        doubts.then_some(Doubt { vote, last, objects })
+    }
+
+    /// A leader that is only slow goes on sending entries. If one reached another voter between the
+    /// poll and the election, the heir's log would no longer be the best, and it would lose.
+    pub(super) async fn keep_log_still(&self, leader: Vote) {
+        let deaf_to = self.state.lock().deaf_to;
+        if let Some((_, until)) = deaf_to.filter(|&(vote, _)| vote == leader) {
+            crate::pause_until(until).await;
+        }
     }
 
     /// The voter with the best log, if a majority doubt the leader.

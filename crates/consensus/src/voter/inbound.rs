@@ -11,6 +11,11 @@ use crate::types::{Raft, Types};
 
 impl Voter {
     pub async fn handle(&self, request: RaftRequest) -> Option<Bytes> {
+        if let RaftRequest::Append(append) = &request
+            && !append.entries.is_empty()
+        {
+            self.keep_log_still(append.vote).await;
+        }
         let Some(raft) = self.raft() else {
             self.summons.notify_one();
             return None;

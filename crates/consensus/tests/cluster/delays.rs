@@ -58,6 +58,24 @@ async fn a_voter_that_is_cut_off_or_slow_holds_up_reads_only_briefly_even_if_it_
     }
 }
 
+/// A slow leader goes on writing to their logs, so the best of them may change while they choose.
+#[tokio::test(start_paused = true)]
+async fn busy_voters_replace_a_slow_leader_at_their_first_try() {
+    for (voters, seed) in [3, 5].into_iter().flat_map(|voters| (0..40).map(move |it| (voters, it))) {
+        let cluster = settled(voters, 8, seed).await;
+        let leader = cluster.leader();
+        let delay = |node: u32| Duration::from_millis(5 + (7 * u64::from(node) + seed) % 17);
+        (1..=voters).for_each(|node| cluster.delay(node, delay(node)));
+        let fault = async {
+            sleep(Duration::from_millis(500 + seed)).await;
+            cluster.delay(leader, Duration::from_millis(110 + 2 * seed));
+        };
+        let healthy = others(8, leader);
+        let (longest, ()) = tokio::join!(longest_read(&cluster, &healthy), fault);
+        assert!(longest < Duration::from_millis(500), "{voters} voters, seed {seed}: {longest:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_is_no_slower_than_the_others_stays() {
     for delay_ms in [10, 24, 30, 49, 51, 80] {
