@@ -69,9 +69,10 @@ impl Replicas {
         turns.filter(|&(_, turns)| turns < TURNS).min_by_key(|&(_, turns)| turns)
     }
 
-    /// Whether there is a second replica, and none has failed or been hedged.
-    pub fn has_untried_spare(&self) -> bool {
-        self.0.len() > 1 && self.0.iter().all(|replica| replica.strikes == 0)
+    /// The second replica, unless one has failed or been hedged.
+    pub fn untried_spare(&self) -> Option<NodeId> {
+        let is_untried = self.0.iter().all(|replica| replica.strikes == 0);
+        self.0.get(1).filter(|_| is_untried).map(|spare| spare.node)
     }
 
     pub fn strike(&mut self, node: NodeId, fault: &Fault) {
