@@ -178,12 +178,11 @@ impl Dispatch {
         self.abandon(|attempt| nodes.contains(&attempt.node), &Fault::Lost);
     }
 
-    /// Moves the shards that are still at their first replica to their second, if that `has_room`. That
-    /// can't change the answer, and happens to a shard only once, so it can't keep a round from ending.
-    pub fn hedge(&mut self, has_room: impl Fn(NodeId) -> bool) {
-        let open = self.attempts.values().flat_map(|attempt| &attempt.open);
-        let spared = open.filter(|shard| self.shards[shard].replicas.untried_spare().is_some_and(&has_room));
-        let spared: BTreeSet<ShardId> = spared.copied().collect();
+    /// Moves the shards that are still at their first replica to their second. That can't change
+    /// the answer, and happens to a shard only once, so it can't keep a round from ending.
+    pub fn hedge(&mut self) {
+        let spared = self.shards.iter().filter(|(_, it)| it.replicas.has_untried_spare());
+        let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
         self.abandon(|attempt| attempt.open.is_subset(&spared), &Fault::Slow);
     }
 

@@ -69,10 +69,9 @@ impl Replicas {
         turns.filter(|&(_, turns)| turns < TURNS).min_by_key(|&(_, turns)| turns)
     }
 
-    /// The second replica, unless one has failed or been hedged.
-    pub fn untried_spare(&self) -> Option<NodeId> {
-        let is_untried = self.0.iter().all(|replica| replica.strikes == 0);
-        self.0.get(1).filter(|_| is_untried).map(|spare| spare.node)
+    /// Whether there is a second replica, and none has failed or been hedged.
+    pub fn has_untried_spare(&self) -> bool {
+        self.0.len() > 1 && self.0.iter().all(|replica| replica.strikes == 0)
     }
 
     pub fn strike(&mut self, node: NodeId, fault: &Fault) {

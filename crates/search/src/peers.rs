@@ -33,8 +33,6 @@ const OWED_SHARD_PRICE: f32 = 1.0;
 const STRAGGLER_FACTOR: u32 = 3;
 /// Until then, waiting is cheaper than asking again.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(40);
-/// A straggler's shards move only to a node that tends to be this many times less late.
-const SPARE_FACTOR: f32 = 4.0;
 
 #[derive(Default)]
 struct Peer {
@@ -112,13 +110,9 @@ impl Peer {
         }
     }
 
-    /// How many milliseconds after the median node it would answer now.
-    fn delay(&self, now: Instant) -> f32 {
-        self.lateness(now).max(self.quiet_since.map_or(0.0, |since| milliseconds(now - since)))
-    }
-
     fn price(&self, now: Instant) -> f32 {
-        FRAMES_PRICE + self.owed as f32 * OWED_SHARD_PRICE + self.delay(now)
+        let quiet = self.quiet_since.map_or(0.0, |since| milliseconds(now - since));
+        FRAMES_PRICE + self.owed as f32 * OWED_SHARD_PRICE + self.lateness(now).max(quiet)
     }
 
     fn release(&mut self, shards: u32, is_due: bool) {
@@ -253,15 +247,6 @@ impl Debts<'_> {
     /// Shards are alike, so the time that the median node took tells what the others should need.
     pub fn has_stragglers(&self) -> bool {
         self.median.is_some_and(|median| self.began.elapsed() > median * STRAGGLER_FACTOR + STRAGGLER_GRACE)
-    }
-
-    /// Than the stragglers. A hedge throws work away, so between nodes that are all behind it only does harm.
-    pub fn is_far_quicker(&self, spare: NodeId) -> bool {
-        let overdue = milliseconds(self.began.elapsed().saturating_sub(self.median.unwrap_or_default()));
-        let (peers, now) = (self.peers.known.lock(), Instant::now());
-        peers
-            .get(&spare)
-            .is_none_or(|peer| peer.doubt(now).is_none() && peer.delay(now) * SPARE_FACTOR < overdue)
     }
 
     /// For each attempt that the round began with, whether it took clearly longer than the median.

@@ -218,7 +218,7 @@ impl<R: Round> Running<'_, R> {
         self.round.dispatch().set_patient(budget.is_spent() || self.trace.is_in_overload);
         self.round.tick();
         if self.debts.has_stragglers() && budget.allows_a_hedge() && !self.trace.is_in_overload {
-            self.round.dispatch().hedge(|spare| self.debts.is_far_quicker(spare));
+            self.round.dispatch().hedge();
         }
         budget.spend(self.round.dispatch().failovers() - before);
     }
