@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Measures searches while one machine fails, and as it comes back. It needs root; docs/scale.md explains the table.
 
-sudo benchmarks/failures.py --nodes 9 --documents 30000
-sudo benchmarks/failures.py --nodes 36 --voters-apart
+sudo benchmarks/failures.py --nodes 9 --documents 20000 --writes 50
+sudo benchmarks/failures.py --nodes 28 --documents 15000 --voters-apart
 """
 
 import contextlib
 import csv
+import itertools
 import re
 import statistics
 import subprocess
@@ -87,12 +88,15 @@ def print_table(windows, searches):
         times = sorted(float("inf") if failure else ms for _, ms, failure in within(window))
         return times[len(times) * percent // 100]
 
+    answers = sorted(due + ms / 1e3 for due, ms, failure in searches if not failure)
     calm = statistics.median(percentile(window, 99) for window in windows if window.name == "calm")
     print(f"{'':<21} p50 ms  p99 ms  x calm  failed  longest gap ms")
     for window in windows:
-        ends = sorted(due + ms / 1e3 for due, ms, failure in within(window) if not failure)
-        gap = max((after - before for before, after in zip([window.began, *ends], ends, strict=False)), default=0)
-        p50, p99, failed = percentile(window, 50), percentile(window, 99), len(within(window)) - len(ends)
+        end = window.began + window.seconds
+        moments = [window.began, *(answer for answer in answers if window.began < answer < end), end]
+        gap = max(after - before for before, after in itertools.pairwise(moments))
+        p50, p99 = percentile(window, 50), percentile(window, 99)
+        failed = sum(bool(failure) for *_, failure in within(window))
         print(f"{window.name:<21}{p50:>7.0f}{p99:>8.0f}{p99 / calm:>8.1f}{failed:>8}{gap * 1e3:>8.0f}")
 
 
