@@ -169,7 +169,7 @@ impl<'a> Coordinator<'a> {
             Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
         };
         let mut targets: Vec<Target> = shards.map(target).collect();
-        for node in self.searcher.rounds.prefer_replicas(&mut targets, aim, self.chance) {
+        for node in self.searcher.rounds.prefer_replicas(self.trace, &mut targets, aim, self.chance) {
             self.rehearse(node, &targets);
         }
         targets

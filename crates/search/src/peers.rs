@@ -18,6 +18,9 @@ const REHEARSAL_PAUSE: Duration = Duration::from_millis(250);
 /// In a burst any node may be hedged, and the others have no room for its work. So it has this long
 /// to pass a rehearsal before it is doubted.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(250);
+/// A starved node passes its rehearsal once it has no work, and then falls behind again. So one that
+/// fails this soon after passing is left alone for as long.
+const RELAPSE: Duration = Duration::from_secs(2);
 /// If more than one node in this many is on probation, the cause is load, which rehearsals would add to.
 const NODES_A_PROBATION: usize = 3;
 /// The weight of the latest round in the usual time of a round.
@@ -49,6 +52,7 @@ struct Peer {
     /// learn that it is back.
     mute: Option<Instant>,
     probation: Option<Probation>,
+    passed_at: Option<Instant>,
 }
 
 /// Lasts from a fault until the node has got through a rehearsal in good time.
@@ -123,14 +127,20 @@ impl Peer {
 }
 
 impl Peers {
-    pub fn judge(&self, nodes: &[NodeId], seems_alive: impl Fn(NodeId) -> bool) -> Verdict {
+    /// In an overload any node may be slow, so that is forgiven.
+    pub fn judge(
+        &self,
+        nodes: &[NodeId],
+        seems_alive: impl Fn(NodeId) -> bool,
+        is_in_overload: bool,
+    ) -> Verdict {
         let (mut peers, now, mut verdict) = (self.known.lock(), Instant::now(), Verdict::default());
         let is_on_probation = |node: &&NodeId| peers.get(node).is_some_and(|peer| peer.probation.is_some());
         let is_amnesty =
             nodes.iter().filter(is_on_probation).count() > (nodes.len() / NODES_A_PROBATION).max(1);
         for &node in nodes {
             let (peer, seems_alive) = (peers.entry(node).or_default(), seems_alive(node));
-            peer.probation.take_if(|_| is_amnesty);
+            peer.probation.take_if(|it| is_amnesty || is_in_overload && it.doubt == Doubt::Slow);
             if seems_alive && peer.mute.is_some_and(|due| due <= now) {
                 peer.mute = Some(now + PROBE_INTERVAL);
                 verdict.to_probe.push(node);
@@ -163,8 +173,9 @@ impl Peers {
         let (mut peers, now) = (self.known.lock(), Instant::now());
         let again =
             |doubt| Probation { doubt, doubted_from: now, next_rehearsal: Some(now + REHEARSAL_PAUSE) };
-        let probation = &mut peers.entry(node).or_default().probation;
-        *probation = probation.and(doubt.map(again));
+        let peer = peers.entry(node).or_default();
+        (peer.probation, peer.passed_at) =
+            (peer.probation.and(doubt.map(again)), doubt.is_none().then_some(now));
     }
 
     pub fn is_mute(&self, node: NodeId) -> bool {
@@ -179,9 +190,11 @@ impl Peers {
             Fault::Refused(_) => {}
             Fault::Lost => return,
         }
-        let (doubt, doubted_from) = (Doubt::Slow, now + BENEFIT_OF_DOUBT);
-        let probation =
-            peer.probation.get_or_insert(Probation { doubt, doubted_from, next_rehearsal: Some(now) });
+        let is_relapse = peer.passed_at.is_some_and(|at| now < at + RELAPSE);
+        let (doubted_from, rehearsal) =
+            if is_relapse { (now, now + RELAPSE) } else { (now + BENEFIT_OF_DOUBT, now) };
+        let first = Probation { doubt: Doubt::Slow, doubted_from, next_rehearsal: Some(rehearsal) };
+        let probation = peer.probation.get_or_insert(first);
         if *fault != Fault::Slow {
             (probation.doubt, probation.doubted_from) = (Doubt::Unready, now);
         }
@@ -286,8 +299,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_node_is_dear_for_lagging_behind_the_others_and_not_for_the_round_trip() {
         let (peers, nodes) = (Peers::default(), [0, 1, 2, 3].map(NodeId));
-        let prices =
-            || Vec::from_iter(peers.judge(&nodes, |_| true).standings.iter().map(|it| it.price.round()));
+        let prices = || {
+            Vec::from_iter(peers.judge(&nodes, |_| true, false).standings.iter().map(|it| it.price.round()))
+        };
         let mut debts = peers.debts();
         debts.asked(nodes[..3].iter().map(|&node| (node, 1)));
         tokio::time::advance(Duration::from_millis(80)).await;

@@ -95,9 +95,16 @@ impl Rounds {
     }
 
     /// Puts each target's live, serving and cheapest replica first. Returns the nodes to rehearse with.
-    pub fn prefer_replicas(&self, targets: &mut [Target], aim: Aim, chance: u64) -> Vec<NodeId> {
+    pub fn prefer_replicas(
+        &self,
+        trace: &Trace,
+        targets: &mut [Target],
+        aim: Aim,
+        chance: u64,
+    ) -> Vec<NodeId> {
         let (holders, seems_alive) = (Holders::of(targets), |node| self.log.seems_alive(node));
-        let Verdict { standings, to_probe, to_rehearse } = self.peers.judge(&holders.nodes, seems_alive);
+        let Verdict { standings, to_probe, to_rehearse } =
+            self.peers.judge(&holders.nodes, seems_alive, trace.is_in_overload);
         holders.choose(targets, &standings, aim, self.me, chance);
         self.probe(&to_probe);
         to_rehearse
@@ -109,7 +116,8 @@ impl Rounds {
         if !self.peers.await_word(node).await {
             return self.peers.rehearsed(node, None);
         }
-        let (trace, began) = (Trace::default(), Instant::now());
+        // Patient, as in an overload: asking again would tell nothing, and add to any queue.
+        let (trace, began) = (Trace { is_in_overload: true, ..Trace::default() }, Instant::now());
         let answers = timeout(REHEARSAL_LIMIT, self.run(&trace, Gather::new(plan))).await;
         self.peers.rehearsed(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
     }
