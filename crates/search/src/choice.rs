@@ -166,9 +166,10 @@ impl Choice<'_> {
         let choose = |target| {
             let home = *replicas.get(target).iter().min_by_key(|&&place| dealt[place])?;
             dealt[home] += 1;
-            let bid = |place: usize| self.standings[place].discounted(place == home, HOME_DISCOUNT);
-            best(self.replicas(target), bid)
-                .inspect(|&place| homeless.extend((place != home).then_some(target)))
+            homeless.extend(self.standings[home].is_doubted().then_some(target));
+            best(self.replicas(target), |place| {
+                self.standings[place].discounted(place == home, HOME_DISCOUNT)
+            })
         };
         let mut chosen: Vec<_> = (0..replicas.len()).map(choose).collect();
         homeless.into_iter().for_each(|target| self.relieve(&mut chosen, target));

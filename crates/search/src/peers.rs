@@ -18,9 +18,6 @@ const REHEARSAL_PAUSE: Duration = Duration::from_millis(250);
 /// In a burst any node may be hedged, and the others have no room for its work. So it has this long
 /// to pass a rehearsal before it is doubted.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(250);
-/// A starved node passes its rehearsal once it has no work, and then falls behind again. So one that
-/// fails this soon after passing is left alone for as long.
-const RELAPSE: Duration = Duration::from_secs(2);
 /// If more than one node in this many is on probation, the cause is load, which rehearsals would add to.
 const NODES_A_PROBATION: usize = 3;
 /// The weight of the latest round in the usual time of a round.
@@ -52,7 +49,6 @@ struct Peer {
     /// learn that it is back.
     mute: Option<Instant>,
     probation: Option<Probation>,
-    passed_at: Option<Instant>,
 }
 
 /// Lasts from a fault until the node has got through a rehearsal in good time.
@@ -137,7 +133,7 @@ impl Peers {
         let (mut peers, now, mut verdict) = (self.known.lock(), Instant::now(), Verdict::default());
         let is_on_probation = |node: &&NodeId| peers.get(node).is_some_and(|peer| peer.probation.is_some());
         let is_amnesty =
-            nodes.iter().filter(is_on_probation).count() > (nodes.len() / NODES_A_PROBATION).max(1);
+            nodes.iter().filter(is_on_probation).count() > (peers.len() / NODES_A_PROBATION).max(1);
         for &node in nodes {
             let (peer, seems_alive) = (peers.entry(node).or_default(), seems_alive(node));
             peer.probation.take_if(|it| is_amnesty || is_in_overload && it.doubt == Doubt::Slow);
@@ -173,9 +169,8 @@ impl Peers {
         let (mut peers, now) = (self.known.lock(), Instant::now());
         let again =
             |doubt| Probation { doubt, doubted_from: now, next_rehearsal: Some(now + REHEARSAL_PAUSE) };
-        let peer = peers.entry(node).or_default();
-        (peer.probation, peer.passed_at) =
-            (peer.probation.and(doubt.map(again)), doubt.is_none().then_some(now));
+        let probation = &mut peers.entry(node).or_default().probation;
+        *probation = probation.and(doubt.map(again));
     }
 
     pub fn is_mute(&self, node: NodeId) -> bool {
@@ -190,10 +185,8 @@ impl Peers {
             Fault::Refused(_) => {}
             Fault::Lost => return,
         }
-        let is_relapse = peer.passed_at.is_some_and(|at| now < at + RELAPSE);
-        let (doubted_from, rehearsal) =
-            if is_relapse { (now, now + RELAPSE) } else { (now + BENEFIT_OF_DOUBT, now) };
-        let first = Probation { doubt: Doubt::Slow, doubted_from, next_rehearsal: Some(rehearsal) };
+        let first =
+            Probation { doubt: Doubt::Slow, doubted_from: now + BENEFIT_OF_DOUBT, next_rehearsal: Some(now) };
         let probation = peer.probation.get_or_insert(first);
         if *fault != Fault::Slow {
             (probation.doubt, probation.doubted_from) = (Doubt::Unready, now);

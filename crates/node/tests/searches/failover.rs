@@ -104,21 +104,6 @@ async fn a_rejoining_node_gets_no_searches() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_passes_rehearsals_but_cannot_scan_is_seldom_tried() {
-    let (mut cluster, mut hedged) = (Cluster::start(1, 3).await, 0);
-    let search = cluster.vector_search();
-    cluster.tamper(|packet| match packet.frame {
-        Frame::Reply(_, Reply::Ended(..)) if packet.from == VICTIM => packet.after(Duration::from_secs(1)),
-        _ => packet.pass(),
-    });
-    for _ in 0..100 {
-        hedged += u32::from(cluster.check(0, &search).await.profile.failovers > 0);
-        sleep(Duration::from_millis(100)).await;
-    }
-    assert!((2..=7).contains(&hedged), "{hedged}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn writes_during_a_failover_stay_out_of_the_answer() {
     let mut cluster = Cluster::start(1, 3).await;
     silence_victim(&cluster);
