@@ -164,6 +164,7 @@ impl Voter {
     /// Passes on who leads, until Raft fails or this node is no longer a member.
     async fn watch(&self, raft: &Raft) {
         let (hearsay, mut changes, mut outside_since) = (&self.context.hearsay, raft.server_metrics(), None);
+        let mut advices = hearsay.advice.subscribe();
         loop {
             let RaftMetrics { vote, membership_config, .. } = metrics(raft);
             self.context.meet(&membership_config);
@@ -178,7 +179,12 @@ impl Voter {
             if outside_since.is_some_and(|since| since.elapsed() > CUT_OFF_AFTER) {
                 return tracing::info!("no longer a voter");
             }
-            if let Ok(Err(_)) = timeout(BEAT, changes.changed()).await {
+            let has_stopped = tokio::select! {
+                biased;
+                changed = changes.changed() => changed.is_err(),
+                _ = timeout(2 * BEAT, advices.changed()) => false,
+            };
+            if has_stopped {
                 return tracing::error!(state = ?metrics(raft).running_state, "Raft has stopped");
             }
         }

@@ -139,6 +139,7 @@ impl Voter {
 
     /// The store marks every change of members but the last. This catches up with that one too.
     pub(super) async fn keep_marking(&self) {
+        let mut advices = self.context.hearsay.advice.subscribe();
         loop {
             let changed_at = self.context.hearsay.advice().and_then(|advice| *advice.membership.log_id());
             if let Some(changed_at) = changed_at
@@ -146,7 +147,8 @@ impl Voter {
             {
                 tracing::debug!(%error, "can't write the mark");
             }
-            sleep(BEAT).await;
+            // A timer of its own would wake an idle voter once more for each advice.
+            _ = timeout(2 * BEAT, advices.changed()).await;
         }
     }
 
