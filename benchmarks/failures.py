@@ -114,9 +114,7 @@ def main():
         with contextlib.ExitStack() as stack:
             cluster = Cluster(options, options.data or Path(scratch), stack)
             link, disk = cluster.victim.link_speed(), cluster.victim.disk_speed()
-            print(
-                f"a machine has {cluster.share:.2f} cores, a link of {link / 1e6:.1f} and a disk of {disk / 1e6:.0f} MB/s"
-            )
+            print(f"a machine has {cluster.share:.2f} cores; link {link / 1e6:.1f} MB/s, disk {disk / 1e6:.0f} MB/s")
             cluster.start()
             record = measure(cluster, LOAD_SHARE * (options.highest or cluster.highest_rate()), options.cases)
         print(output([*cluster.corpus(), "--check", record]), end="")
