@@ -46,3 +46,31 @@ passing says less than the runs below. Its bound on refusals after an overload, 
   were refused, and twelve long searches held up a trivial one for 5 s. Our first cure ignored all searches at work whenever those that ended were quick. It collapsed at five times the rate,
   and failed with one search in twenty stuck. Now each search is set aside once it is twice as old as the slow ones that are served, and one may always try if none has begun for 0.3 s.
   That trial has to be a token for one door: as a shorter wait for a whole pool, it let in hundreds.
+
+## On real nodes
+
+`benchmarks/overload.py` jumps from 70% of the highest rate to more, for 15 s. Eight nodes of one core with 40,000 documents each, on a machine whose other cores
+were busy. One search for the highest rate gave 1,972 a second before and 1,681 after, which alarmed us. But at 1,900 both answered 99.9% or more in time, three times each, so we took that.
+It may be a tenth too low. Old (a00251c) and new (84fdd0a) then ran in turn:
+
+| times the rate | | served in time, % of that rate | late, % of all | p99 ms of the answers |
+|---|---|---|---|---|
+| 1 | old | 100, 99, 100 | 0, 0.1, 0 | 577, 770, 731 |
+| | new | 100, 99, 99 | 0, 0, 0 | 727, 801, 466 |
+| 1.2 | old | 118, 111, 80 | 1.5, 6.9, 29 | 1,037, 1,299, 1,872 |
+| | new | 115, 109, 111 | 1.0, 1.6, 0.9 | 1,000, 1,083, 993 |
+| 2 | old | 96, 81, 88 | 18, 22, 15 | 2,316, 2,528, 2,836 |
+| | new | 125, 121, 117 | 0.4, 0.5, 0.3 | 953, 975, 932 |
+
+The three nodes from the top of this page went from 67, 23 and 10% to 114, 116 and 99% (df2827e, once each). [docs/scale.md](../docs/scale.md#overload) has the runs with pools and on separate machines.
+
+**What it costs.** When shedding begins, those in the line are refused after waiting up to 0.7 s, and not at once. At twice the rate that is about a tenth of the refusals
+of 15 s. At 1.2 times, where shedding starts afresh with most bursts, it is over half, and 3 to 8% were refused where the old code sometimes got through with late answers.
+
+**Where it is weak.**
+
+- 35 nodes of a fifth of a core, on the busy machine, served 82, 96 and 76% at 1.2, 2 and 4 times (df2827e, before the cure for a middling line).
+- At four times the rate the eight nodes served 68% (old: 39%), and 6% got no answer (52%). Their load generator had one core and was probably part of the queue.
+- A refusal comes after the request has been read and parsed, so a flood still takes cores from the rest.
+- All searches share one line. Dear ones can't be refused before cheap ones, nor one client's before another's.
+- It has not run on 400 machines, where the old one missed its target. Only the model has had that many coordinators.
