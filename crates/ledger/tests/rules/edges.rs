@@ -141,3 +141,9 @@ fn the_ledger_lists_what_it_has_and_knows_when_its_nodes_change() {
     story.restart(1);
     assert!(!story.ledger.shares_nodes_with(&before));
 }
+
+#[test]
+fn a_chosen_key_names_one_write_to_one_collection() {
+    let key = |collection, text| Key::chosen(CollectionId(collection), text);
+    assert_eq!(BTreeSet::from([key(1, "a"), key(1, "b"), key(2, "a"), key(1, "a")]).len(), 3);
+}
