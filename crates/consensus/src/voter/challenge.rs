@@ -31,8 +31,19 @@ const ELECTION_PEACE: Duration = Duration::from_millis(150);
 const LEADER_PEACE: Duration = Duration::from_secs(2);
 /// How long a voter that has doubted takes no entries from that leader: until the poll and the election are over.
 const DEAF_FOR: Duration = Duration::from_millis(150);
+/// Where every leader is late, no election follows a poll. So a voter is deaf only in the first part of each such period.
+const LONGEST_DEAFNESS: Duration = Duration::from_millis(500);
+const DEAFNESS_PERIOD: Duration = Duration::from_secs(10);
 /// How often a voter names an heir to one leader. After that it trusts Raft's timers.
 const NOMINATIONS: u32 = 2;
+
+/// The entries of a leader that this node has doubted wait for a while.
+#[derive(Clone, Copy)]
+pub(super) struct Deafness {
+    leader: Vote,
+    period_began: Instant,
+    until: Instant,
+}
 
 impl Voter {
     /// To be run beside a read, and dropped with it.
@@ -62,17 +73,25 @@ impl Voter {
         let objects = self.store.has_voted_within(peace) || self.store.is_voting() || raft.is_leader();
         let doubts = leads != Ok(true) && self.may_support(last);
         if doubts && !objects {
-            self.state.lock().deaf_to = Some((vote, Instant::now() + DEAF_FOR));
+            self.turn_deaf_to(vote);
         }
         doubts.then_some(Doubt { vote, last, objects })
+    }
+
+    fn turn_deaf_to(&self, leader: Vote) {
+        let (deafness, now) = (&mut self.state.lock().deafness, Instant::now());
+        let going_on = deafness.filter(|it| it.leader == leader && now < it.period_began + DEAFNESS_PERIOD);
+        let period_began = going_on.map_or(now, |it| it.period_began);
+        let until = (now + DEAF_FOR).min(period_began + LONGEST_DEAFNESS);
+        *deafness = Some(Deafness { leader, period_began, until });
     }
 
     /// A leader that is only slow goes on sending entries. If one reached another voter between the
     /// poll and the election, the heir's log would no longer be the best, and it would lose.
     pub(super) async fn keep_log_still(&self, leader: Vote) {
-        let deaf_to = self.state.lock().deaf_to;
-        if let Some((_, until)) = deaf_to.filter(|&(vote, _)| vote == leader) {
-            crate::pause_until(until).await;
+        let deafness = self.state.lock().deafness;
+        if let Some(deafness) = deafness.filter(|it| it.leader == leader) {
+            crate::pause_until(deafness.until).await;
         }
     }
 

@@ -24,7 +24,7 @@ use crate::machine::Machine;
 use crate::message::RaftRequest;
 use crate::recovery::{Floor, Tip};
 use crate::store::{Record, Store};
-use crate::types::{LogId, Raft, Runtime, Types, Vote, members};
+use crate::types::{LogId, Raft, Runtime, Types, members};
 
 /// They are most of what an idle leader does. Three in a row must be lost to start an election.
 const HEARTBEAT_MS: u64 = 300;
@@ -57,8 +57,7 @@ struct State {
     incoming_snapshot: Vec<u8>,
     /// The last leader that this node has named an heir to, and how often.
     nominated: Option<(Leader, u32)>,
-    /// The vote of a leader that this node has doubted, and until when its entries wait.
-    deaf_to: Option<(Vote, Instant)>,
+    deafness: Option<challenge::Deafness>,
 }
 
 impl Voter {

@@ -87,6 +87,28 @@ async fn a_leader_that_is_no_slower_than_the_others_stays() {
     }
 }
 
+/// Each read is late there, so the voters are polled all the time, and no election follows.
+#[tokio::test(start_paused = true)]
+async fn challenges_do_not_go_on_slowing_commits_where_all_nodes_are_far_apart() {
+    let cluster = settled(3, 4, 0).await;
+    (1..=4).for_each(|node| cluster.delay(node, Duration::from_millis(60)));
+    let (began, commits) = (Instant::now(), 30);
+    let write = async {
+        for number in 0..commits {
+            cluster.create(4, number).await.unwrap();
+        }
+    };
+    let read = async |node: u32| {
+        while cluster.log(node).fresh().await.is_ok() {
+            sleep(Duration::from_millis(node.into())).await;
+        }
+    };
+    tokio::select! {
+        () = write => assert!(began.elapsed() < Duration::from_millis(350) * commits, "{:?}", began.elapsed()),
+        _ = join_all([1, 2, 3, 4].map(read)) => panic!("reads failed"),
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn nodes_that_reach_only_one_voter_join_read_commit_and_stay_ready() {
     for seed in 0..SEEDS {
