@@ -61,7 +61,7 @@ async fn a_voter_that_is_cut_off_or_slow_holds_up_reads_only_briefly_even_if_it_
 /// A slow leader goes on writing to their logs, so the best of them may change while they choose.
 #[tokio::test(start_paused = true)]
 async fn busy_voters_replace_a_slow_leader_at_their_first_try() {
-    for (voters, seed) in [(3, 2), (3, 6), (3, 7), (3, 9), (3, 26), (5, 2), (5, 7), (5, 12)] {
+    for (voters, seed) in [3, 5].into_iter().flat_map(|voters| (0..40).map(move |it| (voters, it))) {
         let cluster = settled(voters, 8, seed).await;
         let leader = cluster.leader();
         let delay = |node: u32| Duration::from_millis(5 + (7 * u64::from(node) + seed) % 17);
