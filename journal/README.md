@@ -45,7 +45,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Overload](overload.md): coordinators that pool their counts, six controllers in a model, and a budget for hedges.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
-- [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
+- [400 machines](many-machines.md): the log, threads and packets, two large runs, and what went wrong in them.
+- [A capacity model](capacity.md): costs from the user's own machines, fifteen predictions, and why most missed.
 
 ## Custody and access
 

@@ -71,7 +71,8 @@ also share the request's connection, and so its acknowledgements.
 
 Beside Sphinx, 24 clients in closed loops on four nodes each waited about 25 ms for a search that took 2.7 ms of CPU. The
 likely cause is ours: a crowded read waits out 3 ms on its node and 8 ms at the leader, and may just miss both. It costs
-no throughput under open load, but the pauses should grow from nothing with the leader's load.
+no throughput under open load, but the pauses should grow from nothing with the leader's load. On a quiet machine, with
+0203abe, the same clients later waited 8 ms.
 
 ## The second time on 400 machines
 
