@@ -70,7 +70,7 @@ fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
     let apply = |number, change| shard.apply(Snapshot(number), prepare(&schema, &[change])).unwrap();
     let version =
         |text: &str| Change::Upsert(Document { id: "a".into(), text: text.into(), ..Document::default() });
-    let erase = || (0..4).for_each(|_| shard.erase_once().unwrap());
+    let erase = || (0..9).for_each(|_| shard.erase_once().unwrap());
     let is_on_disk = |word: &str| {
         let mut files = disk.files().into_iter().map(|(path, _)| disk.read(&path).unwrap().unwrap());
         files.any(|file| file.windows(word.len()).any(|bytes| bytes == word.as_bytes()))
@@ -85,12 +85,15 @@ fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
     erase();
     assert!(!is_on_disk("before") && shard.erased_through() == Snapshot(2));
 
-    apply(3, version("between"));
-    shard.checkpoint().unwrap();
+    // The purge comes to share a file with later writes, and is not owed again for that.
+    for number in 3..=9 {
+        apply(number, version("between"));
+        shard.checkpoint().unwrap();
+    }
     while shard.merge_once().unwrap() {}
-    assert_eq!(shard.erased_through(), Snapshot(3));
-    apply(4, Change::Purge("a".into()));
-    apply(5, version("afterwards"));
+    assert_eq!(shard.erased_through(), Snapshot(9));
+    apply(10, Change::Purge("a".into()));
+    apply(11, version("afterwards"));
     shard.checkpoint().unwrap();
     erase();
     assert_eq!(["between", "afterwards"].map(is_on_disk), [false, true]);
