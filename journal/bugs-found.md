@@ -89,3 +89,6 @@ Every bug that a test, the simulation or a model found, and how.
   independent check and a review, before its release): see [the door](the-door.md). No answer was affected.
 - **Going back to an earlier program cut the log off** (reading the first change that added a command, and then trying it). A sound
   frame that could not be decoded counted as damage, and going forward again did not mend it. Such a log is now refused and left alone.
+- **Holding back a doubted leader's entries slowed all writes where every round trip is over 100 ms** (a review, before its release).
+  No election follows a poll there. On a simulated network with round trips of 120 ms, the median commit took 748 ms, not 274.
+  A voter now holds them back for at most half a second in ten, and the median is 274 ms again.

@@ -1,8 +1,8 @@
 # Mutation testing
 
 Passing tests say little about what they would miss. `scripts/mutants` has cargo-mutants 27.1 break the proof,
-the bounds, the rank key and the commit rules in one small way after another, and runs that crate's quick tests
-on each. [.cargo/mutants.toml](../.cargo/mutants.toml) lists the files and the excused mutants, each with its reason.
+the bounds, the rank key, the commit rules and purging in one small way after another, and runs that crate's quick
+tests on each. [.cargo/mutants.toml](../.cargo/mutants.toml) lists the files and the excused mutants, each with its reason.
 
 **At first 61 of 468 mutants survived. 50 now fail a test, and 11 have a reason. None showed a bug in the code.**
 
@@ -45,8 +45,7 @@ and 4 change only speed.
 ## What went wrong
 
 - All of the model's tests took 31 s unoptimised, and all of the scan's 19, for each mutant. The script now
-  picks the tests and the optimisation for each crate, and took about 20 minutes with three jobs. It has nearly
-  twice as many mutants now, and has not been timed since.
+  picks the tests and the optimisation for each crate, and took about 20 minutes with three jobs.
 - `keys.rs` was renamed between the runs, and its mutants dropped out without a word. We saw it only because 20
   survivors were tried again, not 24. The script now fails on a missing file.
 
@@ -106,13 +105,47 @@ one already excused survived. A stray mutant showed that `Spread` could lose its
 has a test now, which catches all 6 of its mutants that compile. The rest of the ledger, the leases, the tally, the
 frontiers, MaxScore and [the vector bound](a-faster-sweep.md) were not run again.
 
+## The whole list in one run
+
+At 0203abe the script ran from end to end for the first time: 69 minutes with three jobs, on a busy machine.
+**None of its 902 mutants survived.** The excused ones are not among them.
+
+| crate | mutants | caught | timed out | unviable |
+|---|---|---|---|---|
+| `model` | 116 | 107 | 1 | 8 |
+| `ledger` | 153 | 129 | 0 | 24 |
+| `cutoff` | 47 | 30 | 11 | 6 |
+| `postings` | 143 | 138 | 4 | 1 |
+| `vectors` | 91 | 91 | 0 | 0 |
+| `scan` | 322 | 286 | 19 | 17 |
+| `replication` | 30 | 25 | 0 | 5 |
+| all | 902 | 806 | 35 | 61 |
+
+In 24 of the timeouts a test had already failed. The other 11 make a loop or a job endless, by our reading.
+
+That code had been through this before. So we also tried code that never had, and **63 of 228 mutants survived. 47 now fail
+a test, and 16 have a reason. None showed a bug in the code.**
+
+| code | mutants | caught | missed | timed out | unviable | missed, now caught | excused |
+|---|---|---|---|---|---|---|---|
+| the ledger's custody, access and commands | 123 | 61 | 37 | 0 | 25 | 36 | 1 |
+| the index's history and purges | 105 | 69 | 26 | 6 | 4 | 11 | 15 |
+
+- **`erase_once` could erase nothing, or the version after a purge**, and the index's own tests passed. They compared
+  answers, which are the same either way. One now looks at the bytes on the disk.
+- **The runs of a restore, the signers and the API keys** were hardly touched by the ledger's own tests.
+
+The list now has these files too, and 1,101 mutants. Those of the ledger and the index ran again, whole, at f25d42c:
+293 of 352 were caught, 49 unviable and 8 timed out. The 2 survivors got tests, and were then caught. No listed file of
+the other crates changed between 0203abe and dfa8338.
+
 ## What was not run
 
 - Only a crate's own tests ran, and of those not the replication model check, the scan's three largest corpora, or
   any of the model's and the postings' that are about something else. So "missed" doesn't mean that the simulation
   or the cluster tests would have missed it too.
-- The vectors' `split` and sweep, the kernels, the scan's jobs, plans and threads, and the ledger's custody,
-  access and repair rules were not mutated.
+- The vectors' `split` and sweep, the kernels, the scan's jobs, plans and threads, the ledger's placement and
+  repair rules, most of the index, consensus and the searches' admission were not mutated.
 - cargo-mutants changes operators and return values. It doesn't swap `min` for `max`, drop a `next_down` or remove
   a statement; [planted bugs](planted-pruning-bugs.md) are the check by hand.
 - A mutant that a frozen format catches counts as caught, though that says only that the bytes changed.
