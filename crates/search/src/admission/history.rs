@@ -6,10 +6,11 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-/// How far back the rates of the moment look, the usual rate, and the times that searches took.
+/// How far back the rates of the moment look, the usual rate, the times that searches took, and the demand.
 const RATE_MEMORY: f64 = 0.25;
 const USUAL_MEMORY: f64 = 1.5;
 const TIME_MEMORY: f64 = 0.5;
+const DEMAND_MEMORY: f64 = 4.0;
 /// Under this share of the usual rate, the cluster is taken to stand still.
 const STALLED_SHARE: f64 = 0.4;
 /// A slow search takes this many standard deviations more than the mean.
@@ -47,6 +48,8 @@ pub(super) struct Tally {
 pub(super) struct History {
     now: f64,
     pub offered: f64,
+    /// Over several bursts and the lulls between them.
+    pub demand: f64,
     pub ended: f64,
     set_aside: f64,
     /// The rate of endings over a longer time.
@@ -86,6 +89,8 @@ impl History {
         self.now += passed;
         let [moment, usual, times] = [RATE_MEMORY, USUAL_MEMORY, TIME_MEMORY].map(|it| (-passed / it).exp());
         self.offered = self.offered * moment + f64::from(tally.offered) / RATE_MEMORY;
+        self.demand =
+            self.demand * (-passed / DEMAND_MEMORY).exp() + f64::from(tally.offered) / DEMAND_MEMORY;
         self.ended = self.ended * moment + f64::from(tally.ended) / RATE_MEMORY;
         self.set_aside = self.set_aside * moment + f64::from(tally.set_aside) / RATE_MEMORY;
         self.usual = self.usual * usual + f64::from(tally.ended) / USUAL_MEMORY;

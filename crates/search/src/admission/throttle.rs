@@ -28,6 +28,8 @@ const BURST_LASTS: f64 = 1.5;
 /// For a while after it has ended, it begins again sooner.
 const WARY_TIME: f64 = 0.9;
 const WARY_FOR: f64 = 6.0;
+/// Neither of those applies unless the demand is at least this share of what ends.
+const LASTING_SHARE: f64 = 0.9;
 /// Shedding ends after this long without a refusal.
 const CALM_AFTER: f64 = 1.0;
 /// Meanwhile the line is kept this long, so that room which comes free is taken at once.
@@ -164,8 +166,10 @@ impl Throttle {
         let has_line = wait > SHORT_WAIT && line > 0.0;
         let makes_late = has_line && wait + self.history.slow_time() > 1.0;
         self.late_for = (self.late_for + if makes_late { passed } else { -passed }).clamp(0.0, BURST_LASTS);
-        let alarming = if self.since_refusing < WARY_FOR { WARY_TIME } else { ALARMING_TIME };
+        // Otherwise the line will be gone before the next burst, and a late answer is better than none.
+        let is_lasting = self.history.demand > LASTING_SHARE * rate;
+        let alarming = if is_lasting && self.since_refusing < WARY_FOR { WARY_TIME } else { ALARMING_TIME };
         let is_too_long = has_line && line > (alarming - self.history.mean_time().min(time)) * rate;
-        is_too_long && self.history.offered > rate || self.late_for >= BURST_LASTS
+        is_too_long && self.history.offered > rate || is_lasting && self.late_for >= BURST_LASTS
     }
 }
