@@ -30,6 +30,7 @@ pub struct Machine {
 pub struct Process {
     pub runtime: Runtime,
     pub node: Arc<Node>,
+    port: Arc<Port>,
 }
 
 impl Machine {
@@ -64,13 +65,15 @@ impl Machine {
             settings,
         };
         let host = Host::simulated(Arc::new(self.disk.clone()), seed);
-        let node = runtime.block_on(async { Node::start(host, Arc::new(port), config) });
-        self.process = Some(Process { runtime, node });
+        let port = Arc::new(port);
+        let node = runtime.block_on(async { Node::start(host, port.clone(), config) });
+        self.process = Some(Process { runtime, node, port });
     }
 
-    /// The disks are taken before the process is dropped, since a real crash runs no destructor.
+    /// The disks and the network are taken before the process is dropped, since a real crash runs no destructor.
     pub fn stop(&mut self, surviving: impl Fn(&MemoryDisk) -> MemoryDisk) {
         (self.disk, self.marks) = (surviving(&self.disk), surviving(&self.marks));
+        self.process.iter().for_each(|process| process.port.unplug());
         (self.process, self.paused) = (None, false);
     }
 

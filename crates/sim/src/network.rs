@@ -156,6 +156,10 @@ pub struct Port {
 }
 
 impl Port {
+    pub fn unplug(&self) {
+        self.known.lock().clear();
+    }
+
     fn post(&self, to: NodeId, body: Body) -> Result<(), NoReply> {
         if !self.known.lock().contains(&to) {
             return Err(NoReply::NotSent);
