@@ -34,6 +34,13 @@ async fn bench_accepts_a_corpus_loaded_in_slices_only_once_it_is_whole() {
 }
 
 #[tokio::test]
+async fn clients_in_a_closed_loop_report_a_rate_and_its_cpu() {
+    let corpus = "--documents 500 --dimensions 16 --words 20";
+    let (succeeded, printed) = run(&format!("bench --nodes 1 {corpus} --clients 2 --seconds 1")).await;
+    assert!(succeeded && printed.contains(" ms of CPU each"), "{printed}");
+}
+
+#[tokio::test]
 async fn recorded_answers_are_checked_later_against_the_corpus_that_is_named() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = LocalCluster::start(Path::new(PROGRAM), folder.path(), 1).await.unwrap();
