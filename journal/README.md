@@ -41,6 +41,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
+- [Links](links.md): writes join the grid, cold links are acquitted of the stalls, and voters idle more cheaply.
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
 - [Overload](overload.md): coordinators that pool their counts, six controllers in a model, and a budget for hedges.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.

@@ -92,3 +92,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **Holding back a doubted leader's entries slowed all writes where every round trip is over 100 ms** (a review, before its release).
   No election follows a poll there. On a simulated network with round trips of 120 ms, the median commit took 748 ms, not 274.
   A voter now holds them back for at most half a second in ten, and the median is 274 ms again.
+- **A search could wait a second for a replica that lacked a part, while another had it** (a staged test), and **a relayed cancellation could be
+  answered "not found"** (reading, before any release): see [links](links.md). No answer was affected.

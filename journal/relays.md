@@ -78,8 +78,8 @@ run on nine relaying processes (29 faults in 40 s) found no breach.
 
 ## Not done
 
-- **Writes go direct**, so a node that takes them still comes to have a connection to each replica that it writes to: about 500
-  sockets a node on 100 machines, with that build's direct pulls. Relaying them would trust a relay with an acknowledgement of durability.
+- **Writes went direct**, so a node that took them came to have a connection to each replica that it wrote to: about 500
+  sockets a node on 100 machines, with that build's direct pulls. They have [since joined the grid](links.md).
 - The round of statistics stays. Scores need the exact sums at the snapshot, and every write changes them.
 - Homes against the cover was not measured again. A relay takes most of the cost of asking one more node off the coordinator,
   which was the argument for the cover.

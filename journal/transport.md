@@ -16,7 +16,7 @@ The real network is tonic over mutual TLS. Streams have since been made [two-way
   each query: the design study measured 95 µs of coordinator CPU a peer that way, against 6 µs batched.
 - There are three connections to a peer, each made on first use: the log and searches, parts, and
   copies. HTTP/2 would interleave them on one, but a cutoff would still wait behind megabytes in the
-  socket's buffer.
+  socket's buffer. The last two now [close when idle](links.md), and in a large cluster small parts take the first.
 - A stream closes after 20 idle seconds. Pings go only to busy connections, so an idle cluster has no
   all-to-all traffic. They exist because TCP backs off for minutes after a partition heals.
 - A certificate names a node's id, and both ends check it. A node can't speak as another, and a reused

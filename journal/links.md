@@ -1,0 +1,100 @@
+# Links that don't grow, and idle voters
+
+**Problem.** Searches kept to [a grid](relays.md), but writes went direct. On 400 machines, with 200 writes a second over all
+nodes, a pair met about once a minute. So a node came to have a connection to every other, and nearly each write used one that had
+been silent for long. On that network such a link's first packet could take seconds, and we suspected it of the
+[stalls that reached all searches](many-machines.md#the-second-time-on-400-machines).
+
+## What a node's connections were for
+
+By reading, since a socket doesn't say. N is the number of nodes, and each line but the last counts twice, once for each end.
+
+| purpose | before | now |
+|---|---|---|
+| search frames, and pulling the log for them | 2 √N | the same |
+| a small write's parts | up to N | those same connections |
+| a part that a replica lacks | its shards' other holders | the same connections |
+| cancelling a search, and the cluster's status | N at once, kept for ever | the same connections |
+| loads and copies | up to N, kept for ever | closed after 20 to 40 idle seconds |
+| going direct round a failure | kept for ever | closed when idle, if the node has over 128 |
+| the log's tree, the voters, admission's keeper | 16 children; 5; 50 members | the same |
+| on a voter | N | **still N** |
+
+## What was built
+
+A small call goes in a *parcel* (e40bc0d), which a relay passes on. Voters had such a request already, for broken links, so that was
+widened, and the grid moved to the log, which knows the nodes. Parcels take the connections of the searches, and so are as warm as those.
+The last entry had declined to trust a relay with an acknowledgement. With a digest from end to end it is trusted with no more than
+a network is: [the argument](../docs/safety/writes.md#relays).
+
+- **No memory of ways.** A parcel takes the other corner after a sixteenth of its time, and goes direct after half. A write needs only
+  two of three replicas, so one silent relay seldom delays it, and the searches' detours and probes were not worth sharing.
+- **Small is judged by the whole write,** under 1 MiB. By the part, a load on 400 shards is all small calls, and would queue in front of searches.
+- **Calls, not frames.** Frames wait up to 20 ms for their packet, and would need matching of replies. Not built.
+- **Commits and reads still go straight to voters.** A relay there would be one more hop, and one more way to stall, in every search. Not built.
+
+400 processes on a quiet machine of 32 cores (Zen 3), 394 shards x 3, with 100 writes and 10 searches a second over all nodes for 20 s.
+It is 2592578, with and without a switch for parcels that was never committed; three runs of each in turn.
+
+| | direct | on the grid |
+|---|---|---|
+| sockets of the mean node, its clients' included | 155 to 156, after 26 s of writes | 83 to 85 |
+| its share of a core | 4.8 to 5.1% | 3.0 to 3.1% |
+| write p50 | 53 to 61 ms | 15 to 16 ms |
+| write p99 | 512 to 1,018 ms | 266 to 328 ms |
+| search p99 | 588 to 1,054 ms | 275 to 302 ms |
+| loading 39,400 documents, which is direct either way | 3.9, 3.9 and 5.8 s | 3.8 to 3.9 s |
+| writes of 100 documents (340 KB) in 5 s, four clients | 139 to 171 | 189 to 199 |
+
+The grid has 38 links there, and each may have a connection from either end. Most of the gain is probably handshakes that were not made, which
+all fall on one machine here; these answers were not checked. Once every direct connection is warm the relay must be a loss: one more round
+trip, 2 ms in the model below. The node that had just loaded the corpus had about 485 sockets, until they fell idle.
+
+## The suspect was innocent of the stalls
+
+`cargo run --release -p tideline-node --example cold_links -- 400 10` runs 400 real nodes in simulated time, with 200 writes and 50
+searches a second for 30 s. Of the links that have been silent for 30 s, a share take 1 to 3 s to wake. "Direct" is e40bc0d with parcels
+switched off. One run each; the seed decides all.
+
+| | links woken | slow to wake | search p99 | longest | write p50 | p99 |
+|---|---|---|---|---|---|---|
+| direct | 22,762 | none | 142 ms | 169 ms | 14 ms | 50 ms |
+| direct | 22,513 | 10% | 161 ms | 295 ms | 14 ms | 1,524 ms |
+| direct | 22,633 | 50% | 293 ms | 472 ms | 34 ms | 2,734 ms |
+| on the grid | 31 | 10% | 137 ms | 169 ms | 16 ms | 52 ms |
+
+Cold links ruin the tail of writes, and the grid cures that. But **they did not stall searches**, even when writes suffered far more than
+they did on the machines (p99 under 0.6 s). A replica that lacks a part fetches it from a fellow, or is hedged. The model has no
+cost of work, so its budget of hedges is never spent, and it leaves out what 750 new connections a second cost a tunnel. The stalls
+remain unexplained, and the grid's writes have not run on those machines.
+
+**One wait was real** (5827ae8). Among three nodes, one is asked for all shards of a keyword search, so nothing shows it to be a straggler.
+If it could get a part from nobody, the search waited 1,003 ms; among sixteen a hedge ended that after 53. Such a replica now refuses after 250 ms.
+
+## Idle voters
+
+Of 1,000 nodes on virtual machines, the six without replicas had idled at up to 3.5% of a core. Five of them vote. A profile was flat, with
+nothing of ours above 1%: what costs is waking, about 0.2 ms for a call with cold caches. The leader sent each voter ten heartbeats a second, and two
+more rounds to confirm its advice. With 1,000 processes on the quiet machine, in % of a core over 20 s or more, one run each:
+
+| | leader | other voters | the sixth | mean of the rest |
+|---|---|---|---|---|
+| a heartbeat every 100 ms | 1.85 | 1.05 to 1.15 | 0.50 | 0.09 |
+| none within 240 ms of an answer (477e0fc) | 1.15 | 0.75 to 0.80 | 0.45 | 0.10 |
+| one every 300 ms, which advice shares (7aaa798) | 1.00 | 0.80 to 0.85 | 0.40 | 0.10 |
+LASTROW
+
+The second still woke the leader ten times a second, to find nothing to send. The sixth node is a parent of sixteen in the log's tree, like sixty others.
+Reads still get a round of their own, and [a late leader](late-leaders.md) is found by them, not by heartbeats. The price is slack: an idle leader that stalls
+for 0.7 s may now be replaced, where it took 0.9. Two rounds a second were cheaper still on the development machine (1.1% against 1.5), but would leave no room for one to be lost.
+
+LASTRUN
+
+## Wrong guesses
+
+- **That the voters' idle cost grew with the cluster,** through the lists of who is alive or the planning of moves. It was the same on 80 nodes as on 1,000.
+- **That a repeated call is merely harmless.** A replica whose sync was slow got each small write again by the other corner, which doubled its work when it
+  could least afford it. And the second copy of a cancellation found nothing to cancel. Both were found by reading. Copies now share one answer (4502026).
+- **The first test of the 250 ms passed without them.** It used a vector search, which goes to several homes and so was hedged.
+- **1,000 processes on 32 cores can't start at 10 searches and 50 writes a second.** Nearly all searches timed out, with every core busy. All of the
+  cluster's handshakes fall on the one machine, and so does every node's copy of each commit. The command now lets the links be made first, and offers less.
