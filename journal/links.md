@@ -7,7 +7,7 @@ been silent for long. On that network such a link's first packet could take seco
 
 ## What a node's connections were for
 
-By reading, since a socket doesn't say. N is the number of nodes, and each line but the last counts twice, once for each end.
+By reading, since a socket doesn't say. N is the number of nodes, and a link may have a connection from either end.
 
 | purpose | before | now |
 |---|---|---|
@@ -24,7 +24,7 @@ By reading, since a socket doesn't say. N is the number of nodes, and each line 
 
 A small call goes in a *parcel* (e40bc0d), which a relay passes on. Voters had such a request already, for broken links, so that was
 widened, and the grid moved to the log, which knows the nodes. Parcels take the connections of the searches, and so are as warm as those.
-The last entry had declined to trust a relay with an acknowledgement. With a digest from end to end it is trusted with no more than
+[Before](relays.md#not-done), we had declined to trust a relay with an acknowledgement. With a digest from end to end it is trusted with no more than
 a network is: [the argument](../docs/safety/writes.md#relays).
 
 - **No memory of ways.** A parcel takes the other corner after a sixteenth of its time, and goes direct after half. A write needs only
@@ -46,7 +46,7 @@ It is 2592578, with and without a switch for parcels that was never committed; t
 | loading 39,400 documents, which is direct either way | 3.9, 3.9 and 5.8 s | 3.8 to 3.9 s |
 | writes of 100 documents (340 KB) in 5 s, four clients | 139 to 171 | 189 to 199 |
 
-The grid has 38 links there, and each may have a connection from either end. Most of the gain is probably handshakes that were not made, which
+The grid has 38 links there. Most of the gain is probably handshakes that were not made, which
 all fall on one machine here; these answers were not checked. Once every direct connection is warm the relay must be a loss: one more round
 trip, 2 ms in the model below. The node that had just loaded the corpus had about 485 sockets, until they fell idle.
 
@@ -82,13 +82,26 @@ more rounds to confirm its advice. With 1,000 processes on the quiet machine, in
 | a heartbeat every 100 ms | 1.85 | 1.05 to 1.15 | 0.50 | 0.09 |
 | none within 240 ms of an answer (477e0fc) | 1.15 | 0.75 to 0.80 | 0.45 | 0.10 |
 | one every 300 ms, which advice shares (7aaa798) | 1.00 | 0.80 to 0.85 | 0.40 | 0.10 |
-LASTROW
+| and no planning or timers while nothing changes (dfa8338) | at most 0.85 | 0.75 or more | 0.50 | 0.10 |
 
 The second still woke the leader ten times a second, to find nothing to send. The sixth node is a parent of sixteen in the log's tree, like sixty others.
 Reads still get a round of their own, and [a late leader](late-leaders.md) is found by them, not by heartbeats. The price is slack: an idle leader that stalls
 for 0.7 s may now be replaced, where it took 0.9. Two rounds a second were cheaper still on the development machine (1.1% against 1.5), but would leave no room for one to be lost.
 
-LASTRUN
+The margin is thin. The virtual machines charged about twice as much for the first row, so there a voter would probably still be above 1%.
+
+## 1,000 processes under load
+
+[docs/scale.md](../docs/scale.md#1000-nodes-dfa8338) has the last of three runs. The load was changed between them, and each had a phase that missed p99 under 1 s:
+
+| | before it | searches and writes a second | late or unanswered, with no fault | then, while 50 were killed and rejoined |
+|---|---|---|---|---|
+| 477e0fc | nothing | 10 and 50 | 211 of 214, and some writes failed | not reached |
+| 2592578 | 20 s of 2 searches a second | 5 and 20 | 86 of 109 | 12 of 88, all late |
+| dfa8338 | the same with writes | 5 and 20 | 25 of 109, all late | none of 88 |
+
+The nodes kept 21 to 30 of the 32 cores busy in the phase with no fault. It got better as the runs went on, so the likely cause is some 40,000 handshakes on one machine, beside every
+node's copy of each commit. That was not profiled.
 
 ## Wrong guesses
 
@@ -96,5 +109,3 @@ LASTRUN
 - **That a repeated call is merely harmless.** A replica whose sync was slow got each small write again by the other corner, which doubled its work when it
   could least afford it. And the second copy of a cancellation found nothing to cancel. Both were found by reading. Copies now share one answer (4502026).
 - **The first test of the 250 ms passed without them.** It used a vector search, which goes to several homes and so was hedged.
-- **1,000 processes on 32 cores can't start at 10 searches and 50 writes a second.** Nearly all searches timed out, with every core busy. All of the
-  cluster's handshakes fall on the one machine, and so does every node's copy of each commit. The command now lets the links be made first, and offers less.
