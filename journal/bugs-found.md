@@ -94,3 +94,5 @@ Every bug that a test, the simulation or a model found, and how.
   A voter now holds them back for at most half a second in ten, and the median is 274 ms again.
 - **A search could wait a second for a replica that lacked a part, while another had it** (a staged test), and **a relayed cancellation could be
   answered "not found"** (reading, before any release): see [links](links.md). No answer was affected.
+- **The fault checker called a sound restore bad** (its own run on a very busy machine). Its client hung up on a slow listing: see
+  [fault runs](fault-runs.md#after-relayed-writes-the-door-and-the-ring).

@@ -152,9 +152,78 @@ a few seconds early, and in one the others came back while we asked. Then reads 
 no machine was replaced on `a00251c`, and 58 losses of a disk were skipped since another was still lost. Nothing counts relayed frames: that
 they were relayed follows from the cluster's size.
 
+## After relayed writes, the door and the ring
+
+Nine machines of one core and one for the clients, the release build, 120 errands a second, five voters. Each round began on empty
+disks. 36 nodes were four to a machine, so they relayed with the usual thresholds. In turn with a trickle, `tideline bench` offered 2,500
+to 6,000 searches a second for 10 s, so many faults struck during an overload. We ran it all on `dfa8338`, and again on `d624f75`,
+which changed admission.
+
+| nodes, thresholds | 9, small | 36, usual | 9, usual |
+|---|---|---|---|
+| seed, seconds of faults | 901, 200 | 902, 200 | 903, 90 |
+| kills and SIGTERMs (of the leader) | 43 (12) | 37 (12) | 21 (6) |
+| pauses (of the leader) | 49 (13) | 45 (21) | 19 (4) |
+| power loss of one machine, of all nine | 5, 2 | 3, 4 | 2, 2 |
+| partitions, some one-way or of a few links | 10 | 10 | 2 |
+| spells of a bad network or a slow disk | 4 | 5 | 1 |
+| empty disks (two with no `marks`), old disks, flipped bits | 4, 1, 9 | 7, 5, 2 | 3, 1, 3 |
+| full disks, clock jumps, drains | 4, 7, 9 | 3, 6, 10 | 1, 2, 5 |
+| **faults that struck** | **147** | **137** | **62** |
+| rejoins of a shard that was moving | 18 | 18 | 29 |
+| leaders lost during a bulk load | 29 | 22 | 12 |
+| top-10,000 searches during a partition | 15 | 9 | 23 |
+| purges during a rerun | 58 | 86 | 36 |
+| backups during a merge | 20 | 30 | 15 |
+| calls relayed since each node's last start | 7,495 | 37,416 | 122 |
+| writes that took effect | 3,879 | 5,378 | 2,360 |
+| searches answered, and checked | 8,735 | 9,044 | 5,624 |
+| searches refused as `overloaded` | 6,103 | 7,812 | 1,221 |
+| the benchmark's sampled answers, all right | 501 | 346 | 340 |
+| **breaches** | **0** | **0** | **0** |
+
+That is `d624f75`. No node ended by itself, and all were ready when the audit began, 3 s after the faults. On `dfa8338` the first two
+shapes (seeds 801 and 802, 270 s each) had 362 faults, 11,423 writes and 18,621 answered searches, and no breach.
+
+**What fell short.**
+
+- **An overload during faults leaves little served.** The 36 nodes answered 19 to 120 of the benchmark's 4,000 searches a second in time, against
+  755 once the faults and the recorded load had ended. In one trickle of 80 a second, 63% were refused. The median machine was 57% busy at the one
+  look that we took. We didn't find how much is owed to admission and how much to a fault every 1.5 s. No answer was wrong.
+- The stale voter was staged on machines only on `dfa8338`, and on `d624f75` only on one machine. No machine was replaced; a node lost its
+  `marks` instead. The largest corpus had 60,000 documents, so no scan guessed its cutoff on purpose.
+
+**Admission had a fault of its own,** which no promise covers and so no checker saw. With one collection's only replica paused for 12 s, an idle
+cluster refused 423 of 480 searches of *another* collection; the code before refused 15. It refuses none since `84fdd0a`: see [the door](the-door.md).
+
+**One false alarm.** On a very busy machine the checker reported that a restored collection was never listed. With the small thresholds each
+document of a shard takes a round trip, so that listing took over the 10 s for which the client waited. Started again, the cluster listed the
+same 11,401 documents as before the restore. The client now waits as long as the audit does (`719337d`, read and accepted by someone else).
+
+## Does the checker catch a broken system?
+
+Planted records show that it reads a lie. To see that the load and the faults also bring one out, we broke a copy of the program, one rule at a
+time, and ran `tideline chaos run` on five nodes with the small thresholds for 30 s.
+
+| broken | promise | it reported |
+|---|---|---|
+| The coordinator forges a cutoff of 0.9 for every search | 3 | nothing, rightly: all 786 answers were exact |
+| The same, and the proof ignores floors | 1, 3 | 81 wrong and 449 short answers, among others |
+| A read uses the node's own ledger | 2 | 91 stale reads |
+| A commit needs one replica, not a majority | 2 | **nothing.** Of three more runs of 90 s, two failed, with a node that never became ready |
+| A rejoining replica answers from what it has | 4 | 6 wrong and 5 short answers |
+| A search that loses a shard serves the rest | 5 | 16 short answers and a wrong one, among others |
+
+A commit on a minority does harm only if its one disk is lost before a peer has fetched the part. So a short run can miss it, and
+the ledger's own test is the surer check. A missing sync was not tried: only real power loss and the simulation could show it.
+
+The checker had three blind spots, now closed: highlights, the receipts of answers that were not rerun, and a fetch that got 200
+with no document in it. And no test asked `/readyz` for a refusal, though the faults and the runbook both take the next disk on its word.
+
 ## On one machine
 
-`tideline chaos run`, 3, 5 or 7 nodes, small thresholds for even seeds. The machine was very busy with other work.
+`tideline chaos run`, 3, 5 or 7 nodes, small thresholds for even seeds; from 811 on, for most. The machine was very busy with other work.
+About half of those last runs had a latency goal of 50 or 100 ms, to keep admission at work.
 
 | commit | seeds | seconds each | faults | breaches |
 |---|---|---|---|---|
@@ -174,6 +243,10 @@ they were relayed follows from the cluster's size.
 | `cc48b64`, with relays; 3 to 12 nodes | 402 to 406, 408, 410, 412 | 90 | 412 | 0 |
 | `2069d5d`, with a line of logging | 414, 416, 418, 420 | 100 | 213 | 0 |
 | `1e98894` | 422 to 424, 426 | 80 | 164 | 0 |
+| `dfa8338`; 3 to 12 nodes | 811 to 816 | 120 | 446 | 0 |
+| the same in network namespaces, with partitions and overloads | 821 to 823 | 180 | 374 | 0 |
+| `d624f75`; 3 to 7 nodes | 911 to 915 | 120 | 384 | 0 |
+| the same in network namespaces | 921 to 923 | 180 | 369 | 0 |
 
 Seed 20 showed that the slow copies on the nine machines were not only slow. A copy that outlasts what the peers
 keep for stragglers must be followed by another, and each came from the other peer, whose files all differ. So each
@@ -244,3 +317,20 @@ and got it back.
 - **Seeds that once failed** are other runs now, since messages changed. Only the staged tests still guard those bugs.
 - **The mutation tester** skips more mutants, each with a reason, and covers more files. Two of them shrink a bound's margin by less than
   it has to spare, so no test shows that those terms are needed.
+
+### From `1e98894` to `d624f75`
+
+Read by someone who had changed none, beginning with the last reader's own changes.
+
+- **Half of the simulation's processes relay** (`cfd85c5`). No assertion changed, and each start draws anew. A seed now relays half as much, and
+  covers what it didn't. Writes follow the same switch.
+- **The bounds' width** (`2069d5d`) is stricter than the 10 that it replaced. For AVX2 alone it is looser than the first 3, on purpose.
+- **The two tests of relays** (`9c9d426`) replaced nothing, and bite: one fails if a relay drops cancellations, the other if its word is ignored.
+- **A sudden five times the rate** had lost its assertion in `74805ff`, because it failed. It is back unchanged, on the same model of a cluster,
+  where the wait at the door counts towards being late. The other limits stand, and cover more cases.
+- **The slow leader's test** was cut from 80 seeds to 8 (`3c08e2f`), which was looser. All 80 passed when we tried them, and they are back.
+- **The replica that lacks a part** is now asked by a search that isn't hedged (`d3cca0c`). That is stricter: the first passed without the fix.
+- **A crashed process sends nothing more** in the simulation (`d624f75`). That removes only what a real crash can't do, and no limit changed.
+- The tests of the choice of replicas, of failover and of the log's store were added to or tightened.
+- **The benchmark of 1,000 nodes** got a lighter load and a warm-up after two worse runs, which [its entry](links.md) reports. So it is not as strict as
+  the run on 400 machines, and shows exact rejoins only under that light load.
