@@ -48,6 +48,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, and what went wrong in them.
 - [A capacity model](capacity.md): costs from the user's own machines, fifteen predictions, and why most missed.
+- [Losing a machine](losing-a-machine.md): five causes of a slow tail under faults, chains of relief, rehearsals, and cures that lost.
+- [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
 
 ## Custody and access
 

@@ -96,3 +96,5 @@ Every bug that a test, the simulation or a model found, and how.
   answered "not found"** (reading, before any release): see [links](links.md). No answer was affected.
 - **The fault checker called a sound restore bad** (its own run on a very busy machine). Its client hung up on a slow listing: see
   [fault runs](fault-runs.md#after-relayed-writes-the-door-and-the-ring).
+- **Most short searches went to a third of the nodes, one node swept two shards, and a slow leader could outlast its challenge by seconds**
+  (logging the slowest rounds under faults): see [losing a machine](losing-a-machine.md). No answer was affected.

@@ -30,7 +30,7 @@ a switch in `Aim::of`, never committed.)
 
 **Placement in groups was not built.** If three nodes hold the same three shards, the cover is perfect, but a dead
 node's load falls on two others: 105% at 70% load. The placer deals replicas round a ring, which gives the same cover
-and lets load spread. It does make groups when the number of nodes is a multiple of three; that case is unmeasured.
+and lets load spread. It does make groups when the number of nodes is a multiple of three; that case [turned out badly](losing-a-machine.md).
 
 ## Hedging
 

@@ -1,0 +1,75 @@
+# Losing a machine under load
+
+**Problem.** On 400 machines at 70% of the highest rate, p99 went from 534 ms to 1,250 when one was killed, and to 1,468 when a paused
+leader woke. Those machines were gone, so the faults had to be had on one.
+
+## Many machines on one
+
+`benchmarks/failures.py` gives each node a network namespace, a link of limited speed and a fixed share of a core, so that a doubled
+load hurts. One node, and then the leader, is killed, paused, cut off, made late (all that it sends, by 200 ms) and starved (a quarter
+of its share). Each fault lasts 10 s, and begins and ends just as the load bursts to 105% of the highest rate. Last, a node comes back empty.
+
+Thirty-six nodes with a sixth of a core each held 97 searches a second beside 200 writes, and spent 9% of their time scanning. That says
+nothing of real machines, so we used nine with half a core and 50 writes a second, and 28 with a core and five voters, which is enough for relays.
+The rig has only been run with the first version of control groups.
+
+## What it showed
+
+A throwaway build logged each failover, and the last node of each slow round.
+
+| cause | evidence | cure |
+|---|---|---|
+| **A lost node's work fell on two others.** If three divided the number of nodes, they were closed groups. | Of nine, the two fellows were at 100% and were hedged 1,174 times in 10 s, to each other. On a ring of 28, 954 of 1,177 failovers were of three neighbours. | A ring for any number, and chains of relief. |
+| **The set cover used a third of the nodes.** It began at shard 0, and once chance had put it on a triple's last node, it stayed in that step. | With no fault, the busiest were nodes 14, 17, 23 and 26. With random prices on 100 nodes, a third of them got 94% of the shards. Only lateness pushed back. | It begins at any shard. |
+| **One node had two homes,** and another none. A test allowed it: "399 or more of 400". | That node was the last in 275 of the 327 slowest rounds, with no fault. | Ties go by the order of placing. |
+| **Searches were the test of whether a node was back.** Any reply ended the doubt, and a refusal was forgotten in a second. | In 10 s, 666 hedges from a late node, 342 from one that had woken with writes to apply, and 1,403 refusals by one that was copying. | Rehearsals. |
+| **A slow leader spoiled its own replacement.** It went on sending entries, so the heir's log was no longer the best. | A starved leader took three tries and 0.96 s. In simulated time, 11 of 80 runs kept a read waiting for 0.5 to 3.3 s. | A voter that doubts takes no entries for 150 ms: none of 80. |
+
+The second and third were at work in every run on many machines. They may be why a fifth of the cores were idle at the limit there.
+
+**Chains of relief.** Only two nodes can take a lost node's shard. The one that does passes on its own, and so on for a random number of
+steps, up to seven. On 100 nodes the busiest then has 9% more sweeps, in place of 50%. It needs no state and no agreement.
+
+**The cover** is made as if the node were there, and its three shards are then given to its neighbours: 34% more for the busiest. We first
+let the cover go round it, and got 65%, since that too brings all covers in step.
+
+**The ring** begins each lap one node later. Placing is part of applying the log, so the old commands stay, to replay old logs, and
+collections that exist keep their groups. The price: three times as many sets of three machines hold all of some shard.
+
+**A rehearsal** is a real round that no search waits for. It asks the node alone for its shards' hash chains, which needs each replica
+to serve and to have caught up. The node is in doubt until one takes at most 40 ms longer than the usual round. It took no new message.
+At first rehearsals used a ninth of the capacity in the test of an overload. Now slow nodes are forgiven in one, as all are if a third are in doubt.
+
+**A relay is left** when all of three or more nodes behind it were 40 ms late in a round. Its effect was not measured apart.
+
+## What lost
+
+We expected the hedges between a lost node's neighbours, who are all behind, to be pure waste. Several cures were tried, switched in a running
+cluster: p99 in ms, the mean of six windows with a paused, late or starved node.
+
+| | 28 nodes | 16, on a busy machine | the same, later |
+|---|---|---|---|
+| as it is | 447 | 842 | 449 |
+| hedge only to a replica that is far quicker (3219490) | 555 | 867 | |
+| that, and slower to doubt a slow node | 553 | 938 | |
+| that, and a stronger pull to the home | 578 | 957 | |
+| the one before, with no chains | | 936 | |
+| chains for any home that is dear (0eb14fa) | | | 471 |
+| that, and 2 s of rest for a node that relapses (0eb14fa) | | | 536 |
+| that, and hedges at twice the median, not three times | | | 486 |
+
+None won. Our guess is that a hedge puts the node in doubt, which starts a chain, while a price alone moves its work next door. The rows without a commit were
+switches that were never committed. The busy machine moved the same code from 842 to 449, so small differences here mean nothing,
+and the chains' own gain was not shown on real nodes.
+
+## Figures
+
+FIGURES
+
+## Not done
+
+- **The woken leader of the 400 machines was not reproduced.** Old and new code stayed under 1.8 times there. Its burst may just have met the hot nodes above.
+- The stalls of 1 to 3 s on 400 machines did not appear on 33, so they are still unexplained.
+- Each coordinator learns of a fault for itself. That costs a search for each, which on 400 is about 2% of those in 10 s.
+- A starved node passes its rehearsal once it is idle, and is hedged again. A starved leader that still answers in 100 ms stays.
+- A second leader that falls silent within 2 s of its election still waits for Raft's timers.
