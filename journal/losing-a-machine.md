@@ -64,11 +64,39 @@ and the chains' own gain was not shown on real nodes.
 
 ## Figures
 
-FIGURES
+Each figure is p99 in ms, the worse of the 10 s of the fault and the 10 s after it. A node is killed twice in a run. Each run found its own highest
+rate, and 63 or 64 of its answers were checked: all were right. No gap between answers reached 0.2 s in the runs that counted gaps so (all but
+the first and third on 28).
+
+[docs/scale.md](../docs/scale.md#a-machine-fails-d624f75) has the 28 nodes. The nine ran in turn, old and new, with 20,000 documents each, on a machine that other
+work kept busy, so even calm windows differ twofold. A dash means that over 1% of the searches failed.
+
+| | 0203abe | 0203abe | 0203abe | a56edc5 | dfa8338 | d624f75 |
+|---|---|---|---|---|---|---|
+| highest rate | 975 | 1,021 | 826 | 1,137 | 770 | 787 |
+| no fault, the median of three | 483 | 588 | 413 | 624 | 372 | 752 |
+| node killed | 1,150 | 1,725 | 1,237 | - | - | 809 |
+| node paused | 891 | 1,603 | 800 | - | - | 697 |
+| node cut off | 813 | 1,903 | 965 | - | 805 | 768 |
+| node late | 799 | 821 | 741 | - | 603 | 317 |
+| node starved | 938 | 1,816 | 743 | - | 818 | - |
+| leader killed | 483 | 629 | 629 | - | 449 | 912 |
+| leader paused | 845 | 502 | 738 | 808 | 501 | 717 |
+| leader cut off | 831 | 942 | 672 | - | 716 | 670 |
+| leader late | 633 | 908 | 624 | - | 860 | 640 |
+| leader starved | 1,224 | 1,494 | 736 | - | - | - |
+| an empty node copies | - | - | - | - | 848 | 929 |
+| its copy, % of the link's 58 MB/s | 61 | 42 | 52 | 73 | 67 | 61 |
+| searches refused, of 141,000 to 208,000 | 287 | 1,948 | 738 | 4,538 | 743 | 241 |
+| searches with no answer in 3 s | 7 | 799 | 2 | 0 | 0 | 0 |
+| searches answered late | 4,256 | 13,895 | 3,747 | 941 | 190 | 86 |
+
+**On nine nodes the target is still missed.** The bursts are 105% of the highest rate, on eight ninths of the machines. The old code then answered late, and
+[the door](the-door.md) refuses. These runs showed that it stayed wary from one burst to the next, which 9468e21 mends. A starved node or leader still caused refusals after that.
 
 ## Not done
 
-- **The woken leader of the 400 machines was not reproduced.** Old and new code stayed under 1.8 times there. Its burst may just have met the hot nodes above.
+- **The woken leader of the 400 machines was not reproduced.** Old and new code stayed at or under 1.8 times. Its burst may just have met the hot nodes above.
 - The stalls of 1 to 3 s on 400 machines did not appear on 33, so they are still unexplained.
 - Each coordinator learns of a fault for itself. That costs a search for each, which on 400 is about 2% of those in 10 s.
 - A starved node passes its rehearsal once it is idle, and is hedged again. A starved leader that still answers in 100 ms stays.
