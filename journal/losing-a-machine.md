@@ -92,11 +92,15 @@ work kept busy, so even calm windows differ twofold. A dash means that over 1% o
 | searches answered late | 4,256 | 13,895 | 3,747 | 941 | 190 | 86 |
 
 **On nine nodes the target is still missed.** The bursts are 105% of the highest rate, on eight ninths of the machines. The old code then answered late, and
-[the door](the-door.md) refuses. These runs showed that it stayed wary from one burst to the next, which 9468e21 mends. A starved node or leader still caused refusals after that.
+[the door](the-door.md) refuses. We suspected that it stayed wary from one burst to the next, which 9468e21 mends. A starved node or leader still caused refusals after that.
+
+A second run of d624f75 at the same rate was calm at 192 ms. Its node's five faults stayed within 1.9 times that, but its leader's took 2.3 to 3.3 times, and the copy
+3.7 times, at 67% of the link. It refused 60 searches as the paused leader woke, and 429 while the leader was starved. There the leader also holds replicas. The last calm
+window took 317 ms, so the machine may have grown busier, but we did not trace it.
 
 ## Not done
 
-- **The woken leader of the 400 machines was not reproduced.** Old and new code stayed at or under 1.8 times. Its burst may just have met the hot nodes above.
+- **The woken leader of the 400 machines was not reproduced.** With voters apart, as there, old and new code stayed under 1.4 times. Its burst may just have met the hot nodes above.
 - The stalls of 1 to 3 s on 400 machines did not appear on 33, so they are still unexplained.
 - Each coordinator learns of a fault for itself. That costs a search for each, which on 400 is about 2% of those in 10 s.
 - A starved node passes its rehearsal once it is idle, and is hedged again. A starved leader that still answers in 100 ms stays.
