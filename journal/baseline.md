@@ -44,4 +44,22 @@ checked were right.
 the highest rate one answered 34%, and at 1.08 times another 30%; in that run the host kept the cores waiting for 143 core-seconds.
 The next step was well again each time. We have not found the cause. The load generator shares these cores, and a queue
 inside it is one that [admission](overload.md) can't see. The bound on searches at once also rose from 1,024 to 4,096 a node.
-(It was [admission itself](the-door.md).)
+Part of it was [admission itself](the-door.md), but not all: see below.
+
+## Again, at `d624f75`
+
+After [the door](the-door.md) and [ring placement](losing-a-machine.md), neither of which was meant to raise the rate.
+
+| run | commit | searches a second | per core | p99 ms | missed | CPU ms a search |
+|---|---|---|---|---|---|---|
+| 1 | `baseline` | 1,212 | 37.9 | 780 | 1 of 12,288 | 22.2 |
+| | `d624f75` | 8,910 | 278.4 | 991 | 812 of 90,898 | 3.0 |
+| 2 | `baseline` | 1,396 | 43.6 | 933 | 91 of 14,201 | 21.1 |
+| | `d624f75` | 9,236 | 288.6 | 854 | 218 of 93,627 | 2.9 |
+| 3 | `baseline` | 1,402 | 43.8 | 797 | 4 of 14,045 | 19.4 |
+| | `d624f75` | 9,217 | 288.0 | 981 | 781 of 94,149 | 3.0 |
+
+The medians are 43.6 and 288.0, a ratio of 6.6 as before. All 40 answers that each run checked were right. Two runs of `c2d56b4` alone gave 269 and 331.
+
+**It still falls past the highest rate.** Of seven steps that failed, at 1.08 to 1.31 times that rate, two served all of it or more in time, and five only 44 to 68%.
+Those five refused no more than a tenth. [The door](the-door.md#a-queue-that-it-does-not-see) has what we know.

@@ -98,3 +98,4 @@ Every bug that a test, the simulation or a model found, and how.
   [fault runs](fault-runs.md#after-relayed-writes-the-door-and-the-ring).
 - **Most short searches went to a third of the nodes, one node swept two shards, and a slow leader could outlast its challenge by seconds**
   (logging the slowest rounds under faults): see [losing a machine](losing-a-machine.md). No answer was affected.
+- **A simulated seed did not always replay** (the test of that). A crashed process's destructors still sent their cancellations, in an order that depended on other threads. The simulation now unplugs it first.

@@ -74,3 +74,20 @@ of 15 s. At 1.2 times, where shedding starts afresh with most bursts, it is over
 - A refusal comes after the request has been read and parsed, so a flood still takes cores from the rest.
 - All searches share one line. Dear ones can't be refused before cheap ones, nor one client's before another's.
 - It has not run on 400 machines, where the old one missed its target. Only the model has had that many coordinators.
+
+## A queue that it does not see
+
+`tideline bench` with its own three nodes, on the same 32 cores, [still collapses](baseline.md#again-at-d624f75). We read the nodes' metrics during one such step: 18,000 a second offered,
+2,413 served in time, where 11,185 of 12,000 had been. Two nodes each had 6,000 to 7,600 requests in flight, but only 400 to 1,400 of them were with the searcher, and none waited at the door. There were
+some 19,000 connections, near the port's limit of 8,192 on those two. So the queue is in the HTTP layer, where admission neither counts nor times anything. We have not found where. The candidates:
+
+- bodies that a starved client has yet to send, or that starved async threads have yet to read;
+- large answers, which are written on other threads, the largest on some that give way to searches.
+
+Either way a request should count from its first byte to its last, and be refused before its body is parsed.
+
+## Bursts after a failure
+
+On nine nodes at 70% of the highest rate, [with faults](losing-a-machine.md#figures), 2.2% were refused where the old code would mostly have answered late. We guessed that wariness ran on from burst to burst, and made it depend
+on lasting demand (d624f75). Two later runs refused 241 and 489 searches in place of 4,538, but the machine was quieter too. A case in the model that was meant to show the difference did not: it refused up to 2.5%
+with and without the change, against a bound of 2% that we had guessed, and was not kept. So that change is unproven.
