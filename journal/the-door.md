@@ -89,5 +89,5 @@ Either way a request should count from its first byte to its last, and be refuse
 ## Bursts after a failure
 
 On nine nodes at 70% of the highest rate, [with faults](losing-a-machine.md#figures), 2.2% were refused where the old code would mostly have answered late. We guessed that wariness ran on from burst to burst, and made it depend
-on lasting demand (d624f75). Two later runs refused 241 and 489 searches in place of 4,538, but the machine was quieter too. A case in the model that was meant to show the difference did not: it refused up to 2.5%
+on lasting demand (d624f75). Two runs with that refused 241 and 489 searches, and one without it 743, at a lower rate than the first. A case in the model that was meant to show the difference did not: it refused up to 2.5%
 with and without the change, against a bound of 2% that we had guessed, and was not kept. So that change is unproven.
