@@ -6,7 +6,6 @@ sudo benchmarks/failures.py --nodes 28 --documents 15000 --voters-apart
 """
 
 import contextlib
-import csv
 import itertools
 import re
 import statistics
@@ -19,6 +18,7 @@ from pathlib import Path
 from cluster import LOAD_SHARE, Cluster, cluster_options, is_ready
 from machines import isolate
 from rig import output, wait_until
+from timeline import read_rows
 
 FAULTS = ["killed", "paused", "cut_off", "late", "starved"]
 WINDOW_SECONDS = 10
@@ -74,8 +74,8 @@ def measure(cluster, rate, cases):
         load.stdout.readline()
         windows = list(strike(cluster, cases, time.time() + FIRST_BURST_SECONDS + WARM_UP_SECONDS))
         print(*re.findall(r"^(?:offered|writes).*", load.stdout.read(), re.M), sep="\n")
-    with open(record / "searches.csv") as file:
-        searches = [(int(it["due_unix_ms"]) / 1e3, float(it["ms"]), it["failure"]) for it in csv.DictReader(file)]
+    rows = read_rows(record / "searches.csv")
+    searches = [(int(it["due_unix_ms"]) / 1e3, float(it["ms"]), it["failure"]) for it in rows]
     print_table(windows, searches)
     return record
 

@@ -6,7 +6,6 @@ sudo benchmarks/overload.py --nodes 36 --voters-apart --times 1.2 2 4
 """
 
 import contextlib
-import csv
 import subprocess
 import tempfile
 import time
@@ -15,7 +14,7 @@ from pathlib import Path
 from cluster import LOAD_SHARE, Cluster, cluster_options
 from machines import isolate
 from rig import output
-from timeline import OUTCOMES, outcome
+from timeline import OUTCOMES, outcome, read_rows
 
 LEAD_IN_SECONDS = 5
 SECONDS = 15
@@ -39,11 +38,6 @@ def offer(cluster, highest, times):
         load(extra, times - LOAD_SHARE, SECONDS, False).wait()
     time.sleep(REST_SECONDS)
     return usual, extra
-
-
-def read(record):
-    with open(record / "searches.csv") as file:
-        return list(csv.DictReader(file))
 
 
 def row(highest, times, usual, extra):
@@ -74,7 +68,7 @@ def main():
             records = {times: offer(cluster, highest, times) for times in options.times}
         print(f"the highest rate is {highest:.0f}", HEADING, sep="\n")
         for times, both in records.items():
-            print(row(highest, times, *map(read, both)))
+            print(row(highest, times, *(read_rows(record / "searches.csv") for record in both)))
         print(output([*cluster.corpus(), "--check", *(extra for _, extra in records.values())]), end="")
 
 

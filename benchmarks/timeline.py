@@ -22,9 +22,13 @@ def outcome(search):
     return "in_time" if float(search["ms"]) < LATE_MS else "late"
 
 
-def reduce(path):
+def read_rows(path):
     with open(path) as file:
-        searches = list(csv.DictReader(file))
+        return list(csv.DictReader(file))
+
+
+def reduce(path):
+    searches = read_rows(path)
     start, seconds = min(int(search["due_unix_ms"]) for search in searches), defaultdict(list)
     for search in searches:
         seconds[(int(search["due_unix_ms"]) - start) // 1000].append(search)
@@ -41,8 +45,7 @@ def plot(target, *paths):
 
     figure, panels = plt.subplots(2, len(paths), figsize=(10, 4.5), sharex="col", squeeze=False)
     for path, counts, times in zip(paths, *panels, strict=True):
-        with open(path) as file:
-            lines = list(csv.DictReader(file))
+        lines = read_rows(path)
         column = {name: [float(line[name]) for line in lines] for name in lines[0]}
         stacked = [column[name] for name in OUTCOMES]
         counts.stackplot(column["second"], stacked, labels=OUTCOMES, colors=OUTCOMES.values())
