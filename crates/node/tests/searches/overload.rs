@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tideline_cutoff::{Frame, Order};
 use tideline_model::{ErrorCode, Search};
-use tideline_search::Options;
+use tideline_search::{Options, Searcher};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{CASES, Cluster};
@@ -44,6 +44,12 @@ async fn flood(cluster: &Cluster, search: &Search, searches: u32) -> Vec<(Durati
     join_all((0..searches).map(one)).await
 }
 
+async fn await_line(searcher: &Searcher) {
+    while searcher.counters().waiting_searches == 0 {
+        sleep(SERVICE).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_cluster_serves_what_it_can_in_time_and_refuses_the_rest() {
     let mut cluster = narrow_cluster().await;
@@ -67,9 +73,7 @@ async fn a_search_that_waits_for_room_can_be_cancelled() {
     let searcher = &cluster.nodes[0].searcher;
     let waiting = || searcher.counters().waiting_searches;
     let cancelled = async {
-        while waiting() == 0 {
-            sleep(SERVICE).await;
-        }
+        await_line(searcher).await;
         let (before, options) = (waiting(), Options { request_id: Some("r".into()), ..Options::default() });
         let cancel = async {
             assert_eq!(waiting(), before + 1);
@@ -90,9 +94,7 @@ async fn a_deadline_runs_while_a_search_waits_for_room() {
     let searcher = &cluster.nodes[0].searcher;
     let waiting = || searcher.counters().waiting_searches;
     let hasty = async {
-        while waiting() == 0 {
-            sleep(SERVICE).await;
-        }
+        await_line(searcher).await;
         let (before, began, timeout) = (waiting(), Instant::now(), Duration::from_millis(1));
         let answer = searcher.search(CASES, search.clone(), Options { timeout, ..Options::default() });
         let (answer, ()) = futures::join!(answer, async { assert_eq!(waiting(), before + 1) });
