@@ -23,15 +23,13 @@ WITHOUT_REPLICAS = 6
 DOCUMENTS_A_SHARD = 100
 KILLED_ONE_IN = 20
 OUTAGE_SECONDS = 10
-# A second. All of the cluster's handshakes fall on this one machine.
-WARMING_SEARCHES = 2
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--nodes", type=int, default=1000)
-    parser.add_argument("--searches", type=int, default=5, help="a second")
-    parser.add_argument("--writes", type=int, default=20, help="a second")
+    parser.add_argument("--searches", type=int, default=10, help="a second")
+    parser.add_argument("--writes", type=int, default=50, help="a second")
     parser.add_argument("--seconds", type=int, default=30, help="of each phase")
     parser.add_argument("--first-port", type=int, default=24_000)
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/tideline")
@@ -114,10 +112,8 @@ def measure(cluster, arguments):
     cluster.measure_cpu("idle", seconds)
     cluster.take_census("idle")
 
-    load = ["--skip-load", "--seconds", seconds, "--class-ms", 0, "--writes", arguments.writes, "--rate"]
-    print("while the links are made:")
-    finish(cluster.bench(holders, *load, WARMING_SEARCHES, "--checks", 0, "--stream", 2))
-    load.append(arguments.searches)
+    rates = ["--rate", arguments.searches, "--writes", arguments.writes]
+    load = ["--skip-load", *rates, "--seconds", seconds, "--class-ms", 0]
     bench = cluster.bench(holders, *load)
     cluster.measure_cpu("busy", seconds)
     cluster.take_census("busy")
