@@ -14,14 +14,13 @@ import json
 import math
 import os
 import re
-import subprocess
 import tempfile
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from capacity import DEPTHS, KINDS, SCOPES
-from rig import CHECKPOINT_SECONDS, ROOT, Node, output, pinned, wait_until
+from rig import CHECKPOINT_SECONDS, ROOT, local_cluster, output, pinned, wait_until_ready
 
 CORES_A_NODE, VOTERS, FIRST_PORT = 2, 3, 29_000
 # So many clients that each waits this long fill the sweeps and the packets, and are not refused.
@@ -31,20 +30,14 @@ FEW_WRITES_A_CORE, MANY_WRITES_A_CORE = 2, 22
 
 
 @contextlib.contextmanager
-def local_cluster(program, places, voter_cores):
+def nodes_here(program, places, voter_cores):
     """Yields the URLs of a node for each list of cores in `places`."""
     hosts = [f"127.0.1.{number + 1}:{FIRST_PORT + 2 * number}" for number in range(VOTERS + len(places))]
-    with tempfile.TemporaryDirectory() as work, contextlib.ExitStack() as stack:
-        folder, voters = Path(work) / "cluster", [f"{host}@no-replicas" for host in hosts[:VOTERS]]
-        output([program, "cluster", "init", "--insecure", "--folder", folder, *voters])
-        output([program, "cluster", "add", "--folder", folder, *hosts[VOTERS:]])
-        quiet = {"stdout": subprocess.DEVNULL, "env": os.environ | {"TIDELINE_LOG": "error"}}
-        for number, cores in enumerate([voter_cores] * VOTERS + places):
-            command = pinned(cores, program, "node", "--config", folder / f"n{number + 1}/node.toml")
-            stack.callback(stack.enter_context(subprocess.Popen(command, **quiet)).kill)
-        urls = [f"http://{host}" for host in hosts[VOTERS:]]
-        wait_until(lambda: all(Node(None, url, None, None).is_ready() for url in urls))
-        yield urls
+    with tempfile.TemporaryDirectory() as work, local_cluster(program, Path(work), hosts, VOTERS, VOTERS) as nodes:
+        for node, cores in zip(nodes, [voter_cores] * VOTERS + places, strict=True):
+            node.start(within=pinned(cores))
+        wait_until_ready(nodes)
+        yield [node.url for node in nodes[VOTERS:]]
 
 
 @dataclass
@@ -133,7 +126,7 @@ def main():
             each, nodes = CORES_A_NODE, len(cores) * 3 // 4 // CORES_A_NODE
             places, spare = [cores[node * each :][:each] for node in range(nodes)], cores[nodes * each :]
             voter_cores, spare = spare[: len(spare) // 4], spare[len(spare) // 4 :]
-            urls = stack.enter_context(local_cluster(given.program, places, voter_cores))
+            urls = stack.enter_context(nodes_here(given.program, places, voter_cores))
         print(json.dumps(calibrate(Cluster(given.program, urls, each * len(urls), spare), given.documents)))
 
 

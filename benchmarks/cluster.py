@@ -7,10 +7,11 @@ import time
 from pathlib import Path
 
 from machines import Machine, address
-from rig import CHECKPOINT_SECONDS, ROOT, Node, output, pinned, wait_until
+from rig import CHECKPOINT_SECONDS, ROOT, local_cluster, output, pinned, wait_until_ready
 
 # Of the highest rate, before anything goes wrong.
 LOAD_SHARE = 0.7
+PORT = 7700
 
 
 class Cluster:
@@ -19,10 +20,8 @@ class Cluster:
         voters = 5 if options.voters_apart else 3
         apart = voters * options.voters_apart
         self.is_new = not (folder / "authority.key").exists()
-        if self.is_new:
-            sites = [address(n) + "@no-replicas" * (n < apart) for n in range(apart + options.nodes)]
-            output([options.program, "cluster", "init", "--insecure", "--folder", folder, *sites[:voters]])
-            output([options.program, "cluster", "add", "--folder", folder, *sites[voters:]])
+        hosts = [f"{address(n)}:{PORT}" for n in range(apart + options.nodes)]
+        nodes = stack.enter_context(local_cluster(options.program, folder, hosts, apart, voters))
         # A sixteenth of the cores sends the load, and as many are for voters that hold no replicas.
         cores = sorted(os.sched_getaffinity(0))
         few = max(1, len(cores) // 16)
@@ -33,7 +32,7 @@ class Cluster:
         places = [(voter_cores[n % few], 1) for n in range(apart)]
         places += [(cores[n % len(cores)], self.share) for n in range(options.nodes)]
         self.machines = [
-            stack.enter_context(Machine(n, options.program, folder, core, share, round(options.mbits * share)))
+            stack.enter_context(Machine(n, nodes[n], core, share, round(options.mbits * share)))
             for n, (core, share) in enumerate(places)
         ]
         self.voters, others = self.machines[:voters], self.machines[voters:]
@@ -43,7 +42,7 @@ class Cluster:
     def start(self):
         for machine in self.machines:
             machine.start()
-        wait_until(lambda: all(map(is_ready, self.machines)))
+        wait_until_ready(machine.node for machine in self.machines)
         if self.is_new:
             output(self.bench("--shards", self.options.nodes, "--load-only", "0/1"))
             time.sleep(CHECKPOINT_SECONDS)
@@ -54,7 +53,9 @@ class Cluster:
         return [self.options.program, "bench", "--documents", str(self.options.documents * self.options.nodes)]
 
     def bench(self, *arguments):
-        return pinned(self.load_cores, *self.corpus(), "--url", ",".join(door.url for door in self.doors), *arguments)
+        return pinned(
+            self.load_cores, *self.corpus(), "--url", ",".join(door.node.url for door in self.doors), *arguments
+        )
 
     def traffic(self, *arguments, has_writes=True):
         writes, stream = self.options.writes * has_writes, int(time.time()) % 60_000
@@ -73,10 +74,6 @@ class Cluster:
             return max(map(int, terms), default=0)
 
         return max(self.voters, key=last_term)
-
-
-def is_ready(machine):
-    return Node(None, machine.url, machine.node.pid, machine.folder).is_ready()
 
 
 def cluster_options(description):

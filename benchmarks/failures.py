@@ -15,7 +15,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import LOAD_SHARE, Cluster, cluster_options, is_ready
+from cluster import LOAD_SHARE, Cluster, cluster_options
 from machines import isolate
 from rig import output, wait_until
 from timeline import read_rows
@@ -58,7 +58,7 @@ def strike(cluster, cases, now):
 
 def time_copy(machine):
     began = time.time()
-    wait_until(lambda: is_ready(machine))
+    wait_until(machine.node.is_ready)
     seconds = time.time() - began
     size = sum(file.stat().st_size for file in machine.folder.glob("data/shards/*/*.segment"))
     print(f"an empty node was ready with {size / 1e6:.0f} MB after {seconds:.1f} s: {size / seconds / 1e6:.1f} MB/s")

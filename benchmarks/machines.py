@@ -17,7 +17,7 @@ import threading
 import time
 from pathlib import Path
 
-from rig import output, pinned
+from rig import kill, output, pinned
 
 ROUTER = "10.200.0.1"
 # Short, so that a machine which has used up its share seems slow and not stopped.
@@ -67,10 +67,9 @@ def address(number):
 
 
 class Machine(contextlib.AbstractContextManager):
-    def __init__(self, number, program, folder, core, share, mbits):
-        self.program, self.folder, self.core, self.share = program, folder / f"n{number + 1}", core, share
-        self.address, self.link, self.node = address(number), f"link{number}", None
-        self.url = f"http://{self.address}:7700"
+    def __init__(self, number, node, core, share, mbits):
+        self.node, self.folder, self.core, self.share = node, node.home, core, share
+        self.address, self.link = address(number), f"link{number}"
         self.group = GROUPS / f"tideline-{os.getpid()}-{number}"
         self.group.mkdir()
         self.keeper = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; cat"], stdin=-1, stdout=-1)
@@ -86,8 +85,7 @@ class Machine(contextlib.AbstractContextManager):
         run("ip link set lo up", f"ip route add default via {ROUTER}", inside=self.inside)
 
     def __exit__(self, *_):
-        if self.node:
-            self.kill()
+        kill([self.node])
         self.keeper.communicate()
         self.group.rmdir()
 
@@ -100,18 +98,12 @@ class Machine(contextlib.AbstractContextManager):
             (self.group / "cpu.cfs_quota_us").write_text(str(quota))
 
     def start(self):
-        command = pinned([self.core], *self.inside, self.program, "node", "--config", self.folder / "node.toml")
-        with open(self.folder / "log", "a") as log:
-            self.node = subprocess.Popen(command, stdout=log, stderr=log)
+        self.node.start(within=pinned([self.core], *self.inside), keeps_log=True)
         (self.group / "cgroup.procs").write_text(str(self.node.pid))
-
-    def kill(self):
-        self.node.kill()
-        self.node.wait()
 
     @contextlib.contextmanager
     def killed(self):
-        self.kill()
+        kill([self.node])
         yield
         self.start()
 
@@ -123,9 +115,9 @@ class Machine(contextlib.AbstractContextManager):
 
     @contextlib.contextmanager
     def paused(self):
-        self.node.send_signal(signal.SIGSTOP)
+        os.kill(self.node.pid, signal.SIGSTOP)
         yield
-        self.node.send_signal(signal.SIGCONT)
+        os.kill(self.node.pid, signal.SIGCONT)
 
     def cut_off(self):
         return rules(f"from {self.address} blackhole", f"to {self.address} blackhole")

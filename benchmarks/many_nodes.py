@@ -8,16 +8,16 @@ Needs Linux, and about 40 MB of memory for each node. The first six hold no repl
 """
 
 import argparse
-import os
 import re
 import shutil
 import statistics
 import subprocess
 import tempfile
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
-from rig import CHECKPOINT_SECONDS, ROOT, Node, output, wait_until
+from rig import CHECKPOINT_SECONDS, ROOT, Member, kill, local_cluster, wait_until_ready
 
 WITHOUT_REPLICAS = 6
 DOCUMENTS_A_SHARD = 100
@@ -37,41 +37,28 @@ def parse_arguments():
     return parser.parse_args()
 
 
+def start(nodes):
+    """Returns the seconds until all of them are ready."""
+    began = time.monotonic()
+    for node in nodes:
+        node.start("--threads", 2)
+    wait_until_ready(nodes)
+    return time.monotonic() - began
+
+
+@dataclass
 class Cluster:
-    def __init__(self, arguments, folder):
-        self.program, self.folder, self.processes, self.nodes = arguments.program, folder, {}, {}
-        self.ports = [arguments.first_port + 2 * number for number in range(arguments.nodes)]
-        zones = ["@no-replicas" * (number < WITHOUT_REPLICAS) for number in range(arguments.nodes)]
-        hosts = [f"127.0.0.1:{port}{zone}" for port, zone in zip(self.ports, zones, strict=True)]
-        output([self.program, "cluster", "init", "--insecure", "--folder", folder, *hosts])
+    program: Path
+    nodes: list[Member]
 
-    def start(self, numbers):
-        """Returns the seconds until all of them are ready."""
-        began, quiet = time.monotonic(), os.environ | {"TIDELINE_LOG": "error,openraft=off"}
-        for number in numbers:
-            home = self.folder / f"n{number + 1}"
-            command = [self.program, "node", "--threads", "2", "--config", home / "node.toml"]
-            self.processes[number] = subprocess.Popen(command, stdout=subprocess.DEVNULL, env=quiet)
-            url = f"http://127.0.0.1:{self.ports[number]}"
-            self.nodes[number] = Node(None, url, self.processes[number].pid, home / "data")
-        for number in numbers:
-            wait_until(self.nodes[number].is_ready)
-        return time.monotonic() - began
-
-    def kill(self, numbers):
-        for number in numbers:
-            self.processes[number].kill()
-        for number in numbers:
-            self.processes[number].wait()
-
-    def bench(self, numbers, *options):
-        shards = len(self.ports) - WITHOUT_REPLICAS
-        urls = ",".join(self.nodes[number].url for number in numbers)
+    def bench(self, doors, *options):
+        shards = len(self.nodes) - WITHOUT_REPLICAS
+        urls = ",".join(node.url for node in doors)
         command = ["bench", "--url", urls, "--shards", shards, "--documents", shards * DOCUMENTS_A_SHARD, *options]
         return subprocess.Popen([self.program, *map(str, command)], stdout=subprocess.PIPE, text=True)
 
     def report(self, name, figure):
-        figures = [figure(node) for node in self.nodes.values()]
+        figures = [figure(node) for node in self.nodes]
         few, many = figures[:WITHOUT_REPLICAS], figures[WITHOUT_REPLICAS:]
         others = " ".join(f"{it:.4g}" for it in few)
         print(f"{name}: mean {statistics.mean(many):.3g}, most {max(many):.3g}; without replicas {others}", flush=True)
@@ -82,7 +69,7 @@ class Cluster:
         self.report(f"{phase}, MB", lambda node: node.counter("status", "RssAnon") / 1000)
 
     def measure_cpu(self, phase, seconds):
-        before = {node.pid: (node.cpu_seconds(), time.monotonic()) for node in self.nodes.values()}
+        before = {node.pid: (node.cpu_seconds(), time.monotonic()) for node in self.nodes}
         time.sleep(seconds)
 
         def percent(node):
@@ -103,8 +90,8 @@ def finish(bench):
 
 
 def measure(cluster, arguments):
-    everyone, seconds = range(arguments.nodes), arguments.seconds
-    print(f"{arguments.nodes} nodes formed a cluster in {cluster.start(everyone):.1f} s")
+    everyone, seconds = cluster.nodes, arguments.seconds
+    print(f"{arguments.nodes} nodes formed a cluster in {start(everyone):.1f} s")
     holders, began = everyone[WITHOUT_REPLICAS:], time.monotonic()
     assert cluster.bench(holders[:1], "--load-only", "0/1").wait() == 0
     print(f"loaded in {time.monotonic() - began:.1f} s")
@@ -120,24 +107,24 @@ def measure(cluster, arguments):
     was_held = finish(bench)
 
     victims = holders[::KILLED_ONE_IN]
-    bench = cluster.bench([number for number in holders if number not in victims], *load, "--stream", 1)
+    bench = cluster.bench([node for node in holders if node not in victims], *load, "--stream", 1)
     time.sleep(seconds / 3)
-    cluster.kill(victims)
-    for number in victims[::2]:
-        shutil.rmtree(cluster.nodes[number].folder)
+    kill(victims)
+    for node in victims[::2]:
+        shutil.rmtree(node.folder)
     time.sleep(OUTAGE_SECONDS)
-    print(f"{len(victims)} were killed, half with their disks, and rejoined in {cluster.start(victims):.1f} s")
+    print(f"{len(victims)} were killed, half with their disks, and rejoined in {start(victims):.1f} s")
     assert finish(bench) and was_held
 
 
 def main():
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(dir=arguments.work) as folder:
-        cluster = Cluster(arguments, Path(folder) / "cluster")
-        try:
-            measure(cluster, arguments)
-        finally:
-            cluster.kill(cluster.processes)
+    hosts = [f"127.0.0.1:{arguments.first_port + 2 * number}" for number in range(arguments.nodes)]
+    with (
+        tempfile.TemporaryDirectory(dir=arguments.work) as folder,
+        local_cluster(arguments.program, Path(folder), hosts, WITHOUT_REPLICAS) as nodes,
+    ):
+        measure(Cluster(arguments.program, nodes), arguments)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""What every row needs: the programs, and a node that is held to some cores."""
+"""What every row needs: the programs, a node that is held to some cores, and a cluster of processes."""
 
 import contextlib
 import json
@@ -161,3 +161,52 @@ class Node:
         figures = self.rig.probe(*options, "--seconds", seconds, "--first", first, shape=self.shape)
         cpu_ms = (self.cpu_seconds() - before) * 1e3 / figures["searches"]
         return figures | {"cpu_ms": cpu_ms, "wall_ms": figures["seconds"] * 1e3 / figures["searches"]}
+
+
+class Member(Node):
+    """A node of a cluster, whose process may be killed and started again."""
+
+    def __init__(self, program, home, host):
+        super().__init__(None, f"http://{host}", None, home / "data")
+        self.program, self.home, self.process = program, home, None
+
+    def start(self, *options, within=(), keeps_log=False):
+        """`within` is a command that runs another. Without a log, errors go to the terminal."""
+        command = [*within, self.program, "node", *map(str, options), "--config", self.home / "node.toml"]
+        if keeps_log:
+            with open(self.home / "log", "a") as log:
+                self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        else:
+            quiet = os.environ | {"TIDELINE_LOG": "error,openraft=off"}
+            self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, env=quiet)
+        self.pid = self.process.pid
+
+
+@contextlib.contextmanager
+def local_cluster(program, folder, hosts, without_replicas=0, founders=None):
+    """Yields a member for each HOST:PORT, not yet started, and kills them at the end. The voters are the first few
+    of the first `founders`. A folder that has a cluster is used as it is."""
+    if not (folder / "authority.key").exists():
+        sites = [host + "@no-replicas" * (number < without_replicas) for number, host in enumerate(hosts)]
+        output([program, "cluster", "init", "--insecure", "--folder", folder, *sites[:founders]])
+        if founders and sites[founders:]:
+            output([program, "cluster", "add", "--folder", folder, *sites[founders:]])
+    members = [Member(program, folder / f"n{number + 1}", host) for number, host in enumerate(hosts)]
+    try:
+        yield members
+    finally:
+        kill(members)
+
+
+def kill(members):
+    """All at once."""
+    processes = [member.process for member in members if member.process]
+    for process in processes:
+        process.kill()
+    for process in processes:
+        process.wait()
+
+
+def wait_until_ready(nodes):
+    for node in nodes:
+        wait_until(node.is_ready)

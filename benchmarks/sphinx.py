@@ -25,7 +25,7 @@ from pathlib import Path
 
 import pymysql
 
-from rig import CHECKPOINT_SECONDS, ROOT, cpu_seconds, output, pinned, wait_until
+from rig import CHECKPOINT_SECONDS, ROOT, cpu_seconds, local_cluster, output, pinned, wait_until, wait_until_ready
 
 PROGRAM = ROOT / "target/release/tideline"
 TEXTS = ROOT / "target/release/examples/texts"
@@ -41,17 +41,17 @@ def port(engine, node):
     return FIRST_PORTS[engine] + 2 * node
 
 
-def is_listening(engine, node):
+def is_listening(node):
     with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port(engine, node))) == 0
+        return probe.connect_ex(("127.0.0.1", port("sphinx", node))) == 0
 
 
 @contextlib.contextmanager
-def servers(engine, commands):
-    quiet = {"stdout": subprocess.DEVNULL, "env": os.environ | {"TIDELINE_LOG": "error"}}
-    processes = [subprocess.Popen(pinned(SERVER_CORES, *command), **quiet) for command in commands]
+def sphinx_servers(configurations):
+    commands = [pinned(SERVER_CORES, "searchd", "--config", path, "--nodetach") for path in configurations]
+    processes = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for command in commands]
     try:
-        wait_until(lambda: all(is_listening(engine, node) for node in range(NODES)))
+        wait_until(lambda: all(map(is_listening, range(NODES))))
         yield [process.pid for process in processes]
     finally:
         for process in processes:
@@ -94,21 +94,22 @@ def sphinx(work, documents):
     configurations = [sphinx_configuration(work, node) for node in range(NODES)]
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda path: output(["indexer", "--config", path, "--all", "--quiet"]), configurations))
-    with servers("sphinx", [["searchd", "--config", path, "--nodetach"] for path in configurations]) as pids:
+    with sphinx_servers(configurations) as pids:
         yield pids
 
 
 @contextlib.contextmanager
 def tideline(work, documents):
     hosts = [f"127.0.0.1:{port('tideline', number)}" for number in range(NODES)]
-    output([PROGRAM, "cluster", "init", "--insecure", "--folder", work / "t", *hosts])
-    node = [PROGRAM, "node", "--threads", CORES // NODES, "--config"]
     bench = [PROGRAM, "bench", "--url", f"http://{hosts[0]}", "--documents", documents, "--dimensions", 0]
-    with servers("tideline", [[*node, work / f"t/n{number + 1}/node.toml"] for number in range(NODES)]) as pids:
+    with local_cluster(PROGRAM, work / "t", hosts) as nodes:
+        for node in nodes:
+            node.start("--threads", CORES // NODES, within=pinned(SERVER_CORES))
+        wait_until_ready(nodes)
         wait_until(lambda: json.loads(request(connect_tideline(0), "GET", "/v1/cluster"))["nodes"][NODES - 1 :])
         output(pinned(CLIENT_CORES, *bench, "--shards", SHARDS, "--replicas", 1, "--load-only", "0/1"))
         time.sleep(2 * CHECKPOINT_SECONDS)
-        yield pids
+        yield [node.pid for node in nodes]
         sample = ["--skip-load", "--rate", 20, "--seconds", 2, "--writes", 0, "--class-ms", 0, "--in-one-matter", 0]
         report = output(pinned(CLIENT_CORES, *bench, *sample, "--k", ",".join(map(str, DEPTHS))))
         print(next(line for line in report.splitlines() if "checked against" in line))
