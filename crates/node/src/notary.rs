@@ -7,12 +7,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_host::{Disk, Host};
 use tideline_ledger::Command;
 use tideline_model::{NodeId, Result};
 use tideline_signature::SecretKey;
-use tokio::sync::Mutex;
 
 const FILE: &str = "signing-key";
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -22,32 +22,52 @@ pub struct Notary {
     marks: Arc<dyn Disk>,
     log: Arc<Log>,
     me: NodeId,
+    /// Every search reads it, so its lock must not be an async one: see `journal/the-door.md`.
     key: Mutex<Option<Arc<SecretKey>>>,
+    replacing: tokio::sync::Mutex<()>,
 }
 
 impl Notary {
     pub(crate) fn start(host: Host, marks: Arc<dyn Disk>, log: Arc<Log>, me: NodeId) -> Arc<Self> {
-        let notary = Arc::new(Self { host, marks, log, me, key: Mutex::default() });
+        let (key, replacing) = Default::default();
+        let notary = Arc::new(Self { host, marks, log, me, key, replacing });
         tokio::spawn(notary.clone().enrol());
         notary
     }
 
     /// The key to sign with. After a fresh read of the log, it is none that was retired before that.
     pub async fn key(&self) -> Result<Arc<SecretKey>> {
-        let mut held = self.key.lock().await;
-        let mut key = match held.clone() {
+        let key = match self.held() {
             Some(key) => key,
-            None => held.insert(self.load().await).clone(),
+            None => self.replace().await,
         };
-        let ledger = self.log.ledger();
-        if ledger.signer(&key.public()).is_some_and(|signer| ledger.is_retired(signer)) {
-            key = held.insert(self.make().await).clone();
-        }
-        drop(held);
-        if ledger.signer(&key.public()).is_none() {
+        if self.log.ledger().signer(&key.public()).is_none() {
             self.log.commit(Command::AddSigner { key: key.public(), node: self.me }).await??;
         }
         Ok(key)
+    }
+
+    fn held(&self) -> Option<Arc<SecretKey>> {
+        let key = self.key.lock().clone();
+        key.filter(|key| !self.is_retired(key))
+    }
+
+    fn is_retired(&self, key: &SecretKey) -> bool {
+        let ledger = self.log.ledger();
+        ledger.signer(&key.public()).is_some_and(|signer| ledger.is_retired(signer))
+    }
+
+    /// Takes the saved key, or a new one if that is lost or retired.
+    async fn replace(&self) -> Arc<SecretKey> {
+        let _turn = self.replacing.lock().await;
+        if let Some(key) = self.held() {
+            return key;
+        }
+        let key = match self.load().await.filter(|key| !self.is_retired(key)) {
+            Some(key) => key,
+            None => self.make().await,
+        };
+        self.key.lock().insert(key).clone()
     }
 
     /// Spares the first search a commit, and lets the list of keys be complete before any receipt.
@@ -58,13 +78,10 @@ impl Notary {
         }
     }
 
-    async fn load(&self) -> Arc<SecretKey> {
+    async fn load(&self) -> Option<Arc<SecretKey>> {
         let marks = self.marks.clone();
-        let seed = self.host.blocking(move || marks.read(FILE).ok()??[..].try_into().ok()).await;
-        match seed {
-            Some(seed) => Arc::new(SecretKey::from_seed(&seed)),
-            None => self.make().await,
-        }
+        let seed = self.host.blocking(move || marks.read(FILE).ok()??[..].try_into().ok()).await?;
+        Some(Arc::new(SecretKey::from_seed(&seed)))
     }
 
     async fn make(&self) -> Arc<SecretKey> {
