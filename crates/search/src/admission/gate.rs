@@ -13,6 +13,8 @@ use super::throttle::{ALWAYS_ROOM_FOR, Present, Rule, Throttle};
 const SELF_RELIANT_FROM: f64 = 100.0;
 /// Long enough to outlast a stall.
 const SELF_RELIANT_FOR: Duration = Duration::from_secs(10);
+/// Its own counts have no lag, so a burst is refused as it comes, and not after a wait.
+const SETTLING: f64 = 0.1;
 /// While shedding, a search that has waited this many goals is refused.
 const PATIENCE: f64 = 0.25;
 /// A waiting search asks again after a time between these.
@@ -45,7 +47,7 @@ pub(super) struct Gate {
 impl Gate {
     pub fn new(goal: Duration, now: Instant) -> Self {
         let (waiting, working, begun, newly_set_aside, unreported, reported, pooled) = Default::default();
-        let own = Throttle::new(goal, now);
+        let own = Throttle::new(goal, now, SETTLING);
         Self {
             goal,
             own,

@@ -15,6 +15,8 @@ use super::throttle::{ALWAYS_ROOM_FOR, Present, Rule, Throttle};
 pub(super) const REPORT_LIFE: Duration = Duration::from_secs(2);
 /// The most nodes in a pool. Fewer would be noisier; more would burden its keeper.
 const POOL_NODES: usize = 50;
+/// Any sooner, and the lag of the reports makes the line swing.
+const SETTLING: f64 = 1.0;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -31,7 +33,7 @@ pub(super) struct Pool {
 
 impl Pool {
     pub fn new(goal: Duration, now: Instant) -> Self {
-        Self { throttle: Throttle::new(goal, now), members: BTreeMap::new() }
+        Self { throttle: Throttle::new(goal, now, SETTLING), members: BTreeMap::new() }
     }
 
     /// The rule for that member.

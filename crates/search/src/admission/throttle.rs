@@ -34,8 +34,6 @@ const LASTING_SHARE: f64 = 0.9;
 const CALM_AFTER: f64 = 1.0;
 /// Meanwhile the line is kept this long, so that room which comes free is taken at once.
 const SHORT_WAIT: f64 = 0.05;
-/// How soon the line is to reach that length. Any sooner, and the lag of pooled counts makes it swing.
-const SETTLING: f64 = 1.0;
 /// A greater share than this counts as all. Otherwise chance alone would keep the shedding from ending.
 const NEARLY_ALL: f64 = 0.8;
 /// If none has begun for this long, one may, to find out whether those at work are in its way.
@@ -65,6 +63,8 @@ pub(crate) struct Rule {
 pub(super) struct Throttle {
     goal: Duration,
     began: Instant,
+    /// While shedding, how soon the line is to reach its length.
+    settling: f64,
     history: History,
     since_refusing: f64,
     /// So many may be waiting because nothing moved, not because too many came.
@@ -80,10 +80,11 @@ impl Present {
 }
 
 impl Throttle {
-    pub fn new(goal: Duration, began: Instant) -> Self {
+    pub fn new(goal: Duration, began: Instant, settling: f64) -> Self {
         Self {
             goal,
             began,
+            settling,
             history: History::default(),
             since_refusing: f64::MAX,
             excused: 0.0,
@@ -125,7 +126,7 @@ impl Throttle {
     /// As many as end, give or take what brings the line to its length.
     fn share(&self, present: Present, room: u32, rate: f64) -> f32 {
         let spare = f64::from(room) + SHORT_WAIT * rate - f64::from(present.all());
-        let (allowed, offered) = ((rate + spare / SETTLING).max(0.0), self.history.offered);
+        let (allowed, offered) = ((rate + spare / self.settling).max(0.0), self.history.offered);
         if allowed >= NEARLY_ALL * offered { 1.0 } else { (allowed / offered) as f32 }
     }
 
