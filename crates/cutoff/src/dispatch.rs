@@ -180,10 +180,13 @@ impl Dispatch {
 
     /// Moves the shards that are still at their first replica to their second. That can't change
     /// the answer, and happens to a shard only once, so it can't keep a round from ending.
+    ///
+    /// A patient round moves them only from nodes that leave a probe unanswered, as a busy one doesn't.
     pub fn hedge(&mut self) {
         let spared = self.shards.iter().filter(|(_, it)| it.replicas.has_untried_spare());
         let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
-        self.abandon(|attempt| attempt.open.is_subset(&spared), &Fault::Slow);
+        let unanswered = self.is_patient.then_some(PROBE_TICKS);
+        self.abandon(|it| it.open.is_subset(&spared) && it.probed_ticks() >= unanswered, &Fault::Slow);
     }
 
     /// Orders every node to stop.

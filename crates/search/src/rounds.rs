@@ -52,7 +52,7 @@ pub(crate) struct Rounds {
 /// What a search's rounds leave behind, also when they are dropped halfway.
 pub(crate) struct Trace {
     pub is_watched: bool,
-    /// It came while others were being refused. Then shards are late from load, and moving them only adds to it.
+    /// It came while others were being refused. Then shards are late from load, so only those of mute nodes move.
     pub is_in_overload: bool,
     began: Instant,
     profile: Mutex<Profile>,
@@ -225,7 +225,7 @@ impl<R: Round> Running<'_, R> {
         let (budget, before) = (&self.rounds.budget, self.round.dispatch().failovers());
         self.round.dispatch().set_patient(budget.is_spent() || self.trace.is_in_overload);
         self.round.tick();
-        if self.debts.has_stragglers() && budget.allows_a_hedge() && !self.trace.is_in_overload {
+        if self.debts.has_stragglers() && budget.allows_a_hedge() {
             self.round.dispatch().hedge();
         }
         budget.spend(self.round.dispatch().failovers() - before);

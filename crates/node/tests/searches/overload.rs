@@ -8,7 +8,7 @@ use tideline_model::{ErrorCode, Search};
 use tideline_search::{Options, Searcher};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{CASES, Cluster};
+use crate::cluster::{CASES, Cluster, Packet};
 
 const NODES: usize = 12;
 /// What a search costs the one link that all orders share.
@@ -17,8 +17,16 @@ const GOAL: Duration = Duration::from_secs(1);
 
 async fn narrow_cluster() -> Cluster {
     let cluster = Cluster::of(NODES as u32, 1, 3).await;
+    narrow(&cluster, |_| false);
+    cluster
+}
+
+fn narrow(cluster: &Cluster, is_lost: impl Fn(&Packet) -> bool + Send + 'static) {
     let (mut free_at, mut charged) = (Instant::now(), Vec::new());
     cluster.tamper(move |packet| {
+        if is_lost(&packet) {
+            return Vec::new();
+        }
         let Frame::Order(attempt, order) = packet.content() else { return packet.pass() };
         if matches!(packet.frame, Frame::Relayed { from, .. } if from != packet.from) {
             return packet.pass();
@@ -29,7 +37,6 @@ async fn narrow_cluster() -> Cluster {
         }
         packet.after(free_at - Instant::now())
     });
-    cluster
 }
 
 /// Three times what the link can carry. Says how long each search took, and how it failed.
@@ -64,6 +71,21 @@ async fn the_cluster_serves_what_it_can_in_time_and_refuses_the_rest() {
         assert_eq!(cluster.nodes[node].searcher.counters().waiting_searches, 0);
         cluster.check(node, &search).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_falls_silent_in_an_overload_holds_up_few_searches() {
+    let mut cluster = Cluster::of(NODES as u32, 1, 3).await;
+    let (search, began) = (cluster.vector_search(), Instant::now());
+    // Every 2 s another node answers nobody for a second.
+    narrow(&cluster, move |packet| {
+        let second = began.elapsed().as_secs();
+        let is_mute = second % 2 == 1 && u64::from(packet.from.0) == second / 2;
+        is_mute && matches!(packet.content(), Frame::Reply(..))
+    });
+    let outcomes = flood(&cluster, &search, 3000).await;
+    let in_time = outcomes.iter().filter(|(took, failure)| failure.is_none() && *took < GOAL).count();
+    assert!(in_time >= 800, "{in_time} served in time");
 }
 
 #[tokio::test(start_paused = true)]
