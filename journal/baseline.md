@@ -62,4 +62,4 @@ After [the door](the-door.md) and [ring placement](losing-a-machine.md), neither
 The medians are 43.6 and 288.0, a ratio of 6.6 as before. All 40 answers that each run checked were right. Two runs of `c2d56b4` alone gave 269 and 331.
 
 **It still falls past the highest rate.** Of seven steps that failed, at 1.08 to 1.31 times that rate, two served about all of it in time, and five only 44 to 68%.
-Those five refused no more than a tenth. [The door](the-door.md#a-queue-that-it-does-not-see) has what we know.
+Those five refused no more than a tenth. The cause was [a lock](the-door.md#a-queue-that-it-did-not-see).

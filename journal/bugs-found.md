@@ -99,3 +99,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **Most short searches went to a third of the nodes, one node swept two shards, and a slow leader could outlast its challenge by seconds**
   (logging the slowest rounds under faults): see [losing a machine](losing-a-machine.md). No answer was affected.
 - **A simulated seed did not always replay** (the test of that). A crashed process's destructors still sent their cancellations, in an order that depended on other threads. The simulation now unplugs it first.
+- **Thousands of searches could queue for the signing key, out of admission's sight** (the metrics of a collapse, then reading), and **pauses during an overload closed the door
+  almost wholly** (staging what a fault run had shown): see [the door](the-door.md#a-queue-that-it-did-not-see). No answer was affected.

@@ -190,6 +190,7 @@ shapes (seeds 801 and 802, 270 s each) had 362 faults, 11,423 writes and 18,621 
 - **An overload during faults leaves little served.** The 36 nodes answered 19 to 120 of the benchmark's 4,000 searches a second in time, against
   755 once the faults and the recorded load had ended. In one trickle of 80 a second, 63% were refused. The median machine was 57% busy at the one
   look that we took. We didn't find how much is owed to admission and how much to a fault every 1.5 s. No answer was wrong.
+  One cause was [found and mended later](the-door.md#faults-during-an-overload).
 - The stale voter was staged on machines only on `dfa8338`, and on `d624f75` only on one machine. No machine was replaced; a node lost its
   `marks` instead. The largest corpus had 60,000 documents, so no scan guessed its cutoff on purpose.
 

@@ -75,16 +75,61 @@ of 15 s. At 1.2 times, where shedding starts afresh with most bursts, it is over
 - All searches share one line. Dear ones can't be refused before cheap ones, nor one client's before another's.
 - It has not run on 400 machines, where the old one missed its target. Only the model has had that many coordinators.
 
-## A queue that it does not see
+## A queue that it did not see
 
-`tideline bench` with its own three nodes, on the same 32 cores, [still collapses](baseline.md#again-at-d624f75). We read the nodes' metrics during one such step: 18,000 a second offered,
-2,413 served in time, where 11,185 of 12,000 had been. Two nodes each had 6,000 to 7,600 requests in flight, but only 400 to 1,400 of them were with the searcher, and none waited at the door. There were
-some 19,000 connections, near the port's limit of 8,192 on those two. So the queue is in the HTTP layer, where admission neither counts nor times anything. We have not found where. The candidates:
+`tideline bench` with its own three nodes, on the same 32 cores, [still collapsed](baseline.md#again-at-d624f75): 2,413 a second were served in time
+of 18,000 offered, where 11,185 of 12,000 had been. Two nodes each had 6,000 to 7,600 requests in flight, but only 400 to 1,400 were with the searcher.
 
-- bodies that a starved client has yet to send, or that starved async threads have yet to read;
-- large answers, which are written on other threads, the largest on some that give way to searches.
+We guessed at bodies not yet read, and at large answers on slow threads, and planned to count a request from its first byte to its last. All wrong. Reading
+the handler line by line for anything that waits, we found that every search took the signing key from behind a `tokio::sync::Mutex`, *after* it had left admission.
+That lock was held for a microsecond. But it is fair: once one task has had to wait, it is handed from sleeper to sleeper, and each must
+first be scheduled. On busy cores that takes longer than the gap between two searches, so the line never ends. It needs one unlucky moment to
+begin, which is why it struck one node and not the next, and some steps and not others.
 
-Either way a request should count from its first byte to its last, and be refused before its body is parsed.
+The key is now behind an ordinary lock (b691ac1). Three nodes and the load on 12 cores of a busy machine, at 1.6 times the highest rate, once each:
+
+| | the most requests in flight that the searcher didn't have | served in time | no answer in 3 s |
+|---|---|---|---|
+| before | 7,029 | 65% | 9,210 |
+| after | 14 | 114% | 0 |
+
+In two other steps the old code was lucky, and served 91 and 97%. No other async lock is taken by every search.
+
+## A burst during an overload
+
+Shedding steered the line to its length within a second, since pooled counts lag. So each burst first lengthened the line, and was refused from it after 250 ms. A door that follows its own
+counts has no lag, and now steers ten times as fast. Nine nodes of one core at twice the rate, in turn on a busy machine:
+
+| steering within | ms to a 429, 90th percentile | late answers, of 59,000 searches | served in time, % |
+|---|---|---|---|
+| 1 s | 257, 55, 254 | 373, 879, 914 | 110, 93, 113 |
+| 0.1 s (kept) | 27, 62, 48 | 100, 922, 288 | 111, 124, 112 |
+| 0.1 s, to no line at all | 46, 23, 26 | 408, 221, 160 | 106, 121, 110 |
+
+The last two can't be told apart. Pools that steered within 0.5 s failed the model's test at twice the rate. The first second of an overload is as it was:
+until it is recognized it might be a burst, so those searches wait, and many are then refused. Serving them would only make them late.
+
+## Faults during an overload
+
+[A fault run](fault-runs.md#after-relayed-writes-the-door-and-the-ring) had served next to nothing. We paused one node after another, for 1 s in every 1.5, at twice the rate. Nine nodes still served 80%.
+Forty on ten cores fell within eight seconds to about 100 searches a second, of 750, with their cores 60% idle.
+
+While shedding, a round did not hedge, and waited 1.6 s on silence. Each of 36 coordinators had to spend a search to learn of each pause. Those searches took up the room, and their
+times made the throttle shrink it, until it had fewer places than there were coordinators.
+
+A busy node answers a probe at once, and a paused one doesn't. So a straggler that has left one unanswered for 100 ms is now hedged in an overload too (2448a90).
+Served in time, in percent of the highest rate, once each on a busy machine:
+
+| paused in turn | before | after |
+|---|---|---|
+| none | 94 | 92 |
+| four neighbours | 56 | 81 |
+| the five voters | 63 | 92 |
+
+A test in simulated time has this case: 626 searches in time before, and 844 after, of a possible 1,000.
+
+**Left as it is:** a pool's next keeper starts with no history. So losing the keeper in an overload costs a second of late answers, and so does its return (109% were served over 18 s). Pausing each
+new keeper as it took over left 59%, before this change. At 70% of the rate the keeper's loss refused nothing.
 
 ## Bursts after a failure
 
