@@ -22,7 +22,7 @@ use crate::pace::Budget;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::{Batch, Question};
 use crate::stream::End;
-use crate::tls::Credentials;
+use crate::tls::{self, Credentials};
 use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch};
 
 pub(crate) const SENDER_HEADER: &str = "tideline-sender";
@@ -126,6 +126,7 @@ impl TlsNetwork {
     }
 
     pub fn on(me: NodeId, listener: TcpListener, credentials: Credentials) -> Arc<Self> {
+        tls::prefer_quick_key_exchange();
         let (listener, runtime) = (Mutex::new(Some(listener)), Handle::current());
         let budget = Budget::new(runtime.metrics().num_workers(), Instant::now());
         let links = Arc::new(Links { peers: Mutex::default(), budget });

@@ -74,6 +74,17 @@ async fn calls_and_frames_arrive_under_the_senders_name() {
 }
 
 #[tokio::test]
+async fn an_authority_with_the_curve_of_earlier_versions_still_admits_nodes() {
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+    let mut params = rcgen::CertificateParams::default();
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    let authority =
+        Authority { certificate: params.self_signed(&key).unwrap().pem(), key: key.serialize_pem() };
+    let (one, _two) = pair(&authority, authority.issue(ONE).unwrap()).await;
+    assert!(one.network.call(TWO, Service::Log, Bytes::new(), PATIENCE).await.is_ok());
+}
+
+#[tokio::test]
 async fn neither_a_stranger_nor_an_impostor_is_heard() {
     let authority = Authority::generate().unwrap();
     let foreign = Authority::generate().unwrap().issue(ONE).unwrap();
