@@ -1,15 +1,28 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tideline_model::{Error, ErrorCode, Result};
+use parking_lot::Mutex;
+use tideline_model::{Error, ErrorCode, NodeId, Result};
 
 /// What a request costs beside its bytes, so that the number of small ones is bounded too.
 const OVERHEAD_BYTES: u64 = 64 << 10;
+/// What any peer may have, however much the others hold.
+const LEAST_SHARE_BYTES: u64 = 16 * OVERHEAD_BYTES;
 
 /// Bounds the bytes of the requests in progress. A request that is alone always fits.
 pub(crate) struct Budget {
     limit_bytes: u64,
     used_bytes: Arc<AtomicU64>,
+}
+
+/// Bounds the bytes on their way to peers. None gets more than is still free, so those that take
+/// nothing can't stop the others.
+pub(crate) struct Shares {
+    for_one_bytes: u64,
+    for_all_bytes: u64,
+    all: Budget,
+    each: Mutex<BTreeMap<NodeId, Budget>>,
 }
 
 /// Returns its bytes when dropped.
@@ -35,8 +48,39 @@ impl Budget {
     }
 }
 
+impl Shares {
+    pub fn new(for_one_bytes: u64, for_all_bytes: u64) -> Self {
+        Self { for_one_bytes, for_all_bytes, all: Budget::new(u64::MAX), each: Mutex::default() }
+    }
+
+    /// Fails with `overloaded`.
+    pub fn lend(&self, peer: NodeId, bytes: u64) -> Result<[Loan; 2]> {
+        let mut each = self.each.lock();
+        let free_bytes = self.for_all_bytes.saturating_sub(self.all.used_bytes.load(Relaxed));
+        let share = each.entry(peer).or_insert_with(|| Budget::new(0));
+        share.limit_bytes = free_bytes.max(LEAST_SHARE_BYTES).min(self.for_one_bytes);
+        Ok([share.lend(bytes)?, self.all.lend(bytes)?])
+    }
+}
+
 impl Drop for Loan {
     fn drop(&mut self) {
         self.used_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_that_take_nothing_share_one_bound_and_leave_room_for_others() {
+        let shares = Shares::new(1000 * OVERHEAD_BYTES, 4000 * OVERHEAD_BYTES);
+        let fill = |peer| Vec::from_iter(std::iter::from_fn(|| shares.lend(NodeId(peer), 0).ok()));
+        let loans = Vec::from_iter((0..100).map(fill));
+        assert_eq!((loans[0].len(), loans[99].len()), (1000, 16));
+        assert!(loans.iter().map(Vec::len).sum::<usize>() <= 4000 + 100 * 16);
+        drop(loans);
+        assert_eq!(fill(99).len(), 1000);
     }
 }

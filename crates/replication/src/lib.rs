@@ -31,7 +31,6 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_host::Host;
 use tideline_index::View;
@@ -41,7 +40,7 @@ use tideline_wire::Network;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 
-use budget::Budget;
+use budget::{Budget, Shares};
 use exports::Exports;
 pub use parts::Lease;
 use parts::{PartStore, PreparedCache};
@@ -69,7 +68,7 @@ pub struct Replication {
     coordinating: Budget,
     storing: Budget,
     /// The bytes on their way to each peer, so that a paused one can't fill this node's memory.
-    sending: Mutex<BTreeMap<NodeId, Budget>>,
+    sending: Shares,
     turns: Turns,
     merges: AtomicU64,
 }
@@ -122,7 +121,8 @@ impl Replication {
             progressed: Notify::new(),
             coordinating: Budget::new(settings.memory_bytes),
             storing: Budget::new(settings.memory_bytes),
-            sending: Mutex::default(),
+            // A write goes to three replicas or so, and the slowest may get it after its commit.
+            sending: Shares::new(settings.memory_bytes / 2, 4 * settings.memory_bytes),
             turns: Turns {
                 indexing: Semaphore::new(settings.cores),
                 bulk_indexing: Semaphore::new(settings.cores),

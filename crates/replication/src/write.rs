@@ -11,7 +11,6 @@ use tideline_model::{Change, CollectionId, Document, Error, ErrorCode, NodeId, R
 use tokio::sync::oneshot;
 
 use crate::Replication;
-use crate::budget::Budget;
 use crate::messages::Request;
 use crate::parts::{Part, Split};
 use crate::tally::Tally;
@@ -178,8 +177,7 @@ impl Replication {
             return self.keep(schema, expires, parts).await;
         }
         let bytes = parts.iter().map(Part::size).sum();
-        let budget = || Budget::new(self.settings.memory_bytes / 2);
-        let _loan = self.sending.lock().entry(node).or_insert_with(budget).lend(bytes)?;
+        let _loans = self.sending.lend(node, bytes)?;
         let reply = self.ask_among(node, Request::Store { schema, expires, parts }, bytes, all_bytes).await;
         reply.unwrap_or_else(|| Err(Error::new(ErrorCode::ShardUnavailable, "no reply")))
     }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::error::Error;
 use std::io;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -56,6 +57,7 @@ pub struct TlsNetwork {
 pub(crate) struct Links {
     peers: Mutex<HashMap<NodeId, Peer>>,
     budget: Arc<Budget>,
+    queued_bytes: Arc<AtomicUsize>,
 }
 
 #[derive(Default)]
@@ -85,7 +87,7 @@ impl Peer {
 impl Links {
     /// Our end of a stream that `from` has opened, and what we send on it.
     pub fn accept(&self, from: NodeId) -> (Arc<End>, impl Stream<Item = Batch> + use<>) {
-        let end = Arc::<End>::default();
+        let end = End::new(self.queued_bytes.clone());
         self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
         (end.clone(), end.batches(self.budget.share(Instant::now())))
     }
@@ -129,7 +131,7 @@ impl TlsNetwork {
         tls::prefer_quick_key_exchange();
         let (listener, runtime) = (Mutex::new(Some(listener)), Handle::current());
         let budget = Budget::new(runtime.metrics().num_workers(), Instant::now());
-        let links = Arc::new(Links { peers: Mutex::default(), budget });
+        let links = Arc::new(Links { peers: Mutex::default(), budget, queued_bytes: Arc::default() });
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
@@ -185,7 +187,7 @@ impl TlsNetwork {
 
     /// Starts the task that keeps a stream to `to` until it breaks or falls idle.
     fn open_stream(&self, to: NodeId, peer: &mut Peer) -> Option<Arc<End>> {
-        let (handler, end) = (self.handler.get()?.clone(), Arc::<End>::default());
+        let (handler, end) = (self.handler.get()?.clone(), End::new(self.links.queued_bytes.clone()));
         let its_end = end.clone();
         if to == self.me {
             self.runtime.spawn(async move { its_end.loop_back(to, &*handler).await });

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,16 +22,21 @@ use crate::proto::Batch;
 const IDLE_LIMIT: Duration = Duration::from_secs(20);
 /// Only the opener pings, so the other end trusts a stream for just this long after it last heard.
 const TRUSTED_FOR: Duration = Duration::from_secs(2);
-/// Frames are dropped while this much waits for one peer. It holds a page of documents from each
-/// of a thousand shards.
-const MAX_QUEUED_BYTES: usize = 256 << 20;
+/// For the frames that wait for all peers. A queue drops frames while it holds as much as is free, so one
+/// peer gets half: a page of documents from each of a thousand shards. Any may hold a batch, so that
+/// peers that take nothing can't stop the others.
+const MAX_QUEUED_BYTES: usize = 512 << 20;
 const BATCH_BYTES: usize = 256 << 10;
 
-#[derive(Default)]
 pub(crate) struct End {
     queue: Mutex<Queue>,
     has_news: Notify,
+    /// In all of this node's queues.
+    all_bytes: Arc<AtomicUsize>,
 }
+
+/// Takes an end's frames away. Once it is dropped, they can't be sent.
+struct Outlet(Arc<End>);
 
 #[derive(Default)]
 struct Queue {
@@ -41,13 +47,18 @@ struct Queue {
 }
 
 impl End {
+    pub fn new(all_bytes: Arc<AtomicUsize>) -> Arc<Self> {
+        Arc::new(Self { queue: Mutex::default(), has_news: Notify::new(), all_bytes })
+    }
+
     /// Hands the frame back if the stream is closed.
     pub fn push(&self, frame: Bytes) -> Result<(), Bytes> {
         let mut queue = self.queue.lock();
         if queue.is_closed {
             return Err(frame);
         }
-        if queue.bytes < MAX_QUEUED_BYTES {
+        if queue.bytes < MAX_QUEUED_BYTES.saturating_sub(self.all_bytes.load(Relaxed)).max(BATCH_BYTES) {
+            self.all_bytes.fetch_add(weight(&frame), Relaxed);
             queue.bytes += weight(&frame);
             queue.frames.push_back(frame);
         }
@@ -97,13 +108,13 @@ impl End {
 
     /// All that is waiting when its turn comes goes in one batch, so batches grow with the load.
     pub fn batches(self: Arc<Self>, bucket: Bucket) -> impl Stream<Item = Batch> + Send {
-        futures::stream::unfold((self, bucket), |(end, mut bucket)| async move {
-            if end.waiting_bytes().await? < BATCH_BYTES
+        futures::stream::unfold((Outlet(self), bucket), |(outlet, mut bucket)| async move {
+            if outlet.0.waiting_bytes().await? < BATCH_BYTES
                 && let Some(turn) = bucket.reserve(Instant::now())
             {
                 sleep_until(turn).await;
             }
-            Some((Batch { frames: end.take() }, (end, bucket)))
+            Some((Batch { frames: outlet.0.take() }, (outlet, bucket)))
         })
     }
 
@@ -136,7 +147,16 @@ impl End {
             (count, bytes) = (count + 1, bytes + weight(frame));
         }
         queue.bytes -= bytes;
+        self.all_bytes.fetch_sub(bytes, Relaxed);
         queue.frames.drain(..count).collect()
+    }
+}
+
+impl Drop for Outlet {
+    fn drop(&mut self) {
+        let mut queue = self.0.queue.lock();
+        self.0.all_bytes.fetch_sub(queue.bytes, Relaxed);
+        *queue = Queue { is_closed: true, ..Queue::default() };
     }
 }
 
@@ -147,14 +167,32 @@ fn weight(frame: &Bytes) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pace::Budget;
 
     #[test]
     fn a_peer_that_takes_nothing_costs_bounded_memory() {
-        let (end, frame) = (End::default(), Bytes::from(vec![0; 1 << 20]));
+        let (end, frame) = (End::new(Arc::default()), Bytes::from(vec![0; 1 << 20]));
         (0..1000).for_each(|_| end.push(frame.clone()).unwrap());
-        assert_eq!(end.queue.lock().frames.len(), MAX_QUEUED_BYTES / frame.len());
+        assert_eq!(end.queue.lock().frames.len(), MAX_QUEUED_BYTES / 2 / frame.len());
         assert_eq!(end.take().len(), 1);
         end.close();
         assert!(end.push(frame).is_err());
+    }
+
+    #[test]
+    fn many_such_peers_share_one_bound_leave_room_for_others_and_give_it_back_when_their_streams_break() {
+        let (all_bytes, frame) = (Arc::<AtomicUsize>::default(), Bytes::from(vec![0; 64 << 10]));
+        let (budget, mut streams) = (Budget::new(1, Instant::now()), Vec::new());
+        let ends = Vec::from_iter((0..100).map(|_| End::new(all_bytes.clone())));
+        for end in &ends {
+            streams.push(end.clone().batches(budget.share(Instant::now())));
+            (0..5000).for_each(|_| end.push(frame.clone()).unwrap());
+            assert!(end.queue.lock().bytes >= BATCH_BYTES);
+        }
+        let held = || ends.iter().map(|end| end.queue.lock().frames.len() * frame.len()).sum::<usize>();
+        assert!(held() <= MAX_QUEUED_BYTES + ends.len() * BATCH_BYTES);
+        ends[0].take();
+        drop(streams);
+        assert_eq!((held(), all_bytes.load(Relaxed)), (0, 0));
     }
 }
