@@ -1,9 +1,11 @@
 //! Documents by id, at both ends. Only a search's winners are ever fetched.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tideline_cutoff::Task;
+use tideline_host::Host;
 use tideline_index::View;
 use tideline_model::{
     DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
@@ -18,13 +20,19 @@ const IDS_A_SHARD_AND_ROUND: usize = 512;
 /// A highlight's range, and what the reply adds to it.
 const HIGHLIGHT_BYTES: usize = 64;
 /// Highlighting may take minutes, on the same blocking threads that writes need for the disk.
-const HIGHLIGHTING_THREADS: usize = 16;
+const HIGHLIGHTING_THREADS: usize = 12;
+/// So that such work can't hold up a page of ordinary hits, short texts are first tried on threads
+/// of their own, for some milliseconds' worth of steps.
+const QUICK_HIGHLIGHTING_THREADS: usize = 4;
+const QUICK_TEXT_BYTES: usize = 1 << 20;
+const QUICK_STEPS: u64 = 1 << 20;
 
 /// The memory and the threads for the documents that a coordinator collects.
 pub(crate) struct Room {
     for_one: usize,
     free: Arc<Semaphore>,
     highlighting: Semaphore,
+    quick_highlighting: Semaphore,
 }
 
 /// One answer's part of the [`Room`].
@@ -33,10 +41,18 @@ struct Claim {
     held: OwnedSemaphorePermit,
 }
 
+/// Hits, of which the first `done` have their highlights.
+struct Highlighting {
+    hits: Vec<Hit>,
+    done: usize,
+    search: Search,
+    claim: Claim,
+}
+
 impl Room {
     pub fn new(for_one: usize) -> Self {
         let (free, highlighting) = (Semaphore::new(2 * for_one).into(), Semaphore::new(HIGHLIGHTING_THREADS));
-        Self { for_one, free, highlighting }
+        Self { for_one, free, highlighting, quick_highlighting: Semaphore::new(QUICK_HIGHLIGHTING_THREADS) }
     }
 
     fn claim(&self) -> Claim {
@@ -62,6 +78,43 @@ impl Claim {
         );
         Ok(())
     }
+}
+
+impl Highlighting {
+    /// Goes on until all are done, or for so many `steps`.
+    async fn go_on(mut self, host: &Host, threads: &Semaphore, steps: u64) -> Result<Self> {
+        let _turn = threads.acquire().await.expect("it is never closed");
+        // A blocking thread outlives a search that is dropped.
+        let waiting = Arc::new(());
+        let waiter = Arc::downgrade(&waiting);
+        let work = move || {
+            let taken = Cell::new(0);
+            let must_stop = || taken.replace(taken.get() + 1) >= steps || waiter.strong_count() == 0;
+            while let Some(hit) = self.hits.get_mut(self.done)
+                && let Ok(marked) = highlights(text_of(hit), &self.search, &must_stop)
+            {
+                self.claim.grow(HIGHLIGHT_BYTES * marked.len())?;
+                (hit.highlights, self.done) = (marked, self.done + 1);
+            }
+            Ok(self)
+        };
+        host.blocking(work).await
+    }
+
+    async fn finish(mut self, host: &Host, room: &Room) -> Result<Vec<Hit>> {
+        if self.hits.iter().map(|hit| text_of(hit).len()).sum::<usize>() <= QUICK_TEXT_BYTES {
+            self = self.go_on(host, &room.quick_highlighting, QUICK_STEPS).await?;
+        }
+        if self.done < self.hits.len() {
+            self = self.go_on(host, &room.highlighting, u64::MAX).await?;
+        }
+        assert_eq!(self.done, self.hits.len(), "highlighting stopped while its search was waiting");
+        Ok(self.hits)
+    }
+}
+
+fn text_of(hit: &Hit) -> &str {
+    hit.document.as_ref().map_or("", |document| &document.text)
 }
 
 impl Coordinator<'_> {
@@ -98,16 +151,7 @@ impl Coordinator<'_> {
         if !search.include.highlights {
             return Ok(hits);
         }
-        let _turn = self.searcher.room.highlighting.acquire().await.expect("it is never closed");
-        // A blocking thread outlives a search that is dropped.
-        let waiting = Arc::new(());
-        let waiter = Arc::downgrade(&waiting);
-        let highlight = move |mut hit: Hit| {
-            let text = hit.document.as_ref().map_or("", |document| &document.text);
-            hit.highlights = highlights(text, &search, &|| waiter.strong_count() == 0)?;
-            claim.grow(HIGHLIGHT_BYTES * hit.highlights.len()).map(|()| hit)
-        };
-        self.searcher.host.blocking(move || hits.into_iter().map(highlight).collect()).await
+        Highlighting { hits, done: 0, search, claim }.finish(&self.searcher.host, &self.searcher.room).await
     }
 
     /// Those of the documents that exist at the snapshot.

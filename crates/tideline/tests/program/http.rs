@@ -158,7 +158,7 @@ async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
 }
 
 #[tokio::test]
-async fn slow_highlights_leave_threads_for_writes() {
+async fn slow_highlights_leave_threads_for_writes_and_for_quick_ones() {
     // More than the node has blocking threads.
     const SEARCHES: u32 = 64;
     let folder = tempfile::tempdir().unwrap();
@@ -177,11 +177,25 @@ async fn slow_highlights_leave_threads_for_writes() {
         await_metric(&serve.client, "tideline_searches_running", SEARCHES.into()).await;
         await_metric(&serve.client, "tideline_scan_queue_depth", 0.0).await;
         tokio::time::sleep(Duration::from_millis(200)).await;
-        write("short", "b".into()).await
+        write("short", "b".into()).await;
+        serve.ok("POST /v1/collections/cases/search", json!({"text": "b", "include": ["highlights"]})).await
     };
     tokio::select! {
         (raw, ..) = futures::future::select_all(searches) => panic!("a search ended first: {}", raw.body),
         _ = meanwhile => {}
+    }
+}
+
+#[tokio::test]
+async fn highlights_that_prove_slow_halfway_are_whole() {
+    let (_folder, serve) = Serve::fresh().await;
+    serve.ok("PUT /v1/collections/cases", json!({})).await;
+    let documents = ["x", "y", "z"].map(|id| json!({"id": id, "text": "c ".repeat(600) + "a"}));
+    serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
+    let body = json!({"filter": {"match": "b OR ".repeat(1000) + "a"}, "include": ["highlights"]});
+    let answer = serve.ok("POST /v1/collections/cases/search", body).await;
+    for hit in 0..3 {
+        assert_eq!(answer["hits"][hit]["highlights"], json!([{"start": 1200, "end": 1201, "text": "a"}]));
     }
 }
 
