@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use tideline_ledger::{Command, Ledger};
 use tideline_model::{Lineage, Snapshot};
 use tideline_wire::Network;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::{Grid, Settings};
 
@@ -42,7 +44,7 @@ pub struct Feed {
     capacity: usize,
     direct_nodes: usize,
     /// Of the ledger's nodes. It is replaced only when it changes.
-    grid: Mutex<Arc<Grid>>,
+    grid: watch::Sender<Arc<Grid>>,
     /// Changed only while `recent` is locked.
     ledger: watch::Sender<Arc<Ledger>>,
     recent: Mutex<Recent>,
@@ -54,6 +56,7 @@ struct Recent {
     lineage: Option<Lineage>,
     after: Snapshot,
     effects: VecDeque<Effect>,
+    grown_at: Option<Instant>,
 }
 
 impl Recent {
@@ -74,7 +77,11 @@ impl Feed {
     }
 
     pub fn grid(&self) -> Arc<Grid> {
-        self.grid.lock().clone()
+        self.grid.borrow().clone()
+    }
+
+    pub fn grids(&self) -> watch::Receiver<Arc<Grid>> {
+        self.grid.subscribe()
     }
 
     pub fn ledger(&self) -> Arc<Ledger> {
@@ -87,6 +94,11 @@ impl Feed {
 
     pub fn lineage(&self) -> Lineage {
         self.recent.lock().lineage.unwrap_or_default()
+    }
+
+    /// Whether the ledger has taken a command that lately.
+    pub fn has_grown_within(&self, time: Duration) -> bool {
+        self.recent.lock().grown_at.is_some_and(|at| at.elapsed() < time)
     }
 
     pub fn changes(&self) -> watch::Receiver<Arc<Ledger>> {
@@ -129,7 +141,7 @@ impl Feed {
         if !recent.admits(lineage) || ledger.position() <= before.position() {
             return;
         }
-        recent.lineage = Some(lineage);
+        (recent.lineage, recent.grown_at) = (Some(lineage), Some(Instant::now()));
         if after > before.position() {
             (recent.after, recent.effects) = (after, VecDeque::new());
         }
@@ -153,7 +165,7 @@ impl Feed {
         let nodes = ledger.nodes().map(|node| node.spec.id).collect();
         let grid = Grid::new(self.network.me(), nodes, self.direct_nodes);
         if *self.grid() != grid {
-            *self.grid.lock() = Arc::new(grid);
+            self.grid.send_replace(Arc::new(grid));
         }
     }
 }

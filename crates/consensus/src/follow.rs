@@ -31,10 +31,14 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     let is_cut_off = context.hearsay.recent_advice(CUT_OFF_AFTER).is_none();
     let stale = context.hearsay.advice().filter(|_| is_cut_off).map(|advice| advice.edition);
     let is_news = |advice: &Arc<Advice>| Some(advice.edition) > follow.edition.max(stale);
+    // Nearly all of a large cluster is below the voters' children. While commands keep coming, it
+    // gets them with the advice, and so polls no more often than when idle.
+    let is_voter = |advice: Arc<Advice>| advice.membership.voter_ids().any(|id| id == context.me);
+    let is_prompt = !context.feed.has_grown_within(BEAT) || context.hearsay.advice().is_none_or(is_voter);
     let news = async {
         tokio::select! {
             biased;
-            _ = ledgers.wait_for(|ledger| ledger.position() > follow.position) => {}
+            _ = ledgers.wait_for(|ledger| ledger.position() > follow.position), if is_prompt => {}
             _ = advices.wait_for(|advice| advice.as_ref().is_some_and(is_news)) => {}
         }
     };

@@ -31,6 +31,13 @@ impl Grid {
         &self.nodes
     }
 
+    /// The others in this node's row and column.
+    pub fn neighbours(&self) -> impl Iterator<Item = NodeId> {
+        let (before, after) = self.nodes.split_at(self.my_place);
+        let others = after.iter().skip(1).chain(before).copied();
+        others.filter(|&node| self.relays_to(node).next().is_none())
+    }
+
     /// Along this node's row and then down a column, and the other way round. A neighbour needs none.
     pub fn relays_to(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
         let cell = |place: usize| (place / self.width, place % self.width);
@@ -52,8 +59,9 @@ mod tests {
     fn links_grow_with_the_root_of_the_cluster_whatever_its_size() {
         for (nodes, most) in [(32, 31), (33, 10), (100, 18), (101, 19), (400, 38), (1000, 62)] {
             let mut links = vec![BTreeSet::new(); nodes as usize];
+            let grid_of = |me| Grid::new(NodeId(me), (0..nodes).map(NodeId).collect(), 32);
             for me in 0..nodes {
-                let grid = Grid::new(NodeId(me), (0..nodes).map(NodeId).collect(), 32);
+                let grid = grid_of(me);
                 for node in (0..nodes).filter(|&node| node != me) {
                     let relay = grid.relays_to(NodeId(node)).next().map_or(node, |relay| relay.0);
                     for (from, to) in [(me, relay), (relay, node)].into_iter().filter(|it| it.0 != it.1) {
@@ -63,6 +71,9 @@ mod tests {
                 }
             }
             assert_eq!(links.iter().map(BTreeSet::len).max(), Some(most), "{nodes} nodes");
+            for (me, used) in (0..).zip(links).filter(|_| nodes > 32) {
+                assert_eq!(BTreeSet::from_iter(grid_of(me).neighbours().map(|node| node.0)), used);
+            }
         }
     }
 }

@@ -46,6 +46,10 @@ use voter::Voter;
 
 /// No request is worked on for longer, so those whose senders gave up can't pile up.
 const HANDLING_LIMIT: Duration = Duration::from_secs(120);
+/// A grid's links are made once it has stood this long, one after another with this pause.
+const GRID_SETTLES_IN: Duration = Duration::from_secs(3);
+const LINKING_PAUSE: Duration = Duration::from_millis(100);
+const LINKING_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Log {
     context: Arc<Context>,
@@ -76,6 +80,7 @@ impl Log {
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));
         tokio::spawn(log.clone().join());
+        tokio::spawn(log.clone().keep_linking());
         tokio::spawn(follow::keep_following(context));
         log
     }
@@ -199,6 +204,20 @@ impl Log {
         let command = Command::AddNodes(vec![self.context.config.me.clone()]);
         while !self.has_joined() && self.commit(command.clone()).await.is_err() {
             sleep(BEAT).await;
+        }
+    }
+
+    /// Left to the first searches, the handshakes of a whole cluster would come at once, and in their way.
+    async fn keep_linking(self: Arc<Self>) {
+        let mut grids = self.context.feed.grids();
+        grids.mark_changed();
+        while grids.changed().await.is_ok() {
+            while timeout(GRID_SETTLES_IN, grids.changed()).await.is_ok() {}
+            for node in self.grid().neighbours().filter(|&node| self.seems_alive(node)) {
+                let request = Request::Pull(self.context.feed.position());
+                _ = self.context.ask::<feed::Update>(node, request, LINKING_TIMEOUT).await;
+                sleep(LINKING_PAUSE).await;
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use tideline_model::Snapshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::harness::Cluster;
-use crate::{SEEDS, others};
+use crate::{A_WHILE, SEEDS, others};
 
 /// Reads on `nodes` for two seconds, while the last of them commits. Every read must succeed and see
 /// what was acknowledged before it. Returns the longest that one took.
@@ -126,4 +126,34 @@ async fn nodes_that_reach_only_one_voter_join_read_commit_and_stay_ready() {
         }
         assert!(cluster.log(leader).status().silent.is_empty());
     }
+}
+
+/// With three voters and one child for each parent, nodes from the sixth on follow others than voters.
+#[tokio::test(start_paused = true)]
+async fn steady_commits_cost_nodes_deep_in_the_tree_no_more_calls_and_a_lone_one_reaches_them_at_once() {
+    let cluster = settled(3, 8, 0).await;
+    // A node that has just started follows a seed for a while.
+    sleep(A_WHILE).await;
+    let (before, mut numbers) = (cluster.calls_by(8).len(), Vec::new());
+    let mut pace = tokio::time::interval(Duration::from_millis(50));
+    for name in 0..200 {
+        pace.tick().await;
+        numbers.push(cluster.create(1, name).await.unwrap());
+        assert!(name < 20 || cluster.log(8).ledger().position() >= numbers[name - 20]);
+    }
+    let calls = cluster.calls_by(8).len() - before;
+    assert!(calls <= 30, "{calls} calls in 10 s");
+
+    sleep(Duration::from_millis(2250)).await;
+    let number = cluster.create(1, "lone").await.unwrap();
+    sleep(Duration::from_millis(120)).await;
+    assert!(cluster.log(8).ledger().position() >= number);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_calls_its_row_and_column_before_any_request_needs_them() {
+    let cluster = settled(3, 16, 0).await;
+    sleep(Duration::from_secs(3)).await;
+    let called = cluster.calls_by(11);
+    assert!([9, 10, 12, 3, 7, 15].iter().all(|node| called.contains(node)) && !called.contains(&16));
 }

@@ -27,6 +27,8 @@ struct Wires {
     broken: BTreeSet<(NodeId, NodeId)>,
     /// How much later all that a node sends arrives.
     delays: BTreeMap<NodeId, Duration>,
+    /// Each call's sender and receiver.
+    calls: Vec<(NodeId, NodeId)>,
 }
 
 struct Plug {
@@ -59,6 +61,7 @@ impl Network for Plug {
     fn introduce(&self, _: NodeId, _: &str) {}
 
     async fn call(&self, to: NodeId, _: Service, request: Bytes, limit: Duration) -> Result<Bytes, NoReply> {
+        self.wires.lock().calls.push((self.me, to));
         let exchange = async {
             sleep(self.latency(self.me)).await;
             let Some((start, log)) = self.reach(to) else { return std::future::pending().await };
@@ -141,6 +144,10 @@ impl Cluster {
 
     pub fn delay(&self, node: u32, by: Duration) {
         self.wires.lock().delays.insert(NodeId(node), by);
+    }
+
+    pub fn calls_by(&self, node: u32) -> Vec<u32> {
+        self.wires.lock().calls.iter().filter(|(from, _)| from.0 == node).map(|(_, to)| to.0).collect()
     }
 
     pub fn log(&self, node: u32) -> Arc<Log> {
