@@ -16,7 +16,7 @@ const SELF_RELIANT_FOR: Duration = Duration::from_secs(10);
 /// Its own counts have no lag, so a burst is refused as it comes, and not after a wait.
 const SETTLING: f64 = 0.1;
 /// While shedding, a search that has waited this many goals is refused.
-const PATIENCE: f64 = 100.0;
+const PATIENCE: f64 = 0.25;
 /// A waiting search asks again after a time between these.
 const SHORTEST_NAP: Duration = Duration::from_millis(4);
 const LONGEST_NAP: Duration = Duration::from_millis(64);
