@@ -106,8 +106,18 @@ counts has no lag, and now steers ten times as fast. Nine nodes of one core at t
 | 0.1 s (kept) | 27, 62, 48 | 100, 922, 288 | 111, 124, 112 |
 | 0.1 s, to no line at all | 46, 23, 26 | 408, 221, 160 | 106, 121, 110 |
 
-The last two can't be told apart. Pools that steered within 0.5 s failed the model's test at twice the rate. The first second of an overload is as it was:
-until it is recognized it might be a burst, so those searches wait, and many are then refused. Serving them would only make them late.
+The last two can't be told apart. Pools that steered within 0.5 s failed the model's test at twice the rate.
+
+**Refusals after a wait remain at the start of an overload,** which for a second looks like a burst. We tried never to refuse a search that has waited (5f9d66e), in turn with the rule as it is:
+
+| twice the rate, 14 s | those who waited are | ms to a 429, p99 | p99 ms of the answers | served in time, % |
+|---|---|---|---|---|
+| nine nodes | refused (kept) | 351, 410, 461 | 960, 941, 1,080 | 109, 118, 108 |
+| | served | 45, 41, 50 | 1,540, 1,834, 1,938 | 98, 99, 90 |
+| forty, in a pool | refused (kept) | 482, 433 | 1,050, 1,055 | 100, 93 |
+| | served | 41, 37 | 1,555, 1,472 | 86, 84 |
+
+Every refusal is then prompt, but the cores go to answers that come late, and the model collapses at five times the rate. We chose the answers.
 
 ## Faults during an overload
 
