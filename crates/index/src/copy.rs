@@ -9,6 +9,9 @@ use tideline_model::{Digest, Error, ErrorCode, Result};
 use crate::folder::{Folder, Listing, PART, SEGMENT, SegmentFile, unwritable};
 use crate::scrub::FileCheck;
 
+/// A file is synced and read back in steps of this size. All at once, that would leave the link idle.
+const CHECK_BYTES: u64 = 8 << 20;
+
 /// A shard's last checkpoint. Its files stay readable, and take room, whatever merges do meanwhile.
 pub struct Export {
     pub(crate) listing: Listing,
@@ -21,15 +24,15 @@ impl Export {
         &self.listing
     }
 
-    /// Up to `length` bytes of a file, unchecked: the importer verifies them.
+    /// Up to `length` bytes of a file, unchecked: the importer verifies them. They are mapped, so
+    /// whoever first touches them may wait for the disk.
     pub fn read(&self, file: Digest, offset: u64, length: usize) -> Result<Bytes> {
         let place = self.listing.files.iter().position(|listed| listed.digest == file);
-        let rest = place.and_then(|place| self.contents[place].get(usize::try_from(offset).ok()?..));
+        let found = place.map(|place| &self.contents[place]).filter(|content| offset <= content.len() as u64);
         let missing =
             || Error::new(ErrorCode::NotFound, format!("no byte {offset} of {file} in this export"));
-        let rest = rest.ok_or_else(missing)?;
-        // Copied, so that it is this call that waits for the disk.
-        Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
+        let rest = found.ok_or_else(missing)?.slice(offset as usize..);
+        Ok(rest.slice(..length.min(rest.len())))
     }
 }
 
@@ -40,7 +43,7 @@ pub struct Import {
     listing: Listing,
     /// The files that are not yet verified, with how many bytes of each are here. The last is next.
     missing: Vec<(SegmentFile, u64)>,
-    appending: Option<Box<dyn File>>,
+    appending: Option<(Box<dyn File>, FileCheck)>,
     arrivals: Vec<(String, SegmentFile)>,
 }
 
@@ -80,23 +83,27 @@ impl Import {
         let wanted = self.missing.last_mut().filter(|(file, at)| bytes.len() as u64 <= file.length - at);
         let (file, present) = wanted.ok_or_else(|| Error::corrupt("more bytes than the listing has"))?;
         let (disk, path) = (&*self.folder.disk, self.folder.path_of(&file.name(PART)));
-        let mut part = match self.appending.take() {
-            Some(part) => part,
-            None if *present == 0 => disk.create(&path).map_err(unwritable(&path))?,
-            None => disk.reopen(&path, *present).map_err(unwritable(&path))?,
+        let (mut part, mut check) = match self.appending.take() {
+            Some(appending) => appending,
+            None if *present == 0 => (disk.create(&path).map_err(unwritable(&path))?, FileCheck::new(*file)),
+            None => (disk.reopen(&path, *present).map_err(unwritable(&path))?, FileCheck::new(*file)),
         };
         part.append(bytes).map_err(unwritable(&path))?;
         *present += bytes.len() as u64;
-        if *present < file.length {
-            self.appending = Some(part);
-            return Ok(());
-        }
-        let synced = part.sync().map_err(unwritable(&path));
-        if let Err(error) = synced.and_then(|()| FileCheck::new(*file).finish(disk, &path)) {
+        let (length, is_whole) = (*present, *present == file.length);
+        let mut start_over = |_: &Error| {
             *present = 0;
             self.folder.discard(&path);
-            return Err(error);
+        };
+        if is_whole || length >= check.bytes_read() + CHECK_BYTES {
+            part.sync().map_err(unwritable(&path)).inspect_err(&mut start_over)?;
+            check.read_to(disk, &path, length).inspect_err(&mut start_over)?;
         }
+        if !is_whole {
+            self.appending = Some((part, check));
+            return Ok(());
+        }
+        check.finish(disk, &path).inspect_err(start_over)?;
         self.arrivals.push((path, *file));
         self.missing.pop();
         Ok(())

@@ -24,6 +24,15 @@ impl FileCheck {
         self.advance(disk, path, &mut { u64::MAX }).map(drop)
     }
 
+    /// Reads up to `offset`, which the file must have reached.
+    pub fn read_to(&mut self, disk: &dyn Disk, path: &str, offset: u64) -> Result<()> {
+        self.advance(disk, path, &mut (offset - self.bytes_read())).map(drop)
+    }
+
+    pub fn bytes_read(&self) -> u64 {
+        self.hasher.count()
+    }
+
     /// Reads on until `budget` is spent. True once the whole file is known to be right.
     fn advance(&mut self, disk: &dyn Disk, path: &str, budget: &mut u64) -> Result<bool> {
         while *budget > 0 {

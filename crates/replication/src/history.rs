@@ -12,7 +12,7 @@ use crate::messages::Request;
 
 const SHARDS_AT_ONCE: usize = 16;
 /// A page is about this many chunks, shared among the shards. A write is never divided.
-const CHUNKS_A_PAGE: u64 = 4;
+const CHUNKS_A_PAGE: u64 = 8;
 
 /// One shard's share of a page.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -102,8 +102,7 @@ impl Replication {
     }
 
     async fn chunk(&self, to: NodeId, key: ShardKey, file: Digest, offset: u64) -> Result<Bytes> {
-        let (export, length) = (self.exports.pinned(to, key)?, self.settings.chunk_bytes as usize);
-        let chunk = self.host.blocking(move || export.read(file, offset, length)).await?;
+        let chunk = self.exports.pinned(to, key)?.read(file, offset, self.settings.chunk_bytes as usize)?;
         sleep_until(self.exports.book(chunk.len() as u64)).await;
         Ok(chunk)
     }

@@ -41,7 +41,7 @@ pub struct Settings {
     pub checkpoint_age: Duration,
     /// The least time between two reports of progress, and between two collections of parts.
     pub chore_interval: Duration,
-    /// The size of one step of a copy or a scrub.
+    /// The size of one step of a copy or a scrub. Less than a huge page would not be cached as one.
     pub chunk_bytes: u64,
     /// What a node sends to all that copy from it.
     pub copy_bytes_per_second: u64,
@@ -67,7 +67,7 @@ impl Default for Settings {
             checkpoint_after: Backlog { writes: 512, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
             chore_interval: Duration::from_millis(500),
-            chunk_bytes: 4 * MIB,
+            chunk_bytes: 2 * MIB,
             copy_bytes_per_second: 400 * MIB,
             scrub_bytes_per_second: 16 * MIB,
             scrub_interval: Duration::from_secs(3600),

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use tideline_host::{Fault, MemoryDisk};
-use tideline_index::{Export, Import};
-use tideline_model::ErrorCode;
+use tideline_index::{Export, Import, Listing, SegmentFile};
+use tideline_model::{Digest, ErrorCode};
 
 use crate::world::{FOLDER, World, assert_no_leftovers, copy, scrub};
 
@@ -73,4 +73,19 @@ fn a_repair_fetches_only_the_damaged_file() {
     let shard = world.open(&disk).unwrap();
     scrub(&shard).unwrap();
     assert_no_leftovers(&disk, &shard);
+}
+
+#[test]
+fn a_large_file_is_checked_in_steps_that_miss_no_byte() {
+    let content = Vec::from_iter((0..20u32 << 20).map(|at| (at / 4099) as u8));
+    let file = SegmentFile { digest: Digest(blake3::hash(&content).into()), length: content.len() as u64 };
+    for damaged in [None, Some(9), Some(content.len() / 2), Some(content.len() - 1)] {
+        let listing = Listing { files: vec![file], ..Listing::default() };
+        let mut import = Import::begin(Arc::new(MemoryDisk::default()), FOLDER, listing).unwrap();
+        let mut sent = content.clone();
+        damaged.into_iter().for_each(|at| sent[at] ^= 1);
+        let outcome = sent.chunks(3 << 20).try_for_each(|chunk| import.append(chunk));
+        assert_eq!(outcome.map_err(|error| error.code).err(), damaged.map(|_| ErrorCode::CorruptData));
+        assert_eq!(import.wanted(), damaged.map(|_| (file.digest, 0)));
+    }
 }

@@ -9,7 +9,7 @@ use tideline_ledger::ShardKey;
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::follow::Follower;
+use super::follow::{Files, Follower};
 use super::{Goal, Phase};
 use crate::Replication;
 use crate::messages::{Request, Supply};
@@ -37,14 +37,22 @@ impl Follower {
         self.close().await;
         let held_up =
             |error: Error| Error::new(ErrorCode::ShardRejoining, format!("copying node {peer}: {error}"));
-        if let Err(error) = self.import(peer, listing).await {
+        let durable = listing.durable;
+        let imported = tokio::select! {
+            biased;
+            imported = self.import(peer, listing) => imported,
+            never = self.stock_up(goal, durable) => match never {},
+        };
+        if let Err(error) = imported {
             let got_nothing = matches!(self.replica.phase(), Phase::Copying { copied_bytes: 0, .. });
             self.rotation += usize::from(got_nothing || error.code == ErrorCode::CorruptData);
             return Err(held_up(error));
         }
         self.replica.state.send_modify(|state| (state.phase, state.is_damaged) = (Phase::Rejoining, false));
         self.holds_copy = true;
-        self.open(goal).await?.ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))
+        self.open(goal, Files::JustChecked)
+            .await?
+            .ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))
     }
 
     async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, Listing)> {

@@ -8,12 +8,13 @@
 //!
 //! Only this task opens, closes, replaces or deletes the index, and it is never cancelled.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_index::Shard as Index;
-use tideline_ledger::Link;
-use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_ledger::{Ledger, Link, ShardKey};
+use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tokio::time::sleep;
 
 use super::{Goal, Phase, Replica};
@@ -38,8 +39,15 @@ pub(super) struct Follower {
     pub failures: u32,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Files {
+    Unchecked,
+    /// An import reads each back from the disk and compares it with its digest, as a scrub would.
+    JustChecked,
+}
+
 pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
-    let rotation = replica.key.shard.0 as usize;
+    let rotation = first_rotation(&node.log.ledger(), replica.key, node.me());
     let follower = Follower {
         node: node.clone(),
         replica: replica.clone(),
@@ -56,6 +64,21 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
     upkeep.iter().for_each(|task| task.abort());
     node.roster.send_modify(|roster| drop(roster.replicas.remove(&replica.key)));
     node.retired.notify_one();
+}
+
+/// Deals a node's shards of one collection out to their other holders, so that its copies burden each alike.
+fn first_rotation(ledger: &Ledger, key: ShardKey, me: NodeId) -> usize {
+    let (mut dealt, mut rotation) = (BTreeMap::<NodeId, usize>::new(), 0);
+    let shards =
+        (0..=key.shard.0).filter_map(|shard| ledger.shard(ShardKey { shard: ShardId(shard), ..key }));
+    for shard in shards.filter(|shard| shard.holder(me).is_some()) {
+        let peers = shard.holders().map(|holder| holder.node).filter(|&node| node != me);
+        if let Some((place, peer)) = peers.enumerate().min_by_key(|(_, peer)| dealt.get(peer).copied()) {
+            *dealt.entry(peer).or_default() += 1;
+            rotation = place;
+        }
+    }
+    rotation
 }
 
 impl Follower {
@@ -83,7 +106,7 @@ impl Follower {
         if self.replica.state.borrow().is_suspect {
             self.close().await;
         }
-        let mut index = match self.open(goal).await? {
+        let mut index = match self.open(goal, Files::Unchecked).await? {
             Some(index) if index.applied() >= goal.shard.trimmed.number => index,
             _ => {
                 let index = self.copy(goal, goal.shard.trimmed.number).await?;
@@ -110,7 +133,7 @@ impl Follower {
     }
 
     /// The index, with every byte of its files checked; `None` if they are damaged.
-    pub(super) async fn open(&self, goal: &Goal) -> Result<Option<Arc<Index>>> {
+    pub(super) async fn open(&self, goal: &Goal, files: Files) -> Result<Option<Arc<Index>>> {
         if self.replica.index().is_some() || self.replica.state.borrow().is_damaged {
             return Ok(self.replica.index());
         }
@@ -118,7 +141,7 @@ impl Follower {
         let (schema, settings) = ((*goal.schema).clone(), self.node.settings.index);
         let open = move || {
             let index = Index::open(disk, &folder, schema, settings)?;
-            while !index.scrub(u64::MAX)? {}
+            while files == Files::Unchecked && !index.scrub(u64::MAX)? {}
             Ok::<_, Error>(Arc::new(index))
         };
         match self.node.in_turn(&self.node.turns.checking, 0, open).await {

@@ -1,5 +1,6 @@
 //! Applying the writes that the ledger names, in order.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
@@ -14,7 +15,7 @@ use crate::parts::{Indexed, Lease, Part};
 use crate::peers::first_to_supply;
 
 /// Parts that are fetched and indexed at once.
-const READ_AHEAD: usize = 8;
+const READ_AHEAD: usize = 16;
 /// A replica stops applying when it holds this many checkpoints' worth of unsaved writes.
 const MAX_UNSAVED_CHECKPOINTS: u64 = 8;
 
@@ -58,6 +59,19 @@ impl Follower {
         drop(found);
         self.supplier = supplier.or(self.supplier);
         Ok(missing)
+    }
+
+    /// Fetches and indexes the goal's writes `after` a checkpoint that is being copied, so that the
+    /// replay need not wait for a peer's answer to each. It never returns, and may be dropped at any time.
+    pub(super) async fn stock_up(&self, goal: &Goal, after: Snapshot) -> Infallible {
+        let stock = |write: Pending| async move {
+            if let Ok(Supply::Here((_, indexed))) = self.find(goal, write).await {
+                _ = self.node.prepared.fill(write.part, write.bytes, async { Ok(indexed) }).await;
+            }
+        };
+        let writes: Vec<Pending> = goal.shard.pending_after(after).copied().collect();
+        stream::iter(writes).for_each_concurrent(READ_AHEAD, stock).await;
+        std::future::pending().await
     }
 
     async fn apply(&self, index: &Arc<Index>, write: Pending, prepared: Indexed) -> Result<()> {
