@@ -22,7 +22,7 @@ use crate::types::Vote;
 /// A read that has taken this long is late.
 const LATE: Duration = Duration::from_millis(40);
 /// How long the leader has to answer a call that needs no disk and no other node.
-const CALL_TIMEOUT: Duration = Duration::from_millis(100);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(100);
 /// The other voters have half of that on top.
 const POLL_TIMEOUT: Duration = Duration::from_millis(150);
 /// How long an election is left to itself, and then its winner. On machines so busy that any leader
@@ -65,8 +65,12 @@ impl Voter {
 
     /// `None` if the leader answers in time, or if this voter could not take its place.
     pub(super) async fn doubt(&self) -> Option<Doubt> {
-        let (leader, raft) = (self.context.hearsay.leader()?.node, self.raft()?);
-        let leads = self.context.ask(leader, Request::Raft(RaftRequest::Leads), CALL_TIMEOUT).await;
+        let (leader, raft) = (self.context.hearsay.leader()?, self.raft()?);
+        self.suspicion.notify_one();
+        let leads = match self.has_found_sluggish(leader) {
+            true => Err(NoReply::Lost),
+            false => self.context.ask(leader.node, Request::Raft(RaftRequest::Leads), CALL_TIMEOUT).await,
+        };
         let (vote, last) = self.store.read(|image| Some((image.vote?, image.last())))?;
         let may_only_be_busy = vote.committed && leads == Err(NoReply::Lost);
         let peace = if may_only_be_busy { LEADER_PEACE } else { ELECTION_PEACE };

@@ -6,6 +6,7 @@ mod inbound;
 mod lead;
 mod outbound;
 mod recover;
+mod timing;
 
 use std::io;
 use std::sync::Arc;
@@ -42,6 +43,8 @@ pub struct Voter {
     changing: tokio::sync::Mutex<()>,
     /// Another node has treated this one as a member.
     summons: Notify,
+    /// Some voter's read is late.
+    suspicion: Notify,
     confirmations: Confirmations,
 }
 
@@ -58,6 +61,7 @@ struct State {
     /// The last leader that this node has named an heir to, and how often.
     nominated: Option<(Leader, u32)>,
     deafness: Option<challenge::Deafness>,
+    finding: Option<timing::Finding>,
 }
 
 impl Voter {
@@ -70,6 +74,7 @@ impl Voter {
             state: Default::default(),
             changing: Default::default(),
             summons: Notify::new(),
+            suspicion: Notify::new(),
             confirmations: Default::default(),
         }))
     }
@@ -125,6 +130,7 @@ impl Voter {
                 tokio::select! {
                     biased;
                     _ = self.watch(&raft) => {}
+                    () = self.keep_timing_leader() => {}
                     _ = async { tokio::join!(self.reach_floor(&raft), self.lead_when_elected(&raft), self.keep_marking()) } => {}
                 }
                 self.stop_raft(raft).await;

@@ -77,6 +77,22 @@ async fn busy_voters_replace_a_slow_leader_at_their_first_try() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sluggish_leader_is_replaced_but_not_at_once_its_successor() {
+    for (voters, seed) in [3, 5].into_iter().flat_map(|voters| (0..SEEDS).map(move |it| (voters, it))) {
+        let cluster = settled(voters, 8, seed).await;
+        for is_replaced in [true, false] {
+            let leader = cluster.leader();
+            cluster.delay(leader, Duration::from_millis(30));
+            for _ in 0..2 {
+                longest_read(&cluster, &others(8, leader)).await;
+            }
+            assert_eq!(cluster.leader() != leader, is_replaced, "{voters} voters, seed {seed}");
+            cluster.delay(leader, Duration::ZERO);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_is_no_slower_than_the_others_stays() {
     for delay_ms in [10, 24, 30, 49, 51, 80] {
         let cluster = settled(5, 6, 0).await;

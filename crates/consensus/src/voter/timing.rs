@@ -1,0 +1,73 @@
+//! Finds out whether the leader is far slower to answer than the other voters, as when it is short of cores.
+//!
+//! Such a leader passes every single call of a challenge. But each read is several of its answers in
+//! a row, and every search waits for a read.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tideline_model::NodeId;
+use tokio::time::{Instant, sleep};
+
+use super::Voter;
+use super::challenge::CALL_TIMEOUT;
+use crate::advice::Leader;
+use crate::message::{RaftRequest, Request};
+
+/// The median of these counts, so that one stall doesn't.
+const CALLS: usize = 3;
+/// The leader is sluggish if it takes this many times as long as the slowest other voter, and this much on top.
+const SLUGGISH_FACTOR: u32 = 2;
+const SLUGGISH_MARGIN: Duration = Duration::from_millis(10);
+const REST: Duration = Duration::from_millis(100);
+const FINDING_LASTS: Duration = Duration::from_millis(500);
+/// It may be leading that makes a node slow. Then this bounds how often the leader changes.
+const SUCCESSORS_PEACE: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy)]
+pub(super) struct Finding {
+    sluggish: Leader,
+    at: Instant,
+}
+
+impl Voter {
+    /// Runs only while reads are late.
+    pub(super) async fn keep_timing_leader(&self) {
+        loop {
+            self.suspicion.notified().await;
+            let recent = self.state.lock().finding.filter(|it| it.at.elapsed() < SUCCESSORS_PEACE);
+            if let Some(leader) = self.context.hearsay.leader()
+                && recent.is_none_or(|it| it.sluggish == leader)
+                && let Some(is_sluggish) = self.is_far_slower(leader.node).await
+            {
+                let finding = Finding { sluggish: leader, at: Instant::now() };
+                self.state.lock().finding = is_sluggish.then_some(finding);
+            }
+            sleep(REST).await;
+        }
+    }
+
+    pub(super) fn has_found_sluggish(&self, leader: Leader) -> bool {
+        self.state.lock().finding.is_some_and(|it| it.sluggish == leader && it.at.elapsed() < FINDING_LASTS)
+    }
+
+    /// `None` if there is nothing to compare. A leader that misses a call is left to the challenge.
+    async fn is_far_slower(&self, leader: NodeId) -> Option<bool> {
+        let voters: Vec<NodeId> = self.context.hearsay.advice()?.membership.voter_ids().collect();
+        let others = voters.into_iter().filter(|&voter| voter != leader && voter != self.context.me);
+        let others = join_all(others.map(|voter| self.time_calls(voter)));
+        let (took, others) = tokio::join!(self.time_calls(leader), others);
+        Some(took? > others.into_iter().flatten().max()? * SLUGGISH_FACTOR + SLUGGISH_MARGIN)
+    }
+
+    async fn time_calls(&self, voter: NodeId) -> Option<Duration> {
+        let mut times = [Duration::ZERO; CALLS];
+        for time in &mut times {
+            let began = Instant::now();
+            self.context.ask::<bool>(voter, Request::Raft(RaftRequest::Leads), CALL_TIMEOUT).await.ok()?;
+            *time = began.elapsed();
+        }
+        times.sort();
+        Some(times[CALLS / 2])
+    }
+}
