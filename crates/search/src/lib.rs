@@ -19,6 +19,7 @@ mod relay;
 mod requests;
 mod rounds;
 mod routes;
+mod trust;
 mod worker;
 
 use std::sync::Arc;

@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::choice::{Doubt, Standing};
+use crate::trust::Trust;
 
 /// How often a mute node is probed while searches would have a use for it, and the log hears it.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -19,6 +20,7 @@ const REHEARSAL_PAUSE: Duration = Duration::from_millis(250);
 /// to pass a rehearsal before it is doubted.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(250);
 /// If more than one node in this many is on probation, the cause is load, which rehearsals would add to.
+/// But many slow nodes are no excuse for one that is unready.
 const NODES_A_PROBATION: usize = 3;
 /// The weight of the latest round in the usual time of a round.
 const LATEST_ROUND_SHARE: f32 = 0.05;
@@ -31,11 +33,14 @@ const FRAMES_PRICE: f32 = 10.0;
 const OWED_SHARD_PRICE: f32 = 1.0;
 /// A node is a straggler once it has taken this many times as long as the round's median node.
 const STRAGGLER_FACTOR: u32 = 3;
+/// It loses trust sooner, so that its share settles where it is seldom hedged.
+const LATE_FACTOR: u32 = 2;
 /// Until then, waiting is cheaper than asking again.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 struct Peer {
+    trust: Trust,
     /// Shards that it has been asked about from here, and has yet to answer.
     owed: u32,
     /// Those of them that half of their round's nodes have answered.
@@ -102,9 +107,9 @@ impl Peer {
         self.lateness.map_or(0.0, faded)
     }
 
-    fn doubt(&self, now: Instant) -> Option<Doubt> {
+    fn doubt(&self, now: Instant, luck: f32) -> Option<Doubt> {
         match self.probation.filter(|it| it.doubted_from <= now).map(|it| it.doubt) {
-            doubt if self.mute.is_none() => doubt,
+            doubt if self.mute.is_none() => doubt.or((luck >= self.trust.share(now)).then_some(Doubt::Slow)),
             Some(Doubt::Unready) => Some(Doubt::Mute),
             _ => Some(Doubt::Slow),
         }
@@ -123,20 +128,24 @@ impl Peer {
 }
 
 impl Peers {
-    /// In an overload any node may be slow, so that is forgiven.
+    /// In an overload any node may be slow, so that is no cause for probation. `chance` is a random
+    /// number, which decides whether a node that is not fully trusted is used.
     pub fn judge(
         &self,
         nodes: &[NodeId],
         seems_alive: impl Fn(NodeId) -> bool,
         is_in_overload: bool,
+        chance: u64,
     ) -> Verdict {
         let (mut peers, now, mut verdict) = (self.known.lock(), Instant::now(), Verdict::default());
-        let is_on_probation = |node: &&NodeId| peers.get(node).is_some_and(|peer| peer.probation.is_some());
-        let is_amnesty =
-            nodes.iter().filter(is_on_probation).count() > (peers.len() / NODES_A_PROBATION).max(1);
+        let doubts = Vec::from_iter(nodes.iter().filter_map(|node| Some(peers.get(node)?.probation?.doubt)));
+        let most = (peers.len() / NODES_A_PROBATION).max(1);
+        let is_common = |doubt: &Doubt| doubts.iter().filter(|&other| other >= doubt).count() > most;
+        let pardoned = [Doubt::Unready, Doubt::Slow].into_iter().find(is_common);
+        let pardoned = pardoned.max(is_in_overload.then_some(Doubt::Slow));
         for &node in nodes {
             let (peer, seems_alive) = (peers.entry(node).or_default(), seems_alive(node));
-            peer.probation.take_if(|it| is_amnesty || is_in_overload && it.doubt == Doubt::Slow);
+            peer.probation.take_if(|it| Some(it.doubt) <= pardoned);
             if seems_alive && peer.mute.is_some_and(|due| due <= now) {
                 peer.mute = Some(now + PROBE_INTERVAL);
                 verdict.to_probe.push(node);
@@ -144,7 +153,7 @@ impl Peers {
             if let Some(probation) = peer.probation.as_mut().filter(|_| seems_alive) {
                 verdict.to_rehearse.extend(probation.next_rehearsal.take_if(|due| *due <= now).map(|_| node));
             }
-            let doubt = peer.doubt(now).max((!seems_alive).then_some(Doubt::Missing));
+            let doubt = peer.doubt(now, luck(chance, node)).max((!seems_alive).then_some(Doubt::Missing));
             verdict.standings.push(Standing { doubt, price: peer.price(now) });
         }
         verdict
@@ -274,11 +283,19 @@ impl Drop for Debts<'_> {
             let peer = peers.entry(debt.node).or_default();
             peer.release(debt.owed, debt.is_due);
             if let Some(median) = self.median.filter(|_| self.first > 1 && attempt < self.first) {
-                let late = milliseconds(debt.took.unwrap_or(now - self.began).saturating_sub(median));
+                let took = debt.took.unwrap_or(now - self.began);
+                peer.trust.note(took > median * LATE_FACTOR + STRAGGLER_GRACE, now);
+                let late = milliseconds(took.saturating_sub(median));
                 peer.lateness = Some((peer.lateness(now) * (1.0 - LATEST_SHARE) + late * LATEST_SHARE, now));
             }
         }
     }
+}
+
+/// Evenly from 0 up to 1, and another for each node.
+fn luck(chance: u64, node: NodeId) -> f32 {
+    const GOLDEN_STEP: u16 = 40_503;
+    f32::from(((chance >> 16) as u16).wrapping_add(GOLDEN_STEP.wrapping_mul(node.0 as u16))) / 65_536.0
 }
 
 fn milliseconds(time: Duration) -> f32 {
@@ -290,10 +307,30 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn slow_nodes_are_no_excuse_for_an_unready_one() {
+        let (peers, nodes) = (Peers::default(), Vec::from_iter((0..9).map(NodeId)));
+        let doubted = || {
+            let standings = peers.judge(&nodes, |_| true, false, 0).standings;
+            standings.iter().filter(|it| it.doubt.is_some()).count()
+        };
+        assert_eq!(doubted(), 0);
+        nodes[..4].iter().for_each(|&node| peers.blame(node, &Fault::Slow));
+        peers.blame(nodes[8], &Fault::Silent);
+        nodes.iter().for_each(|&node| peers.heard_from(node));
+        tokio::time::advance(BENEFIT_OF_DOUBT).await;
+        assert_eq!(doubted(), 1);
+        nodes[..4].iter().for_each(|&node| peers.blame(node, &Fault::Silent));
+        nodes.iter().for_each(|&node| peers.heard_from(node));
+        assert_eq!(doubted(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_node_is_dear_for_lagging_behind_the_others_and_not_for_the_round_trip() {
         let (peers, nodes) = (Peers::default(), [0, 1, 2, 3].map(NodeId));
         let prices = || {
-            Vec::from_iter(peers.judge(&nodes, |_| true, false).standings.iter().map(|it| it.price.round()))
+            Vec::from_iter(
+                peers.judge(&nodes, |_| true, false, 0).standings.iter().map(|it| it.price.round()),
+            )
         };
         let mut debts = peers.debts();
         debts.asked(nodes[..3].iter().map(|&node| (node, 1)));

@@ -104,7 +104,7 @@ impl Rounds {
     ) -> Vec<NodeId> {
         let (holders, seems_alive) = (Holders::of(targets), |node| self.log.seems_alive(node));
         let Verdict { standings, to_probe, to_rehearse } =
-            self.peers.judge(&holders.nodes, seems_alive, trace.is_in_overload);
+            self.peers.judge(&holders.nodes, seems_alive, trace.is_in_overload, chance);
         holders.choose(targets, &standings, aim, self.me, chance);
         self.probe(&to_probe);
         to_rehearse
