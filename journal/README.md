@@ -41,7 +41,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
-- [Links](links.md): writes join the grid, cold links are acquitted of the stalls, and voters idle more cheaply.
+- [Links](links.md): writes join the grid, cold links are acquitted of the stalls, voters idle more cheaply, and queues share a bound.
+- [A thousand nodes](a-thousand-nodes.md): a load that was lowered and is back, and a curve that nobody chose.
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
 - [Overload](overload.md): coordinators that pool their counts, six controllers in a model, and a budget for hedges.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.

@@ -101,3 +101,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **A simulated seed did not always replay** (the test of that). A crashed process's destructors still sent their cancellations, in an order that depended on other threads. The simulation now unplugs it first.
 - **Thousands of searches could queue for the signing key, out of admission's sight** (the metrics of a collapse, then reading), and **pauses during an overload closed the door
   almost wholly** (staging what a fault run had shown): see [the door](the-door.md#a-queue-that-it-did-not-see). No answer was affected.
+- **1,000 nodes on one machine answered next to nothing while they made their links** (the benchmark, whose load we had lowered instead; then a profile): see
+  [a thousand nodes](a-thousand-nodes.md). **What waited for paused peers had no bound in all** (reading): see [links](links.md#what-waits-for-peers). No answer was affected.

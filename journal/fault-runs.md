@@ -333,5 +333,5 @@ Read by someone who had changed none, beginning with the last reader's own chang
 - **The replica that lacks a part** is now asked by a search that isn't hedged (`d3cca0c`). That is stricter: the first passed without the fix.
 - **A crashed process sends nothing more** in the simulation (`d624f75`). That removes only what a real crash can't do, and no limit changed.
 - The tests of the choice of replicas, of failover and of the log's store were added to or tightened.
-- **The benchmark of 1,000 nodes** got a lighter load and a warm-up after two worse runs, which [its entry](links.md) reports. So it is not as strict as
-  the run on 400 machines, and shows exact rejoins only under that light load.
+- **The benchmark of 1,000 nodes** got a lighter load and a warm-up after two worse runs, so it was not as strict as before.
+  The first load [is back, and passes](a-thousand-nodes.md).

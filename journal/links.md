@@ -46,7 +46,7 @@ It is 2592578, with and without a switch for parcels that was never committed; t
 | loading 39,400 documents, which is direct either way | 3.9, 3.9 and 5.8 s | 3.8 to 3.9 s |
 | writes of 100 documents (340 KB) in 5 s, four clients | 139 to 171 | 189 to 199 |
 
-The grid has 38 links there. Most of the gain is probably handshakes that were not made, which
+The grid has 38 links there. Most of the gain is probably [handshakes](a-thousand-nodes.md) that were not made, which
 all fall on one machine here; these answers were not checked. Once every direct connection is warm the relay must be a loss: one more round
 trip, 2 ms in the model below. The node that had just loaded the corpus had about 485 sockets, until they fell idle.
 
@@ -90,18 +90,12 @@ for 0.7 s may now be replaced, where it took 0.9. Two rounds a second were cheap
 
 The margin is thin. The virtual machines charged about twice as much for the first row, so there a voter would probably still be above 1%.
 
-## 1,000 processes under load
+## What waits for peers
 
-[docs/scale.md](../docs/scale.md#1000-nodes-dfa8338) has the last of three runs. The load was changed between them, and each had a phase that missed p99 under 1 s:
-
-| | before it | searches and writes a second | late or unanswered, with no fault | then, while 50 were killed and rejoined |
-|---|---|---|---|---|
-| 477e0fc | nothing | 10 and 50 | 211 of 214, and some writes failed | not reached |
-| 2592578 | 20 s of 2 searches a second | 5 and 20 | 86 of 109 | 12 of 88, all late |
-| dfa8338 | the same with writes | 5 and 20 | 25 of 109, all late | none of 88 |
-
-The nodes kept 21 to 30 of the 32 cores busy in the phase with no fault. It got better as the runs went on, so the likely cause is some 40,000 handshakes on one machine, beside every
-node's copy of each commit. That was not profiled.
+Frames had 256 MiB for each peer and parts as much again, with no bound on the sum. A broken stream even kept its frames until it was replaced. One shared limit would let a few paused
+peers take the room of all. So a peer's queue now grows only while it is smaller than what is still free (214256c), of 512 MiB for frames and 2 GiB for parts. That is the dynamic threshold of
+packet switches (Choudhury and Hahne, 1998). A lone paused peer gets as much as before. Beyond the limit each peer may still have 256 KiB of frames and 1 MiB of parts, or one message if that is larger.
+Parcels were bounded already.
 
 ## Wrong guesses
 

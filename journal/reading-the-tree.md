@@ -66,8 +66,9 @@ user either, and little that was doubled: three estimates of a document's size n
 
 - A token has no greatest length, and neither can the test of one wildcard against one token be stopped.
 - A cancelled highlight still cuts the rest of its document into tokens, though it does nothing with them.
-- Sixteen slow highlights make all others on that node wait.
-- The frames that wait for a peer are now bounded by their bytes, but for each peer: 256 MiB, with no bound on the sum.
+- Sixteen slow highlights made all others on that node wait. Now up to 1 MiB of text is first tried for a million steps, on four threads
+  of its own (0014e47). Twelve slow ones still hold up longer texts.
+- The frames that wait for a peer are now bounded by their bytes, but for each peer: 256 MiB. The sum [has since got a bound](links.md#what-waits-for-peers).
 - The voters keep every write's idempotency key for a day, also one that the cluster drew itself. Only the rate of writes bounds them.
 - After a read error of any other kind, a replica doesn't look at its own files again until its node restarts.
 
