@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use tideline_api::ClusterBody;
 use tideline_corpus::Dice;
 use tideline_launcher::LocalCluster;
 use tokio::task::block_in_place;
@@ -20,7 +21,7 @@ const LONG_HOLD_ODDS: u64 = 25;
 const MAX_ADDED_NODES: usize = 2;
 const PATIENCE: Duration = Duration::from_millis(500);
 /// Long enough for an election and a few writes.
-const STALE_VOTER_STAGE: Duration = Duration::from_secs(3);
+const STAGE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -35,6 +36,8 @@ pub enum Fault {
     StaleVoter,
     Drain,
     AddNode,
+    /// The only replica of a shard that is up loses its disk. Chance seldom does that, so it ends every run.
+    LoneReplica,
 }
 
 const FAULTS: [(Fault, u32); 10] = [
@@ -70,6 +73,9 @@ pub async fn strike(
             tracing::debug!("{fault:?}, aimed at n{}", node + 1);
             *struck.entry(fault).or_default() += 1;
         }
+    }
+    if striker.strike(Fault::LoneReplica, 0).await? {
+        struck.insert(Fault::LoneReplica, 1);
     }
     striker.release_all().await?;
     Ok(struck)
@@ -128,6 +134,7 @@ impl Striker<'_> {
                 self.damage(node);
             }
             Fault::StaleVoter => return self.stale_voter(node).await,
+            Fault::LoneReplica => return self.lone_replica(node).await,
             Fault::Drain => return Ok(self.toggle_drain(node).await),
             Fault::AddNode if self.cluster.nodes().len() == self.founders + MAX_ADDED_NODES => {
                 return Ok(false);
@@ -152,15 +159,41 @@ impl Striker<'_> {
         self.release_all().await?;
         self.cluster.wait_ready().await?;
         behind.iter().for_each(|&node| self.kill(node));
-        sleep(STALE_VOTER_STAGE).await;
+        sleep(STAGE).await;
         ahead.iter().for_each(|&node| self.kill(node));
         self.restore(ahead[0])?;
         for &node in behind.iter().chain(&ahead[..1]) {
             self.held.remove(&node);
             self.cluster.restart(node)?;
         }
-        sleep(STALE_VOTER_STAGE).await;
+        sleep(STAGE).await;
         Ok(true)
+    }
+
+    /// 1. All replicas of a shard die but one, and the log goes on. No write to it may be acknowledged now.
+    /// 2. That one loses its disk, before the others are back to fetch what it took.
+    async fn lone_replica(&mut self, asked: usize) -> Result<bool> {
+        self.release_all().await?;
+        self.cluster.wait_ready().await?;
+        let Some((lone, others)) = self.cast_lone_replica(asked).await else { return Ok(false) };
+        others.iter().for_each(|&node| self.kill(node));
+        sleep(STAGE).await;
+        self.cluster.wipe(lone)?;
+        self.damage(lone);
+        Ok(true)
+    }
+
+    /// One replica of a shard, and the others, which the log can do without.
+    async fn cast_lone_replica(&self, asked: usize) -> Option<(usize, Vec<usize>)> {
+        let heard = self.heard_by(asked).await?;
+        let (leader, voters) = (heard.leader.as_ref().and_then(|name| self.index(name)), self.voters(&heard));
+        heard.shards.iter().filter(|shard| shard.moving.is_none()).find_map(|shard| {
+            let mut replicas = Vec::from_iter(shard.replicas.iter().filter_map(|it| self.index(&it.node)));
+            replicas.sort_by_key(|&node| (Some(node) == leader, voters.contains(&node)));
+            let lone = replicas.pop()?;
+            let lost_votes = replicas.iter().filter(|node| voters.contains(node)).count();
+            (2 * lost_votes < voters.len()).then_some((lone, replicas))
+        })
     }
 
     /// Calls off the drain that is on, or starts one.
@@ -229,10 +262,20 @@ impl Striker<'_> {
 
     /// The leader and the voters, as `asked` last heard.
     async fn roles(&self, asked: usize) -> Option<(usize, Vec<usize>)> {
-        let heard = self.cluster.client(asked).with_patience(PATIENCE).cluster().await.ok()?;
-        let index = |name: &str| self.cluster.nodes().iter().position(|node| node.name == name);
-        let voters = heard.nodes.iter().filter(|node| node.voter).filter_map(|node| index(&node.name));
-        Some((index(heard.leader.as_ref()?)?, voters.collect()))
+        let heard = self.heard_by(asked).await?;
+        Some((self.index(heard.leader.as_ref()?)?, self.voters(&heard)))
+    }
+
+    async fn heard_by(&self, asked: usize) -> Option<ClusterBody> {
+        self.cluster.client(asked).with_patience(PATIENCE).cluster().await.ok()
+    }
+
+    fn voters(&self, heard: &ClusterBody) -> Vec<usize> {
+        heard.nodes.iter().filter(|node| node.voter).filter_map(|node| self.index(&node.name)).collect()
+    }
+
+    fn index(&self, name: &str) -> Option<usize> {
+        self.cluster.nodes().iter().position(|node| node.name == name)
     }
 
     /// The node's data, and the place for an old copy of it.
