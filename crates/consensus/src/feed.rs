@@ -169,3 +169,56 @@ impl Feed {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+
+    use tideline_wire::LocalHub;
+
+    use super::*;
+
+    fn feed() -> Feed {
+        Feed::new(LocalHub::default().join(Default::default()), &Settings::small())
+    }
+
+    fn ticks(lineage: u32, positions: RangeInclusive<u64>) -> Update {
+        let effects = positions.map(|at| (Snapshot(at), Arc::new(Command::Tick(at))));
+        Update { lineage: Lineage(lineage), news: News::Effects(effects.collect()) }
+    }
+
+    /// The positions of what a follower is sent. `None` for the whole ledger.
+    fn sent_after(feed: &Feed, position: u64) -> Option<Vec<u64>> {
+        let update = feed.update_from(Snapshot(position));
+        assert_eq!(update.is_empty(), Snapshot(position) == feed.position());
+        let News::Effects(effects) = update.news else { return None };
+        Some(effects.iter().map(|(at, _)| at.0).collect())
+    }
+
+    #[tokio::test]
+    async fn a_follower_gets_each_command_once_or_else_the_whole_ledger() {
+        let (feed, ahead) = (feed(), feed());
+        [1..=3, 2..=10, 4..=5].into_iter().for_each(|positions| feed.accept(ticks(0, positions)));
+        assert_eq!(sent_after(&feed, 1), None);
+        assert_eq!(sent_after(&feed, 2), Some(Vec::from_iter(3..=10)));
+
+        ahead.accept(ticks(0, 1..=11));
+        let News::Effects(effects) = ticks(0, 10..=11).news else { unreachable!() };
+        feed.publish(Lineage(0), &ahead.ledger(), Snapshot(9), effects);
+        assert_eq!(sent_after(&feed, 8), Some(vec![9, 10, 11]));
+
+        let old = feed.update_from(Snapshot(0));
+        ahead.accept(ticks(0, 12..=20));
+        [ahead.update_from(Snapshot(11)), old].into_iter().for_each(|update| feed.accept(update));
+        assert_eq!((sent_after(&feed, 19), sent_after(&feed, 20)), (None, Some(Vec::new())));
+    }
+
+    #[tokio::test]
+    async fn news_from_before_a_forced_recovery_is_ignored() {
+        let (feed, stale) = (feed(), feed());
+        feed.accept(ticks(1, 1..=2));
+        stale.accept(ticks(0, 1..=20));
+        [ticks(0, 7..=8), stale.update_from(Snapshot(2))].into_iter().for_each(|update| feed.accept(update));
+        assert_eq!((feed.lineage(), feed.position()), (Lineage(1), Snapshot(2)));
+    }
+}

@@ -1,4 +1,7 @@
-use openraft::{EntryPayload, LogIdOptionExt};
+use std::collections::BTreeMap;
+
+use openraft::storage::RaftLogStorage;
+use openraft::{BasicNode, EntryPayload, LogIdOptionExt, RaftLogReader};
 use tideline_host::{Fault, MemoryDisk};
 use tideline_model::NodeId;
 
@@ -19,9 +22,13 @@ async fn open(disk: &MemoryDisk) -> Store {
     Store::open(&Host::simulated(Arc::new(disk.clone()), 0), Arc::new(MemoryDisk::default())).await.unwrap()
 }
 
-async fn compact(store: &Store, last: u64) {
+async fn save_snapshot(store: &Store, last: u64) {
     let meta = SnapshotMeta { last_log_id: Some(log_id(last)), ..SnapshotMeta::default() };
     store.save_snapshot(&RaftSnapshot { snapshot: frame::seal(0, &encode(&meta)).into(), meta }).await;
+}
+
+async fn compact(store: &Store, last: u64) {
+    save_snapshot(store, last).await;
     store.write([Record::Purge(log_id(last))]);
     store.flush().await;
 }
@@ -128,4 +135,59 @@ fn a_journal_of_a_later_version_is_refused_and_left_alone() {
     disk.replace(JOURNAL, &unknown_record).unwrap();
     assert!(load(&disk).is_err());
     assert_eq!(disk.read(JOURNAL).unwrap().unwrap(), unknown_record);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_raft_saves_truncates_and_purges_survives_a_power_loss() {
+    let (disk, mut store) = filled().await;
+    let (length, vote) = (disk.length(JOURNAL).unwrap(), Vote::new(Era(1 << 24).first_term(), NodeId(2)));
+    save_snapshot(&store, 50).await;
+    save_snapshot(&store, 40).await;
+    store.purge(log_id(50)).await.unwrap();
+    store.truncate_after(Some(log_id(60))).await.unwrap();
+    store.save_vote(&vote).await.unwrap();
+    assert!(disk.length(JOURNAL).unwrap() < length / 10);
+
+    let mut store = open(&disk.after_power_loss(0)).await;
+    assert_eq!((store.read_vote().await.unwrap(), store.lineage()), (Some(vote), Lineage(1)));
+    let entries = store.try_get_log_entries(..).await.unwrap();
+    assert!(entries.iter().map(|entry| entry.log_id).eq((51..=60).map(log_id)));
+    assert!(store.read(|image| image.whole));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_is_kept_only_if_it_leads_up_to_the_snapshot() {
+    for (covered, last, entries) in [(50, ENTRIES - 1, ENTRIES), (2 * ENTRIES, 2 * ENTRIES, 0)] {
+        let (disk, store) = filled().await;
+        save_snapshot(&store, covered).await;
+        let kept =
+            open(&disk).await.read(|image| (image.whole, image.last(), image.entries(..).len() as u64));
+        assert_eq!(kept, (true, Some(log_id(last)), entries));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_members_is_marked_when_the_next_is_written() {
+    let (disk, marks) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryDisk::default()));
+    let host = Host::simulated(disk, 0);
+    let store = Store::open(&host, marks.clone()).await.unwrap();
+    let change = |index| {
+        let payload = EntryPayload::Membership(BTreeMap::from([(NodeId(1), BasicNode::default())]).into());
+        Record::Entry(Entry { log_id: log_id(index), payload })
+    };
+    for (record, marked) in [(change(0), None), (entry(1), None), (change(2), Some(0)), (change(3), Some(2))]
+    {
+        store.write([record]);
+        store.flush().await;
+        assert_eq!(Mark::open(&host, marks.clone()).await.unwrap().get().map(|tip| tip.index), marked);
+    }
+}
+
+#[test]
+fn a_whole_sector_of_zeros_or_a_zeroed_header_is_a_torn_write_but_fewer_zeros_are_damage() {
+    for (zeroed, is_torn) in [(100..612, true), (100..611, false), (0..8, true)] {
+        let mut tail = frame::seal(7, &[1; 2000]);
+        tail[zeroed.clone()].fill(0);
+        assert_eq!(frame::is_torn(7, &tail), is_torn, "{zeroed:?}");
+    }
 }

@@ -71,5 +71,6 @@ mod tests {
         };
         assert_eq!(tokio::join!(read(0), read(1), read(9), read(19)), (10, 28, 28, 46));
         assert_eq!((read(0).await, read(0).await), (56, 66), "a lone reader waits for nobody");
+        assert!(confirmations.share(async { true }).await && !confirmations.share(async { false }).await);
     }
 }

@@ -240,3 +240,6 @@ fn raft_config(snapshot_entries: u64) -> Arc<openraft::Config> {
     };
     Arc::new(config.validate().expect("the timeouts are consistent"))
 }
+
+#[cfg(test)]
+mod tests;

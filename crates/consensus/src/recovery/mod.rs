@@ -177,28 +177,4 @@ impl Report {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_learner_needs_only_a_majority_of_sound_voters_and_sets_no_floor() {
-        let (voters, learner) = (BTreeSet::from([1, 2, 3].map(NodeId)), NodeId(4));
-        let tip = |index| Some(Tip { index, ..Tip::FIRST });
-        let report = |memory, index| Report {
-            mark: tip(0),
-            memory,
-            reserved: Era(1),
-            fenced: Era(1),
-            tip: tip(index),
-            configs: vec![voters.clone()],
-            learners: [learner].into(),
-        };
-        let recovery = Recovery { me: learner, seeds: voters.clone(), forced: false };
-        let mut reports =
-            Reports::from([(NodeId(1), report(Memory::Sound, 5)), (learner, report(Memory::Doubtful, 9))]);
-        reports.insert(NodeId(2), report(Memory::Doubtful, 7));
-        assert_eq!(recovery.next(Ask::Fence(Era(1)), &reports), None);
-        reports.insert(NodeId(2), report(Memory::Sound, 7));
-        assert_eq!(recovery.next(Ask::Fence(Era(1)), &reports), Some(Step::Start(Floor(tip(7)))));
-    }
-}
+mod tests;
