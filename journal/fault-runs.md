@@ -215,8 +215,10 @@ time, and ran `tideline chaos run` on five nodes with the small thresholds for 3
 | A rejoining replica answers from what it has | 4 | 6 wrong and 5 short answers |
 | A search that loses a shard serves the rest | 5 | 16 short answers and a wrong one, among others |
 
-A commit on a minority does harm only if its one disk is lost before a peer has fetched the part. So a short run can miss it, and
-the ledger's own test is the surer check. A missing sync was not tried: only real power loss and the simulation could show it.
+A commit on a minority does harm only if its one disk is lost before a peer has fetched the part. So chance often missed it, and every run
+now ends by staging that: all replicas of a shard but one die, and 3 s later that one loses its disk. It comes last, so that each seed's other faults are as they were.
+With the same break, all eight runs of 15 s on 4 to 9 nodes failed: five with lost writes after the stage, and three before it, on a node that never became ready.
+Three nodes can't stage it, since the log stops too. A missing sync was not tried: only real power loss and the simulation could show it.
 
 The checker had three blind spots, now closed: highlights, the receipts of answers that were not rerun, and a fetch that got 200
 with no document in it. And no test asked `/readyz` for a refusal, though the faults and the runbook both take the next disk on its word.
