@@ -18,7 +18,6 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::sync::CancellationToken;
@@ -65,8 +64,7 @@ impl Port {
         // The parser's own error may quote a line of the key.
         let key = PrivateKeyDer::from_pem_slice(&std::fs::read(key)?)
             .map_err(|_| io::Error::other("the file holds no private key in PEM"))?;
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but the peer port uses it too")]
-        let config = ServerConfig::builder_with_provider(ring::default_provider().into())
+        let config = ServerConfig::builder_with_provider(tideline_wire::tls::cryptography().into())
             .with_safe_default_protocol_versions()
             .and_then(|config| config.with_no_client_auth().with_single_cert(chain, key));
         Ok(Self { tls: Some(Arc::new(config.map_err(io::Error::other)?).into()), ..self })

@@ -21,6 +21,7 @@ pub enum LogFormat {
 
 pub fn prepare(format: LogFormat) {
     abort_on_panic();
+    _ = tideline_wire::tls::cryptography().install_default();
     tideline_launcher::raise_open_file_limit();
     let levels = EnvFilter::try_from_env("TIDELINE_LOG").unwrap_or_else(|_| DEFAULT_LOG_LEVELS.into());
     // By default a line that can't be written, as on a full disk, is reported with a panicking print.

@@ -23,7 +23,7 @@ use crate::pace::Budget;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::{Batch, Question};
 use crate::stream::End;
-use crate::tls::{self, Credentials};
+use crate::tls::Credentials;
 use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch};
 
 pub(crate) const SENDER_HEADER: &str = "tideline-sender";
@@ -128,7 +128,6 @@ impl TlsNetwork {
     }
 
     pub fn on(me: NodeId, listener: TcpListener, credentials: Credentials) -> Arc<Self> {
-        tls::prefer_quick_key_exchange();
         let (listener, runtime) = (Mutex::new(Some(listener)), Handle::current());
         let budget = Budget::new(runtime.metrics().num_workers(), Instant::now());
         let links = Arc::new(Links { peers: Mutex::default(), budget, queued_bytes: Arc::default() });

@@ -13,6 +13,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::NamedGroup;
+use rustls::crypto::CryptoProvider;
 use rustls_pki_types::{CertificateDer, ServerName};
 use tideline_model::NodeId;
 use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
@@ -88,12 +89,13 @@ impl Credentials {
     }
 }
 
-/// tonic takes its cryptography from the process's default. It is left alone if there is one.
-pub(crate) fn prefer_quick_key_exchange() {
+/// For every use of TLS. tonic and the HTTP clients take the process's default, so install it as that.
+pub fn cryptography() -> CryptoProvider {
     #[allow(deprecated, reason = "ring is the program's one provider, and needs only a C compiler")]
     let mut provider = rustls::crypto::ring::default_provider();
-    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
-    _ = provider.install_default();
+    // Whatever the order here, a server would take it if it could.
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+    provider
 }
 
 fn new_key() -> Result<KeyPair, rcgen::Error> {
@@ -113,13 +115,33 @@ pub(crate) fn belongs_to(certificate: &CertificateDer, node: NodeId) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+    use rustls_pki_types::PrivateKeyDer;
+    use rustls_pki_types::pem::PemObject;
+
     use super::*;
 
     #[test]
-    fn keys_and_their_exchange_are_on_the_quick_curves() {
-        prefer_quick_key_exchange();
-        let provider = rustls::crypto::CryptoProvider::get_default().unwrap();
-        assert_eq!(provider.kx_groups[0].name(), NamedGroup::X25519);
+    fn a_server_settles_on_the_quick_exchange_at_the_first_hello() {
+        let Credentials { certificate, key, .. } = Authority::generate().unwrap().issue(NodeId(1)).unwrap();
+        let chain = vec![CertificateDer::from_pem_slice(certificate.as_bytes()).unwrap()];
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).unwrap();
+        let server = ServerConfig::builder_with_provider(cryptography().into());
+        let server = server.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let mut server = ServerConnection::new(server.with_single_cert(chain, key).unwrap().into()).unwrap();
+        let client = ClientConfig::builder_with_provider(cryptography().into());
+        let client = client.with_safe_default_protocol_versions().unwrap();
+        let client = client.with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+        let mut hello = Vec::new();
+        let mut client = ClientConnection::new(client.into(), "a".try_into().unwrap()).unwrap();
+        client.write_tls(&mut hello).unwrap();
+        server.read_tls(&mut &hello[..]).unwrap();
+        server.process_new_packets().unwrap();
+        assert_eq!(server.negotiated_key_exchange_group().map(|it| it.name()), Some(NamedGroup::X25519));
+    }
+
+    #[test]
+    fn keys_are_on_the_quick_curve() {
         let authority = Authority::generate().unwrap();
         for key in [authority.issue(NodeId(1)).unwrap().key, authority.key] {
             assert_eq!(KeyPair::from_pem(&key).unwrap().algorithm(), &PKCS_ECDSA_P256_SHA256);
