@@ -95,6 +95,25 @@ The key is now behind an ordinary lock (b691ac1). Three nodes and the load on 12
 
 In two other steps the old code was lucky, and served 91 and 97%. No other async lock is taken by every search.
 
+## Over HTTPS
+
+Every figure above is of plain HTTP. With keys and HTTPS, as in any real cluster, three nodes answered under 100 searches a second in time of 7,500, and hardly refused any. A search
+in flight needs its own connection, so a burst opens thousands. Their handshakes took over half of all cores. That made searches slower, so clients opened more, and hung up
+on others, which then had to be made again.
+
+The cost was the key exchange on P-384. We first put X25519 at the head of the client's list, and then of the server's, and nothing changed. `openssl s_client` and the library's source showed why:
+a rustls server ranks the groups by itself, so P-384 must be left out (b465a8b). The peer port had the same fault, with a test that only looked at the list. The test now makes a handshake.
+
+Searches a second in time. Each is one step of 10 s that begins with no connection, on a busy machine:
+
+| offered | 4,500 | 6,000 | 7,500 | 12,000 |
+|---|---|---|---|---|
+| before: four tries, with the load on the nodes' 12 cores | 2,715 to 4,452 | 52 to 3,433 | 75 to 91 | 44 to 65 |
+| after | 4,466 | 4,916 | 4,947 | 2,375 |
+
+**It can still collapse when the clients are short of cores.** Two more steps at 11,000 served 4,224 and 192. With the nodes on six cores and the load on the other six, 2,800 a second was about the highest
+rate, and 6,500 left 2,955 and 3,026 served, and 11,000 left 2,386. HTTP/2 would avoid the connections altogether. It was not built: it needs new bounds on the streams of strangers, and on answers that a client doesn't take.
+
 ## A burst during an overload
 
 Shedding steered the line to its length within a second, since pooled counts lag. So each burst first lengthened the line, and was refused from it after 250 ms. A door that follows its own
@@ -140,6 +159,14 @@ A test in simulated time has this case: 626 searches in time before, and 844 aft
 
 **Left as it is:** a pool's next keeper starts with no history. So losing the keeper in an overload costs a second of late answers, and so does its return (109% were served over 18 s). Pausing each
 new keeper as it took over left 59%, before this change. At 70% of the rate the keeper's loss refused nothing.
+
+## What it does not cover
+
+Three nodes of two cores, one step of 8 s each, on a busy machine:
+
+- **Only top-10,000 searches,** of which about 900 a second could be held: 644 were served in time of 2,000 offered, and 762 of 4,000. That is short of nine tenths.
+- **Small writes have no door,** only a bound on their memory. Beside 2,000 searches a second, 200 writes did no harm. At 1,000, which is about all that those cores can do, writes took 2.8 s and only 212 searches were
+  in time. At 3,000 none was, and 85% of the writes failed. The next step was well again. A fixed number of writes at once is no cure: few enough to protect searches would throttle a cluster with slow disks.
 
 ## Bursts after a failure
 
