@@ -10,7 +10,7 @@ use tideline_index::{Listing, prepare};
 use tideline_ledger::{Incarnation, ShardKey};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_wire::{decode, encode};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::timeout;
 
 use crate::Replication;
 use crate::messages::{Request, Supply};
@@ -23,12 +23,14 @@ impl Replication {
             Request::Store { schema, expires, parts } => encode(&self.keep(schema, expires, parts).await),
             Request::Part(name) => {
                 let supply = self.supply_part(name).await;
-                self.host.blocking(move || encode(&supply)).await
+                let bytes = if let Supply::Here(part) = &supply { part.len() as u64 } else { 0 };
+                self.transcode(bytes, move || encode(&supply)).await
             }
             Request::Status => encode(&self.status().replicas),
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Chunk { shard, file, offset } => {
                 let chunk = self.chunk(from, shard, file, offset).await;
+                // Encoding is what reads its pages from the disk.
                 self.host.blocking(move || encode(&chunk)).await
             }
             Request::History(stretch) => {
@@ -103,7 +105,7 @@ impl Replication {
 
     async fn chunk(&self, to: NodeId, key: ShardKey, file: Digest, offset: u64) -> Result<Bytes> {
         let chunk = self.exports.pinned(to, key)?.read(file, offset, self.settings.chunk_bytes as usize)?;
-        sleep_until(self.exports.book(chunk.len() as u64)).await;
+        self.exports.await_turn(chunk.len() as u64).await;
         Ok(chunk)
     }
 }

@@ -15,7 +15,7 @@ use crate::parts::{Indexed, Lease, Part};
 use crate::peers::first_to_supply;
 
 /// Parts that are fetched and indexed at once.
-const READ_AHEAD: usize = 16;
+const READ_AHEAD: usize = 8;
 /// A replica stops applying when it holds this many checkpoints' worth of unsaved writes.
 const MAX_UNSAVED_CHECKPOINTS: u64 = 8;
 
