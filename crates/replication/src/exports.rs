@@ -6,13 +6,10 @@ use parking_lot::Mutex;
 use tideline_index::Export;
 use tideline_ledger::ShardKey;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 /// An export that nobody reads for this long is let go.
 const MAX_IDLE: Duration = Duration::from_secs(30);
-const LAPS_A_CHUNK: u32 = 10;
-/// Even a node that is overloaded for good has to help the one that would relieve it.
-const LONGEST_GIVING_WAY: Duration = Duration::from_millis(200);
 
 /// The checkpoints that peers are copying from this node, and the pace at which they get them.
 pub(crate) struct Exports {
@@ -47,20 +44,11 @@ impl Exports {
         self.pinned.lock().retain(|_, pinned| pinned.used.elapsed() < MAX_IDLE);
     }
 
-    /// Waits until `bytes` more may be sent. The node's searches come first: the longer its other
-    /// tasks take for one turn each, the longer the next chunk waits.
-    pub async fn await_turn(&self, bytes: u64) {
-        let began = Instant::now();
-        tokio::task::yield_now().await;
-        let giving_way = (began.elapsed() * LAPS_A_CHUNK).min(LONGEST_GIVING_WAY);
-        let gap = giving_way.max(Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64));
-        sleep_until(self.book(gap)).await;
-    }
-
-    fn book(&self, gap: Duration) -> Instant {
+    /// When `bytes` more may be sent.
+    pub fn book(&self, bytes: u64) -> Instant {
         let mut next_turn = self.next_turn.lock();
         let turn = Instant::now().max(*next_turn);
-        *next_turn = turn + gap;
+        *next_turn = turn + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
         turn
     }
 }

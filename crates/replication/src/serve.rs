@@ -10,7 +10,7 @@ use tideline_index::{Listing, prepare};
 use tideline_ledger::{Incarnation, ShardKey};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_wire::{decode, encode};
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 
 use crate::Replication;
 use crate::messages::{Request, Supply};
@@ -105,7 +105,7 @@ impl Replication {
 
     async fn chunk(&self, to: NodeId, key: ShardKey, file: Digest, offset: u64) -> Result<Bytes> {
         let chunk = self.exports.pinned(to, key)?.read(file, offset, self.settings.chunk_bytes as usize)?;
-        self.exports.await_turn(chunk.len() as u64).await;
+        sleep_until(self.exports.book(chunk.len() as u64)).await;
         Ok(chunk)
     }
 }
