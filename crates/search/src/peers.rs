@@ -325,6 +325,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_node_that_keeps_being_late_is_left_out_of_most_searches_even_in_an_overload() {
+        let (peers, nodes) = (Peers::default(), [0, 1, 2].map(NodeId));
+        for _ in 0..5 {
+            let mut debts = peers.debts();
+            debts.asked(nodes.iter().map(|&node| (node, 1)));
+            (0..2).for_each(|attempt| debts.answered(NodeId(attempt), attempt));
+            tokio::time::advance(Duration::from_millis(100)).await;
+        }
+        let uses = |place: usize| {
+            let verdicts = (0..256).map(|chance| peers.judge(&nodes, |_| true, true, chance << 24));
+            verdicts.filter(|verdict| verdict.standings[place].doubt.is_none()).count()
+        };
+        assert_eq!([0, 1].map(uses), [256, 256]);
+        assert!((1..32).contains(&uses(2)), "{}", uses(2));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_node_is_dear_for_lagging_behind_the_others_and_not_for_the_round_trip() {
         let (peers, nodes) = (Peers::default(), [0, 1, 2, 3].map(NodeId));
         let prices = || {

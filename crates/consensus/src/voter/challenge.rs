@@ -3,6 +3,7 @@
 //! A voter whose read is late has the others call the leader. If a majority get no prompt answer,
 //! though they answer each other promptly, the one with the best log campaigns at once. That covers a
 //! leader that is dead, paused, cut off or slow, and leaves alone one that is as slow as all others.
+//! A leader that `timing` has found sluggish counts as not answering.
 //! It is an ordinary election, which Raft allows at any time, so no timeout here bears on safety.
 
 use std::sync::Arc;
