@@ -13,6 +13,7 @@ use super::follow::Follower;
 use crate::messages::{Request, Supply};
 use crate::parts::{Indexed, Lease, Part};
 use crate::peers::first_to_supply;
+use crate::settings::COPIES_AT_ONCE;
 
 /// Parts that are fetched and indexed at once.
 const READ_AHEAD: usize = 8;
@@ -61,7 +62,7 @@ impl Follower {
         Ok(missing)
     }
 
-    /// Fetches and indexes the goal's writes `after` a checkpoint that is being copied, so that the
+    /// Fetches and indexes the first writes `after` a checkpoint that is being copied, so that the
     /// replay need not wait for a peer's answer to each. It never returns, and may be dropped at any time.
     pub(super) async fn stock_up(&self, goal: &Goal, after: Snapshot) -> Infallible {
         let stock = |write: Pending| async move {
@@ -69,7 +70,13 @@ impl Follower {
                 _ = self.node.prepared.fill(write.part, write.bytes, async { Ok(indexed) }).await;
             }
         };
-        let writes: Vec<Pending> = goal.shard.pending_after(after).copied().collect();
+        // More would not fit the cache, and would take room on the disk that the copy may need.
+        let (room, mut bytes) = (self.node.settings.memory_bytes / COPIES_AT_ONCE as u64, 0);
+        let fits = |write: &Pending| {
+            bytes += write.bytes;
+            bytes <= room
+        };
+        let writes: Vec<Pending> = goal.shard.pending_after(after).copied().take_while(fits).collect();
         stream::iter(writes).for_each_concurrent(READ_AHEAD, stock).await;
         std::future::pending().await
     }
