@@ -38,7 +38,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The ledger](ledger.md): state in place of events, and commands that may arrive twice.
 - [The log's store](log-store.md): torn or damaged, and disks that fail or are slow.
 - [Voter recovery](voter-recovery.md): Raft with voters that forget, and the tree of followers.
-- [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers.
+- [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers; and keeping the link busy in a copy.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
 - [Links](links.md): writes join the grid, cold links are acquitted of the stalls, voters idle more cheaply, and queues share a bound.
@@ -49,7 +49,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, and what went wrong in them.
 - [A capacity model](capacity.md): costs from the user's own machines, fifteen predictions, and why most missed.
-- [Losing a machine](losing-a-machine.md): five causes of a slow tail under faults, chains of relief, rehearsals, and cures that lost.
+- [Losing a machine](losing-a-machine.md): five causes of a slow tail under faults, chains of relief, rehearsals, shares for a starved node, and cures that lost.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
 
 ## Custody and access

@@ -104,3 +104,5 @@ Every bug that a test, the simulation or a model found, and how.
 - **1,000 nodes on one machine answered next to nothing while they made their links** (the benchmark, whose load we had lowered instead; then a profile): see
   [a thousand nodes](a-thousand-nodes.md). **What waited for paused peers had no bound in all** (reading): see [links](links.md#what-waits-for-peers). No answer was affected.
 - **A secure cluster collapsed under a burst, on TLS handshakes** (running the overload over HTTPS for the first time): see [the door](the-door.md#over-https). No answer was affected.
+- **A starved node was hedged for as long as it starved, a starved leader stayed, and three slow nodes got searches sent to one that was copying** (logging each
+  search under faults): see [losing a machine](losing-a-machine.md#a-starved-node). No answer was affected.

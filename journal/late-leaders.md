@@ -33,6 +33,15 @@ A leader that may only be busy is left alone for its first 2 s, so a second fail
 vote deposed the winner. A voter that has just voted now objects, which ends the poll. And many took 240 ms: once deposed, the dead
 leader was "another voter", and so the first to be read through.
 
+## A sluggish leader
+
+A leader with a quarter of a core answered each call within the challenge's 100 ms, and stayed. But a read is several of its answers in a row, behind
+three batches, and took 90 to 260 ms in place of 30. A shorter limit would depose any busy leader. So while reads are late, each voter now times three calls to every other.
+If the leader's median is over twice the slowest other's, plus 10 ms, it counts as not answering, and the challenge does the rest, majority included.
+
+On nine real nodes a first version replaced it after 0.1 to 0.4 s, four times of four, and held no other election in 100 s. It summed four calls, and one stall of a healthy leader
+came near to deposing it; hence the median. Leading may itself be what makes a node slow, so a successor is not timed for 15 s. It has not run on 400 machines, where that matters most.
+
 ## Fewer calls on the leader
 
 Reads now go to the other voters, each of which batches those of its share of the nodes. The rest of the tree of followers is

@@ -98,10 +98,43 @@ A second run of d624f75 at the same rate was calm at 192 ms. Its node's five fau
 3.7 times, at 67% of the link. It refused 60 searches as the paused leader woke, and 429 while the leader was starved. There the leader also holds replicas. The last calm
 window took 317 ms, so the machine may have grown busier, but we did not trace it.
 
+## A starved node
+
+Nine nodes of one core, with a throwaway build that logged each search's wait, read, rounds and failovers. A node with a quarter of its core was still given
+two thirds of its sweeps, and was hedged 75 times a second. We had blamed only its rehearsal, which it passes whenever it is idle. The other cause was the price: a shard
+leaves its home when that is four times as dear as another replica, and a hedge comes at three times the median. So under load the price settled just where most searches were hedged.
+Hedges between healthy nodes, our third suspect, were about 1% of the work. And when three nodes were slow, the amnesty also pardoned one that was copying: 311 more failovers in 5 s.
+
+No test of an idle node can tell what it can take. So each coordinator now keeps a **share** for each node, as TCP keeps a window (`search/src/trust.rs`). Late answers halve it in 100 ms,
+it doubles each second, and a search that draws above it treats the node as lost, chains included. It also works in an overload, where there are few hedges. Switched in a running cluster, on a busy machine:
+
+| p99 in ms, two windows each | without | with |
+|---|---|---|
+| node starved | 615, 582 | 424, 275 |
+| its hedges | 942, 833 | 150, 184 |
+| node killed | 382, 646 | 345, 325 |
+| leader starved | 433 refused, 956 | 658, 572 |
+
+The starved leader still made reads take 90 to 180 ms in place of 30, so it is now [replaced](late-leaders.md#a-sluggish-leader).
+
+**What is left is capacity.** In a burst with one of nine gone, the five nodes that take requests were 2 to 9% idle and the others 12 to 16%, thin sweeps aside. We tried to spread the work better, with the node
+dead throughout and a switch every 5 s. Medians of p99 in ms, over seven windows on a machine whose host was busy, and twice ten on our busy one:
+
+| | first | second | third |
+|---|---|---|---|
+| as it is | 618 | 777 | 627 |
+| a coordinator favours itself less | 496 | 629 | 644 |
+| no shares | 472, but 1,970 refused | 813 | |
+| no chains | 901 | | |
+| the cover goes round the lost node, or tends to | 701 | | 589 |
+| shares shrink sooner | | | 645 |
+
+In the third run the last two rows include the second's change. That won twice and then not at all, so none was kept. None is in a commit. The fourth row is the first sign on real nodes that the chains help.
+
 ## Not done
 
 - **The woken leader of the 400 machines was not reproduced.** With voters apart, as there, old and new code stayed under 1.4 times. Its burst may just have met the hot nodes above.
 - The stalls of 1 to 3 s on 400 machines did not appear on 33, so they are still unexplained.
 - Each coordinator learns of a fault for itself. That costs a search for each, which on 400 is about 2% of those in 10 s.
-- A starved node passes its rehearsal once it is idle, and is hedged again. A starved leader that still answers in 100 ms stays.
+- A coordinator with few searches learns a node's share slowly. That has not been run beyond 28 nodes.
 - A second leader that falls silent within 2 s of its election still waits for Raft's timers.

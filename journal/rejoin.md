@@ -24,7 +24,7 @@ false alarm then costs a check, where otherwise it would have taken the only cop
 
 **A wrong guess: any peer will do.** Copies first asked a peer drawn at random, to spread the load and get
 past a bad one. A test that restarts a node two thirds through a copy showed that it fetched too much again:
-replicas merge on their own, so another peer has other files. The order now follows from the shard's number,
+replicas merge on their own, so another peer has other files. The order now follows from the placement,
 and moves on only from a peer that gave nothing or gave damage.
 
 **Figures.** Three processes on one busy machine (load about 35 on 32 cores), dev profile, one run each;
@@ -39,6 +39,22 @@ from starting a wiped node until all were ready:
 **Left open.** A copy fetched 4 MiB at a time with nothing in flight meanwhile; since bb533b3 three chunks
 are on their way. If more than 4,096 writes reach a shard during its copy, the
 replica copies again, reusing the files that its peer has not merged since.
+
+## Copying under load
+
+An empty node among 28 copied at 40 to 62% of its link, from its start until it was ready. Logging each step showed a link that was often idle, and reading showed why.
+
+- **Each file was synced and read back only once it was whole,** with little asked for meanwhile, and then read back again when the shard was opened. Now it is done every 8 MiB, and once.
+- **The writes since the checkpoint were fetched after the copy,** eight at a time. They are now fetched and indexed beside it, and the replay takes under 0.1 s.
+  We did not have the source write a checkpoint in place of that: it would be slow on a busy node, and a hedge might then pick another peer, whose files differ.
+- **Two of three shards came from one peer,** which copied each 4 MiB three times. A node's shards are now dealt out among their holders, in chunks of 2 MiB that are copied twice.
+
+These were measured only together: 82 and 80 MB/s of 117 on 28 nodes. Of the first copy's 3.0 s, 2.4 were the transfer and 0.4 the opening of three shards on one core.
+On nine nodes, side by side, the old code reached 73 and the new 80 and 90. Our own machine told little. There two thirds of the receiver's core went to getting fresh pages from the host, and
+old and new copied at 45 to 55 MB/s.
+
+**Giving way lost** (9150d35). A source spaced its chunks by ten times what a lap of its async tasks took. On a machine whose host was busy, p99 was no better, and copies reached 15 to 81 MB/s
+in place of 77 to 86. With 25 laps, most barely began. So a copy is slowest just when the node is needed most, and we took it out.
 
 ## The model check
 
