@@ -68,7 +68,26 @@ Each figure is p99 in ms, the worse of the 10 s of the fault and the 10 s after 
 rate, and 63 or 64 of its answers were checked: all were right. No gap between answers reached 0.2 s in the runs that counted gaps so (all but
 the first and third on 28).
 
-[docs/scale.md](../docs/scale.md#a-machine-fails-d624f75) has the 28 nodes. The nine ran in turn, old and new, with 20,000 documents each, on a machine that other
+[docs/scale.md](../docs/scale.md#a-machine-fails) has the latest runs, and d624f75 on 28 nodes. Before that, on 28, where no search failed (the first and third had extra logging):
+
+| | 0203abe | 0203abe | about eefb19f |
+|---|---|---|---|
+| highest rate | 2,341 | 2,872 | 2,650 |
+| no fault | 360 | 578 | 555 |
+| node killed | 562 | 1,166 | 879 |
+| node paused | 465 | 891 | 677 |
+| node cut off | 441 | 1,225 | 667 |
+| node late | 637 | 1,111 | 765 |
+| node starved | 502 | 1,084 | 823 |
+| leader killed | 399 | 489 | 597 |
+| leader paused | 431 | 655 | 564 |
+| leader cut off | 416 | 638 | 618 |
+| leader late | 447 | 568 | 540 |
+| leader starved | 644 | 569 | 592 |
+| an empty node copies | 724 | 806 | 518 |
+| its copy, MB/s of 117 | 72 | 64 | 68 |
+
+The nine ran in turn, old and new, with 20,000 documents each, on a machine that other
 work kept busy, so even calm windows differ twofold. A dash means that over 1% of the searches failed.
 
 | | 0203abe | 0203abe | 0203abe | a56edc5 | dfa8338 | d624f75 |
@@ -91,7 +110,7 @@ work kept busy, so even calm windows differ twofold. A dash means that over 1% o
 | searches with no answer in 3 s | 7 | 799 | 2 | 0 | 0 | 0 |
 | searches answered late | 4,256 | 13,895 | 3,747 | 941 | 190 | 86 |
 
-**On nine nodes the target is still missed.** The bursts are 105% of the highest rate, on eight ninths of the machines. The old code then answered late, and
+**On nine nodes the target was still missed.** The bursts are 105% of the highest rate, on eight ninths of the machines. The old code then answered late, and
 [the door](the-door.md) refuses. We suspected that it stayed wary from one burst to the next, which 9468e21 mends. A starved node or leader still caused refusals after that.
 
 A second run of d624f75 at the same rate was calm at 192 ms. Its node's five faults stayed within 1.9 times that, but its leader's took 2.3 to 3.3 times, and the copy
@@ -103,7 +122,7 @@ window took 317 ms, so the machine may have grown busier, but we did not trace i
 Nine nodes of one core, with a throwaway build that logged each search's wait, read, rounds and failovers. A node with a quarter of its core was still given
 two thirds of its sweeps, and was hedged 75 times a second. We had blamed only its rehearsal, which it passes whenever it is idle. The other cause was the price: a shard
 leaves its home when that is four times as dear as another replica, and a hedge comes at three times the median. So under load the price settled just where most searches were hedged.
-Hedges between healthy nodes, our third suspect, were about 1% of the work. And when three nodes were slow, the amnesty also pardoned one that was copying: 311 more failovers in 5 s.
+Hedges between healthy nodes, our third suspect, were about 1% of the requests. And when three nodes were slow, the amnesty also pardoned one that was copying. We put 311 failovers in 5 s down to that.
 
 No test of an idle node can tell what it can take. So each coordinator now keeps a **share** for each node, as TCP keeps a window (`search/src/trust.rs`). Late answers halve it in 100 ms,
 it doubles each second, and a search that draws above it treats the node as lost, chains included. It also works in an overload, where there are few hedges. Switched in a running cluster, on a busy machine:
@@ -131,8 +150,33 @@ dead throughout and a switch every 5 s. Medians of p99 in ms, over seven windows
 
 In the third run the last two rows include the second's change. That won twice and then not at all, so none was kept. None is in a commit. The fourth row is the first sign on real nodes that the chains help.
 
+### Whole runs with shares
+
+Before the last two changes to the copy, in a build with logging and without LTO. The first three ran side by side on a quiet machine, though its host took 84 core-seconds. The fourth was on our busy one, at a rate found earlier.
+
+| p99 in ms | old code | new | new | new, busy |
+|---|---|---|---|---|
+| highest rate | 1,761 | 1,744 | 1,775 | |
+| no fault | 334 | 330 | 334 | 303 |
+| node killed | 442 | 374 | 478 | 587 |
+| node starved | 512 | 400 | 366 | 515 |
+| leader paused | 364 | 398 | 430 | 435 |
+| leader starved | 649 | 684 | 435 | 736 |
+| the other six faults | | | | 498 to 752 |
+| an empty node copies | 912 | 201 refused | 649 | 928 |
+
+So on a quiet machine the gain is smaller than the table before suggests, and the old code refused nothing there. On the busy one it had refused 215 and 754 in two runs. A short run on 28 nodes
+stayed within 1.4 times, for a starved node and two copies. Two more runs of a copy on our machine, then at its busiest, gave 2.6 times and 1,678 refusals (that with 9150d35). Other constants for the share made no difference that we could see.
+
+**A copy that begins in a burst is now the hardest case:** the node is still away, and its three sources are the neighbours that carry its work. [Slowing the copy did not help](rejoin.md#copying-under-load).
+
+**The last run on 28 nodes failed for 90 s,** with and without faults, while its host was busy. Shares could have caused that, if they scattered the sweeps and the cluster then stayed slow. So we cut every
+node to 60% of its core for 10 s. It refused 1,328 searches, and was back to normal 2 s afterwards. That speaks against our suspicion, but does not show the cause.
+
 ## Not done
 
+- The 182 refusals after one leader paused were not traced. Nor were two elections in one run's search for its highest rate, and two in the run that failed; the timing of leaders is the likely cause.
+- Just after a start, the first burst once caused 1,719 refusals with no fault.
 - **The woken leader of the 400 machines was not reproduced.** With voters apart, as there, old and new code stayed under 1.4 times. Its burst may just have met the hot nodes above.
 - The stalls of 1 to 3 s on 400 machines did not appear on 33, so they are still unexplained.
 - Each coordinator learns of a fault for itself. That costs a search for each, which on 400 is about 2% of those in 10 s.

@@ -53,8 +53,8 @@ These were measured only together: 82 and 80 MB/s of 117 on 28 nodes. Of the fir
 On nine nodes, side by side, the old code reached 73 and the new 80 and 90. Our own machine told little. There two thirds of the receiver's core went to getting fresh pages from the host, and
 old and new copied at 45 to 55 MB/s.
 
-**Giving way lost** (9150d35). A source spaced its chunks by ten times what a lap of its async tasks took. On a machine whose host was busy, p99 was no better, and copies reached 15 to 81 MB/s
-in place of 77 to 86. With 25 laps, most barely began. So a copy is slowest just when the node is needed most, and we took it out.
+**Giving way lost** (9150d35). A source spaced its chunks by ten times what a lap of its async tasks took. On a machine whose host was busy, p99 was no better. Seven copies reached 60 to 81 MB/s
+in place of 77 to 86, and the eighth had not ended after 7.5 s. With 25 laps, seven had not. So such a copy is slowest just when the node is needed most, and we took it out.
 
 ## The model check
 
