@@ -28,7 +28,7 @@ The first load is back, with no warm-up, and passes. All runs here were on 32 co
 
 ## What was changed
 
-- **P-256 keys and X25519** (3782ab2). That is 128 bits of security in place of 192, the same as the receipts' signatures. Certificates
+- **P-256 keys** (3782ab2), **exchanged by X25519** (b465a8b). That is 128 bits of security in place of 192, the same as the receipts' signatures. Certificates
   that exist stay valid, and stay slow to check. aws-lc should be faster at P-384, but is a large C library to build. It was not tried.
 - **A grid's links are made once it has stood for 3 s** (f4a439d), one every 100 ms. They cost no CPU while idle, but the mean idle node now has
   110 sockets where it had 13.
@@ -37,17 +37,19 @@ The first load is back, with no warm-up, and passes. All runs here were on 32 co
 
 | the full load, with no fault | late or unanswered | p99 |
 |---|---|---|
-| P-256 keys, but still P-384 to exchange them; a first form of the slower feed | 64 of 170; in the next 16 s, 7 of 146 | none; 1,277 ms |
+| P-256 keys, and a first form of the slower feed | 64 of 170; in the next 16 s, 7 of 146 | none; 1,277 ms |
 | f4a439d with no early links (a switch that was never committed), for 12 s | 81 of 128 | none |
-| all three, with that first form of the feed | none of 317, on 13 cores | 206 ms |
+| with early links, and that first form of the feed | none of 317, on 13 cores | 206 ms |
 
-One run each, and the second row's machine lost more time to its host. The third then killed 50 nodes: none of 283 searches was late, at p99 279 ms, and all 107 answers
-that were checked were right. [docs/scale.md](../docs/scale.md#1000-nodes) has the run on the final code. So quick curves alone were not enough.
-Early links were not tried with P-384, nor without the slower feed.
+One run each, and **all three still exchanged keys by P-384**. The second row's machine lost more time to its host. The third then killed 50 nodes: none of 283 searches was late, at p99 279 ms, and all 107 answers
+that were checked were right. [docs/scale.md](../docs/scale.md#1000-nodes) has the run on the final code. Whether early links
+are still needed with X25519 was not measured, nor what the slower feed gains alone.
 
 ## Wrong guesses, and what is left
 
 - **That new keys were the whole cure.** P-384 was still in the next profile. We first took that for other processes on the machine; it was the key exchange.
+- **That putting X25519 first would choose it.** The server goes by a ranking of its own, so handshakes only took one more round trip. Our test looked at the list and not at a
+  handshake, and `openssl s_client` showed the truth. P-384 is now not offered.
 - **That handshakes explain the [stalls on 400 machines](many-machines.md#the-second-time-on-400-machines).** They may not. 750 new connections a second would have been 1% of those cores.
   But handshakes run on the threads that serve searches, and a node that all 400 connect to at once would have been busy for about a second. Nothing shows that this happened.
 - **Pings.** An open stream that is silent is pinged every 3 s. That was 15% of three nodes' writes to sockets, among 256. `TCP_USER_TIMEOUT` would find a dead link

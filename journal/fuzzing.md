@@ -53,3 +53,8 @@ its fix.
 
 All four ran for five minutes at `73a33ab`, on a busy machine, and found nothing: 179,204 inputs for `http`, 84,788 for `expression`,
 52,116 for `wire` and 6,303 for `segment`.
+
+## After parcels and the ring
+
+All four ran at `977c70a`, on a busy machine, and found nothing: `wire` for five minutes on 44,703 inputs, and for half as long `http` on 103,083,
+`expression` on 67,412 and `segment` on 2,578.

@@ -139,13 +139,35 @@ The list now has these files too, and 1,101 mutants. Those of the ledger and the
 293 of 352 were caught, 49 unviable and 8 timed out. The 2 survivors got tests, and were then caught. No listed file of
 the other crates changed between 0203abe and dfa8338.
 
+## The log
+
+`consensus` had never been mutated. The first 29 mutants showed that **a floor which admits every log passed all tests of real voters**. Only the model
+check, which has voters of its own, was left to notice. So we stopped and wrote 15 unit tests. The runs after that, at 977c70a, had neither the model check nor the tests of delays.
+**None showed a bug in the code.**
+
+| code | mutants | survived | now caught | with a reason |
+|---|---|---|---|---|
+| recovery, the store, the feed, the state machine, shared reads and incoming requests | 286 | 31 | 8 | 23 |
+| a leader's commits, errands, the voter's ends of a recovery, and Raft's settings | 61 | 23 | 6 | 17 |
+
+These would have mattered:
+
+- **A sound snapshot could vouch for a damaged journal**, so that the voter no longer counted as having forgotten.
+- **No snapshot had to be taken at all**, not even in the test that is named for compaction.
+- **A restarted leader could lead again without passing its floor**, if one line of Raft's settings went.
+- **Either of the two places that write the founding mark could go.**
+
+The first row is now on the script's list. Its 23 change only when something is done, or how a node is reached; four of them failed a test only in a run that we had disturbed, and count as survivors.
+The second row was chosen by hand and is not on the list. Of its 17, two write a reservation again and are equivalent. Four change when a stalled recovery starts over, and four
+move the limit on uncommitted entries, **which no test reaches**. Seven drop one of Raft's settings that bear on its name, its timing, its memory or whether it keeps running, not on what is committed.
+
 ## What was not run
 
 - Only a crate's own tests ran, and of those not the replication model check, the scan's three largest corpora, or
   any of the model's and the postings' that are about something else. So "missed" doesn't mean that the simulation
   or the cluster tests would have missed it too.
 - The vectors' `split` and sweep, the kernels, the scan's jobs, plans and threads, the ledger's placement and
-  repair rules, most of the index, consensus and the searches' admission were not mutated.
+  repair rules, most of the index, the log's followers, parcels and challenges, and the searches' admission were not mutated.
 - cargo-mutants changes operators and return values. It doesn't swap `min` for `max`, drop a `next_down` or remove
   a statement; [planted bugs](planted-pruning-bugs.md) are the check by hand.
 - A mutant that a frozen format catches counts as caught, though that says only that the bytes changed.

@@ -119,3 +119,31 @@ impl RaftSnapshotBuilder<Types> for Machine {
         Ok(snapshot)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_host::MemoryDisk;
+    use tideline_wire::LocalHub;
+
+    use super::*;
+    use crate::Settings;
+    use crate::types::{NOBODY, Vote};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_snapshot_is_put_off_until_it_replaces_enough_entries_unless_raft_insists() {
+        let host = Host::simulated(Arc::new(MemoryDisk::default()), 0);
+        let store = Store::open(&host, host.disk.clone()).await.unwrap();
+        let feed = Feed::new(LocalHub::default().join(NOBODY), &Settings::small());
+        let mut machine = Machine::new(host, store.clone(), Arc::new(feed));
+        assert!(machine.try_create_snapshot_builder(false).await.is_some());
+
+        let at = |index| Some(LogId::new(Vote::new(1, NOBODY).leader_id, index));
+        let (meta, bytes) =
+            (SnapshotMeta { last_log_id: at(10), ..SnapshotMeta::default() }, 4 * SNAPSHOT_BYTES_PER_ENTRY);
+        store.save_snapshot(&RaftSnapshot { meta, snapshot: vec![0; bytes as usize].into() }).await;
+        for (index, force, is_built) in [(13, false, false), (13, true, true), (14, false, true)] {
+            machine.state.meta.last_log_id = at(index);
+            assert_eq!(machine.try_create_snapshot_builder(force).await.is_some(), is_built);
+        }
+    }
+}

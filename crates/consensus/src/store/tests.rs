@@ -103,6 +103,14 @@ async fn a_damaged_or_missing_snapshot_makes_the_store_count_as_empty() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sound_snapshot_does_not_make_up_for_a_damaged_journal() {
+    let (disk, store) = filled().await;
+    save_snapshot(&store, 5).await;
+    disk.flip_bit(JOURNAL, 8 * 1000);
+    assert!(!open(&disk).await.read(|image| image.whole));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_power_loss_during_compaction_keeps_what_was_flushed() {
     for (steps, seed) in (0..16).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
         let (disk, store) = filled().await;

@@ -11,30 +11,37 @@ use tideline_model::NodeId;
 use tideline_wire::{LocalHub, decode, encode};
 
 use super::*;
+use crate::advice::Advice;
 use crate::message::Chunk;
 use crate::recovery::{Ask, Era, Recovery, Step};
 use crate::store::frame;
-use crate::types::{Entry, NOBODY, SnapshotMeta, Vote};
+use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
 use crate::{Config, Settings};
 
 fn log_id(index: u64) -> LogId {
     LogId::new(Vote::new(1, NodeId(2)).leader_id, index)
 }
 
-/// It runs Raft on a log of one entry, and has learnt that another voter's goes up to entry 7.
-async fn forgetful_voter() -> (Arc<Voter>, MemoryDisk) {
+/// Node 1, on an empty disk, with itself as the only seed.
+async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
     let (me, disk) = (NodeId(1), MemoryDisk::default());
-    let nodes = BTreeMap::from([1, 2, 3].map(|id| (NodeId(id), BasicNode::default())));
     let config = Config {
         me: NodeSpec { id: me, ..NodeSpec::default() },
-        seeds: BTreeMap::new(),
-        voters: nodes.len(),
+        seeds: [(me, String::new())].into(),
+        voters: 3,
         marks: Arc::new(MemoryDisk::default()),
         settings: Settings::small(),
     };
     let context =
         Context::new(Host::simulated(Arc::new(disk.clone()), 0), LocalHub::default().join(me), config);
-    let voter = Voter::open(Arc::new(context)).await.unwrap();
+    (Voter::open(Arc::new(context)).await.unwrap(), disk)
+}
+
+/// It runs Raft on a log of one entry, by which it leads, and has learnt that another voter's goes up to entry 7.
+async fn forgetful_voter() -> (Arc<Voter>, MemoryDisk) {
+    let (me, (voter, disk)) = (NodeId(1), new_voter().await);
+    let nodes = BTreeMap::from([1, 2, 3].map(|id| (NodeId(id), BasicNode::default())));
+    voter.store.write([Record::Vote(Vote::new_committed(1, me))]);
     let (first, payload) =
         (LogId::new(Vote::new(0, NOBODY).leader_id, 0), EntryPayload::Membership(nodes.clone().into()));
     voter.store.write([Record::Entry(Entry { log_id: first, payload }), Record::Whole]);
@@ -59,6 +66,25 @@ fn candidacy(last: u64) -> VoteRequest<Types> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_mark_is_set_before_raft_starts_and_follows_the_members() {
+    let (voter, _) = new_voter().await;
+    voter.recover().await.unwrap();
+    assert_eq!(voter.store.mark().get(), Some(Tip::FIRST));
+    let membership = Arc::new(Membership::new(Some(log_id(5)), Default::default()));
+    let edition = (Leader { term: 1, node: NodeId(2) }, 0);
+    voter.context.hearsay.take_advice(Arc::new(Advice { edition, membership, missing: BTreeMap::new() }));
+    _ = timeout(BEAT, voter.keep_marking()).await;
+    assert_eq!(voter.store.mark().get(), Some(log_id(5).into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_does_not_lead_again_just_by_starting() {
+    let (voter, _) = forgetful_voter().await;
+    sleep(BEAT / 10).await;
+    assert_eq!(voter.handle(RaftRequest::Leads).await, Some(encode(&false)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_candidate_that_is_ahead_of_its_log_but_below_its_floor_gets_no_vote() {
     let (voter, _) = forgetful_voter().await;
     for request in [RaftRequest::PreVote, RaftRequest::Vote] {
@@ -69,11 +95,14 @@ async fn a_candidate_that_is_ahead_of_its_log_but_below_its_floor_gets_no_vote()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_voter_whose_disk_fails_takes_no_part_but_says_whether_it_leads() {
+async fn a_voter_whose_disk_fails_takes_no_part_but_says_how_it_stands() {
     let (voter, disk) = forgetful_voter().await;
+    voter.store.mark().raise(Tip::FIRST).await.unwrap();
     disk.set_fault(Fault::Full);
     voter.store.write([Record::Whole]);
     _ = timeout(BEAT, voter.store.flush()).await;
+    let is_answered = async |ask| timeout(BEAT, voter.answer(ask)).await.unwrap().is_some();
+    assert!(is_answered(Ask::Survey).await && !is_answered(Ask::Reserve(Era(1))).await);
     assert_eq!(voter.handle(RaftRequest::Campaign).await, None);
     assert_eq!(voter.handle(RaftRequest::Leads).await, Some(encode(&false)));
 }

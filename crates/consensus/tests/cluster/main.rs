@@ -5,7 +5,7 @@ mod harness;
 
 use std::time::Duration;
 
-use tideline_host::{Fault, MemoryDisk};
+use tideline_host::{Disk, Fault, MemoryDisk};
 use tideline_ledger::Command;
 use tideline_model::{ErrorCode, NodeId};
 use tokio::time::{Instant, sleep};
@@ -27,6 +27,7 @@ async fn every_node_commits_and_reads_through_compaction_and_total_power_loss() 
             let number = cluster.create(round % nodes + 1, round).await.unwrap();
             assert!(cluster.log((round + 1) % nodes + 1).fresh().await.unwrap().position() >= number);
         }
+        assert!(cluster.disks[&1].read("log/snapshot").unwrap().is_some(), "nothing was compacted");
         (1..=nodes).for_each(|node| cluster.crash(node));
         (1..=nodes).for_each(|node| cluster.start(node));
         cluster.expect_collections(60).await;
