@@ -35,6 +35,10 @@ impl Node {
     const ZONE_WITHOUT_REPLICAS: &str = "no-replicas";
 
     pub(crate) fn takes_replicas(&self) -> bool {
-        !self.draining && self.spec.zone != Self::ZONE_WITHOUT_REPLICAS
+        !self.draining && self.may_hold_replicas()
+    }
+
+    pub(crate) fn may_hold_replicas(&self) -> bool {
+        self.spec.zone != Self::ZONE_WITHOUT_REPLICAS
     }
 }

@@ -150,6 +150,24 @@ impl Ledger {
         Ok(at)
     }
 
+    /// Fails, for now, if a new collection would be refused or get fewer replicas only because nodes are missing
+    /// or draining. It is asked before the command is sent, since the rules that replay old logs can't change.
+    pub fn require_nodes_for(&self, spec: &CollectionSpec) -> Result<(), Error> {
+        let count =
+            |is_counted: fn(&Node) -> bool| self.nodes().filter(|node| is_counted(node)).count() as u32;
+        let (all, free) = (count(Node::may_hold_replicas), count(Node::takes_replicas));
+        let wanted = spec.replicas.unwrap_or(all.min(DEFAULT_REPLICAS));
+        let message = if self.nodes().next().is_none() {
+            // The log works a moment before its first node is in it.
+            "the cluster is starting, and has no nodes yet".to_owned()
+        } else if free < wanted && wanted <= all && !self.names.contains_key(&spec.name) {
+            format!("{wanted} replicas need as many nodes, but {} of {all} are draining", all - free)
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(ErrorCode::NoQuorum, message))
+    }
+
     /// The numbers of shards and of replicas.
     fn layout_for(&self, spec: &CollectionSpec) -> Result<(u32, u32), Error> {
         let nodes = self.nodes().filter(|node| node.takes_replicas()).count() as u32;

@@ -40,8 +40,9 @@ impl Node {
     /// Makes the collection that an archive is restored into, or finds the one that was begun.
     pub async fn begin_restore(&self, spec: CollectionSpec, origin: Origin) -> Result<Arc<Collection>> {
         spec.schema.check()?;
-        let seen = self.log.fresh().await?.position();
-        let id = self.commit(Command::BeginRestore { spec, seen, origin }).await?;
+        let ledger = self.log.fresh().await?;
+        ledger.require_nodes_for(&spec)?;
+        let id = self.commit(Command::BeginRestore { spec, seen: ledger.position(), origin }).await?;
         self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
     }
 }

@@ -80,10 +80,7 @@ impl Node {
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         let ledger = self.log.fresh().await?;
-        // The log works a moment before its first node is in it. That is no fault of the request.
-        if ledger.nodes().next().is_none() {
-            return Err(Error::new(ErrorCode::NoQuorum, "the cluster is starting, and has no nodes yet"));
-        }
+        ledger.require_nodes_for(&spec)?;
         let id = self.commit(Command::CreateCollection { spec, seen: ledger.position() }).await?;
         self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
     }

@@ -3,6 +3,7 @@
 
 mod calls;
 mod cluster;
+mod draining;
 mod failover;
 mod overload;
 mod relays;
