@@ -42,7 +42,7 @@ The first load is back, with no warm-up, and passes. All runs here were on 32 co
 | with early links, and that first form of the feed | none of 317, on 13 cores | 206 ms |
 
 One run each, and **all three still exchanged keys by P-384**. The second row's machine lost more time to its host. The third then killed 50 nodes: none of 283 searches was late, at p99 279 ms, and all 107 answers
-that were checked were right. [docs/scale.md](../docs/scale.md#1000-nodes) has the run on the final code. Whether early links
+that were checked were right. [docs/scale.md](../docs/scale.md#1000-nodes) has a run on the final code, which is much the same. Whether early links
 are still needed with X25519 was not measured, nor what the slower feed gains alone.
 
 ## Wrong guesses, and what is left
@@ -54,4 +54,4 @@ are still needed with X25519 was not measured, nor what the slower feed gains al
   But handshakes run on the threads that serve searches, and a node that all 400 connect to at once would have been busy for about a second. Nothing shows that this happened.
 - **Pings.** An open stream that is silent is pinged every 3 s. That was 15% of three nodes' writes to sockets, among 256. `TCP_USER_TIMEOUT` would find a dead link
   without them, but not a paused peer. Not built.
-- **Loading the 99,400 documents takes 45 s and all cores.** Probably that is every node applying every commit, each with hundreds of parts. It is about a second for each node, and was not profiled.
+- **Loading the 99,400 documents takes 40 to 45 s and all cores.** Probably that is every node applying every commit, each with hundreds of parts. It is about a second for each node, and was not profiled.

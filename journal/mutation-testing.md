@@ -154,9 +154,9 @@ These would have mattered:
 
 - **A sound snapshot could vouch for a damaged journal**, so that the voter no longer counted as having forgotten.
 - **No snapshot had to be taken at all**, not even in the test that is named for compaction.
-- **A restarted leader could lead again without passing its floor**, if one line of Raft's settings went.
 - **Either of the two places that write the founding mark could go.**
 
+A restarted leader could also have campaigned at once, which only a second check, on its requests for votes, holds to the floor.
 The first row is now on the script's list. Its 23 change only when something is done, or how a node is reached; four of them failed a test only in a run that we had disturbed, and count as survivors.
 The second row was chosen by hand and is not on the list. Of its 17, two write a reservation again and are equivalent. Four change when a stalled recovery starts over, and four
 move the limit on uncommitted entries, **which no test reaches**. Seven drop one of Raft's settings that bear on its name, its timing, its memory or whether it keeps running, not on what is committed.

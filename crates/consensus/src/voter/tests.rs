@@ -78,9 +78,10 @@ async fn the_mark_is_set_before_raft_starts_and_follows_the_members() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leader_does_not_lead_again_just_by_starting() {
+async fn a_leader_neither_leads_nor_campaigns_just_by_starting_again() {
     let (voter, _) = forgetful_voter().await;
     sleep(BEAT / 10).await;
+    assert_eq!(metrics(&voter.raft().unwrap()).current_term, 1);
     assert_eq!(voter.handle(RaftRequest::Leads).await, Some(encode(&false)));
 }
 
