@@ -63,3 +63,19 @@ The medians are 43.6 and 288.0, a ratio of 6.6 as before. All 40 answers that ea
 
 **It still falls past the highest rate.** Of seven steps that failed, at 1.08 to 1.31 times that rate, two served about all of it in time, and five only 44 to 68%.
 Those five refused no more than a tenth. The cause was [a lock](the-door.md#a-queue-that-it-did-not-see).
+
+## Again, at `977c70a`
+
+After that lock was removed.
+
+| run | commit | searches a second | per core | p99 ms | missed | CPU ms a search |
+|---|---|---|---|---|---|---|
+| 1 | `baseline` | 1,397 | 43.7 | 471 | 0 of 14,006 | 18.0 |
+| | `977c70a` | 11,214 | 350.4 | 911 | 455 of 114,190 | 2.5 |
+| 2 | `baseline` | 1,626 | 50.8 | 911 | 42 of 16,346 | 17.2 |
+| | `977c70a` | 11,119 | 347.5 | 670 | 28 of 112,346 | 2.4 |
+| 3 | `baseline` | 1,533 | 47.9 | 690 | 1 of 15,367 | 17.8 |
+| | `977c70a` | 11,439 | 357.5 | 848 | 286 of 116,051 | 2.4 |
+
+The medians are 47.9 and 350.4, a ratio of 7.3; the worst new run against the best old one is 6.8. The baseline too was a tenth faster than last time, so half of the rise from 288 may be this machine.
+All 40 answers that each run checked were right. The four steps that failed, at 1.08 to 1.16 times the highest rate, served 97 to 109% of it.
