@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tideline_api::Receipt;
 use tideline_archive::{backup, restore, verify};
 use tideline_client::Failure;
@@ -18,6 +18,7 @@ use crate::record::{Archiving, Entry, Outcome, Step};
 const PAUSE: Duration = Duration::from_secs(1);
 /// No collection of the load has this many.
 const RESTORED_SHARDS: u32 = 5;
+const DEFAULT_REPLICAS: u32 = 3;
 const IDS_IN_MEMORY: NonZero<u64> = NonZero::new(1 << 24).unwrap();
 
 impl Load {
@@ -43,9 +44,17 @@ impl Load {
     }
 
     pub(crate) async fn restore(&self, node: usize, collection: &str) {
-        let restored =
-            restore(self.caller.client(node), collection, &self.archive, Some(RESTORED_SHARDS), None);
-        self.record(collection, Step::Restore, async { Ok(restored.await?.snapshot) }).await;
+        let client = self.caller.client(node);
+        let work = async {
+            // A run may end in a drain that has no node to move to. Then the default is refused.
+            let nodes = client.cluster().await?.nodes;
+            let free = nodes.iter().filter(|node| !node.draining).count() as u32;
+            let asked = (free < DEFAULT_REPLICAS).then_some(free);
+            let restored = restore(client, collection, &self.archive, Some(RESTORED_SHARDS), asked).await?;
+            ensure!(restored.replicas == free.min(DEFAULT_REPLICAS), "it has {} replicas", restored.replicas);
+            Ok(restored.snapshot)
+        };
+        self.record(collection, Step::Restore, work).await;
     }
 
     async fn record(&self, collection: &str, step: Step, work: impl Future<Output = Result<Snapshot>>) {

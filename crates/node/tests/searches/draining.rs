@@ -1,6 +1,6 @@
 //! New collections while nodes are being drained.
 
-use tideline_ledger::CollectionSpec;
+use tideline_ledger::{CollectionSpec, Origin};
 use tideline_model::ErrorCode;
 
 use crate::cluster::{CASES, Cluster, SHARDS};
@@ -21,6 +21,10 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
     assert_eq!(create("a", Some(4)).await, Err(ErrorCode::InvalidRequest));
     assert_eq!(create("b", Some(2)).await, Ok(2));
     assert_eq!(create(CASES, Some(3)).await, Ok(3), "it exists already");
+    let spec = CollectionSpec { name: "c".into(), schema: schema.clone(), shards: None, replicas: None };
+    let (created, last_write, through, chain, signers, holds) = Default::default();
+    let restore = node.begin_restore(spec, Origin { created, last_write, through, chain, signers, holds });
+    assert_eq!(restore.await.err().map(|error| error.code), Some(ErrorCode::NoQuorum));
     node.drain_node(&name, false).await.unwrap();
     assert_eq!(create("a", None).await, Ok(3));
 }
