@@ -201,6 +201,47 @@ cluster refused 423 of 480 searches of *another* collection; the code before ref
 document of a shard takes a round trip, so that listing took over the 10 s for which the client waited. Started again, the cluster listed the
 same 11,401 documents as before the restore. The client now waits as long as the audit does (`719337d`, read and accepted by someone else).
 
+## After the quicker copies
+
+The release build, 120 errands a second, and beside them the benchmark's trickles and overloads. Three nodes had a machine of two cores each; the others shared
+nine machines of one core. Each round began with a stale voter and a shard's lone replica, and then had a fault about every second.
+
+**The first check, on `977c70a`, found one breach** in 16,615 writes and 35,648 answered searches (seeds 1101 to 1104). With all three nodes draining, creating a collection
+got a final 400: "replicas: must be from 1 to 0". Reading that rule showed worse: with one or two of them draining, a new collection silently got fewer replicas, for good.
+No earlier run had drained several nodes of so small a cluster. `c3b7be3` refuses both for as long as the drain lasts, and we repeated the check on it: seed 1104
+with the same faults, and the other rounds with new seeds and 30 s shorter.
+
+| nodes, thresholds | 3, usual | 9, small | 36, usual | 9, usual |
+|---|---|---|---|---|
+| seed, seconds of faults | 1104, 140 | 1105, 170 | 1106, 190 | 1107, 130 |
+| kills and SIGTERMs (of a node that claimed to lead) | 27 (4) | 49 (10) | 54 (9) | 28 (5) |
+| pauses (likewise) | 27 (9) | 32 (7) | 39 (6) | 17 (6) |
+| power loss of one machine, of all | 2, 2 | 4, 2 | 4, 2 | 2, 2 |
+| partitions; spells of a bad network or a slow disk | 3; 0 | 5; 2 | 5; 2 | 3; 1 |
+| empty disks, old disks, flipped bits; staged losses | 0, 1, 2; 2 | 4, 5, 3; 2 | 3, 2, 4; 2 | 2, 2, 1; 2 |
+| full disks, clock jumps, drains | 2, 2, 5 | 4, 7, 3 | 7, 11, 3 | 3, 6, 4 |
+| **faults that struck** | **75** | **122** | **138** | **73** |
+| rejoins of a shard that was moving | 0 | 11 | 26 | 34 |
+| leaders lost during a bulk load | 6 | 25 | 29 | 14 |
+| top-10,000 searches during a partition | 5 | 8 | 5 | 15 |
+| purges during a rerun | 28 | 26 | 41 | 35 |
+| backups during a merge | 8 | 20 | 25 | 14 |
+| writes that took effect | 3,246 | 2,680 | 4,560 | 2,816 |
+| searches answered, and checked | 6,487 | 6,083 | 3,521 | 4,441 |
+| searches refused as `overloaded` | 1,446 | 6,158 | 12,036 | 2,975 |
+| the benchmark's sampled answers, all right | 348 | 247 | 88 | 225 |
+| **breaches** | **0** | **0** | **0** | **0** |
+
+No node ended by itself. On one machine, with 3 to 12 nodes and 120 s each, seeds 1111 to 1118 on `977c70a` had 534 faults and seeds 1121 to 1128 on `c3b7be3` had 470, with no breach.
+The fix did fail the short test of three nodes, whose restore during a drain had passed only by losing a replica. That restore now asks for as many as there is room for.
+
+**What fell short.**
+
+- **An overload during faults still leaves next to nothing served.** Of 2,500 to 4,000 searches a second, 0 to 270 were answered in time, and under 2 on the 36 nodes, which
+  then missed most of a trickle of 60 too. In the first check, on other machines, it was 12 to 794. We didn't find why the two differ. No answer was wrong.
+- 68 losses of a disk were skipped, mostly since another's node was not ready yet. No machine was replaced; three nodes lost their `marks` instead.
+- In the first check, the benchmark's samples of seed 1103 were not checked in time, and some of its runs didn't start while a machine was down.
+
 ## Does the checker catch a broken system?
 
 Planted records show that it reads a lie. To see that the load and the faults also bring one out, we broke a copy of the program, one rule at a
