@@ -19,7 +19,7 @@ pub use verify::verify;
 const ATTEMPTS: usize = 40;
 
 /// Repeats a request for about a minute, which outlasts an election or a node's restart.
-async fn insist<T, F>(send: impl Fn() -> F) -> tideline_client::Result<T>
+pub async fn insist<T, F>(send: impl Fn() -> F) -> tideline_client::Result<T>
 where
     F: Future<Output = tideline_client::Result<T>>,
 {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tideline_api::Receipt;
-use tideline_archive::{backup, restore, verify};
-use tideline_client::{Failure, retry};
+use tideline_archive::{backup, insist, restore, verify};
+use tideline_client::Failure;
 use tideline_corpus::Dice;
 use tideline_model::Snapshot;
 use tokio::sync::watch::Receiver;
@@ -19,7 +19,6 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// No collection of the load has this many.
 const RESTORED_SHARDS: u32 = 5;
 const DEFAULT_REPLICAS: u32 = 3;
-const STATUS_TRIES: usize = 40;
 const IDS_IN_MEMORY: NonZero<u64> = NonZero::new(1 << 24).unwrap();
 
 impl Load {
@@ -48,7 +47,7 @@ impl Load {
         let client = self.caller.client(node);
         let work = async {
             // A run may end in a drain that has no node to move to. Then the default is refused.
-            let nodes = retry(|_| client.cluster(), |failures, _| failures < STATUS_TRIES).await?.nodes;
+            let nodes = insist(|| client.cluster()).await?.nodes;
             let free = nodes.iter().filter(|node| !node.draining).count() as u32;
             let asked = (free < DEFAULT_REPLICAS).then_some(free);
             let restored = restore(client, collection, &self.archive, Some(RESTORED_SHARDS), asked).await?;
