@@ -163,7 +163,7 @@ new keeper as it took over left 59%, before this change. At 70% of the rate the 
 ## What it does not cover
 
 **Pools miss the target again** ([the figures](../docs/scale.md#overload)). The highest rate of 56 nodes rose by half, and what they serve under overload by only a seventh, so 113% became 86%. We have no profile of that run. On forty nodes
-the first two seconds lost most of a second's answers, and the rest ran at about the highest rate. Each refusal also still costs a parsed request and a report to the pool.
+the first two seconds lost most of a second's answers, and the rest ran at about the highest rate. Each refusal also still costs a parsed request.
 
 Three nodes of two cores, one step of 8 s each, on a busy machine:
 
