@@ -78,6 +78,10 @@ class DiskFull(Error):
     code, retryable = "disk_full", True
 
 
+class MemoryFull(Error):
+    code, retryable = "memory_full", True
+
+
 class NotSent(Error):
     """No connection was made, so the request had no effect."""
 

@@ -1,7 +1,7 @@
 use std::io;
 
 use bytes::Bytes;
-use rustix::io::Errno;
+use tideline_model::{Error, ErrorCode};
 
 /// Files that only grow, under paths like `shards/3/manifest`. Folders come and go as needed.
 ///
@@ -15,8 +15,8 @@ pub trait Disk: Send + Sync {
     /// An existing file, cut to `length` and ready to be appended to.
     fn reopen(&self, path: &str, length: u64) -> io::Result<Box<dyn File>>;
 
-    /// The whole file, memory-mapped and aligned to at least 64 bytes. It outlives the file's
-    /// removal. Only for files that are never cut by `reopen` while mapped.
+    /// The whole file, memory-mapped unless it is small, and aligned to at least 64 bytes. It outlives the
+    /// file's removal. Only for files that are never cut by `reopen` while mapped.
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
     /// Like `map`, for small reads in no order: touching a page does not read its neighbours.
@@ -77,7 +77,7 @@ pub trait File: Send {
 
 /// Whether the process was short of descriptors, memory or maps. That says nothing about the file.
 pub fn is_shortage(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+    Error::code_for(error) != ErrorCode::DiskFull
 }
 
 pub(crate) fn folder_of(path: &str) -> &str {

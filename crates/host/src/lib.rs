@@ -1,11 +1,15 @@
-//! What a node needs of its machine: a disk, threads to block on, and chance.
+//! What a node needs of its machine: a disk, memory, threads to block on, and chance.
 //!
 //! Cluster code reaches these only through [`Host`], and time only through `tokio::time`, so the
 //! simulation can run the same code on one thread and replay it from a seed.
 
+mod account;
 mod bulk;
 mod core_time;
 mod disk;
+mod failures;
+mod maps;
+mod memory;
 mod memory_disk;
 mod pages;
 mod real_disk;
@@ -17,9 +21,13 @@ use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use account::{Account, Charge};
 pub use bulk::{BULK_BYTES, expect_searches, spawn_sized};
 pub use core_time::{CoreClock, CoreTime};
 pub use disk::{Disk, File, is_shortage};
+pub use failures::Failures;
+pub use maps::{Maps, SMALL_FILE_BYTES};
+pub use memory::{Memory, Purpose, available_memory_bytes};
 pub use memory_disk::{Fault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;
@@ -27,6 +35,9 @@ pub use real_disk::RealDisk;
 #[derive(Clone)]
 pub struct Host {
     pub disk: Arc<dyn Disk>,
+    /// It has no limit until one is set.
+    pub memory: Memory,
+    pub failures: Failures,
     chance: Arc<Mutex<ChaCha8Rng>>,
     simulated: bool,
 }
@@ -34,13 +45,17 @@ pub struct Host {
 impl Host {
     /// This machine, with `data` as the root of the disk.
     pub fn real(data: impl Into<PathBuf>) -> std::io::Result<Self> {
-        let chance = Arc::new(Mutex::new(ChaCha8Rng::from_os_rng()));
-        Ok(Self { disk: Arc::new(RealDisk::open(data.into())?), chance, simulated: false })
+        Ok(Self::new(Arc::new(RealDisk::open(data.into())?), ChaCha8Rng::from_os_rng(), false))
     }
 
     /// A host that starts no thread and draws only from `seed`.
     pub fn simulated(disk: Arc<dyn Disk>, seed: u64) -> Self {
-        Self { disk, chance: Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))), simulated: true }
+        Self::new(disk, ChaCha8Rng::seed_from_u64(seed), true)
+    }
+
+    fn new(disk: Arc<dyn Disk>, chance: ChaCha8Rng, simulated: bool) -> Self {
+        let chance = Arc::new(Mutex::new(chance));
+        Self { disk, memory: Memory::default(), failures: Failures::default(), chance, simulated }
     }
 
     pub fn random(&self) -> u64 {

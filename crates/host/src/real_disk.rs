@@ -4,10 +4,13 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use memmap2::{Advice, Mmap};
 use parking_lot::Mutex;
 
 use crate::bulk::Map;
 use crate::disk::{Disk, File, folder_of};
+use crate::maps::{Access, CountedMap, Maps};
+use crate::pages::aligned_bytes;
 
 /// A folder of the machine's file system, locked against other processes.
 pub struct RealDisk {
@@ -50,11 +53,23 @@ fn sync_tree(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
+/// See `maps` for which files are read instead.
 #[allow(unsafe_code)]
-fn map_file(path: &Path) -> io::Result<memmap2::Mmap> {
+fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
+    let mut file = fs::File::open(path)?;
+    let length = file.metadata()?.len();
+    match Maps::now().access_for(length) {
+        Access::Read => return aligned_bytes(length as usize, |bytes| file.read_exact(bytes)),
+        Access::Refuse => {
+            return Err(io::Error::new(ErrorKind::OutOfMemory, "no memory map is left of vm.max_map_count"));
+        }
+        Access::Map => {}
+    }
     // SAFETY: the folder is locked against other nodes, and this one never rewrites or cuts a file
     // that it maps.
-    unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }
+    let map = unsafe { Mmap::map(&file) }?;
+    advice.map_or(Ok(()), |advice| map.advise(advice))?;
+    Ok(Bytes::from_owner(Map(Some(CountedMap::new(map)))))
 }
 
 /// Direct IO moves whole sectors to aligned memory.
@@ -98,13 +113,11 @@ impl Disk for RealDisk {
     }
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
-        map_file(&self.root.join(path)).map(|map| Bytes::from_owner(Map(Some(map))))
+        map_or_read(&self.root.join(path), None)
     }
 
     fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
-        let map = map_file(&self.root.join(path))?;
-        map.advise(memmap2::Advice::Random)?;
-        Ok(Bytes::from_owner(Map(Some(map))))
+        map_or_read(&self.root.join(path), Some(Advice::Random))
     }
 
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
@@ -173,6 +186,16 @@ impl File for fs::File {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn more_small_files_can_be_open_than_linux_has_maps_for() {
+        let root = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(root.path().into()).unwrap();
+        disk.replace("small", &[7; 100]).unwrap();
+        let open: Vec<Bytes> = (0..80_000).map(|_| disk.map("small").unwrap()).collect();
+        assert!(open.iter().all(|bytes| **bytes == [7; 100] && bytes.as_ptr().addr() % 64 == 0));
+        assert!(fs::read_to_string("/proc/self/maps").unwrap_or_default().lines().count() < 1000);
+    }
 
     #[test]
     fn a_file_systems_own_folder_is_left_alone() {

@@ -4,6 +4,10 @@ use crate::ShardId;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// The system, or the process, has no file descriptor left. Every Unix has these numbers.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
+
 /// Every way in which a request can fail, as clients know them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,6 +27,7 @@ pub enum ErrorCode {
     Incomplete,
     CorruptData,
     DiskFull,
+    MemoryFull,
 }
 
 impl ErrorCode {
@@ -38,6 +43,7 @@ impl ErrorCode {
                 | OutcomeUnknown
                 | Incomplete
                 | DiskFull
+                | MemoryFull
         )
     }
 }
@@ -64,9 +70,19 @@ impl Error {
         Self::new(ErrorCode::CorruptData, message)
     }
 
-    /// A write or sync that the disk refused, for want of room or any other reason.
+    /// Something that a file system refused to do.
     pub fn disk(doing: impl std::fmt::Display, cause: &std::io::Error) -> Self {
-        Self::new(ErrorCode::DiskFull, format!("{doing}: {cause}"))
+        Self::new(Self::code_for(cause), format!("{doing}: {cause}"))
+    }
+
+    /// The disk gets the blame, for want of room or any other reason, unless it was the process that ran
+    /// short of descriptors, memory or maps.
+    pub fn code_for(cause: &std::io::Error) -> ErrorCode {
+        match cause.raw_os_error() {
+            Some(ENFILE | EMFILE) => ErrorCode::Overloaded,
+            _ if cause.kind() == std::io::ErrorKind::OutOfMemory => ErrorCode::MemoryFull,
+            _ => ErrorCode::DiskFull,
+        }
     }
 
     pub fn at(mut self, shards: impl IntoIterator<Item = ShardId>) -> Self {

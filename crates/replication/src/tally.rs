@@ -58,7 +58,8 @@ impl<'a> Tally<'a> {
     fn blame(&self, shard: ShardId) -> Error {
         let refusal = |node| Some((node, self.replies.get(&node)?.as_ref().err()?));
         let refusals = self.shard(shard).holders().filter_map(|replica| refusal(replica.node));
-        let rank = |code| (code == ErrorCode::DiskFull, code == ErrorCode::Overloaded);
+        let rank =
+            |code| [ErrorCode::DiskFull, ErrorCode::MemoryFull, ErrorCode::Overloaded].map(|it| it == code);
         let (node, cause) = refusals.max_by_key(|(_, error)| rank(error.code)).expect("some node refused");
         let name = &self.collection.name;
         let message =

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use tideline_api::Secret;
-use tideline_model::Snapshot;
+use tideline_model::{Error, Snapshot};
 use tokio::sync::{mpsc, oneshot};
 
 const FILE_BYTES: u64 = 64 << 20;
@@ -60,7 +60,11 @@ struct Line {
     stage: Stage,
 }
 
-type Written = Result<(), io::ErrorKind>;
+type Written = Result<(), Error>;
+
+fn unwritable(fault: &io::Error) -> Error {
+    Error::disk("this node can't write its audit log", fault)
+}
 
 pub struct Audit(mpsc::Sender<(Vec<u8>, oneshot::Sender<Written>)>);
 
@@ -73,8 +77,8 @@ impl Audit {
             let (_runtime, mut batch) = (runtime.enter(), Vec::new());
             while waiting.blocking_recv_many(&mut batch, WAITING_LINES) > 0 {
                 let (lines, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-                let written = files.append(&lines.concat()).map_err(|fault| fault.kind());
-                senders.into_iter().for_each(|sender| _ = sender.send(written));
+                let written = files.append(&lines.concat()).map_err(|fault| unwritable(&fault));
+                senders.into_iter().for_each(|sender| _ = sender.send(written.clone()));
             }
         })?;
         Ok(Self(sender))
@@ -89,7 +93,7 @@ impl Audit {
         line.push(b'\n');
         let (sender, written) = oneshot::channel();
         self.0.send((line, sender)).await.ok();
-        written.await.unwrap_or(Err(io::ErrorKind::BrokenPipe))
+        written.await.unwrap_or_else(|_| Err(unwritable(&io::ErrorKind::BrokenPipe.into())))
     }
 }
 

@@ -77,7 +77,7 @@ fn status_of(code: ErrorCode) -> StatusCode {
         ShardUnavailable | ShardRejoining | NoQuorum | OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
         Incomplete => StatusCode::GATEWAY_TIMEOUT,
         CorruptData => StatusCode::INTERNAL_SERVER_ERROR,
-        DiskFull => StatusCode::INSUFFICIENT_STORAGE,
+        DiskFull | MemoryFull => StatusCode::INSUFFICIENT_STORAGE,
     }
 }
 

@@ -46,6 +46,8 @@ fn may_get(request: &Request, code: ErrorCode) -> bool {
         // Whether a purge explains it is judged in `purges`.
         Incomplete | SnapshotPurged => is_read,
         NotFound => matches!(request, Fetch { .. } | Cancel { .. }),
+        // No run is short of memory.
+        MemoryFull => false,
         InvalidRequest | Unauthorized | Forbidden | Conflict | TooLarge | CorruptData => false,
     }
 }
@@ -63,6 +65,6 @@ fn status_of(code: ErrorCode) -> u16 {
         CorruptData => 500,
         ShardUnavailable | ShardRejoining | NoQuorum | OutcomeUnknown => 503,
         Incomplete => 504,
-        DiskFull => 507,
+        DiskFull | MemoryFull => 507,
     }
 }

@@ -167,3 +167,13 @@ async fn a_dropped_collection_leaves_nothing_even_on_a_node_that_was_down() {
         .await;
     assert_eq!(cluster.try_write(sample(0), None).await.unwrap_err().code, ErrorCode::NotFound);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shortage_of_descriptors_is_not_blamed_on_the_disk() {
+    let mut cluster = Cluster::new().await;
+    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::NoDescriptors));
+    assert_eq!(cluster.try_write(sample(9), None).await.unwrap_err().code, ErrorCode::Overloaded);
+    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::None));
+    cluster.write(2).await;
+    cluster.check().await;
+}

@@ -15,7 +15,7 @@ use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tideline_model::{Error, ErrorCode, Result};
+use tideline_model::{Error, Result};
 
 pub use caller::Caller;
 use needs::{Need, SEARCH, need_of};
@@ -109,9 +109,7 @@ impl Visit<'_> {
                 tracing::warn!("the root key was used, and the audit log could not record it");
                 Ok(())
             }
-            (Err(fault), _) => {
-                Err(Error::new(ErrorCode::DiskFull, format!("this node can't write its audit log: {fault}")))
-            }
+            (Err(error), _) => Err(error),
         }
     }
 }

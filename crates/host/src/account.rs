@@ -1,0 +1,56 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// The sum of some [`Charge`]s, in bytes. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct Account(Arc<AtomicU64>);
+
+/// Counts in its account until it is dropped.
+#[derive(Debug)]
+#[must_use]
+pub struct Charge {
+    account: Account,
+    bytes: u64,
+}
+
+impl Account {
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    pub fn charge(&self, bytes: u64) -> Charge {
+        self.0.fetch_add(bytes, Relaxed);
+        Charge { account: self.clone(), bytes }
+    }
+
+    /// `None` if the sum would then exceed `limit_bytes`.
+    pub fn charge_within(&self, bytes: u64, limit_bytes: u64) -> Option<Charge> {
+        let add = |sum: u64| sum.checked_add(bytes).filter(|&sum| sum <= limit_bytes);
+        self.0.fetch_update(Relaxed, Relaxed, add).ok()?;
+        Some(Charge { account: self.clone(), bytes })
+    }
+}
+
+impl Charge {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// No limit applies: this is for what is in use already.
+    pub fn resize(&mut self, bytes: u64) {
+        self.account.0.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        self.bytes = bytes;
+    }
+
+    /// Takes over another charge to the same account.
+    pub fn merge(&mut self, mut other: Charge) {
+        debug_assert!(Arc::ptr_eq(&self.account.0, &other.account.0));
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}

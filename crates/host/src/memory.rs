@@ -1,0 +1,181 @@
+//! The one account of a node's memory.
+//!
+//! Whatever is large is charged to it before it is allocated: the bodies of requests, writes that are being
+//! indexed, merges, and what each replica keeps on the heap. Those charges are estimates, and many small
+//! things have none. So a real node also measures its process, and counts whatever the charges don't explain.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tideline_model::{Error, ErrorCode, Result};
+
+use crate::{Account, Charge, Maps};
+
+const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
+const MIB: u64 = 1 << 20;
+
+/// Clones share one account. The default has no limit.
+#[derive(Clone, Debug)]
+pub struct Memory {
+    charged: Account,
+    limit_bytes: Arc<AtomicU64>,
+    /// By how much the process exceeded its charges when it was last measured.
+    uncharged_bytes: Arc<AtomicU64>,
+}
+
+/// What memory is wanted for. That decides how close to the limit it may go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// New documents, which stay. They leave a quarter of the limit to everything else.
+    Growth,
+    /// Work that keeps the node going, such as a merge or catching up. It leaves a tenth to searches.
+    Upkeep,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self::new(u64::MAX)
+    }
+}
+
+impl Memory {
+    pub fn new(limit_bytes: u64) -> Self {
+        let limit_bytes = Arc::new(AtomicU64::new(limit_bytes));
+        Self { charged: Account::default(), limit_bytes, uncharged_bytes: Arc::default() }
+    }
+
+    pub fn limit_bytes(&self) -> u64 {
+        self.limit_bytes.load(Relaxed)
+    }
+
+    pub fn set_limit(&self, bytes: u64) {
+        self.limit_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.charged.bytes() + self.uncharged_bytes.load(Relaxed)
+    }
+
+    /// For memory that is in use already, or that the node can't do without.
+    pub fn charge(&self, bytes: u64) -> Charge {
+        self.charged.charge(bytes)
+    }
+
+    /// Fails with `memory_full`.
+    pub fn reserve(&self, bytes: u64, purpose: Purpose) -> Result<Charge> {
+        let maps = Maps::now();
+        if purpose == Purpose::Growth && maps.are_scarce() {
+            return Err(full(format_args!(
+                "{} files are mapped, which is near vm.max_map_count",
+                maps.in_use
+            )));
+        }
+        let limit_bytes = self.limit_bytes();
+        let allowed_bytes = match purpose {
+            Purpose::Growth => limit_bytes / 4 * 3,
+            Purpose::Upkeep => limit_bytes / 10 * 9,
+        };
+        let chargeable_bytes = allowed_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));
+        self.charged.charge_within(bytes, chargeable_bytes).ok_or_else(|| {
+            let [wanted, used, allowed, limit] =
+                [bytes, self.used_bytes(), allowed_bytes, limit_bytes].map(|bytes| bytes.div_ceil(MIB));
+            full(format_args!(
+                "{wanted} MiB of memory are needed and {used} are in use, \
+                 but this may take only {allowed} of the node's limit of {limit}"
+            ))
+        })
+    }
+
+    /// Keeps the account in step with the process. Only for a process that runs one node.
+    pub async fn keep_measuring(self) {
+        // It stays open, so that measuring goes on when the process has no descriptor to spare.
+        let statm = File::open("/proc/self/statm").ok();
+        while let Some(measured_bytes) = statm.as_ref().and_then(anonymous_bytes) {
+            self.uncharged_bytes.store(measured_bytes.saturating_sub(self.charged.bytes()), Relaxed);
+            tokio::time::sleep(MEASURE_INTERVAL).await;
+        }
+        tracing::warn!("the process's memory can't be measured, so only estimates count towards its limit");
+    }
+}
+
+/// The resident memory that no file backs. The kernel can take back the rest when it runs short.
+fn anonymous_bytes(statm: &File) -> Option<u64> {
+    let mut buffer = [0; 256];
+    let length = statm.read_at(&mut buffer, 0).ok()?;
+    let mut pages = str::from_utf8(&buffer[..length]).ok()?.split(' ').map(|count| count.parse::<u64>().ok());
+    let resident = pages.nth(1)??;
+    let backed_by_files = pages.next()??;
+    Some(resident.saturating_sub(backed_by_files) * rustix::param::page_size() as u64)
+}
+
+fn full(why: impl Display) -> Error {
+    Error::new(ErrorCode::MemoryFull, why.to_string())
+}
+
+/// What the process may use: the lowest limit of its control groups, or else all of the machine's memory.
+pub fn available_memory_bytes() -> Option<u64> {
+    let read = |path: &Path| std::fs::read_to_string(path).ok();
+    let machine = read(Path::new("/proc/meminfo")).and_then(|text| {
+        let kib = text.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+        kib.trim_end_matches("kB").trim().parse::<u64>().ok().map(|kib| kib << 10)
+    });
+    control_group_limit(read).into_iter().chain(machine).min()
+}
+
+/// For both versions of control groups. A container sees its own group as the root.
+fn control_group_limit(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
+    let limit_of = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
+        let (root, file) = match controllers {
+            "" => ("/sys/fs/cgroup", "memory.max"),
+            _ if controllers.split(',').any(|name| name == "memory") => {
+                ("/sys/fs/cgroup/memory", "memory.limit_in_bytes")
+            }
+            _ => return None,
+        };
+        let groups = Path::new(group.trim_start_matches('/')).ancestors();
+        let settings = groups.filter_map(|group| read(&Path::new(root).join(group).join(file)));
+        settings.filter_map(|setting| setting.trim().parse::<u64>().ok()).min()
+    };
+    read(Path::new("/proc/self/cgroup"))?.lines().filter_map(limit_of).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn growth_stops_before_upkeep_and_what_was_measured_counts() {
+        let memory = Memory::new(1000);
+        let documents = memory.reserve(750, Purpose::Growth).unwrap();
+        assert_eq!(memory.reserve(1, Purpose::Growth).unwrap_err().code, ErrorCode::MemoryFull);
+        assert!(memory.reserve(150, Purpose::Upkeep).is_ok());
+        assert!(memory.reserve(151, Purpose::Upkeep).is_err());
+        drop(documents);
+        memory.uncharged_bytes.store(700, Relaxed);
+        assert!(memory.reserve(50, Purpose::Growth).is_ok());
+        assert!(memory.reserve(51, Purpose::Growth).is_err());
+    }
+
+    #[test]
+    fn the_lowest_limit_of_a_group_and_its_parents_counts() {
+        let limit = |groups: &str| {
+            let files = [
+                ("/proc/self/cgroup", groups),
+                ("/sys/fs/cgroup/a/b/memory.max", "max\n"),
+                ("/sys/fs/cgroup/a/memory.max", "2000\n"),
+                ("/sys/fs/cgroup/memory/memory.limit_in_bytes", "3000\n"),
+            ];
+            let read = |path: &Path| Some(files.iter().find(|file| path == Path::new(file.0))?.1.to_owned());
+            control_group_limit(read)
+        };
+        assert_eq!(limit("0::/a/b\n"), Some(2000));
+        assert_eq!(limit("5:cpu:/a\n4:memory:/docker/1\n0::/\n"), Some(3000));
+        assert_eq!(limit("0::/\n"), None);
+    }
+}
