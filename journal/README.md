@@ -55,6 +55,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 ## Custody and access
 
 - [Receipts](receipts.md): who signs, what is signed, and what it costs.
+- [Receipts of a key with a filter](receipts-behind-a-filter.md): which statistics it may be told, so that they survive a purge.
 - [Purges](purges.md): erasing a document while hash chains and reruns still hold.
 - [Archives](archives.md): backups of writes, restored under their old numbers.
 - [Keys, walls and the audit log](access.md): revoking at once, filters on writes, and what leaks.

@@ -17,6 +17,27 @@ pub struct PurgeRequest {
 }
 object!(PurgeRequest);
 
+/// What a purge of some ids takes from the collection's past.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PurgePreview {
+    /// The newest snapshot that was looked at.
+    #[schema(value_type = u64)]
+    pub snapshot: Snapshot,
+    /// How many of the ids ever had a document.
+    pub documents: u64,
+    /// The snapshots that show one of them, in order. Those that earlier purges of the ids took are included.
+    pub unsearchable: Vec<SnapshotRange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotRange {
+    #[schema(value_type = u64)]
+    pub first: Snapshot,
+    /// `null` if one of the documents still exists: the range then ends just before the purge.
+    #[schema(value_type = Option<u64>)]
+    pub last: Option<Snapshot>,
+}
+
 /// A node's signed word on what a collection was at one moment. It heads an archive.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]

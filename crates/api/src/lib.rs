@@ -28,7 +28,10 @@ pub use collection::{CollectionBody, CollectionList, CollectionSettings};
 pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
 pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody};
-pub use history::{ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgeRequest, RestoreRequest, Seal};
+pub use history::{
+    ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgePreview, PurgeRequest, RestoreRequest, Seal,
+    SnapshotRange,
+};
 pub use json::{UniqueMap, check_label, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};

@@ -7,7 +7,7 @@
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Answer, Digest, Error, RankKey, Result, Search, Snapshot, Statistics, score};
+use tideline_model::{Answer, Digest, Error, RankKey, Result, Search, Snapshot, StatedStatistics, score};
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
@@ -30,7 +30,7 @@ pub struct Receipt {
     pub chain: String,
     /// The version of the score formulas.
     pub scoring: u32,
-    /// What the text was scored with. Absent without text, and for a key with a forced filter.
+    /// What the text was scored with. Absent without text, and in the earliest receipts of a key with a filter.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statistics: Option<StatisticsBody>,
     /// How many hits were returned.
@@ -55,8 +55,9 @@ object!(Receipt);
 pub struct StatisticsBody {
     pub documents: u64,
     pub tokens: u64,
-    /// How many documents hold each distinct term of the text, in the terms' byte order.
-    pub holding: Vec<u64>,
+    /// How many documents hold each distinct term of the text, in the terms' byte order. For a key with
+    /// a filter it is `null` unless a document that the key can see holds the term.
+    pub holding: Vec<Option<u64>>,
 }
 object!(StatisticsBody);
 
@@ -132,8 +133,9 @@ impl Receipt {
 
     fn message(&self) -> Digest {
         let sums = self.statistics.as_ref().map(|sums| {
-            let numbers = [&sums.documents, &sums.tokens].into_iter().chain(&sums.holding);
-            numbers.map(u64::to_string).collect::<Vec<_>>().join(" ")
+            let numbers = [Some(sums.documents), Some(sums.tokens)].into_iter().chain(sums.holding.clone());
+            let spelled = numbers.map(|number| number.map_or("null".to_owned(), |number| number.to_string()));
+            spelled.collect::<Vec<_>>().join(" ")
         });
         let optional = |value: Option<String>| value.map(|value| format!("={value}")).unwrap_or_default();
         let fields: [&str; 14] = [
@@ -167,13 +169,13 @@ fn digest_of<'a>(hits: impl Iterator<Item = &'a RankKey>) -> Digest {
     Digest::of(&bytes)
 }
 
-impl From<Statistics> for StatisticsBody {
-    fn from(Statistics { documents, tokens, holding }: Statistics) -> Self {
+impl From<StatedStatistics> for StatisticsBody {
+    fn from(StatedStatistics { documents, tokens, holding }: StatedStatistics) -> Self {
         Self { documents, tokens, holding }
     }
 }
 
-impl From<StatisticsBody> for Statistics {
+impl From<StatisticsBody> for StatedStatistics {
     fn from(StatisticsBody { documents, tokens, holding }: StatisticsBody) -> Self {
         Self { documents, tokens, holding }
     }

@@ -11,7 +11,7 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tideline_api::Receipt;
-use tideline_model::{Change, Digest, DocId, Search, Statistics};
+use tideline_model::{Change, Digest, DocId, Search, StatedStatistics, Statistics};
 use tideline_reference::{Analyzed, Census, Contest};
 
 use crate::format::Manifest;
@@ -76,17 +76,14 @@ impl Corpus<'_> {
             return Ok(census.statistics);
         }
         let tally = self.read(|document| census.add(document)).await?;
-        let (claimed, counted) = (self.receipt.statistics.clone().map(Statistics::from), census.statistics);
+        let counted = census.statistics;
+        let stated = self.receipt.statistics.clone().map(StatedStatistics::from);
+        let fits = |stated: &StatedStatistics| stated.could_leave(&counted, tally.purged);
         if tally.purged == 0 {
-            ensure!(
-                claimed.is_none_or(|claimed| claimed == counted),
-                "the receipt's statistics are not the archive's"
-            );
+            ensure!(stated.as_ref().is_none_or(fits), "the receipt's statistics are not the archive's");
             return Ok(counted);
         }
-        claimed
-            .filter(|claimed| claimed.could_leave(&counted, tally.purged))
-            .context(purged(self.receipt, tally))
+        Ok(stated.filter(fits).context(purged(self.receipt, tally))?.for_scoring())
     }
 
     async fn read(&self, mut visit: impl FnMut(&Analyzed)) -> Result<Tally> {

@@ -2,8 +2,8 @@
 
 use reqwest::Method;
 use tideline_api::{
-    BeginRestore, CollectionBody, HistoryBody, PurgeRequest, Receipt, RerunRequest, RestoreRequest, Seal,
-    SearchResponse, SignerList, WriteResponse,
+    BeginRestore, CollectionBody, HistoryBody, PurgePreview, PurgeRequest, Receipt, RerunRequest,
+    RestoreRequest, Seal, SearchResponse, SignerList, WriteResponse,
 };
 use tideline_model::{DocId, Snapshot};
 
@@ -28,6 +28,12 @@ impl Client {
     pub async fn purge(&self, collection: &str, ids: &[DocId]) -> Result<Snapshot> {
         let request = self.request(Method::POST, &["v1", "collections", collection, "purge"]);
         Ok(read::<WriteResponse>(request.json(&PurgeRequest { ids: ids.to_vec() })).await?.snapshot)
+    }
+
+    /// Which snapshots a purge of these documents would make unsearchable.
+    pub async fn preview_purge(&self, collection: &str, ids: &[DocId]) -> Result<PurgePreview> {
+        let request = self.request(Method::POST, &["v1", "collections", collection, "purge", "preview"]);
+        read(request.json(&PurgeRequest { ids: ids.to_vec() })).await
     }
 
     /// Places or releases a legal hold.

@@ -4,8 +4,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Include, Lineage, NodeId, RankKey, Score, ShardId, ShardQuery,
-    Snapshot, Statistics, TextQuery,
+    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, NodeId, RankKey, Score, ShardId,
+    ShardQuery, Snapshot, Statistics, TextQuery,
 };
 
 use crate::Spread;
@@ -79,6 +79,11 @@ pub enum Task {
     Chain,
     /// A scan, without cutoffs, of what purges have left. Answered in one frame.
     Salvage(ShardQuery),
+    /// Answered with the shard's [`Statistics`], and with whether a document that passes the filter
+    /// holds each term.
+    StatisticsWithin(TextQuery, Filter),
+    /// Answered, for each of the part's ids, with the stretches of snapshots that showed a version of it.
+    Lifetimes,
 }
 
 /// One shard's part in a round.

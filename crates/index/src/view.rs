@@ -129,6 +129,38 @@ impl View {
         Ok(sum)
     }
 
+    /// For each of the query's terms, whether a document that passes `filter` holds it.
+    pub fn terms_within(&self, query: &TextQuery, filter: &Filter) -> Result<Vec<bool>> {
+        let mut held = vec![false; query.terms.len()];
+        for segment in self.segments()? {
+            if !held.contains(&false) {
+                break;
+            }
+            let passing = segment.passing(Some(filter), &|| false)?;
+            if passing.is_empty() {
+                continue;
+            }
+            let terms = look_up(query.terms.iter().map(|term| (segment.postings(), &*term.term)));
+            for (is_held, term) in held.iter_mut().zip(terms) {
+                *is_held = *is_held || term.is_held_in(&passing)?;
+            }
+        }
+        Ok(held)
+    }
+
+    /// The stretches of snapshots, up to the view's, that showed a version of `id`. Each begins with the
+    /// version's own number and ends before the next change's, if there has been one.
+    pub fn lifetimes(&self, id: &DocId) -> Vec<(Snapshot, Option<Snapshot>)> {
+        let Pinned { segments, snapshot, .. } = &*self.0;
+        let mut changes: Vec<Numbered> =
+            purge::changes_to(segments, id.as_str()).filter(|change| change.0 <= *snapshot).collect();
+        changes.sort_unstable();
+        let ends = changes.iter().skip(1).map(|next| Some(next.0)).chain([None]);
+        let is_version = |&(_, place, ordinal): &Numbered| segments[place as usize].rows.is_version(ordinal);
+        let versions = changes.iter().zip(ends).filter(|(change, _)| is_version(change));
+        versions.map(|(change, end)| (change.0, end)).collect()
+    }
+
     /// Fails with `snapshot_purged` if that version has been purged.
     pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
         let Pinned { segments, snapshot, .. } = &*self.0;

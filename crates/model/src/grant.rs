@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Document, Error, ErrorCode, Filter, Result, Schema, Search, Value};
+use crate::{Digest, Document, Error, ErrorCode, Filter, Ranking, Result, Schema, Search, Value};
 
 /// Each may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,6 +63,12 @@ impl Wall {
         schema.admit_filter(&self.0).map_err(|error| {
             Error::new(ErrorCode::Forbidden, format!("this key's filter doesn't fit the collection: {error}"))
         })
+    }
+
+    /// The filter as a search of the collection would run it.
+    pub fn admitted(&self, schema: &Schema) -> Result<Filter> {
+        let listing = Search { filter: Some(self.0.clone()), ..Search::top(1, Ranking::Listing) };
+        Ok(schema.admit_search(listing)?.filter.expect("admission keeps the filter"))
     }
 
     pub fn admits(&self, document: &Document) -> bool {

@@ -20,6 +20,7 @@ mod scan;
 mod schema;
 pub mod score;
 mod sorting;
+mod stated;
 
 pub use digest::Digest;
 pub use document::{Change, Document, HistoryPage, Value, Write};
@@ -34,3 +35,4 @@ pub use query::{
 pub use rank::{RankKey, Score};
 pub use scan::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
 pub use schema::{AttributeKind, Metric, Schema};
+pub use stated::StatedStatistics;

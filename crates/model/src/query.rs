@@ -3,7 +3,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Document, Filter, RankKey, Snapshot, Statistics, analyzer};
+use crate::{Digest, Document, Filter, RankKey, Snapshot, StatedStatistics, analyzer};
 
 /// An admitted search. With a snapshot, it fixes the answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,7 +138,7 @@ pub struct Answer {
     pub hits: Vec<Hit>,
     pub count: Option<u64>,
     /// The corpus-wide sums that the text was scored with, if there was text.
-    pub statistics: Option<Statistics>,
+    pub statistics: Option<StatedStatistics>,
     pub profile: Profile,
 }
 

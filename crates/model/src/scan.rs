@@ -14,15 +14,6 @@ pub struct Statistics {
 }
 
 impl Statistics {
-    /// Whether these can be the statistics of `remaining`'s documents and `purged` unknown others.
-    pub fn could_leave(&self, remaining: &Statistics, purged: u64) -> bool {
-        let fits = |(all, left): (&u64, &u64)| (*left..=left + purged).contains(all);
-        self.documents == remaining.documents + purged
-            && self.tokens >= remaining.tokens
-            && self.holding.len() == remaining.holding.len()
-            && self.holding.iter().zip(&remaining.holding).all(fits)
-    }
-
     pub fn add(&mut self, share: &Statistics) {
         self.documents += share.documents;
         self.tokens += share.tokens;

@@ -62,6 +62,17 @@ impl<'a> Term<'a> {
         Ok(count)
     }
 
+    /// Whether any member of `set` holds it.
+    pub fn is_held_in(&self, set: &DocSet) -> Result<bool> {
+        let Some(mut block) = self.list()?.map(Block::new) else { return Ok(false) };
+        while block.load_next_of(set) {
+            if block.ordinals().iter().any(|&ordinal| set.contains(ordinal)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// How many of the ordinals hold it. For a few, ascending, it beats [`Self::holding_in`].
     pub fn holding_among(&self, ordinals: &[u32]) -> Result<u32> {
         let Some(mut block) = self.list()?.map(Block::new) else { return Ok(0) };

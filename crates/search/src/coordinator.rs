@@ -8,7 +8,7 @@ use tideline_cutoff::{Gather, Goal, Part, Plan, Ranked, Ranker, Target, Task, fu
 use tideline_ledger::Collection;
 use tideline_model::{
     Answer, DocId, Error, ErrorCode, NodeId, Query, RankKey, Ranking, Result, Rrf, Search, ShardId,
-    ShardQuery, Snapshot, Statistics, TextQuery,
+    ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
 };
 use tideline_wire::{decode, encode};
 
@@ -33,12 +33,14 @@ pub(crate) struct Coordinator<'a> {
     chance: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
     pub salvage: Option<&'a Salvage>,
+    /// The filter that the asker's key forces, which limits the statistics that the answer states.
+    pub wall: Option<&'a Wall>,
 }
 
 pub(crate) struct Winners {
     pub keys: Vec<RankKey>,
     pub count: Option<u64>,
-    pub statistics: Option<Statistics>,
+    pub statistics: Option<StatedStatistics>,
 }
 
 impl<'a> Coordinator<'a> {
@@ -52,7 +54,8 @@ impl<'a> Coordinator<'a> {
         let collection = ledger.collection(name)?.clone();
         let snapshot = ledger.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();
-        Ok(Self { searcher, trace, collection, snapshot, chance: searcher.host.random(), salvage: None })
+        let chance = searcher.host.random();
+        Ok(Self { searcher, trace, collection, snapshot, chance, salvage: None, wall: None })
     }
 
     pub async fn answer(&self, search: Search) -> Result<Answer> {
@@ -96,10 +99,16 @@ impl<'a> Coordinator<'a> {
         if let Some(salvage) = self.salvage {
             return self.salvaged(query, salvage).await;
         }
+        let (mut known, visible) = self.statistics_behind_wall(&query).await?.unzip();
         for tries in 0..STATISTICS_TRIES {
-            match self.rank(&query, tries == 0).await? {
+            match self.rank(&query, known.take(), tries == 0).await? {
                 Ranked::Proven { hits, count, sums } => {
-                    return Ok(Winners { keys: hits, count, statistics: query.ranking.text().map(|_| sums) });
+                    let stated = visible.as_deref().into_iter().fold(sums.into(), StatedStatistics::within);
+                    return Ok(Winners {
+                        keys: hits,
+                        count,
+                        statistics: query.ranking.text().map(|_| stated),
+                    });
                 }
                 Ranked::WrongStatistics => self.trace.profile().repairs += self.collection.shard_count(),
             }
@@ -112,11 +121,17 @@ impl<'a> Coordinator<'a> {
     }
 
     /// A node that scans every shard needs no round of statistics first.
-    async fn rank(&self, query: &ShardQuery, is_first_try: bool) -> Result<Ranked> {
+    async fn rank(
+        &self,
+        query: &ShardQuery,
+        known: Option<Statistics>,
+        is_first_try: bool,
+    ) -> Result<Ranked> {
         let aim = Aim::of(query);
         let mut targets = self.targets(self.every_shard(), aim);
         let sums = match query.ranking.text() {
             None => Some(Statistics::default()),
+            Some(_) if known.is_some() => known,
             Some(_) if is_first_try && is_for_one_node(&targets) => None,
             Some(text) => {
                 let sums = self.statistics(text).await?;
@@ -138,6 +153,20 @@ impl<'a> Coordinator<'a> {
         let mut sums = Statistics::default();
         shares.values().for_each(|share| sums.add(share));
         Ok(sums)
+    }
+
+    /// For a search with text by a key with a filter: the statistics, and which terms that key can see.
+    async fn statistics_behind_wall(&self, query: &ShardQuery) -> Result<Option<(Statistics, Vec<bool>)>> {
+        let Some((text, wall)) = query.ranking.text().zip(self.wall) else { return Ok(None) };
+        let task = Task::StatisticsWithin(text.clone(), wall.admitted(&self.collection.schema)?);
+        let shares = self.gather::<(Statistics, Vec<bool>)>(&task, self.every_shard()).await?;
+        let mut sums = Statistics::default();
+        let mut visible = vec![false; text.terms.len()];
+        for (share, held) in shares.values() {
+            sums.add(share);
+            visible.iter_mut().zip(held).for_each(|(is_visible, is_held)| *is_visible |= is_held);
+        }
+        Ok(Some((sums, visible)))
     }
 
     /// One answer from each of `shards`, which come with the ids to fetch from them.

@@ -29,7 +29,9 @@ use bytes::Bytes;
 use tideline_consensus::Log;
 use tideline_cutoff::{Frame, name_shards};
 use tideline_host::Host;
-use tideline_model::{Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot};
+use tideline_model::{
+    Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot, Wall,
+};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
 use tideline_wire::{Network, decode, decode_first, encode};
@@ -38,7 +40,7 @@ use admission::Admission;
 use coordinator::Coordinator;
 pub use counters::Counters;
 use counters::Totals;
-pub use past::Salvage;
+pub use past::{Lifetimes, Salvage};
 use relay::{Origin, Relay};
 use requests::{Call, Requests};
 use rounds::{Rounds, Trace};
@@ -101,11 +103,14 @@ pub struct Options {
     pub request_id: Option<String>,
     /// Someone wants to see the cutoff rise, so nodes report even where that doesn't pay.
     pub is_watched: bool,
+    /// The filter that the asker's key forces. The search's own filter must include it already: this
+    /// only keeps the statistics of terms that lie wholly beyond it out of the answer.
+    pub wall: Option<Wall>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false }
+        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false, wall: None }
     }
 }
 
@@ -170,15 +175,17 @@ impl Searcher {
         &self,
         collection: &str,
         search: Search,
-        options: Options,
+        mut options: Options,
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
         let mut trace = Trace::default();
         (trace.is_watched, trace.is_in_overload) = (options.is_watched, self.admission.is_shedding());
+        let wall = options.wall.take();
         let work = async {
             let mut place = self.admission.admit(self.host.random()).await?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.salvage = salvage;
+            coordinator.wall = wall.as_ref();
             coordinator.answer(search).await.inspect(|_| place.is_served = true)
         };
         let answer = self.supervise(&trace, options, work).await;
@@ -205,6 +212,13 @@ impl Searcher {
     pub async fn attributes(&self, collection: &str, ids: &[DocId]) -> Result<(Snapshot, Vec<Document>)> {
         let trace = Trace::default();
         let work = async { Coordinator::begin(self, &trace, collection, None).await?.attributes(ids).await };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// Which snapshots show any of the documents, or did until a purge.
+    pub async fn lifetimes(&self, collection: &str, ids: &[DocId]) -> Result<Lifetimes> {
+        let trace = Trace::default();
+        let work = async { Coordinator::begin(self, &trace, collection, None).await?.lifetimes(ids).await };
         self.supervise(&trace, Options::default(), work).await
     }
 

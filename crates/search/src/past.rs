@@ -1,5 +1,6 @@
 //! What only old snapshots need: their hash chain, and a way around purged documents.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,8 @@ use tideline_cutoff::Task;
 use tideline_host::Host;
 use tideline_index::View;
 use tideline_model::{
-    Digest, Error, ErrorCode, NoAdvice, Result, ShardHits, ShardQuery, Snapshot, Statistics, TextQuery,
+    Digest, DocId, Error, ErrorCode, NoAdvice, Result, ShardHits, ShardId, ShardQuery, Snapshot,
+    StatedStatistics, Statistics, TextQuery,
 };
 use tideline_scan::Engine;
 
@@ -16,12 +18,27 @@ use crate::coordinator::{Coordinator, Winners};
 /// A salvage first asks each shard for this many times its even share of the hits, and some more.
 const SHARE_FACTOR: u32 = 2;
 const SPARE_HITS: u32 = 64;
+/// Keeps a long list of ids from filling the streams that searches share.
+const IDS_A_ROUND: usize = 4096;
 
 /// What a receipt remembers of a snapshot, and its shards no longer know.
 pub struct Salvage {
     /// The purged documents counted in these, so text can't be scored without them.
-    pub statistics: Option<Statistics>,
+    pub statistics: Option<StatedStatistics>,
 }
+
+/// When a collection had any of some documents.
+#[derive(Debug, Default)]
+pub struct Lifetimes {
+    /// The newest snapshot that was looked at.
+    pub snapshot: Snapshot,
+    /// How many of the ids ever had a document.
+    pub documents: u64,
+    /// Each stretch's first snapshot, and the first after it if it has ended. They ascend, and none touch.
+    pub stretches: Vec<Stretch>,
+}
+
+type Stretch = (Snapshot, Option<Snapshot>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Remains {
@@ -43,15 +60,15 @@ impl Coordinator<'_> {
     pub async fn salvaged(&self, query: ShardQuery, salvage: &Salvage) -> Result<Winners> {
         let unscorable =
             || Error::new(ErrorCode::SnapshotPurged, "the statistics of the snapshot are lost to a purge");
-        let fits = |text: &TextQuery, sums: &Statistics| {
+        let fits = |text: &TextQuery, sums: &StatedStatistics| {
             sums.holding.len() == text.terms.len()
-                && sums.holding.iter().all(|&holding| holding <= sums.documents)
+                && sums.holding.iter().flatten().all(|&holding| holding <= sums.documents)
         };
         let known = |text| salvage.statistics.clone().filter(|sums| fits(text, sums)).ok_or_else(unscorable);
         let (statistics, k) = (query.ranking.text().map(known).transpose()?, query.limit);
         let mut limit = k.min(SHARE_FACTOR * k / self.collection.shard_count() + SPARE_HITS);
         loop {
-            let statistics_used = statistics.clone().unwrap_or_default();
+            let statistics_used = statistics.as_ref().map(StatedStatistics::for_scoring).unwrap_or_default();
             let task = Task::Salvage(ShardQuery { statistics: statistics_used, limit, ..query.clone() });
             let remains = self.gather::<Remains>(&task, self.every_shard()).await?;
             let Remains { found, share, purged } = joined(remains.into_values(), k);
@@ -65,6 +82,36 @@ impl Coordinator<'_> {
             limit = k;
         }
     }
+
+    pub async fn lifetimes(&self, ids: &[DocId]) -> Result<Lifetimes> {
+        let mut all = Lifetimes { snapshot: self.snapshot, ..Lifetimes::default() };
+        for ids in ids.chunks(IDS_A_ROUND) {
+            let mut by_shard = BTreeMap::<ShardId, Vec<DocId>>::new();
+            for id in ids {
+                by_shard.entry(id.shard(self.collection.shard_count())).or_default().push(id.clone());
+            }
+            let answers = self.gather::<Vec<Vec<Stretch>>>(&Task::Lifetimes, by_shard.into_iter()).await?;
+            for stretches in answers.into_values().flatten() {
+                all.documents += u64::from(!stretches.is_empty());
+                all.stretches.extend(stretches);
+            }
+        }
+        Ok(Lifetimes { stretches: united(all.stretches), ..all })
+    }
+}
+
+fn united(mut stretches: Vec<Stretch>) -> Vec<Stretch> {
+    stretches.sort_unstable();
+    let mut united: Vec<Stretch> = Vec::new();
+    for (start, end) in stretches {
+        match united.last_mut() {
+            Some((_, last_end)) if last_end.is_none_or(|last_end| start <= last_end) => {
+                *last_end = last_end.zip(end).map(|(last_end, end)| last_end.max(end));
+            }
+            _ => united.push((start, end)),
+        }
+    }
+    united
 }
 
 fn joined(shards: impl Iterator<Item = Remains>, k: u32) -> Remains {

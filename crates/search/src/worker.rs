@@ -12,7 +12,7 @@ use tideline_cutoff::{Ask, AttemptId, Basis, Desk, Frame, Job, NodeScan, Order, 
 use tideline_host::Host;
 use tideline_index::View;
 use tideline_ledger::ShardKey;
-use tideline_model::{Error, ErrorCode, RankKey, Result, ShardQuery, Statistics, TextQuery};
+use tideline_model::{Error, ErrorCode, Filter, RankKey, Result, ShardQuery, Statistics, TextQuery};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
 use tideline_wire::{Network, decode, encode};
@@ -121,12 +121,28 @@ impl Worker {
     }
 
     async fn statistics(&self, view: &View, text: &TextQuery) -> Result<Statistics> {
-        if text.terms.len() <= QUICK_TERMS && view.rows() <= QUICK_ROWS && view.is_in_memory() {
+        if is_quick(view, text) {
             return view.statistics(text);
         }
         let (view, text) = (view.clone(), text.clone());
         self.host.blocking(move || view.statistics(&text)).await
     }
+
+    async fn statistics_within(
+        &self,
+        view: &View,
+        text: &TextQuery,
+        filter: &Filter,
+    ) -> Result<(Statistics, Vec<bool>)> {
+        let is_quick = is_quick(view, text) && matches!(filter, Filter::In { .. });
+        let (view, text, filter) = (view.clone(), text.clone(), filter.clone());
+        let count = move || Ok((view.statistics(&text)?, view.terms_within(&text, &filter)?));
+        if is_quick { count() } else { self.host.blocking(count).await }
+    }
+}
+
+fn is_quick(view: &View, text: &TextQuery) -> bool {
+    text.terms.len() <= QUICK_TERMS && view.rows() <= QUICK_ROWS && view.is_in_memory()
 }
 
 impl Shift {
@@ -166,6 +182,14 @@ impl Shift {
         let (worker, view) = (&self.worker, self.view(part).await?);
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
+            Task::StatisticsWithin(text, filter) => {
+                encode(&worker.statistics_within(&view, text, filter).await?)
+            }
+            Task::Lifetimes => {
+                let ids = part.ids.clone();
+                let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
+                encode(&worker.host.blocking(lifetimes).await)
+            }
             Task::Chain => encode(&view.chain()),
             Task::Salvage(query) => {
                 encode(&past::scan_remains(&worker.host, &worker.engine, view, query.clone()).await?)

@@ -180,7 +180,7 @@ impl Custodian {
             Step::SearchBeforePurge => Request::Search(self.writes[count - 2].0),
             Step::Search => Request::Search(at),
             Step::Salvage => {
-                let statistics = Some(self.history().statistics(&search(at), at));
+                let statistics = Some(self.history().statistics(&search(at), at).into());
                 Request::Salvage(at, Arc::new(Salvage { statistics }))
             }
             Step::History => Request::History(at, self.last_write()),

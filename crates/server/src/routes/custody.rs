@@ -1,7 +1,9 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{Done, PurgeRequest, WriteResponse, check_label, parse};
+use tideline_api::{Done, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse};
+use tideline_model::Snapshot;
+use tideline_search::Lifetimes;
 
 use super::Shared;
 use crate::extract::Path;
@@ -24,6 +26,24 @@ pub async fn purge(
     caller.confirm(&app).await?;
     let snapshot = app.node.purge(&name, request.ids.into_iter().collect()).await?;
     Ok(at(name, snapshot, json(&WriteResponse { snapshot })))
+}
+
+/// Preview a purge
+///
+/// Names the snapshots that a purge of these documents would make unsearchable. It changes nothing.
+#[utoipa::path(post, path = "/v1/collections/{name}/purge/preview", params(("name" = String, Path)),
+    request_body = PurgeRequest, responses((status = 200, body = PurgePreview)))]
+pub async fn preview_purge(State(app): Shared, Path(name): Path<String>, body: Body) -> Reply {
+    let (PurgeRequest { mut ids }, _share) = app.write_bodies.read(body, parse).await?;
+    ids.sort_unstable();
+    ids.dedup();
+    let Lifetimes { snapshot, documents, stretches } = app.node.searcher.lifetimes(&name, &ids).await?;
+    let range = |(first, end): (Snapshot, Option<Snapshot>)| SnapshotRange {
+        first,
+        last: end.map(|end| Snapshot(end.0.saturating_sub(1))),
+    };
+    let unsearchable = stretches.into_iter().map(range).collect();
+    Ok(at(name, snapshot, json(&PurgePreview { snapshot, documents, unsearchable })))
 }
 
 /// Place a legal hold

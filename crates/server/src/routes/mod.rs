@@ -49,6 +49,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(rerun::signers))
         .routes(routes!(rerun::rotate_signers))
         .routes(routes!(custody::purge))
+        .routes(routes!(custody::preview_purge))
         .routes(routes!(custody::place_hold, custody::release_hold))
         .routes(routes!(history::seal))
         .routes(routes!(history::read))

@@ -35,7 +35,8 @@ pub async fn search(
         app.other_bodies.read(body, read).await?;
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
-    let (include, options) = (search.include, Options { timeout, request_id, is_watched });
+    let include = search.include;
+    let options = Options { timeout, request_id, is_watched, wall: caller.wall().cloned() };
     let _candidates = app.answers.reserve(&search)?;
     let _searching = app.write_turns.searching();
     let answer = app.node.searcher.search(&name, search, options).await?;
@@ -44,8 +45,6 @@ pub async fn search(
     let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
         receipt.asked_by = caller.name().map(str::to_owned);
-        // They would tell whether any word at all occurs on the other side.
-        receipt.statistics.take_if(|_| caller.wall().is_some());
         SearchResponse::write(answer, receipt.signed(&key), include, asked.profile)
     };
     Ok(at(collection, snapshot, app.answers.send(bytes, body).await?))

@@ -2,7 +2,7 @@ use std::io::{Write, stdout};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use tideline_api::{Receipt, SearchResponse, SignerList};
 use tideline_archive::Archive;
@@ -45,20 +45,65 @@ pub struct Signers {
 
 pub async fn rerun(Rerun { receipt, via }: Rerun) -> Result<()> {
     let client = via.client()?;
-    for receipt in read_receipts(&receipt)? {
-        print_json(&client.rerun(&receipt).await?)?;
-        eprintln!("The same documents, order and scores as at {}", receipt.asked_at);
+    let receipts = read_receipts(&receipt)?;
+    let mut failures = Failures::among(receipts.len());
+    for (place, receipt) in (1..).zip(receipts) {
+        let rerun = async { Ok(client.rerun(&receipt?).await?) };
+        if let Some(reply) = failures.note(place, rerun.await) {
+            print_json(&reply)?;
+            eprintln!("The same documents, order and scores as at {}", reply.receipt.asked_at);
+        }
     }
-    Ok(())
+    failures.into_result()
 }
 
+/// Every receipt gets its verdict, whatever became of those before it.
 pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify) -> Result<()> {
     let (archive, trusted) = (Archive::open(&archive)?, signers.as_deref().map(read_keys).transpose()?);
-    for receipt in read_receipts(&receipt).context("NOT VERIFIED")? {
-        let verdict = tideline_archive::verify(&receipt, &archive, trusted.as_deref(), ids_in_memory).await;
-        writeln!(stdout().lock(), "{}", verdict.context("NOT VERIFIED")?)?;
+    let receipts = read_receipts(&receipt).context("NOT VERIFIED")?;
+    let count = receipts.len();
+    let mut failures = Failures::among(count);
+    for (place, receipt) in (1..).zip(receipts) {
+        let verify =
+            async { tideline_archive::verify(&receipt?, &archive, trusted.as_deref(), ids_in_memory).await };
+        let verdict = verify.await;
+        let mut out = stdout().lock();
+        if count > 1 {
+            writeln!(out, "Receipt {place} of {count}")?;
+        }
+        match &verdict {
+            Ok(verdict) => writeln!(out, "{verdict}")?,
+            Err(error) if count > 1 => writeln!(out, "NOT VERIFIED: {error:#}\n")?,
+            Err(_) => {}
+        }
+        failures.note(place, verdict);
     }
-    Ok(())
+    failures.into_result().context("NOT VERIFIED")
+}
+
+/// The receipts of a file that failed, each with its place in the file.
+struct Failures {
+    receipts: usize,
+    errors: Vec<(usize, anyhow::Error)>,
+}
+
+impl Failures {
+    fn among(receipts: usize) -> Self {
+        Self { receipts, errors: Vec::new() }
+    }
+
+    fn note<T>(&mut self, place: usize, outcome: Result<T>) -> Option<T> {
+        outcome.map_err(|error| self.errors.push((place, error))).ok()
+    }
+
+    fn into_result(mut self) -> Result<()> {
+        if self.receipts == 1 || self.errors.is_empty() {
+            return self.errors.pop().map_or(Ok(()), |(_, error)| Err(error));
+        }
+        let lines: Vec<String> =
+            self.errors.iter().map(|(place, error)| format!("  receipt {place}: {error:#}")).collect();
+        bail!("{} of {} receipts failed\n{}", lines.len(), self.receipts, lines.join("\n"))
+    }
 }
 
 pub async fn signers(Signers { rotate, via }: Signers) -> Result<()> {
@@ -74,10 +119,11 @@ fn read_keys(path: &Path) -> Result<Vec<String>> {
     Ok(list.signers.into_iter().map(|signer| signer.key).collect())
 }
 
-fn read_receipts(path: &Path) -> Result<Vec<Receipt>> {
+/// A receipt that can't be read is an error in its place. Nothing is read after JSON that is broken.
+fn read_receipts(path: &Path) -> Result<Vec<Result<Receipt>>> {
     let json = read(path)?;
     let receipts = serde_json::Deserializer::from_slice(&json).into_iter().map(|value| receipt_in(value?));
-    let receipts = receipts.collect::<Result<Vec<_>>>().with_context(|| path.display().to_string())?;
+    let receipts: Vec<_> = receipts.map(|it| it.with_context(|| path.display().to_string())).collect();
     ensure!(!receipts.is_empty(), "{} holds no receipt", path.display());
     Ok(receipts)
 }

@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
+use tideline_api::{PurgePreview, SnapshotRange};
+use tideline_archive::insist;
 use tideline_model::DocId;
 
 use crate::via::Via;
@@ -12,6 +14,9 @@ pub struct Purge {
     collection: String,
     #[arg(required = true)]
     ids: Vec<String>,
+    /// Really purge, which can't be undone. Without it, only show what would be lost
+    #[arg(long)]
+    yes: bool,
     /// Return once nobody can read them, without waiting for every node to erase them
     #[arg(long)]
     no_wait: bool,
@@ -30,9 +35,17 @@ pub struct Hold {
     via: Via,
 }
 
-pub async fn purge(Purge { collection, ids, no_wait, via }: Purge) -> Result<()> {
+pub async fn purge(Purge { collection, ids, yes, no_wait, via }: Purge) -> Result<()> {
     let (client, ids) = (via.client()?, ids.into_iter().map(DocId::from).collect::<Vec<_>>());
+    let preview = || client.preview_purge(&collection, &ids);
+    if !yes {
+        print_losses(&preview().await?, ids.len(), "would be");
+        bail!("nothing was purged. A purge can't be undone: add --yes to go ahead");
+    }
     println!("purged by write {}", client.purge(&collection, &ids).await?);
+    // Asked afterwards, so that it covers every version that was written up to the purge.
+    let losses = insist(preview).await.context("the purge is done, but its snapshots could not be listed")?;
+    print_losses(&losses, ids.len(), "are now");
     let mut shown = Vec::new();
     while let erasing = client.collection(&collection).await?.erasing
         && !erasing.is_empty()
@@ -48,6 +61,21 @@ pub async fn purge(Purge { collection, ids, no_wait, via }: Purge) -> Result<()>
     }
     println!("Next: tideline backup {collection} --archive ..., for each archive that holds them");
     Ok(())
+}
+
+fn print_losses(preview: &PurgePreview, ids: usize, tense: &str) {
+    println!("{} of the {ids} ids ever had a document", preview.documents);
+    let spelled = |&SnapshotRange { first, last }: &SnapshotRange| match last {
+        Some(last) if last == first => first.to_string(),
+        Some(last) => format!("{first} to {last}"),
+        None => format!("{first} up to the purge"),
+    };
+    let ranges: Vec<String> = preview.unsearchable.iter().map(spelled).collect();
+    if ranges.is_empty() {
+        return println!("no snapshot is affected");
+    }
+    println!("these snapshots {tense} unsearchable: {}", ranges.join(", "));
+    println!("their receipts still rerun, unless they returned, counted or fused one of the documents");
 }
 
 pub async fn hold(Hold { collection, label, release, via }: Hold) -> Result<()> {

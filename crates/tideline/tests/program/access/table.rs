@@ -56,6 +56,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 yy yyy yyy yy y y", "GET /v1/signers"),
     ("111 3y 33y 333 33 3 3", "POST /v1/signers/rotate"),
     ("111 3y 33y 33y 33 3 3", "POST /v1/collections/{name}/purge"),
+    ("111 3y 33y 33y 33 3 3", "POST /v1/collections/{name}/purge/preview"),
     ("111 3y 33y 33y 33 3 3", "PUT /v1/collections/{name}/holds/{label}"),
     ("111 3y 33y 33y 33 3 3", "DELETE /v1/collections/{name}/holds/{label}"),
     ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/seal"),

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::{Guarded, SEARCH, WRITE, document};
-use crate::support::eventually;
+use crate::support::{PROGRAM, eventually};
 
 fn ids(answer: &Value) -> Vec<&str> {
     answer["hits"].as_array().unwrap().iter().map(|hit| hit["id"].as_str().unwrap()).collect()
@@ -125,8 +125,8 @@ async fn a_receipt_names_its_asker_and_reruns_only_for_those_who_may_see_its_hit
         let (own, whole) =
             (guarded.ok(&m1, SEARCH, search.clone()).await, guarded.ok(&guarded.root, SEARCH, search).await);
         assert_eq!(
-            (&own["receipt"]["asked_by"], &own["receipt"]["statistics"]),
-            (&json!("m1"), &Value::Null)
+            (&own["receipt"]["asked_by"], &own["receipt"]["statistics"]["holding"]),
+            (&json!("m1"), &json!([null, 2]))
         );
         for key in [&m1, &colleague, &guarded.root] {
             assert_eq!(rerun(key, &own).await.body, own);
@@ -141,4 +141,70 @@ async fn a_receipt_names_its_asker_and_reruns_only_for_those_who_may_see_its_hit
     for request in ["GET /v1/collections", "GET /v1/collections/cases"] {
         assert!(!guarded.ok(&m1, request, json!({})).await.to_string().contains("m2"));
     }
+}
+
+/// Matter m1 has twelve memos of growing length. Only those of m2 hold the word "merger".
+async fn write_memos(guarded: &Guarded, collection: &str) {
+    let settings = json!({"dimensions": 2, "metric": "dot", "attributes": {"matter": "keyword"}});
+    guarded.ok(&guarded.root, &format!("PUT /v1/collections/{collection}"), settings).await;
+    let memo = |matter: &str, word: &str, n: usize| {
+        let text = format!("memo {}{}", "filler ".repeat(n), if n % 3 == 2 { word } else { "" });
+        json!({"id": format!("{matter}-{n:02}"), "text": text, "vector": [12 - n, 1], "attributes": {"matter": matter}})
+    };
+    let memos: Vec<Value> =
+        (0..12).flat_map(|n| [memo("m1", "bid", n), memo("m2", "bid merger", n)]).collect();
+    guarded
+        .ok(&guarded.root, &format!("POST /v1/collections/{collection}/write"), json!({"upsert": memos}))
+        .await;
+}
+
+async fn run_as_root(guarded: &Guarded, arguments: &[&str]) -> String {
+    let mut command = tokio::process::Command::new(PROGRAM);
+    command.args(arguments).current_dir(guarded.folder.path());
+    command.env("TIDELINE_KEY", &guarded.root).env("TIDELINE_CA", "authority.pem");
+    let output = command.output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn a_receipt_survives_the_purge_of_what_it_did_not_return_and_tells_of_no_word_beyond_the_filter() {
+    let guarded = Guarded::start(3).await;
+    let key = guarded.key_for("m1").await;
+    write_memos(&guarded, "memos").await;
+    let ask = async |search| guarded.ok(&key, "POST /v1/collections/memos/search", search).await;
+    let text = "absent bid memo merger";
+    let first = ask(json!({"text": text, "k": 2})).await;
+    let stated = json!({"documents": 24, "tokens": 168, "holding": [null, 8, 24, null]});
+    assert_eq!(first["receipt"]["statistics"], stated);
+    let after = json!({"score_bits": first["hits"][1]["score_bits"], "id": first["hits"][1]["id"]});
+    let replies = [
+        ask(json!({"text": text, "k": 1, "after": after})).await,
+        ask(json!({"text": text, "k": 2, "vector": [1, 0], "fusion": {"sum": {"text": 1, "vector": 1}}}))
+            .await,
+        ask(json!({"text": text, "k": 2, "vector": [1, 0], "fusion": {"rrf": {"window": 3}}})).await,
+        ask(json!({"text": "memo merger", "filter": {"not": {"match": "bid"}}, "count": true})).await,
+        ask(json!({"text": "merger", "count": true})).await,
+        first,
+    ];
+
+    // The second matches most of the searches, but ranks too low for any of them.
+    guarded.ok(&guarded.root, "POST /v1/collections/memos/purge", json!({"ids": ["m2-02", "m1-11"]})).await;
+    for reply in &replies {
+        for key in [&key, &guarded.root] {
+            assert_eq!(&guarded.ok(key, "POST /v1/rerun", json!({"receipt": reply["receipt"]})).await, reply);
+        }
+    }
+    let lines: String = replies.iter().map(|reply| format!("{reply}\n")).collect();
+    std::fs::write(guarded.folder.path().join("replies.jsonl"), lines).unwrap();
+    let url = &guarded.cluster.nodes()[0].url;
+    run_as_root(&guarded, &["backup", "memos", "--archive", "archive", "--url", url]).await;
+    let verdicts = run_as_root(&guarded, &["verify", "replies.jsonl", "--archive", "archive"]).await;
+    assert_eq!(verdicts.matches("\nVERIFIED, apart from").count(), replies.len());
+
+    guarded.ok(&guarded.root, "POST /v1/collections/memos/purge", json!({"ids": ["m1-02"]})).await;
+    assert_eq!(
+        guarded.send(&key, "POST /v1/rerun", json!({"receipt": replies[5]["receipt"]})).await.status,
+        410
+    );
 }

@@ -4,10 +4,10 @@ use serde_json::{Value, json};
 use tideline_api::{SearchRequest, SearchResponse, WriteRequest};
 use tideline_client::{Client, CollectionSettings};
 use tideline_corpus::{Adversary, Limits};
-use tideline_model::{DocId, ErrorCode, Query, RankKey, Search};
+use tideline_model::{DocId, ErrorCode, Query, RankKey, Ranking, Search, Snapshot};
 
 use super::{copy_folder, files_under, require_reruns, small_cluster, tideline, verify, work};
-use crate::support::{Record, Serve, eventually, insist};
+use crate::support::{PROGRAM, Record, Serve, eventually, insist};
 
 /// Short texts and attributes are stored as they are, and so is this component of a vector.
 const SECRETS: [&[u8]; 4] = [b"xqzwjk", b"vkjqzx", b"jzqxvw", &1234.567f32.to_le_bytes()];
@@ -130,7 +130,7 @@ async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
     let mut record = Record::create(&serve.client, "cases", adversary.schema(), 4, 1).await;
     let replies = work(&mut record, &mut adversary, std::slice::from_ref(&serve.client), 60).await;
     let purged: Vec<DocId> = (0..6).map(|_| adversary.id()).collect();
-    let command = format!("purge cases never-there --url {}", serve.url);
+    let command = format!("purge cases never-there --yes --url {}", serve.url);
     serve.client.purge("cases", &purged).await.unwrap();
     tideline(&command).await.unwrap();
 
@@ -153,6 +153,66 @@ async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
 }
 
 #[tokio::test]
+async fn the_purge_command_needs_yes_and_names_the_snapshots_that_it_takes() {
+    let (_folder, serve) = Serve::fresh().await;
+    let client = &serve.client;
+    insist(|| async { client.create_collection("cases", &CollectionSettings::default()).await })
+        .await
+        .unwrap();
+    let upsert = |id: &str, text: &str| json!({"upsert": [{"id": id, "text": text}]});
+    let mut numbers = Vec::new();
+    for body in [
+        upsert("other", "0"),
+        upsert("memo", "1"),
+        upsert("memo", "2"),
+        json!({"delete": ["memo"]}),
+        upsert("other", "4"),
+        upsert("note", "5"),
+    ] {
+        write(client, body).await;
+        numbers.push(client.collection("cases").await.unwrap().snapshot.0);
+    }
+    let command = format!("purge cases memo note never-there --url {}", serve.url);
+    assert!(tideline(&command).await.unwrap_err().contains("--yes"));
+    client.document("cases", &"note".into(), None).await.unwrap();
+
+    let printed = tideline(&format!("{command} --yes")).await.unwrap();
+    let purge = client.collection("cases").await.unwrap().last_purge.0;
+    let last_range = match purge - 1 {
+        last if last == numbers[5] => last.to_string(),
+        last => format!("{} to {last}", numbers[5]),
+    };
+    let ranges = format!("unsearchable: {} to {}, {last_range}\n", numbers[1], numbers[3] - 1);
+    assert!(printed.contains(&ranges) && printed.contains("2 of the 3 ids"), "{printed}");
+    for number in numbers[0]..=purge {
+        let search = Search { snapshot: Some(Snapshot(number)), ..Search::top(1, Ranking::Listing) };
+        let is_named = (numbers[1]..numbers[3]).contains(&number) || (numbers[5]..purge).contains(&number);
+        assert_eq!(client.search("cases", &search, &Default::default()).await.is_err(), is_named, "{number}");
+    }
+}
+
+#[tokio::test]
+async fn every_receipt_of_a_file_gets_a_verdict() {
+    let (folder, serve) = Serve::fresh().await;
+    fill(&serve.client).await;
+    let replies = ask_all(&serve.client, json!([{"text": "bid"}, {"text": "lunch"}])).await;
+    serve.client.purge("cases", &["memo".into()]).await.unwrap();
+    let (file, archive) = (folder.path().join("receipts.jsonl"), folder.path().join("archive"));
+    tideline(&format!("backup --archive {} --url {}", archive.display(), serve.url)).await.unwrap();
+    let lines = [json!(replies[0]), json!({"version": "no receipt"}), json!(replies[1].receipt)];
+    std::fs::write(&file, lines.map(|line| format!("{line}\n")).concat()).unwrap();
+
+    let mut command = tokio::process::Command::new(PROGRAM);
+    let output = command.arg("verify").arg(&file).arg("--archive").arg(&archive).output().await.unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    for verdict in ["1 of 3\nNOT VERIFIED: snapshot_purged", "2 of 3\nNOT VERIFIED", "3 of 3\nVERIFIED"] {
+        assert!(printed.contains(verdict), "{printed}");
+    }
+    assert!(!output.status.success());
+    assert!(String::from_utf8(output.stderr).unwrap().contains("NOT VERIFIED: 2 of 3 receipts"));
+}
+
+#[tokio::test]
 async fn a_hold_blocks_purging_and_dropping_also_after_a_restore() {
     let ((folder, old), (_folder, new)) = (Serve::fresh().await, Serve::fresh().await);
     let archive = format!("--archive {}/archive", folder.path().display());
@@ -165,7 +225,7 @@ async fn a_hold_blocks_purging_and_dropping_also_after_a_restore() {
     operate(&format!("restore {archive}"), &new).await.unwrap();
     for serve in [&old, &new] {
         for label in ["27-cv-1", "27-cv-2"] {
-            assert!(operate("purge cases memo", serve).await.unwrap_err().contains(label));
+            assert!(operate("purge cases memo --yes", serve).await.unwrap_err().contains(label));
             assert_eq!(
                 serve.client.drop_collection("cases").await.unwrap_err().code(),
                 Some(ErrorCode::Conflict)
@@ -174,7 +234,7 @@ async fn a_hold_blocks_purging_and_dropping_also_after_a_restore() {
             write(&serve.client, json!({"delete": [label]})).await;
             operate(&format!("hold cases {label} --release"), serve).await.unwrap();
         }
-        operate("purge cases memo", serve).await.unwrap();
+        operate("purge cases memo --yes", serve).await.unwrap();
         serve.client.drop_collection("cases").await.unwrap();
     }
 }
