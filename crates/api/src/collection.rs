@@ -19,7 +19,7 @@ pub struct CollectionSettings {
     pub shards: Option<u32>,
     #[schema(minimum = 1)]
     pub replicas: Option<u32>,
-    /// Each attribute's kind: `keyword`, `integer` or `boolean`.
+    /// Each attribute's kind: `keyword`, `keywords`, `integer`, `date`, `boolean` or `text`.
     #[schema(value_type = BTreeMap<String, String>)]
     pub attributes: UniqueMap<AttributeKind>,
     /// The attribute that most searches filter on. It changes speed only.

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::de::{Error, Visitor};
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use tideline_model::{Change, DocId, Document, Snapshot, Value, Write};
 use utoipa::ToSchema;
@@ -43,12 +43,14 @@ pub struct DocumentBody {
 }
 object!(DocumentBody);
 
+/// A keyword, a date and a text are all strings. The collection says which an attribute is.
 #[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 #[serde(untagged)]
 pub enum Attribute {
     Keyword(String),
     Integer(i64),
     Boolean(bool),
+    Keywords(Vec<String>),
 }
 
 impl WriteRequest {
@@ -94,7 +96,9 @@ pub(crate) fn converted<A, B: From<A>>(attributes: BTreeMap<String, A>) -> BTree
 impl From<Value> for Attribute {
     fn from(value: Value) -> Self {
         match value {
-            Value::Keyword(word) => Self::Keyword(word),
+            Value::Keyword(word) | Value::Text(word) => Self::Keyword(word),
+            Value::Date(date) => Self::Keyword(date.to_string()),
+            Value::Keywords(words) => Self::Keywords(words),
             Value::Integer(number) => Self::Integer(number),
             Value::Boolean(flag) => Self::Boolean(flag),
         }
@@ -105,6 +109,7 @@ impl From<Attribute> for Value {
     fn from(attribute: Attribute) -> Self {
         match attribute {
             Attribute::Keyword(word) => Self::Keyword(word),
+            Attribute::Keywords(words) => Self::Keywords(words),
             Attribute::Integer(number) => Self::Integer(number),
             Attribute::Boolean(flag) => Self::Boolean(flag),
         }
@@ -120,11 +125,11 @@ impl<'de> Deserialize<'de> for Attribute {
 
 struct AnyKind;
 
-impl Visitor<'_> for AnyKind {
+impl<'de> Visitor<'de> for AnyKind {
     type Value = Attribute;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a string, a signed 64-bit integer or a boolean")
+        f.write_str("a string, a list of strings, a signed 64-bit integer or a boolean")
     }
 
     fn visit_str<E: Error>(self, word: &str) -> Result<Attribute, E> {
@@ -138,6 +143,18 @@ impl Visitor<'_> for AnyKind {
     fn visit_u64<E: Error>(self, number: u64) -> Result<Attribute, E> {
         let too_large = |_| E::invalid_value(serde::de::Unexpected::Unsigned(number), &self);
         number.try_into().map(Attribute::Integer).map_err(too_large)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Attribute, A::Error> {
+        let mut words = Vec::new();
+        while let Some(word) = list.next_element()? {
+            // An empty string takes eight times as much memory as JSON, so admission would be too late.
+            if words.len() == Value::MAX_KEYWORDS {
+                return Err(A::Error::custom(format_args!("a list holds {} keywords at most", words.len())));
+            }
+            words.push(word);
+        }
+        Ok(Attribute::Keywords(words))
     }
 
     fn visit_bool<E: Error>(self, flag: bool) -> Result<Attribute, E> {

@@ -1,14 +1,15 @@
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, Filter, Match, Result};
+use tideline_model::{Error, Filter, Match, Result, Value};
 use utoipa::ToSchema;
 
 use crate::Attribute;
 use crate::json::{UniqueMap, object};
 
-/// Which documents a search may return. `eq`, `in` and `range` each name one attribute, and fail
-/// for a document without it.
+/// Which documents a search may return. `eq`, `in`, `range` and `like` each name one attribute, or
+/// `_id` for the id. They fail for a document without it, and hold for a list if any keyword fits.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 #[schema(no_recursion)]
@@ -24,25 +25,65 @@ pub enum FilterBody {
     Not(Box<FilterBody>),
     /// A Boolean search of the text, such as `"price fixing" AND (bid W/5 rig*)`.
     Match(String),
+    /// The attribute of this name has a value.
+    Exists(String),
+    /// A whole keyword fits the pattern in any case, such as `*@firm.com`. `?` is one character.
+    #[schema(value_type = BTreeMap<String, String>)]
+    Like(UniqueMap<String>),
 }
 object!(FilterBody);
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+/// Integers, dates or keywords. A bare day stands for all its milliseconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Bounds {
-    pub gte: Option<i64>,
-    pub gt: Option<i64>,
-    pub lte: Option<i64>,
-    pub lt: Option<i64>,
+    pub gte: Option<Attribute>,
+    pub gt: Option<Attribute>,
+    pub lte: Option<Attribute>,
+    pub lt: Option<Attribute>,
 }
 object!(Bounds);
 
 impl Bounds {
-    /// The least and the greatest value allowed. `None` if a strict bound is at the very end.
-    fn inclusive(self) -> Option<(i64, i64)> {
-        let above = self.gt.map_or(Some(i64::MIN), |bound| bound.checked_add(1))?;
-        let below = self.lt.map_or(Some(i64::MAX), |bound| bound.checked_sub(1))?;
-        Some((above.max(self.gte.unwrap_or(i64::MIN)), below.min(self.lte.unwrap_or(i64::MAX))))
+    fn into_filter(self, attribute: String) -> Filter {
+        if let Some((min, max)) = self.integers() {
+            return Filter::Range { attribute, min, max };
+        }
+        let between = |lower, upper| Filter::Between { attribute: attribute.clone(), lower, upper };
+        let [gte, lte] = [self.gte, self.lte].map(|limit| limit.map(|it| Bound::Included(it.into())));
+        let [gt, lt] = [self.gt, self.lt].map(|limit| limit.map(|it| Bound::Excluded(it.into())));
+        let mut lowers = gte.into_iter().chain(gt);
+        let mut uppers = lte.into_iter().chain(lt);
+        let mut next =
+            || (lowers.next().unwrap_or(Bound::Unbounded), uppers.next().unwrap_or(Bound::Unbounded));
+        match [next(), next()] {
+            [(lower, upper), (Bound::Unbounded, Bound::Unbounded)] => between(lower, upper),
+            both => Filter::And(both.map(|(lower, upper)| between(lower, upper)).into()),
+        }
+    }
+
+    /// The least and the greatest value allowed, if every limit that is given is an integer.
+    fn integers(&self) -> Option<(i64, i64)> {
+        let integer = |limit: &Option<Attribute>, step: i128, absent: i64| match limit {
+            None => Some(i128::from(absent)),
+            Some(Attribute::Integer(number)) => Some(i128::from(*number) + step),
+            Some(_) => None,
+        };
+        let min = integer(&self.gte, 0, i64::MIN)?.max(integer(&self.gt, 1, i64::MIN)?);
+        let max = integer(&self.lte, 0, i64::MAX)?.min(integer(&self.lt, -1, i64::MAX)?);
+        // A strict bound at the very end lets nothing through.
+        Some(i64::try_from(min).ok().zip(i64::try_from(max).ok()).unwrap_or((i64::MAX, i64::MIN)))
+    }
+
+    fn new(lower: Bound<Value>, upper: Bound<Value>) -> Self {
+        let split = |bound: Bound<Value>| match bound {
+            Bound::Included(value) => (Some(value.into()), None),
+            Bound::Excluded(value) => (None, Some(value.into())),
+            Bound::Unbounded => (None, None),
+        };
+        let (gte, gt) = split(lower);
+        let (lte, lt) = split(upper);
+        Self { gte, gt, lte, lt }
     }
 }
 
@@ -64,8 +105,12 @@ impl FilterBody {
             }
             Self::Range(entry) => {
                 let (attribute, bounds) = only(entry, path, "range")?;
-                let (min, max) = bounds.inclusive().unwrap_or((i64::MAX, i64::MIN));
-                Filter::Range { attribute, min, max }
+                bounds.into_filter(attribute)
+            }
+            Self::Exists(attribute) => Filter::Exists(attribute),
+            Self::Like(entry) => {
+                let (attribute, pattern) = only(entry, path, "like")?;
+                Filter::Like { attribute, pattern }
             }
             Self::And(parts) => Filter::And(each(parts, "and")?),
             Self::Or(parts) => Filter::Or(each(parts, "or")?),
@@ -78,7 +123,7 @@ impl FilterBody {
 }
 
 fn only<V>(UniqueMap(mut entries): UniqueMap<V>, path: &str, key: &str) -> Result<(String, V)> {
-    let entry = entries.pop_first().filter(|_| entries.is_empty());
+    let entry = entries.pop_first().filter(|(name, _)| entries.is_empty() && name != Filter::ID);
     entry.ok_or_else(|| {
         Error::invalid(format!("{path}.{key}: name exactly one attribute; `and` joins several"))
     })
@@ -87,15 +132,22 @@ fn only<V>(UniqueMap(mut entries): UniqueMap<V>, path: &str, key: &str) -> Resul
 impl From<&Filter> for FilterBody {
     fn from(filter: &Filter) -> Self {
         fn entry<V>(attribute: &str, value: V) -> UniqueMap<V> {
-            UniqueMap(BTreeMap::from([(attribute.to_owned(), value)]))
+            let name = if attribute == Filter::ID { Filter::ID_SPELLING } else { attribute };
+            UniqueMap(BTreeMap::from([(name.to_owned(), value)]))
         }
         match filter {
             Filter::In { attribute, values } => {
                 Self::In(entry(attribute, values.iter().cloned().map(Into::into).collect()))
             }
             Filter::Range { attribute, min, max } => {
-                Self::Range(entry(attribute, Bounds { gte: Some(*min), lte: Some(*max), gt: None, lt: None }))
+                let [min, max] = [*min, *max].map(|limit| Bound::Included(Value::Integer(limit)));
+                Self::Range(entry(attribute, Bounds::new(min, max)))
             }
+            Filter::Between { attribute, lower, upper } => {
+                Self::Range(entry(attribute, Bounds::new(lower.clone(), upper.clone())))
+            }
+            Filter::Exists(attribute) => Self::Exists(attribute.clone()),
+            Filter::Like { attribute, pattern } => Self::Like(entry(attribute, pattern.clone())),
             Filter::And(parts) => Self::And(parts.iter().map(Self::from).collect()),
             Filter::Or(parts) => Self::Or(parts.iter().map(Self::from).collect()),
             Filter::Not(part) => Self::Not(Box::new(part.as_ref().into())),

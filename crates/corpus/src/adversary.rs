@@ -1,13 +1,16 @@
 //! Small, nasty writes and searches. Few ids, few words and few distinct vectors make rewrites and
 //! ties the rule rather than the exception.
 
+mod attributes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
-    AttributeKind, Change, DocId, Document, Filter, Include, Match, Metric, Pattern, Query, RankKey, Ranking,
-    Rrf, Schema, Score, Search, TextQuery, Value, Weights, Write, analyzer,
+    Change, DocId, Document, Filter, Include, Match, Metric, Pattern, Query, RankKey, Ranking, Rrf, Schema,
+    Score, Search, TextQuery, Weights, Write, analyzer,
 };
 
+use self::attributes::ATTRIBUTES;
 use crate::dice::{Dice, Zipf};
 
 /// Commonest first. Several are prefixes of others, and some differ only before analysis.
@@ -44,14 +47,6 @@ const WORDS: [&str; 28] = [
 const SEPARATORS: [&str; 8] = [" ", " ", " ", " ", ", ", "\n", "—", "\0"];
 const WILDCARDS: [&str; 12] =
     ["rig*", "*ing", "b?d", "pri*e", "*i*", "caf?", "?id*", "z?", "r*g*d", "q*", "bid*", "ω*α"];
-const KEYWORDS: [&str; 6] = ["m1", "m2", "m3", "", "m10", "ünï"];
-const INTEGERS: [i64; 9] = [0, 1, 2, 3, 5, 9, -1, i64::MIN, i64::MAX];
-const ATTRIBUTES: [(&str, AttributeKind); 4] = [
-    ("matter", AttributeKind::Keyword),
-    ("custodian", AttributeKind::Keyword),
-    ("date", AttributeKind::Integer),
-    ("privileged", AttributeKind::Boolean),
-];
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -217,20 +212,12 @@ impl Adversary {
 
     fn document(&mut self, id: DocId) -> Document {
         let mut attributes = BTreeMap::new();
-        for (name, kind) in ATTRIBUTES {
+        for (name, _) in ATTRIBUTES {
             if self.dice.percent(80) {
-                attributes.insert(name.to_owned(), self.value(kind));
+                attributes.extend(self.value(name).map(|value| (name.to_owned(), value)));
             }
         }
         Document { id, text: self.text(), vector: self.dice.percent(85).then(|| self.vector()), attributes }
-    }
-
-    fn value(&mut self, kind: AttributeKind) -> Value {
-        match kind {
-            AttributeKind::Keyword => Value::Keyword((*self.dice.pick(&KEYWORDS)).to_owned()),
-            AttributeKind::Integer => Value::Integer(*self.dice.pick(&INTEGERS)),
-            AttributeKind::Boolean => Value::Boolean(self.dice.percent(30)),
-        }
     }
 
     fn query(&mut self) -> Query {
@@ -264,17 +251,7 @@ impl Adversary {
 
     fn filter_within(&mut self, depth: u32) -> Filter {
         match self.dice.below(if depth == 0 { 7 } else { 11 }) {
-            0..4 => {
-                let (name, kind) = ATTRIBUTES[self.dice.weighted(&[(0, 3), (1, 1), (2, 1), (3, 1)])];
-                let values =
-                    (0..*self.dice.pick(&[0, 1, 1, 1, 1, 2, 3, 4])).map(|_| self.value(kind)).collect();
-                Filter::In { attribute: name.to_owned(), values }
-            }
-            4 => {
-                let (a, b) = (*self.dice.pick(&INTEGERS), *self.dice.pick(&INTEGERS));
-                let (min, max) = if self.dice.percent(90) { (a.min(b), a.max(b)) } else { (a, b) };
-                Filter::Range { attribute: "date".to_owned(), min, max }
-            }
+            0..5 => self.comparison(),
             5..7 => Filter::Match(self.expression()),
             7 => Filter::Not(Box::new(self.filter_within(depth - 1))),
             choice => {

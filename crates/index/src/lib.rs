@@ -34,6 +34,7 @@ mod scrub;
 mod segment;
 mod settings;
 mod shard;
+mod values;
 mod view;
 
 pub use copy::{Export, Import};

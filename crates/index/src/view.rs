@@ -37,7 +37,7 @@ pub(crate) type Searchable = OnceLock<Result<Vec<SegmentView>>>;
 /// and then id. Several may share an id, but at most one of those is visible.
 #[derive(Clone)]
 pub struct SegmentView {
-    segment: Arc<Segment>,
+    pub(crate) segment: Arc<Segment>,
     readers: Arc<Readers>,
     visible: Visible,
 }
@@ -281,8 +281,7 @@ impl SegmentView {
     /// The visible documents that pass. It gives up with `incomplete` once `is_cancelled`.
     pub fn passing(&self, filter: Option<&Filter>, is_cancelled: &dyn Fn() -> bool) -> Result<DocSet> {
         let Some(filter) = filter else { return Ok(self.visible.set.clone()) };
-        let sieve = Sieve { rows: &self.segment.rows, postings: self.postings(), is_cancelled };
-        sieve.passing(filter, &self.visible.set)
+        Sieve { view: self, is_cancelled }.passing(filter, &self.visible.set)
     }
 
     pub fn postings(&self) -> &Postings {

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
+use crate::admit_filter::unfit;
 use crate::{
-    AttributeKind, Change, DocId, Document, Error, Filter, Metric, Query, Ranking, Result, Rrf, Schema,
-    Search, TextQuery, Value, Weights, Write, score,
+    AttributeKind, Change, DocId, Document, Error, Metric, Query, Ranking, Result, Rrf, Schema, Search,
+    TextQuery, Weights, Write, score,
 };
 
 impl Schema {
@@ -24,7 +25,11 @@ impl Schema {
             within_limits("attributes: a name's length in bytes", name.len(), 1, Self::MAX_NAME_BYTES)?;
         }
         if let Some(name) = &self.cluster_by {
-            self.kind_of(name).map_err(|error| error.within("cluster_by"))?;
+            let kind = self.kind_of(name).map_err(|error| error.within("cluster_by"))?;
+            if !matches!(kind, AttributeKind::Keyword | AttributeKind::Integer | AttributeKind::Boolean) {
+                let why = "can't divide a collection; name a keyword, an integer or a boolean";
+                return Err(unfit(name, kind, why).within("cluster_by"));
+            }
         }
         Ok(())
     }
@@ -82,14 +87,8 @@ impl Schema {
         if let Some(after) = &search.after {
             within_limits("after.id: its length in bytes", after.id.as_str().len(), 1, DocId::MAX_BYTES)?;
         }
-        if let Some(filter) = &search.filter {
-            self.admit_filter(filter)?;
-        }
+        search.filter = search.filter.map(|filter| self.admit_filter(filter)).transpose()?;
         Ok(search)
-    }
-
-    pub(crate) fn admit_filter(&self, filter: &Filter) -> Result<()> {
-        self.check_filter(filter, 1, &mut 0).map_err(|error| Error::invalid(format!("filter{error}")))
     }
 
     /// Whether a shard can score what a peer says was admitted.
@@ -116,8 +115,10 @@ impl Schema {
     }
 
     fn admit_content(&self, document: &mut Document) -> Result<()> {
-        for (name, value) in &document.attributes {
-            self.check_kind(name, value.kind()).map_err(|error| error.within("attributes"))?;
+        for (name, value) in std::mem::take(&mut document.attributes) {
+            if let Some(value) = self.admit_value(&name, value).map_err(|it| it.within("attributes"))? {
+                document.attributes.insert(name, value);
+            }
         }
         document.vector.as_mut().map_or(Ok(()), |vector| self.admit_vector(vector))
     }
@@ -152,45 +153,7 @@ impl Schema {
         Ok(())
     }
 
-    /// An error's message continues the path to this filter: `.and[2].not: ...`.
-    fn check_filter(&self, filter: &Filter, depth: usize, clauses: &mut usize) -> Result<()> {
-        let here = |error: Error| error.within("");
-        *clauses += 1;
-        within_limits("the depth of nesting", depth, 1, Filter::MAX_DEPTH).map_err(here)?;
-        let under = |step: String, error: Error| Error::invalid(format!(".{step}{error}"));
-        match filter {
-            Filter::In { attribute, values } => {
-                self.kind_of(attribute).map_err(here)?;
-                within_limits("the number of values", values.len(), 0, Filter::MAX_VALUES).map_err(here)?;
-                values.iter().try_for_each(|value| self.check_kind(attribute, value.kind())).map_err(here)?;
-            }
-            Filter::Range { attribute, .. } => {
-                self.check_kind(attribute, AttributeKind::Integer).map_err(here)?
-            }
-            Filter::And(parts) | Filter::Or(parts) => {
-                let name = if matches!(filter, Filter::And(_)) { "and" } else { "or" };
-                for (at, part) in parts.iter().enumerate() {
-                    self.check_filter(part, depth + 1, clauses)
-                        .map_err(|e| under(format!("{name}[{at}]"), e))?;
-                }
-            }
-            Filter::Not(part) => {
-                self.check_filter(part, depth + 1, clauses).map_err(|e| under("not".into(), e))?
-            }
-            Filter::Match(expression) => *clauses += expression.check().map_err(|e| e.within(".match"))?,
-        }
-        within_limits("the number of clauses and words", *clauses, 1, Filter::MAX_CLAUSES).map_err(here)
-    }
-
-    fn check_kind(&self, name: &str, given: AttributeKind) -> Result<()> {
-        let declared = self.kind_of(name)?;
-        if declared == given {
-            return Ok(());
-        }
-        Err(Error::invalid(format!("{name:?} holds {}, not {}", declared.plural(), given.plural())))
-    }
-
-    fn kind_of(&self, name: &str) -> Result<AttributeKind> {
+    pub(crate) fn kind_of(&self, name: &str) -> Result<AttributeKind> {
         self.attributes.get(name).copied().ok_or_else(|| {
             let name: String = name.chars().take(Self::MAX_NAME_BYTES).collect();
             let hint = match self.attributes.keys().min_by_key(|known| strsim::osa_distance(known, &name)) {
@@ -217,14 +180,6 @@ impl TextQuery {
         let tokens = self.terms.iter().map(|term| term.repeats.max(1) as usize).sum();
         within_limits("text: the number of tokens", tokens, 0, Self::MAX_TOKENS)
     }
-}
-
-impl Filter {
-    pub const MAX_DEPTH: usize = 32;
-    /// The words of `match` expressions count too.
-    pub const MAX_CLAUSES: usize = 16_384;
-    /// In one `in`.
-    pub const MAX_VALUES: usize = 1_000_000;
 }
 
 impl Weights {
@@ -258,26 +213,6 @@ impl Rrf {
     }
 }
 
-impl Value {
-    pub fn kind(&self) -> AttributeKind {
-        match self {
-            Value::Keyword(_) => AttributeKind::Keyword,
-            Value::Integer(_) => AttributeKind::Integer,
-            Value::Boolean(_) => AttributeKind::Boolean,
-        }
-    }
-}
-
-impl AttributeKind {
-    fn plural(self) -> &'static str {
-        match self {
-            AttributeKind::Keyword => "keywords",
-            AttributeKind::Integer => "integers",
-            AttributeKind::Boolean => "booleans",
-        }
-    }
-}
-
 fn check_id<'a>(id: &'a DocId, seen: &mut BTreeSet<&'a DocId>) -> Result<()> {
     within_limits("an id's length in bytes", id.as_str().len(), 1, DocId::MAX_BYTES)?;
     if seen.insert(id) {
@@ -287,7 +222,12 @@ fn check_id<'a>(id: &'a DocId, seen: &mut BTreeSet<&'a DocId>) -> Result<()> {
     }
 }
 
-fn within_limits<N: PartialOrd + std::fmt::Display>(what: &str, value: N, min: N, max: N) -> Result<()> {
+pub(crate) fn within_limits<N: PartialOrd + std::fmt::Display>(
+    what: &str,
+    value: N,
+    min: N,
+    max: N,
+) -> Result<()> {
     if min <= value && value <= max {
         return Ok(());
     }

@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, DocId, Snapshot};
+use crate::{Digest, DocId, Snapshot, Value};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Document {
@@ -12,13 +12,6 @@ pub struct Document {
     /// As it is scored: under `cosine` it was scaled once, when the write was admitted.
     pub vector: Option<Vec<f32>>,
     pub attributes: BTreeMap<String, Value>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Value {
-    Keyword(String),
-    Integer(i64),
-    Boolean(bool),
 }
 
 /// What a write does to one id.
@@ -60,10 +53,14 @@ impl Document {
 
     /// With the id and the attributes.
     pub fn total_bytes(&self) -> usize {
-        let value_bytes =
-            |value: &Value| if let Value::Keyword(word) = value { word.len() } else { size_of::<i64>() };
-        let attributes = self.attributes.iter().map(|(name, value)| name.len() + value_bytes(value));
+        let attributes = self.attributes.iter().map(|(name, value)| name.len() + value.bytes());
         self.id.as_str().len() + self.content_bytes() + attributes.sum::<usize>()
+    }
+
+    /// As a client reads it back from JSON, where dates and texts are mere strings.
+    pub fn as_returned(&self) -> Self {
+        let attributes = self.attributes.iter().map(|(name, value)| (name.clone(), value.as_returned()));
+        Self { attributes: attributes.collect(), ..self.clone() }
     }
 
     /// Frozen: hash chains in receipts and archives are built from it.
@@ -83,16 +80,6 @@ impl Document {
 
 fn upsert_digest(id: &DocId, content: Digest) -> Digest {
     Digest::of_fields([b"upsert", id.as_str().as_bytes(), &content.0])
-}
-
-impl Value {
-    fn tagged(&self) -> Vec<u8> {
-        match self {
-            Value::Keyword(word) => [b"k", word.as_bytes()].concat(),
-            Value::Integer(number) => [&b"i"[..], &number.to_le_bytes()].concat(),
-            Value::Boolean(flag) => vec![b'b', u8::from(*flag)],
-        }
-    }
 }
 
 impl Change {

@@ -1,3 +1,5 @@
+use std::ops::Bound;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Value;
@@ -6,7 +8,7 @@ use crate::nesting::nested;
 /// Which documents a search may return. A filter never changes a score.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Filter {
-    /// The attribute is present and is one of the values. `eq` is this with one value.
+    /// The attribute, or a keyword of its list, is one of the values. `eq` is this with one value.
     In {
         attribute: String,
         values: Vec<Value>,
@@ -23,6 +25,26 @@ pub enum Filter {
     Or(#[serde(deserialize_with = "nested")] Vec<Filter>),
     Not(#[serde(deserialize_with = "nested")] Box<Filter>),
     Match(Match),
+    /// The keyword or date is present and lies between the bounds. Keywords are in byte order.
+    Between {
+        attribute: String,
+        lower: Bound<Value>,
+        upper: Bound<Value>,
+    },
+    /// The attribute has a value.
+    Exists(String),
+    /// The keyword, or one of the list, fits the pattern of a [`Like`](crate::Like).
+    Like {
+        attribute: String,
+        pattern: String,
+    },
+}
+
+impl Filter {
+    /// What an admitted `In`, `Between` or `Like` calls the document's id. No attribute has this name.
+    pub const ID: &str = "";
+    /// What clients call it.
+    pub const ID_SPELLING: &str = "_id";
 }
 
 /// A Boolean search of the text, with its words already analyzed.

@@ -1,10 +1,11 @@
 //! What an API key may do. `docs/access.md` says it for users.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Document, Error, ErrorCode, Filter, Ranking, Result, Schema, Search, Value};
+use crate::{Digest, Document, Error, ErrorCode, Filter, Like, Result, Schema, Search, Value};
 
 /// Each may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,21 +59,18 @@ impl Wall {
         &self.0
     }
 
-    /// Under `not`, an attribute that a collection lacks would let every document through.
-    pub fn check_against(&self, schema: &Schema) -> Result<()> {
-        schema.admit_filter(&self.0).map_err(|error| {
+    /// Fails unless it fits the schema: under `not`, an attribute that a collection lacks would let
+    /// every document through.
+    pub fn under<'a>(&self, schema: &'a Schema) -> Result<AdmittedWall<'a>> {
+        let filter = schema.admit_filter(self.0.clone()).map_err(|error| {
             Error::new(ErrorCode::Forbidden, format!("this key's filter doesn't fit the collection: {error}"))
-        })
+        })?;
+        Ok(AdmittedWall { schema, filter })
     }
 
     /// The filter as a search of the collection would run it.
     pub fn admitted(&self, schema: &Schema) -> Result<Filter> {
-        let listing = Search { filter: Some(self.0.clone()), ..Search::top(1, Ranking::Listing) };
-        Ok(schema.admit_search(listing)?.filter.expect("admission keeps the filter"))
-    }
-
-    pub fn admits(&self, document: &Document) -> bool {
-        passes(&self.0, document)
+        Ok(self.under(schema)?.filter)
     }
 
     /// Whether the search's filter is this one, or an `and` with this among its parts.
@@ -91,7 +89,8 @@ impl Wall {
 
 fn has_match(filter: &Filter) -> bool {
     match filter {
-        Filter::In { .. } | Filter::Range { .. } => false,
+        Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => false,
+        Filter::Exists(_) | Filter::Like { .. } => false,
         Filter::And(parts) | Filter::Or(parts) => parts.iter().any(has_match),
         Filter::Not(part) => has_match(part),
         Filter::Match(_) => true,
@@ -102,20 +101,51 @@ fn depth_of(filter: &Filter) -> usize {
     1 + match filter {
         Filter::And(parts) | Filter::Or(parts) => parts.iter().map(depth_of).max().unwrap_or(0),
         Filter::Not(part) => depth_of(part),
-        Filter::In { .. } | Filter::Range { .. } | Filter::Match(_) => 0,
+        _ => 0,
     }
 }
 
-fn passes(filter: &Filter, document: &Document) -> bool {
-    let value_of = |attribute| document.attributes.get(attribute);
-    match filter {
-        Filter::In { attribute, values } => value_of(attribute).is_some_and(|value| values.contains(value)),
-        Filter::Range { attribute, min, max } => {
-            matches!(value_of(attribute), Some(Value::Integer(value)) if (min..=max).contains(&value))
+/// A key's filter as it applies to one collection, which decides which of its strings are dates.
+pub struct AdmittedWall<'a> {
+    schema: &'a Schema,
+    filter: Filter,
+}
+
+impl AdmittedWall<'_> {
+    /// The document need not have been admitted yet.
+    pub fn admits(&self, document: &Document) -> bool {
+        self.passes(&self.filter, document)
+    }
+
+    fn passes(&self, filter: &Filter, document: &Document) -> bool {
+        let any = |attribute: &str, fits: &dyn Fn(&Value) -> bool| {
+            self.value(attribute, document).is_some_and(|value| value.members().iter().any(fits))
+        };
+        match filter {
+            Filter::In { attribute, values } => any(attribute, &|value| values.contains(value)),
+            Filter::Range { attribute, min, max } => {
+                any(attribute, &|value| (Value::Integer(*min)..=Value::Integer(*max)).contains(value))
+            }
+            Filter::Between { attribute, lower, upper } => {
+                any(attribute, &|value| (lower.as_ref(), upper.as_ref()).contains(value))
+            }
+            Filter::Exists(attribute) => any(attribute, &|_| true),
+            Filter::Like { attribute, pattern } => {
+                let like = Like::new(pattern);
+                any(attribute, &|value| matches!(value, Value::Keyword(word) if like.fits(word)))
+            }
+            Filter::And(parts) => parts.iter().all(|part| self.passes(part, document)),
+            Filter::Or(parts) => parts.iter().any(|part| self.passes(part, document)),
+            Filter::Not(part) => !self.passes(part, document),
+            Filter::Match(_) => unreachable!("a wall holds no match"),
         }
-        Filter::And(parts) => parts.iter().all(|part| passes(part, document)),
-        Filter::Or(parts) => parts.iter().any(|part| passes(part, document)),
-        Filter::Not(part) => !passes(part, document),
-        Filter::Match(_) => unreachable!("a wall holds no match"),
+    }
+
+    /// A value that doesn't fit the schema counts as none. Its write will be refused in any case.
+    fn value(&self, attribute: &str, document: &Document) -> Option<Value> {
+        if attribute == Filter::ID {
+            return Some(Value::Keyword(document.id.to_string()));
+        }
+        self.schema.admit_value(attribute, document.attributes.get(attribute)?.clone()).ok()?
     }
 }

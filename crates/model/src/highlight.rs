@@ -76,7 +76,8 @@ impl Recent {
 impl Filter {
     fn wanted_phrases<'a>(&'a self, is_wanted: bool, found: &mut Vec<&'a [Pattern]>) {
         match self {
-            Filter::In { .. } | Filter::Range { .. } => {}
+            Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => {}
+            Filter::Exists(_) | Filter::Like { .. } => {}
             Filter::And(parts) | Filter::Or(parts) => {
                 parts.iter().for_each(|part| part.wanted_phrases(is_wanted, found))
             }

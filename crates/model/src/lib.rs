@@ -4,7 +4,9 @@
 //! JSON that clients see is in `tideline-api`.
 
 mod admit;
+mod admit_filter;
 pub mod analyzer;
+mod date;
 mod digest;
 mod document;
 mod error;
@@ -12,6 +14,7 @@ mod filter;
 mod grant;
 mod highlight;
 mod ids;
+mod like;
 mod match_syntax;
 mod nesting;
 mod query;
@@ -21,14 +24,17 @@ mod schema;
 pub mod score;
 mod sorting;
 mod stated;
+mod value;
 
+pub use date::Date;
 pub use digest::Digest;
-pub use document::{Change, Document, HistoryPage, Value, Write};
+pub use document::{Change, Document, HistoryPage, Write};
 pub use error::{Error, ErrorCode, Result};
 pub use filter::{Filter, Match, Pattern};
-pub use grant::{Grant, Role, Wall};
+pub use grant::{AdmittedWall, Grant, Role, Wall};
 pub use highlight::highlights;
 pub use ids::{CollectionId, DocId, Lineage, NodeId, ShardId, Snapshot};
+pub use like::Like;
 pub use query::{
     Answer, Hit, Include, Profile, Query, QueryTerm, Ranking, Rise, Rrf, Search, Side, TextQuery, Weights,
 };
@@ -36,3 +42,4 @@ pub use rank::{RankKey, Score};
 pub use scan::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
 pub use schema::{AttributeKind, Metric, Schema};
 pub use stated::StatedStatistics;
+pub use value::Value;

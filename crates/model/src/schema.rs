@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// What a collection's documents look like. Fixed when the collection is made.
+/// What a collection's documents look like. Attributes can be added later, and nothing else changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Schema {
     /// `None` for a collection without vectors.
@@ -31,4 +31,8 @@ pub enum AttributeKind {
     Keyword,
     Integer,
     Boolean,
+    Keywords,
+    Date,
+    /// Searched by `match`. It is in no score and no statistic.
+    Text,
 }

@@ -1,7 +1,7 @@
 //! Writes by a key with a forced filter.
 
 use futures::FutureExt;
-use tideline_model::{Change, DocId, Error, ErrorCode, Result, Snapshot, Wall, Write};
+use tideline_model::{AdmittedWall, Change, DocId, Error, ErrorCode, Result, Snapshot, Wall, Write};
 
 use crate::Node;
 
@@ -14,18 +14,25 @@ impl Node {
         write: Write,
         key: Option<&str>,
     ) -> Result<Snapshot> {
-        let is_outside = |change: &&Change| matches!(change, Change::Upsert(new) if !wall.admits(new));
+        let schema = self.collection(collection).await?.schema.clone();
+        let admitted = wall.under(&schema)?;
+        let is_outside = |change: &&Change| matches!(change, Change::Upsert(new) if !admitted.admits(new));
         if let Some(change) = write.changes.iter().find(is_outside) {
             return Err(outside("the new version of", change.id()));
         }
         let ids: Vec<DocId> = write.changes.iter().map(|change| change.id().clone()).collect();
-        let check = || self.check_current_versions(wall, collection, &ids).boxed();
+        let check = || self.check_current_versions(&admitted, collection, &ids).boxed();
         // Behind another wall the same key is another key, or a conflict would tell of its use.
         let key = key.map(|key| format!("{}/{key}", wall.digest()));
         self.replication.write_if(collection, write, key.as_deref(), Some(&check)).await
     }
 
-    async fn check_current_versions(&self, wall: &Wall, collection: &str, ids: &[DocId]) -> Result<Snapshot> {
+    async fn check_current_versions(
+        &self,
+        wall: &AdmittedWall<'_>,
+        collection: &str,
+        ids: &[DocId],
+    ) -> Result<Snapshot> {
         let (snapshot, current) = self.searcher.attributes(collection, ids).await?;
         match current.iter().find(|document| !wall.admits(document)) {
             Some(document) => Err(outside("the current version of", &document.id)),

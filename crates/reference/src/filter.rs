@@ -1,25 +1,53 @@
 //! Filters, read straight off their definitions.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 
-use tideline_model::{Filter, Match, Pattern, Value};
+use tideline_model::{Document, Filter, Match, Pattern, Value, analyzer};
 
 use crate::Analyzed;
 
 pub fn passes(filter: &Filter, document: &Analyzed) -> bool {
-    let attributes = &document.document.attributes;
+    let values = |attribute| values(&document.document, attribute).into_iter();
     match filter {
-        Filter::In { attribute, values } => {
-            attributes.get(attribute).is_some_and(|value| values.contains(value))
-        }
+        Filter::In { attribute, values: wanted } => values(attribute).any(|value| wanted.contains(&value)),
         Filter::Range { attribute, min, max } => {
-            matches!(attributes.get(attribute), Some(Value::Integer(value)) if min <= value && value <= max)
+            values(attribute).any(|value| Value::Integer(*min) <= value && value <= Value::Integer(*max))
+        }
+        Filter::Between { attribute, lower, upper } => {
+            values(attribute).any(|value| (lower.as_ref(), upper.as_ref()).contains(&value))
+        }
+        Filter::Exists(attribute) => values(attribute).next().is_some(),
+        Filter::Like { attribute, pattern } => {
+            values(attribute).any(|value| matches!(value, Value::Keyword(word) if is_like(pattern, &word)))
         }
         Filter::And(parts) => parts.iter().all(|part| passes(part, document)),
         Filter::Or(parts) => parts.iter().any(|part| passes(part, document)),
         Filter::Not(part) => !passes(part, document),
         Filter::Match(expression) => holds(expression, &document.tokens),
     }
+}
+
+/// None, one, or each keyword of a list.
+pub(crate) fn values(document: &Document, attribute: &str) -> Vec<Value> {
+    if attribute == Filter::ID {
+        return vec![Value::Keyword(document.id.to_string())];
+    }
+    document.attributes.get(attribute).map_or(Vec::new(), Value::members)
+}
+
+fn is_like(pattern: &str, keyword: &str) -> bool {
+    let keyword: Vec<char> = analyzer::fold_case(keyword).chars().collect();
+    // Every length of the keyword's beginning that the pattern's characters so far can stand for.
+    let mut lengths = vec![0];
+    for wanted in analyzer::fold_case(pattern).chars() {
+        let fits_next = |&length: &usize| keyword.get(length).is_some_and(|&c| wanted == '?' || wanted == c);
+        lengths = match (wanted, lengths.first()) {
+            ('*', Some(&shortest)) => (shortest..=keyword.len()).collect(),
+            _ => lengths.into_iter().filter(fits_next).map(|length| length + 1).collect(),
+        };
+    }
+    lengths.contains(&keyword.len())
 }
 
 fn holds(expression: &Match, tokens: &[String]) -> bool {

@@ -88,7 +88,7 @@ fn is_exact(hit: HitBody, key: &RankKey, document: &Document, search: &Search) -
         wanted.text.clone_from(&document.text);
     }
     if include.attributes {
-        wanted.attributes.clone_from(&document.attributes);
+        wanted.attributes = document.as_returned().attributes;
     }
     if include.vector {
         wanted.vector.clone_from(&document.vector);
@@ -110,7 +110,8 @@ pub fn judge_fetch(
     if exchange.reply.is_success() && got.is_none() {
         return Err((Breach::WrongAnswer, format!("document {id} has no document's shape")));
     }
-    let fits = |&snapshot: &Snapshot| collection.history.document(id, snapshot) == got.as_ref();
+    let fits =
+        |&snapshot: &Snapshot| collection.history.document(id, snapshot).map(Document::as_returned) == got;
     let floor = asked.unwrap_or_else(|| collection.acknowledged.highest_before(exchange.sent_us));
     let mut racing = (collection.began_us.range(floor..))
         .filter(|&(_, &began_us)| asked.is_none() && began_us <= exchange.ended_us);

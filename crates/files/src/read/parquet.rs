@@ -9,8 +9,11 @@ use parquet::record::reader::RowIter;
 use parquet::record::{Field, Row};
 use parquet::schema::types::Type;
 use serde_json::{Number, Value};
+use tideline_model::Date;
 
 use super::{Record, Records};
+
+const DAY_MS: i64 = 86_400_000;
 
 pub struct Rows {
     rows: RowIter<'static>,
@@ -78,7 +81,14 @@ fn value(field: &Field) -> Result<Value> {
         Field::Str(text) => text.clone().into(),
         Field::Group(row) => Value::Object(columns(row)?),
         Field::ListInternal(list) => Value::Array(list.elements().iter().map(value).collect::<Result<_>>()?),
-        // A date could be days, seconds or YYYYMMDD, and a wrong guess would break filters quietly.
+        // These become strings, which an integer attribute refuses: it could want days, seconds or YYYYMMDD.
+        Field::Date(days) => date(i64::from(*days) * DAY_MS)?,
+        Field::TimestampMillis(milliseconds) => date(*milliseconds)?,
+        Field::TimestampMicros(microseconds) => date(microseconds.div_euclid(1000))?,
         _ => bail!("its type has no counterpart here; make it an integer or a string, or --ignore it"),
     })
+}
+
+fn date(milliseconds: i64) -> Result<Value> {
+    Ok(Date::try_from(milliseconds)?.to_string().into())
 }

@@ -34,11 +34,12 @@ enum Table {
     Parquet(Box<parquet::Table>),
 }
 
-/// One value of a table. Only `Text` can come from a document's author.
+/// One value of a table. Only `Text` and `List` can come from a document's author.
 #[derive(Clone, Copy)]
 enum Cell<'a> {
     Empty,
     Text(&'a str),
+    List(&'a [String]),
     Integer(i64),
     Boolean(bool),
     Score(f64),
@@ -95,6 +96,7 @@ impl Columns {
             match hit.attributes.as_ref().and_then(|attributes| attributes.get(name)) {
                 None => Cell::Empty,
                 Some(Attribute::Keyword(word)) => Cell::Text(word),
+                Some(Attribute::Keywords(words)) => Cell::List(words),
                 Some(Attribute::Integer(number)) => Cell::Integer(*number),
                 Some(Attribute::Boolean(flag)) => Cell::Boolean(*flag),
             }

@@ -1,12 +1,13 @@
 //! Indexes one write's changes.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use tideline_model::{Change, Digest, Document, Schema, Snapshot};
 use tideline_postings::Postings;
 use tideline_vectors::Builder;
 
-use super::column::{Column, key_of};
+use super::column::{Column, keys_of};
 use super::content::RecordEncoder;
 use super::file::aligned_copy;
 use super::{Body, Mark, Rows, Segment};
@@ -22,7 +23,8 @@ pub fn prepare(schema: &Schema, changes: &[Change]) -> Prepared {
     }
     let mut changes: Vec<&Change> = changes.iter().collect();
     changes.sort_by_cached_key(|&change| {
-        let cluster = change.document().map(|document| key(document, schema.cluster_by.as_ref()?));
+        let key = |document: &Document| Some(document.attributes.get(schema.cluster_by.as_ref()?)?.key());
+        let cluster = change.document().map(key);
         (cluster.is_none(), cluster, change.id())
     });
     let mut rows = Rows::new(schema.dimensions);
@@ -32,9 +34,7 @@ pub fn prepare(schema: &Schema, changes: &[Change]) -> Prepared {
     }
     rows.finish();
     let documents: Vec<&Document> = changes.into_iter().filter_map(Change::document).collect();
-    for name in schema.attributes.keys() {
-        rows.columns.insert(name.clone(), Column::new(documents.iter().map(|document| key(document, name))));
-    }
+    rows.columns = columns(&documents);
     let body = body(&documents, &mut rows);
     Prepared(Some(Segment::in_memory(rows, body)), Digest::default())
 }
@@ -60,8 +60,16 @@ fn mark(change: &Change) -> Option<Mark> {
     }
 }
 
-fn key(document: &Document, attribute: &str) -> Option<Cow<'static, [u8]>> {
-    document.attributes.get(attribute).map(|value| key_of(value).into())
+/// Of the attributes that the documents have. A replica's own schema may lack those added since it opened.
+fn columns(documents: &[&Document]) -> BTreeMap<String, Column> {
+    let mut pairs = BTreeMap::<&str, Vec<_>>::new();
+    for (ordinal, document) in (0..).zip(documents) {
+        for (name, value) in &document.attributes {
+            let keys = keys_of(value).into_iter().map(|key| (Cow::Owned(key), ordinal));
+            pairs.entry(name).or_default().extend(keys);
+        }
+    }
+    pairs.into_iter().map(|(name, pairs)| (name.to_owned(), Column::new(pairs))).collect()
 }
 
 fn body(documents: &[&Document], rows: &mut Rows) -> Body {

@@ -1,11 +1,15 @@
 //! One attribute of one segment, inverted: its distinct values in order, and who holds each.
 //!
 //! A filter is then a search among the values and a slice of ordinals, so it costs what it passes.
+//! A value's *place* is its number in that order. A document with a list holds each of its keywords.
 
 use std::borrow::Cow;
+use std::ops::{Bound, Range};
 
 use serde::{Deserialize, Serialize};
 use tideline_model::Value;
+
+use crate::filter::places_within;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Column {
@@ -18,20 +22,19 @@ pub(crate) struct Column {
     starts: Vec<u32>,
 }
 
-/// Bytes that sort as the values do. Values of different kinds never share a key.
-pub(crate) fn key_of(value: &Value) -> Vec<u8> {
+/// The keys under which a column lists the holder of `value`.
+pub(crate) fn keys_of(value: &Value) -> Vec<Vec<u8>> {
     match value {
-        Value::Keyword(word) => [b"k", word.as_bytes()].concat(),
-        Value::Integer(number) => [&b"i"[..], &(number ^ i64::MIN).to_be_bytes()].concat(),
-        Value::Boolean(flag) => vec![b'b', u8::from(*flag)],
+        Value::Keywords(_) => value.members().iter().map(Value::key).collect(),
+        single => vec![single.key()],
     }
 }
 
 impl Column {
-    /// From each document's key, in the order of their ordinals.
-    pub fn new<'a>(keys: impl Iterator<Item = Option<Cow<'a, [u8]>>>) -> Self {
-        let mut pairs: Vec<_> = keys.zip(0..).filter_map(|(key, ordinal)| Some((key?, ordinal))).collect();
+    /// From keys and their holders, in any order. A pair may come more than once.
+    pub fn new(mut pairs: Vec<(Cow<[u8]>, u32)>) -> Self {
         pairs.sort_unstable();
+        pairs.dedup();
         let mut column = Self::default();
         for alike in pairs.chunk_by(|a, b| a.0 == b.0) {
             column.keys.extend_from_slice(&alike[0].0);
@@ -45,7 +48,7 @@ impl Column {
     pub fn is_well_formed(&self, documents: u32) -> bool {
         let (keys, holders) = (self.starts.len(), self.holders.len());
         let is_in_order = |place| {
-            let holders = self.holders_of(place, place + 1);
+            let holders = self.holders(place..place + 1);
             holders.is_sorted_by(|a, b| a < b) && (place == 0 || self.key(place - 1) < self.key(place))
         };
         self.key_ends.len() == keys
@@ -55,43 +58,65 @@ impl Column {
             && (0..keys).all(is_in_order)
     }
 
-    /// The ordinals whose value is from `min` to `max`.
-    pub fn between(&self, min: &Value, max: &Value) -> &[u32] {
-        let (min, max) = (key_of(min), key_of(max));
-        let first = self.keys_while(|key| *key < *min);
-        if min == max {
-            let is_held = first < self.starts.len() && self.key(first) == min;
-            return self.holders_of(first, first + usize::from(is_held));
-        }
-        self.holders_of(first, self.keys_while(|key| *key <= *max).max(first))
+    pub fn places(&self) -> Range<usize> {
+        0..self.starts.len()
     }
 
-    /// Each document's key, by ordinal.
+    /// The places of those of `values` that are here, ascending and each once.
+    pub fn places_of(&self, values: &[Value]) -> Vec<usize> {
+        let mut places: Vec<usize> = values.iter().filter_map(|value| self.place_of(&value.key())).collect();
+        places.sort_unstable();
+        places.dedup();
+        places
+    }
+
+    pub fn place_of(&self, key: &[u8]) -> Option<usize> {
+        let place = self.keys_while(|other| other < key);
+        (place < self.starts.len() && self.key(place) == key).then_some(place)
+    }
+
+    pub fn places_between(&self, lower: &Bound<Value>, upper: &Bound<Value>) -> Range<usize> {
+        places_within(lower, upper, self.starts.len(), |limit, is_included| {
+            let limit = limit.key();
+            self.keys_while(|key| *key < *limit || is_included && *key == *limit)
+        })
+    }
+
+    /// Ordered by value, then ordinal.
+    pub fn holders(&self, places: Range<usize>) -> &[u32] {
+        let start = |place: usize| self.starts.get(place).map_or(self.holders.len(), |&start| start as usize);
+        &self.holders[start(places.start)..start(places.end)]
+    }
+
+    /// Every key with each of its holders.
+    pub fn pairs(&self) -> impl Iterator<Item = (&[u8], u32)> {
+        let of =
+            move |place| self.holders(place..place + 1).iter().map(move |&holder| (self.key(place), holder));
+        self.places().flat_map(of)
+    }
+
+    /// Each document's key, by ordinal, for an attribute that is not a list.
     pub fn keys_by_ordinal(&self, documents: u32) -> Vec<Option<&[u8]>> {
         let mut keys = vec![None; documents as usize];
-        for place in 0..self.starts.len() {
-            for &ordinal in self.holders_of(place, place + 1) {
-                keys[ordinal as usize] = Some(self.key(place));
-            }
-        }
+        self.pairs().for_each(|(key, ordinal)| keys[ordinal as usize] = Some(key));
         keys
     }
 
-    fn key(&self, place: usize) -> &[u8] {
+    pub fn key(&self, place: usize) -> &[u8] {
         &self.keys[super::rows::span(&self.key_ends, place)]
     }
 
-    fn keys_while(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
+    pub fn keyword(&self, place: usize) -> Option<&str> {
+        Value::keyword_of_key(self.key(place))
+    }
+
+    /// How many keys come before the first that fails the test.
+    pub fn keys_while(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
         let (mut low, mut high) = (0, self.starts.len());
         while low < high {
             let middle = low.midpoint(high);
             if is_before(self.key(middle)) { low = middle + 1 } else { high = middle }
         }
         low
-    }
-
-    fn holders_of(&self, first: usize, end: usize) -> &[u32] {
-        let start = |place: usize| self.starts.get(place).map_or(self.holders.len(), |&start| start as usize);
-        &self.holders[start(first)..start(end)]
     }
 }

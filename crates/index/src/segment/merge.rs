@@ -4,7 +4,7 @@
 //! All that is read is checked first, so damage cannot pass into a file with a fresh checksum.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -107,12 +107,24 @@ impl<'a> Merge<'a> {
         }
         rows.finish();
         rows.chains = self.chains(rows.numbers.clone());
-        for name in self.schema.attributes.keys() {
-            let keys = keys_by_input(self.inputs, name);
-            let key = |source: &Source| keys[source.input][source.ordinal as usize].map(Cow::Borrowed);
-            rows.columns.insert(name.clone(), Column::new(self.upserts().iter().map(key)));
-        }
+        rows.columns = self.columns();
         rows
+    }
+
+    /// Of the attributes that the inputs have, since more can be added while the shard is open.
+    fn columns(&self) -> BTreeMap<String, Column> {
+        let new_ordinals = self.new_ordinals();
+        let names: BTreeSet<&String> = self.inputs.iter().flat_map(|it| it.rows.columns.keys()).collect();
+        let merged = |name: &String| {
+            let mut pairs = Vec::new();
+            for (input, new) in self.inputs.iter().zip(&new_ordinals) {
+                let old = input.rows.columns.get(name).into_iter().flat_map(Column::pairs);
+                pairs.extend(old.map(|(key, ordinal)| (Cow::Borrowed(key), new[ordinal as usize])));
+            }
+            pairs.retain(|&(_, ordinal)| ordinal != DROPPED);
+            Column::new(pairs)
+        };
+        names.into_iter().map(|name| (name.clone(), merged(name))).collect()
     }
 
     fn chains(&self, mut numbers: Vec<Snapshot>) -> Vec<(Snapshot, Digest)> {

@@ -22,6 +22,7 @@ use tideline_postings::Postings;
 use tideline_vectors::Codes;
 
 pub use build::{Prepared, prepare};
+pub(crate) use column::Column;
 pub(crate) use file::{Draft, Mapped, Memory};
 pub(crate) use merge::{Merge, Source, check_open};
 pub(crate) use rows::{Mark, Rows};

@@ -5,6 +5,7 @@
 
 mod unicode;
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 /// Calls `visit` with each token and the bytes of `text` that it came from.
@@ -41,6 +42,15 @@ pub fn tokens(text: &str) -> Vec<String> {
     let mut tokens = Vec::new();
     for_each_token(text, |token, _| tokens.push(token.to_owned()));
     tokens
+}
+
+/// `text` with its case folded and its characters normalised as in tokens, and nothing left out.
+pub fn fold_case(text: &str) -> Cow<'_, str> {
+    if !text.is_ascii() {
+        return unicode::fold(text).collect();
+    }
+    let has_capital = text.bytes().any(|byte| byte.is_ascii_uppercase());
+    if has_capital { text.to_ascii_lowercase().into() } else { text.into() }
 }
 
 /// The tokens of `text` when the characters in `kept` count as letters.

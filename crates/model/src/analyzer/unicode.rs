@@ -142,7 +142,7 @@ impl Token<'_, '_> {
 }
 
 /// The standard's compatibility caseless form (definition D146), composed again.
-fn fold(cluster: &str) -> impl Iterator<Item = char> {
+pub fn fold(cluster: &str) -> impl Iterator<Item = char> {
     cluster.nfd().default_case_fold().nfkd().default_case_fold().nfkc()
 }
 

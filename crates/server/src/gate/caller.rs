@@ -89,7 +89,7 @@ impl Caller {
             return Err(Error::new(ErrorCode::Forbidden, message));
         }
         match (&grant.wall, ledger.collection(collection)) {
-            (Some(wall), Ok(collection)) => wall.check_against(&collection.schema),
+            (Some(wall), Ok(collection)) => wall.under(&collection.schema).map(drop),
             _ => Ok(()),
         }
     }

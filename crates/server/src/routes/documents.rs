@@ -89,7 +89,9 @@ pub async fn read_by_query(
 /// A document outside the caller's filter is absent, in the same words as one that is.
 async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> Reply {
     let (snapshot, document) = app.node.searcher.document(name, id.clone(), snapshot.map(Snapshot)).await?;
-    let document = document.filter(|document| caller.wall().is_none_or(|wall| wall.admits(document)));
+    let schema = app.node.log.ledger().collection(name)?.schema.clone();
+    let wall = caller.wall().map(|wall| wall.under(&schema)).transpose()?;
+    let document = document.filter(|document| wall.is_none_or(|wall| wall.admits(document)));
     let absent = || format!("{name} has no document {:?} at snapshot {snapshot}", id.as_str());
     let document = document.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
     Ok(at(

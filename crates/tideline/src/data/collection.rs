@@ -38,7 +38,7 @@ pub struct Create {
     /// `cosine` or `dot`
     #[arg(long, default_value = "cosine", value_parser = spelled::<Metric>)]
     metric: Metric,
-    /// Something to filter by. KIND is `keyword`, `integer` or `boolean`
+    /// Something to filter by. KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or `text`
     #[arg(long = "attribute", value_name = "NAME:KIND", value_delimiter = ',', value_parser = attribute)]
     attributes: Vec<(String, AttributeKind)>,
     /// The attribute that most searches filter on. It changes speed only

@@ -6,12 +6,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use tideline_api::{Attribute, Bounds, FilterBody, Fusion, SearchRequest, UniqueMap, Vector, nearest};
-use tideline_model::{AttributeKind, DocId, Schema, Snapshot};
+use tideline_model::{AttributeKind, DocId, Filter, Schema, Snapshot};
 
 use super::Remote;
 
 /// Longer ones first, so that `>=` is not read as `>`.
-const OPERATORS: [&str; 6] = ["!=", ">=", "<=", "=", ">", "<"];
+const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
 
 /// A document must meet all of these.
 #[derive(clap::Args)]
@@ -19,7 +19,7 @@ pub struct Scope {
     /// A Boolean search, such as '"price fixing" AND (bid W/5 rig*)'
     #[arg(long = "match", value_name = "EXPRESSION")]
     expression: Option<String>,
-    /// Such as custodian=lay or 'date>=20010101'. The operators are = != < <= > >=
+    /// Such as custodian=lay, 'sent>=2001-12-01' or 'to~*@firm.com'. The operators are = != < <= > >= ~
     #[arg(long = "where", value_name = "CONDITION")]
     conditions: Vec<String>,
     /// Any filter, as the API takes it
@@ -81,29 +81,32 @@ fn json<T: DeserializeOwned>(text: &str) -> Result<T> {
 }
 
 fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
-    let (name, rest) = text.split_at(text.find(['!', '=', '<', '>']).unwrap_or(text.len()));
+    let (name, rest) = text.split_at(text.find(['!', '=', '<', '>', '~']).unwrap_or(text.len()));
     let operator = OPERATORS.into_iter().find(|operator| rest.starts_with(operator));
-    let operator = operator.context("expected NAME=VALUE, or one of != < <= > >=")?;
+    let operator = operator.context("expected NAME=VALUE, or one of != < <= > >= ~")?;
     let (name, value) = (name.trim(), rest[operator.len()..].trim());
+    if operator == "~" {
+        return Ok(FilterBody::Like(entry(name, value.to_owned())));
+    }
     let value = attribute(name, value, schema)?;
     let mut bounds = Bounds::default();
-    match (operator, &value) {
-        ("=", _) => return Ok(FilterBody::Eq(entry(name, value))),
-        ("!=", _) => return Ok(FilterBody::Not(Box::new(FilterBody::Eq(entry(name, value))))),
-        (">=", &Attribute::Integer(number)) => bounds.gte = Some(number),
-        ("<=", &Attribute::Integer(number)) => bounds.lte = Some(number),
-        (">", &Attribute::Integer(number)) => bounds.gt = Some(number),
-        ("<", &Attribute::Integer(number)) => bounds.lt = Some(number),
-        _ => bail!("only integers have an order"),
+    match operator {
+        "=" => return Ok(FilterBody::Eq(entry(name, value))),
+        "!=" => return Ok(FilterBody::Not(Box::new(FilterBody::Eq(entry(name, value))))),
+        ">=" => bounds.gte = Some(value),
+        "<=" => bounds.lte = Some(value),
+        ">" => bounds.gt = Some(value),
+        _ => bounds.lt = Some(value),
     }
     Ok(FilterBody::Range(entry(name, bounds)))
 }
 
 fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attribute> {
     Ok(match schema.attributes.get(name) {
-        Some(AttributeKind::Keyword) => Attribute::Keyword(value.to_owned()),
         Some(AttributeKind::Integer) => Attribute::Integer(value.parse().context("expected an integer")?),
         Some(AttributeKind::Boolean) => Attribute::Boolean(value.parse()?),
+        Some(_) => Attribute::Keyword(value.to_owned()),
+        None if name == Filter::ID_SPELLING => Attribute::Keyword(value.to_owned()),
         None => match nearest(name, schema.attributes.keys().map(String::as_str)) {
             Some(guess) => bail!("there is no attribute `{name}`; did you mean `{guess}`?"),
             None => bail!("there is no attribute `{name}`"),

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tideline_corpus::{Adversary, Limits};
-use tideline_model::{ErrorCode, Query, Search};
+use tideline_model::{Document, ErrorCode, Query, Search};
 
 use crate::support::{Record, Serve};
 
@@ -28,7 +28,7 @@ async fn searches_and_documents_equal_the_reference_at_every_snapshot() {
             record.verify(&serve.client, &Search { snapshot: Some(snapshot), ..adversary.search() }).await;
             let id = adversary.id();
             let read = serve.client.document(&record.name, &id, Some(snapshot)).await;
-            let stored = record.document(id.as_str(), snapshot).cloned();
+            let stored = record.document(id.as_str(), snapshot).map(Document::as_returned);
             assert_eq!(read.map_err(|failure| failure.code()), stored.ok_or(Some(ErrorCode::NotFound)));
         }
     }

@@ -89,7 +89,7 @@ fn check_content(hit: &Hit, stored: &Document, search: &Search) {
     let Include { text, attributes, vector, .. } = search.include;
     let got = *hit.document.clone().unwrap_or_default();
     assert_eq!(got.text, if text { &*stored.text } else { "" });
-    assert_eq!(got.attributes, if attributes { stored.attributes.clone() } else { Default::default() });
+    assert_eq!(got.attributes, if attributes { stored.as_returned().attributes } else { Default::default() });
     assert_eq!(got.vector.as_ref(), stored.vector.as_ref().filter(|_| vector));
     let spans = if search.include.highlights {
         highlights(&stored.text, search, &|| false).unwrap()

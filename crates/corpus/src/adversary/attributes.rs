@@ -1,0 +1,107 @@
+//! The adversary's attribute values, and the filters that test them.
+
+use std::ops::Bound;
+
+use tideline_model::{AttributeKind, Filter, Value};
+
+use super::Adversary;
+
+pub(super) const ATTRIBUTES: [(&str, AttributeKind); 8] = [
+    ("matter", AttributeKind::Keyword),
+    ("custodian", AttributeKind::Keyword),
+    ("date", AttributeKind::Integer),
+    ("privileged", AttributeKind::Boolean),
+    ("family", AttributeKind::Keyword),
+    ("tags", AttributeKind::Keywords),
+    ("sent", AttributeKind::Date),
+    ("subject", AttributeKind::Text),
+];
+const KEYWORDS: [&str; 6] = ["m1", "m2", "m3", "", "m10", "ünï"];
+/// For `tags` and `family`. Some differ only in case, and some begin with others.
+const MORE_KEYWORDS: [&str; 8] = ["hot", "Hot", "hot\0", "Straße", "a@firm.com", "A@FIRM.COM", "m1 ", "*"];
+const INTEGERS: [i64; 9] = [0, 1, 2, 3, 5, 9, -1, i64::MIN, i64::MAX];
+const DAYS: [&str; 7] =
+    ["2001-12-07", "2001-12-31", "2002-01-01", "2000-02-29", "1969-12-31", "0000-01-01", "9999-12-31"];
+const TIMES: [&str; 4] = ["", "T00:00:00.001Z", "T13:14:00+05:30", "T23:59:59.999Z"];
+const LIKES: [&str; 10] = ["m?", "M1*", "*", "", "ÜN?", "*@firm.com", "stras*", "?*t*", "d*1", "*?*?*"];
+const SUBJECTS: [&str; 5] = ["", "the bid", "Re: price fixing", "rigged bids, draft 42", "Café"];
+
+impl Adversary {
+    /// An admitted value of the attribute `name`. `None` stands for an empty list.
+    pub fn value(&mut self, name: &str) -> Option<Value> {
+        let value = match self.schema.attributes[name] {
+            AttributeKind::Keywords => {
+                Value::Keywords((0..self.dice.below(5)).map(|_| self.keyword(name).to_owned()).collect())
+            }
+            _ => self.member(name),
+        };
+        self.schema.admit_value(name, value).expect("it is of the attribute's type")
+    }
+
+    /// An admitted filter that tests one attribute or the id.
+    pub(super) fn comparison(&mut self) -> Filter {
+        let filter = match self.dice.below(10) {
+            0..5 => {
+                let names =
+                    ["matter", "matter", "matter", "custodian", "date", "privileged", "tags", "sent", "_id"];
+                let name = *self.dice.pick(&names);
+                let count = *self.dice.pick(&[0, 1, 1, 1, 1, 2, 3, 4]);
+                Filter::In {
+                    attribute: name.to_owned(),
+                    values: (0..count).map(|_| self.member(name)).collect(),
+                }
+            }
+            5 => {
+                let (a, b) = (*self.dice.pick(&INTEGERS), *self.dice.pick(&INTEGERS));
+                let (min, max) = if self.dice.percent(90) { (a.min(b), a.max(b)) } else { (a, b) };
+                Filter::Range { attribute: "date".to_owned(), min, max }
+            }
+            6..8 => {
+                let name = *self.dice.pick(&["sent", "sent", "custodian", "_id"]);
+                let lower = self.bound(name);
+                // A range without bounds has another spelling, which JSON would bring it back in.
+                let upper = match (&lower, self.bound(name)) {
+                    (Bound::Unbounded, Bound::Unbounded) => Bound::Included(self.member(name)),
+                    (_, upper) => upper,
+                };
+                Filter::Between { attribute: name.to_owned(), lower, upper }
+            }
+            8 => Filter::Exists(self.dice.pick(&ATTRIBUTES).0.to_owned()),
+            _ => Filter::Like {
+                attribute: (*self.dice.pick(&["custodian", "tags", "_id"])).to_owned(),
+                pattern: (*self.dice.pick(&LIKES)).to_owned(),
+            },
+        };
+        self.schema.admit_filter(filter).expect("it fits the schema")
+    }
+
+    /// One value, or one keyword of a list, as a client would write it.
+    fn member(&mut self, name: &str) -> Value {
+        match self.schema.attributes.get(name) {
+            None => Value::Keyword(self.id().to_string()),
+            Some(AttributeKind::Keyword | AttributeKind::Keywords) => {
+                Value::Keyword(self.keyword(name).to_owned())
+            }
+            Some(AttributeKind::Integer) => Value::Integer(*self.dice.pick(&INTEGERS)),
+            Some(AttributeKind::Boolean) => Value::Boolean(self.dice.percent(30)),
+            Some(AttributeKind::Text) => Value::Keyword((*self.dice.pick(&SUBJECTS)).to_owned()),
+            Some(AttributeKind::Date) => {
+                Value::Keyword([*self.dice.pick(&DAYS), *self.dice.pick(&TIMES)].concat())
+            }
+        }
+    }
+
+    fn keyword(&mut self, name: &str) -> &'static str {
+        let is_varied = matches!(name, "tags" | "family") && self.dice.percent(60);
+        let words: &[&'static str] = if is_varied { &MORE_KEYWORDS } else { &KEYWORDS };
+        words[self.dice.below(words.len() as u64) as usize]
+    }
+
+    fn bound(&mut self, name: &str) -> Bound<Value> {
+        match self.dice.below(3) {
+            0 => Bound::Included(self.member(name)),
+            1 => Bound::Excluded(self.member(name)),
+            _ => Bound::Unbounded,
+        }
+    }
+}
