@@ -88,6 +88,19 @@ def test_a_refused_search_says_why_and_shows_no_hits(visit, cluster, cases):
     expect(page.locator("#results")).to_be_hidden()
 
 
+def test_the_first_box_runs_an_expression_as_one_and_says_how_it_was_read(visit, cluster, cases):
+    page = visit(cluster, cases)
+    for text in ['"price fixing"', "audit AND NOT price", "rig*", "price w/2 bid"]:
+        search(page, words=text)
+        count = cases.search(filter={"match": text}, count=True).count
+        expect(page.locator("#count")).to_have_text(f"{count:,} documents match")
+        expect(page.locator("#asked")).to_contain_text("Read as a Boolean search")
+    search(page, words="price fixing")
+    expect(page.locator("#asked")).to_contain_text("Read as words")
+    search(page, words="price -fixing", match="bid")
+    expect(page.locator("#search-error")).to_contain_text("The first box")
+
+
 def test_in_a_narrow_window_the_answer_comes_into_view(visit, cluster, cases):
     page = visit(cluster, cases)
     page.set_viewport_size({"width": 390, "height": 600})

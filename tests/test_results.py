@@ -153,12 +153,20 @@ def test_the_term_report_counts_as_one_would_by_hand_at_one_snapshot(cluster, em
     assert table[1:5] == [[str(cell) for cell in line.values()] for line in expected]
 
 
-def test_a_lone_term_is_all_unique_and_a_bad_one_is_named(cluster, cases):
+def test_a_lone_term_is_all_unique_and_every_bad_one_is_named(cluster, cases):
     Path("terms.txt").write_text("audit\n")
     _, hits, unique = cluster.run("terms", "cases", "terms.txt").splitlines()[1].split()
     assert hits == unique != "0"
-    Path("terms.txt").write_text("audit\n\nbid AND\n")
-    assert "terms.txt: line 3" in cluster.refuse("terms", "cases", "terms.txt")
+    Path("terms.txt").write_text("audit\n\nbid AND\n#smith\n# a comment\n-draft\nsubject:spam\nbid\n")
+    refusal = cluster.refuse("terms", "cases", "terms.txt")
+    assert [line for line in range(1, 9) if f"terms.txt: line {line}: at position" in refusal] == [3, 4, 6, 7]
+
+
+@pytest.mark.parametrize("text", ['"price fixing"', "audit AND NOT price", "rig*"])
+def test_text_with_quotes_operators_or_wildcards_is_run_as_an_expression(cluster, cases, text):
+    answer = json.loads(cluster.run("search", "cases", text, "--json"))
+    assert answer["count"] == cases.search(filter={"match": text}, count=True).count
+    assert "read as a Boolean search" in cluster.refuse("search", "cases", f"{text} -draft")
 
 
 def test_collections_are_made_listed_and_dropped_only_on_purpose(cluster):

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, Filter, Match, Result, Value};
+use tideline_model::{Error, Filter, Match, Result, Syntax, Value};
 use utoipa::ToSchema;
 
 use crate::Attribute;
@@ -89,10 +89,12 @@ impl Bounds {
 
 impl FilterBody {
     /// `path` is where this filter stands in the request, for errors.
-    pub(crate) fn into_filter(self, path: &str) -> Result<Filter> {
+    pub(crate) fn into_filter(self, path: &str, syntax: Syntax) -> Result<Filter> {
         let each = |parts: Vec<Self>, key| {
             let parts = parts.into_iter().enumerate();
-            parts.map(|(i, part)| part.into_filter(&format!("{path}.{key}[{i}]"))).collect::<Result<_>>()
+            parts
+                .map(|(i, part)| part.into_filter(&format!("{path}.{key}[{i}]"), syntax))
+                .collect::<Result<_>>()
         };
         Ok(match self {
             Self::Eq(entry) => {
@@ -114,10 +116,10 @@ impl FilterBody {
             }
             Self::And(parts) => Filter::And(each(parts, "and")?),
             Self::Or(parts) => Filter::Or(each(parts, "or")?),
-            Self::Not(part) => Filter::Not(Box::new(part.into_filter(&format!("{path}.not"))?)),
-            Self::Match(text) => {
-                Filter::Match(Match::parse(&text).map_err(|error| error.within(format!("{path}.match")))?)
-            }
+            Self::Not(part) => Filter::Not(Box::new(part.into_filter(&format!("{path}.not"), syntax)?)),
+            Self::Match(text) => Filter::Match(
+                Match::parse_as(&text, syntax).map_err(|error| error.within(format!("{path}.match")))?,
+            ),
         })
     }
 }

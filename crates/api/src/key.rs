@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, Grant, Result, Role, Wall};
+use tideline_model::{Error, Grant, Result, Role, Syntax, Wall};
 use utoipa::ToSchema;
 
 use crate::FilterBody;
@@ -29,7 +29,8 @@ impl KeySettings {
         if role == Role::Admin && filter.is_some() {
             return Err(Error::invalid("filter: an admin key can drop a collection, so no filter binds it"));
         }
-        let wall = filter.map(|filter| Wall::new(filter.into_filter("filter")?)).transpose()?;
+        let wall =
+            filter.map(|filter| Wall::new(filter.into_filter("filter", Syntax::Tideline)?)).transpose()?;
         Ok(Grant { role, collections, wall })
     }
 }

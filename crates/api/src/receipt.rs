@@ -7,7 +7,9 @@
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Answer, Digest, Error, RankKey, Result, Search, Snapshot, StatedStatistics, score};
+use tideline_model::{
+    Answer, Digest, Error, RankKey, Result, Search, Snapshot, StatedStatistics, Syntax, score,
+};
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
@@ -15,6 +17,8 @@ use crate::json::object;
 use crate::{SearchRequest, parse};
 
 const VERSION: u32 = 1;
+/// The version of the syntax of `match` in which new searches are read.
+const SYNTAX: u32 = 2;
 
 /// A node's signed word that this request had this answer at this snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -30,6 +34,9 @@ pub struct Receipt {
     pub chain: String,
     /// The version of the score formulas.
     pub scoring: u32,
+    /// The version of the syntax in which the request's `match` expressions are read. Absent for the first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub syntax: Option<u32>,
     /// What the text was scored with. Absent without text, and in the earliest receipts of a key with a filter.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statistics: Option<StatisticsBody>,
@@ -94,6 +101,7 @@ impl Receipt {
             snapshot: answer.snapshot,
             chain: answer.chain.to_string(),
             scoring: score::VERSION,
+            syntax: Some(SYNTAX),
             statistics: answer.statistics.clone().map(Into::into),
             hits: answer.hits.len() as u64,
             count: answer.count,
@@ -113,15 +121,16 @@ impl Receipt {
     pub fn check(&self) -> Result<PublicKey> {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("receipt"))?;
-        match (self.version, self.scoring) {
-            (VERSION, score::VERSION) => Ok(signer),
+        match (self.version, self.scoring, self.syntax) {
+            (VERSION, score::VERSION, None | Some(SYNTAX)) => Ok(signer),
             _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),
         }
     }
 
     /// The search at the receipt's snapshot, not yet admitted.
     pub fn search(&self) -> Result<Search> {
-        let request = parse::<SearchRequest>(self.request.as_bytes()).and_then(SearchRequest::into_parts);
+        let syntax = if self.syntax.is_some() { Syntax::Tideline } else { Syntax::Tideline1 };
+        let request = parse::<SearchRequest>(self.request.as_bytes()).and_then(|it| it.into_parts_as(syntax));
         let (search, _) = request.map_err(|error| error.within("receipt.request"))?;
         Ok(Search { snapshot: Some(self.snapshot), ..search })
     }
@@ -154,7 +163,9 @@ impl Receipt {
             &self.asked_at,
             &self.signer,
         ];
-        Digest::of_fields(fields.map(str::as_bytes))
+        // It comes last, and only if present, so that older signatures stay good.
+        let syntax = self.syntax.map(|syntax| format!("syntax={syntax}"));
+        Digest::of_fields(fields.into_iter().chain(syntax.as_deref()).map(str::as_bytes))
     }
 }
 

@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Search, Snapshot, TextQuery, Wall, Weights,
+    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Search, Snapshot, Syntax, TextQuery, Wall,
+    Weights,
 };
 use utoipa::ToSchema;
 
@@ -162,6 +163,11 @@ impl SearchRequest {
 
     /// The search, not yet admitted, and how to run it.
     pub fn into_parts(self) -> Result<(Search, SearchOptions)> {
+        self.into_parts_as(Syntax::Tideline)
+    }
+
+    /// The same, with each `match` read in `syntax`.
+    pub(crate) fn into_parts_as(self, syntax: Syntax) -> Result<(Search, SearchOptions)> {
         if self.timeout_ms == Some(0) {
             return Err(Error::invalid("timeout_ms: must be at least 1"));
         }
@@ -176,7 +182,7 @@ impl SearchRequest {
         let text = self.text.as_deref().map(TextQuery::new);
         let search = Search {
             query: query(text, self.vector.map(Vec::from), self.fusion)?,
-            filter: self.filter.map(|filter| filter.into_filter("filter")).transpose()?,
+            filter: self.filter.map(|filter| filter.into_filter("filter", syntax)).transpose()?,
             k: self.k.unwrap_or(DEFAULT_K),
             snapshot: self.snapshot,
             after: self.after.map(|after| RankKey { score: after.score_bits.0, id: after.id }),

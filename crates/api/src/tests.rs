@@ -1,5 +1,5 @@
 use serde::de::DeserializeOwned;
-use tideline_model::{Change, Filter, Query, Ranking, Search};
+use tideline_model::{Change, Filter, Match, Query, Ranking, Search};
 
 use super::*;
 
@@ -80,4 +80,26 @@ fn no_spelling_is_sought_for_a_long_name() {
     let (short, long) = ("a".repeat(100), "a".repeat(60_000));
     assert_eq!(nearest(&short, [&*short]), Some(&*short));
     assert_eq!(nearest(&long, [&*long]), None);
+}
+
+#[test]
+fn a_receipt_that_names_no_syntax_keeps_its_meaning_and_its_signature() {
+    let issued = r#"{
+        "version": 1,
+        "collection": "mail",
+        "request": "{\"filter\":{\"match\":\"-draft AND infr%inge OR x\"}}",
+        "snapshot": 6,
+        "chain": "eb816e583b9877f7ddbe1c6d898dcca8ddb56411c31b78242e3179e8a0271b2c",
+        "scoring": 1,
+        "hits": 1,
+        "digest": "782a041b24fc314741eaafab59b633cdf7c79bf665f1a9793c50606b3f53cdfe",
+        "asked_at": "2027-01-04T23:44:27.407Z",
+        "signer": "e978d13646f29d77f9b920e6f3fa572ad02ad1c9d9dc3d9fae37fea5ba4e2605",
+        "signature": "36c5f7e8296f28c4ae3e6784f2c36f5af2f2a5dd979ad66f1b94889f54c70bcdb1d8444661974ac724ba82e8cf241019e807669593d6084f196555ed65209506"
+    }"#;
+    let receipt: Receipt = parse(issued.as_bytes()).unwrap();
+    receipt.check().unwrap();
+    let meant = Match::parse(r#"(draft AND "infr inge") OR x"#).unwrap();
+    assert_eq!(receipt.search().unwrap().filter, Some(Filter::Match(meant)));
+    assert!(Receipt { syntax: Some(2), ..receipt }.check().is_err());
 }

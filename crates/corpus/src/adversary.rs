@@ -47,6 +47,9 @@ const WORDS: [&str; 28] = [
 const SEPARATORS: [&str; 8] = [" ", " ", " ", " ", ", ", "\n", "—", "\0"];
 const WILDCARDS: [&str; 12] =
     ["rig*", "*ing", "b?d", "pri*e", "*i*", "caf?", "?id*", "z?", "r*g*d", "q*", "bid*", "ω*α"];
+/// Those that can't stand inside quotes.
+const BARE_PATTERNS: [&str; 10] =
+    ["rigs~", "bidding~", "fixed~", "b%id", "r%%ig", "c%af%e", "pr%ic", "=", "4=", "=-=*"];
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -276,16 +279,24 @@ impl Adversary {
 
     /// An expression that may be a side of W/n.
     fn located(&mut self, depth: u32) -> Match {
-        match self.dice.below(if depth == 0 { 1 } else { 6 }) {
+        match self.dice.below(if depth == 0 { 1 } else { 7 }) {
+            0..3 if self.dice.percent(15) => {
+                Match::parse(self.dice.pick::<&str>(&BARE_PATTERNS)).expect("well formed")
+            }
             0..3 => Match::Phrase(
                 (0..*self.dice.pick(&[1, 1, 1, 2, 2, 3])).flat_map(|_| self.patterns()).collect(),
             ),
             3 => Match::Or(vec![self.located(depth - 1), self.located(depth - 1)]),
-            _ => Match::Near {
-                left: Box::new(self.located(depth - 1)),
-                right: Box::new(self.located(depth - 1)),
-                distance: *self.dice.pick(&[1, 1, 2, 3, 5, 12]),
-            },
+            choice => {
+                let left = Box::new(self.located(depth - 1));
+                let right = Box::new(self.located(depth - 1));
+                let distance = *self.dice.pick(&[1, 1, 2, 3, 5, 12]);
+                if choice == 4 {
+                    Match::Before { left, right, distance }
+                } else {
+                    Match::Near { left, right, distance }
+                }
+            }
         }
     }
 

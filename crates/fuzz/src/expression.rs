@@ -1,6 +1,6 @@
 use std::sync::LazyLock;
 
-use tideline_model::{Filter, Match, Ranking, Search, highlights};
+use tideline_model::{Filter, Match, Ranking, Schema, Search, Syntax, highlights};
 use tideline_postings::{DocSet, Postings};
 
 use crate::sample;
@@ -12,11 +12,22 @@ static POSTINGS: LazyLock<Postings> = LazyLock::new(|| {
     Postings::open(tideline_postings::build(TEXTS.iter().map(String::as_str)).into()).expect("just built")
 });
 
-/// Parses a `match` expression, prints it, and evaluates it with nothing to cancel it.
+/// Parses a `match` expression in each syntax, prints it, and evaluates it with nothing to cancel it.
 pub fn expression(source: &[u8]) {
-    let Ok(expression) = Match::parse(&String::from_utf8_lossy(source)) else { return };
+    let source = String::from_utf8_lossy(source);
+    for syntax in [Syntax::Tideline, Syntax::DtSearch, Syntax::Tideline1] {
+        if let Ok(expression) = Match::parse_as(&source, syntax) {
+            evaluate(expression);
+        }
+    }
+}
+
+fn evaluate(expression: Match) {
     if let Ok(again) = Match::parse(&expression.to_string()) {
         assert_eq!(again, expression);
+    }
+    if expression.admit(&Schema::default()).is_err() {
+        return;
     }
     POSTINGS
         .matching(&expression, &DocSet::range(0..POSTINGS.documents()), &|| false)

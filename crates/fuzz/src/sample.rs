@@ -38,7 +38,7 @@ pub fn searches() -> Vec<Search> {
     let bodies = [
         json!({"filter": filter, "count": true}),
         json!({"text": "a bid 東京", "k": 3}),
-        json!({"text": "rig b", "count": true, "filter": {"match": "\"a a\" OR (b* W/3 rig*) AND NOT bid"}}),
+        json!({"text": "rig b", "count": true, "filter": {"match": "\"a a\" OR (b* W/3 rig* AND NOT bid)"}}),
         json!({"vector": [1, -2, 3], "k": 200}),
         json!({"vector": [1, 2, 3], "text": "a", "fusion": {"sum": {"text": 1, "vector": 2}}, "filter": filter}),
     ];

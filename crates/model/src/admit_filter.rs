@@ -53,7 +53,7 @@ impl Admission<'_> {
                 Filter::Not(Box::new(self.admit(*part, depth + 1).map_err(|error| under("not", error))?))
             }
             Filter::Match(expression) => {
-                self.clauses += expression.check().map_err(|error| error.within(".match"))?;
+                self.clauses += expression.admit(self.schema).map_err(|error| error.within(".match"))?;
                 Filter::Match(expression)
             }
         };

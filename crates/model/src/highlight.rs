@@ -1,11 +1,12 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::{Error, ErrorCode, Filter, Match, Pattern, Result, Search, analyzer};
+use crate::{Error, ErrorCode, Filter, Match, Pattern, Result, Search, TokenTest, analyzer};
 
 /// The bytes of `text` that a reader should look at, ascending and disjoint: each term of the
 /// query, and each occurrence of a word or phrase that a `match` filter asks for and doesn't
-/// negate. The sides of a W/n are marked wherever they occur, near each other or not.
+/// negate. The sides of a W/n are marked wherever they occur, near each other or not. What is
+/// asked of an attribute marks nothing in the text.
 ///
 /// It takes the text's tokens times the filter's words, so it asks `is_cancelled` at every step. A text
 /// may have tens of millions of tokens, so only as many are held as the longest phrase has.
@@ -66,7 +67,7 @@ impl Recent {
     }
 
     /// Where `phrase` starts, if it ends with the last token.
-    fn start_of(&self, phrase: &[Pattern]) -> Option<usize> {
+    fn start_of(&self, phrase: &[TokenTest]) -> Option<usize> {
         let &(_, start) = self.tokens.get(phrase.len().checked_sub(1)?)?;
         let mut pairs = phrase.iter().rev().zip(&self.tokens);
         pairs.all(|(pattern, (token, _))| pattern.matches(token)).then_some(start)
@@ -74,7 +75,7 @@ impl Recent {
 }
 
 impl Filter {
-    fn wanted_phrases<'a>(&'a self, is_wanted: bool, found: &mut Vec<&'a [Pattern]>) {
+    fn wanted_phrases<'a>(&'a self, is_wanted: bool, found: &mut Vec<Vec<TokenTest<'a>>>) {
         match self {
             Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => {}
             Filter::Exists(_) | Filter::Like { .. } => {}
@@ -88,16 +89,18 @@ impl Filter {
 }
 
 impl Match {
-    fn wanted_phrases<'a>(&'a self, is_wanted: bool, found: &mut Vec<&'a [Pattern]>) {
+    fn wanted_phrases<'a>(&'a self, is_wanted: bool, found: &mut Vec<Vec<TokenTest<'a>>>) {
         match self {
-            Match::Phrase(patterns) if is_wanted => found.push(patterns),
-            Match::Phrase(_) => {}
-            Match::Near { left, right, .. } => {
-                left.wanted_phrases(is_wanted, found);
-                right.wanted_phrases(is_wanted, found);
+            Match::Phrase(patterns) if is_wanted => {
+                found.push(patterns.iter().map(Pattern::token_test).collect())
             }
-            Match::And(parts) | Match::Or(parts) => {
-                parts.iter().for_each(|part| part.wanted_phrases(is_wanted, found))
+            Match::Phrase(_) | Match::Field { .. } => {}
+            Match::NotNear { left, right, .. } => {
+                left.wanted_phrases(is_wanted, found);
+                right.wanted_phrases(!is_wanted, found);
+            }
+            Match::Near { .. } | Match::Before { .. } | Match::And(_) | Match::Or(_) => {
+                self.operands().for_each(|part| part.wanted_phrases(is_wanted, found))
             }
             Match::Not(part) => part.wanted_phrases(!is_wanted, found),
         }

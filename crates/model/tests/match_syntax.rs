@@ -1,42 +1,181 @@
 use std::cell::Cell;
 
 use proptest::prelude::*;
-use tideline_model::{ErrorCode, Filter, Match, Ranking, Search, TextQuery, analyzer, highlights};
+use tideline_model::{
+    ErrorCode, Filter, Match, Pattern, Ranking, Schema, Search, Syntax, TextQuery, analyzer, highlights,
+    looks_like_expression,
+};
 
-#[test]
-fn operators_bind_from_w_n_down_to_or() {
-    let examples = [
-        ("a OR b AND NOT c W/2 d", r#"("a" OR ("b" AND NOT ("c" W/2 "d")))"#),
-        ("a NOT b", r#"("a" AND NOT "b")"#),
-        ("a w/1 b W/2 (c OR d)", r#"(("a" W/1 "b") W/2 ("c" OR "d"))"#),
-        ("“Price Fix*” AND E-Mail? AND \"AND\"", r#"("price fix*" AND "e mail?" AND "and")"#),
-        ("(((東京)))", r#""東 京""#),
-    ];
-    for (source, tree) in examples {
-        assert_eq!(Match::parse(source).unwrap().to_string(), tree);
+/// Reads each source, and requires that it is written back as given and then read as the same tree.
+fn require_readings(syntax: Syntax, examples: &[(&str, &str)]) {
+    for &(source, reading) in examples {
+        let expression = Match::parse_as(source, syntax).unwrap_or_else(|error| panic!("{source}: {error}"));
+        assert_eq!(expression.to_string(), reading, "{source}");
+        assert_eq!(Match::parse(reading), Ok(expression));
+    }
+}
+
+/// Each example is a source, the position of its fault, and a piece of the advice.
+fn require_refusals(syntax: Syntax, examples: &[(&str, usize, &str)]) {
+    for &(source, position, advice) in examples {
+        let message = Match::parse_as(source, syntax).expect_err(source).message;
+        let is_placed = message.starts_with(&format!("at position {position}: "));
+        assert!(is_placed && message.contains(advice), "{source}: {message}");
     }
 }
 
 #[test]
-fn errors_give_the_position() {
+fn every_form_is_read_as_documented() {
     let examples = [
-        ("", 1),
-        ("é AND", 6),
-        ("price fixing", 7),
-        ("a and b", 3),
-        ("a AND (b OR c", 14),
-        ("a)", 2),
-        ("a OR \"b", 6),
-        ("a W/0 b", 3),
-        ("a W/5 (b AND c)", 3),
-        ("a OR *", 6),
-        ("a OR --", 6),
-        ("bid OR fraud!", 8),
-        ("(fraud~)", 2),
+        ("a OR (b AND NOT c W/2 d)", "a OR (b AND NOT (c W/2 d))"),
+        ("a NOT b AND c", "a AND NOT b AND c"),
+        ("NOT a OR NOT b", "NOT a OR NOT b"),
+        ("a w/1 b Pre/2 (c OR d)", "(a W/1 b) PRE/2 (c OR d)"),
+        ("a W/1 b NOT w/2 c OR d", "((a W/1 b) NOT W/2 c) OR d"),
+        ("“Price Fix*” AND E-Mail? AND \"AND\"", r#""price fix*" AND "e mail?" AND "and""#),
+        ("(((東京)))", r#""東 京""#),
+        ("Apply~ OR App%ly OR a%pp%ly OR É%%té.", "apply~ OR app%ly OR a%pp%ly OR é%%té"),
+        ("===-==-==== OR ==:30 OR =", "===-==-==== OR ==-30 OR ="),
+        ("*@comcast.net OR \"a * b\"", r#""* comcast net" OR "a * b""#),
+        ("U.S. OR AT&T OR 10:30 OR w/o OR O’Neil", r#""u s" OR "at t" OR "10 30" OR "w o" OR "o neil""#),
+        ("subject:A AND NOT q1:(2 OR b) AND x_y:\"a b\"", r#"subject:a AND NOT q1:(2 OR b) AND x_y:"a b""#),
+        (r##""-draft #1, $50% off = saw/5 ~x""##, r#""draft 1 50 off saw 5 x""#),
     ];
-    for (source, position) in examples {
-        let message = Match::parse(source).unwrap_err().message;
-        assert!(message.starts_with(&format!("at position {position}: ")), "{source}: {message}");
+    require_readings(Syntax::Tideline, &examples);
+}
+
+#[test]
+fn what_could_be_misread_is_refused_with_a_position_and_a_way_to_write_it() {
+    let examples = [
+        ("", 1, "expected a word"),
+        ("é AND", 6, "expected a word"),
+        ("price fixing", 7, "in quotes"),
+        ("a and b", 3, "capitals"),
+        ("a AND (b OR c", 14, "never closed"),
+        ("a)", 2, "closes nothing"),
+        ("a OR \"b", 6, "never closed"),
+        ("a W/0 b", 3, "1 to"),
+        ("a W/5 (b AND c)", 3, "each side"),
+        ("a NOT W/5 b W/1 c", 13, "each side"),
+        ("a NOT PRE/5 b", 3, "NOT W/n"),
+        ("subject:a W/5 b", 11, "subject:(a W/5 b)"),
+        ("subject:(a OR to:b)", 15, "inside another"),
+        ("re: lunch", 3, "in quotes"),
+        ("a AND b OR c", 9, "`(a AND b) OR c` or `a AND (b OR c)`"),
+        ("a OR b NOT c OR d", 8, "`a OR (b NOT c) OR d` or `(a OR b) NOT (c OR d)`"),
+        ("a OR *", 6, "rig*"),
+        ("\"a ? b\"", 4, "rig*"),
+        ("東*", 2, "leave the wildcard out"),
+        ("a OR --", 6, "leave it out"),
+        ("spam -filter", 6, "AND NOT"),
+        ("bid OR fraud!", 13, "word*"),
+        ("C++", 2, "write \"c\""),
+        ("#smith", 1, "sound"),
+        ("fast&", 5, "OR"),
+        ("50%", 3, "app%ly"),
+        ("1~~10", 2, "20=="),
+        ("bid~2", 4, "app%ly"),
+        ("/s", 1, "W/10"),
+        (r"\d{3}", 1, "regular"),
+        ("draft..", 6, "write \"draft\""),
+        ("co\u{ad}op", 3, "U+00AD"),
+        ("a%%%pply", 4, "one or two"),
+        ("app%ly*", 4, "no other pattern"),
+        ("e-mail~", 7, "PRE/1"),
+        ("“copyright W/5 law”", 12, "without them"),
+        ("\"##a\"", 2, "regular"),
+        ("\"a%%pply\"", 3, "PRE/1"),
+        ("\"apply~ now\"", 7, "PRE/1"),
+        ("\"20==\"", 4, "outside quotes"),
+    ];
+    require_refusals(Syntax::Tideline, &examples);
+}
+
+#[test]
+fn an_attribute_that_is_not_text_is_refused_at_its_position() {
+    let error = Match::parse("é OR subject:spam").unwrap().admit(&Schema::default()).unwrap_err();
+    assert!(error.message.starts_with("at position 6: "), "{error}");
+}
+
+#[test]
+fn dtsearch_is_translated() {
+    let examples = [
+        ("price fixing and bid* or rig~", r#""price fixing" AND (bid* OR rig~)"#),
+        ("not a Or b aNd not c", "(NOT a OR b) AND NOT c"),
+        ("price fix* w/5 bid rigging", r#""price fix*" W/5 "bid rigging""#),
+        ("bid not w/3 (rig or fix) or x", "(bid NOT W/3 (rig OR fix)) OR x"),
+        ("\"price and fixing\" scheme", r#""price and fixing scheme""#),
+        ("the price fix~ ring", r#"("the price" PRE/1 fix~) PRE/1 ring"#),
+        ("\"app%ly now\" or \"ssn ===-==\"", "(app%ly PRE/1 now) OR ssn-===-=="),
+        ("\"Smith & Sons, Inc.\"", r#""smith sons inc""#),
+        ("(subject CONTAINS (a b or c)) and d", r#"subject:("a b" OR c) AND d"#),
+    ];
+    require_readings(Syntax::DtSearch, &examples);
+}
+
+#[test]
+fn what_dtsearch_has_and_we_lack_is_refused() {
+    let examples = [
+        ("a or #smith", 6, "sound"),
+        ("\"john #smith\"", 7, "sound"),
+        ("\"fast& car\"", 6, "thesaurus"),
+        ("1~~10", 2, "ranges"),
+        ("\"##(bid|rig)+\"", 2, "regular"),
+        ("bid w/s rig", 5, "no counterpart"),
+        ("bid AndAny rig", 5, "no counterpart"),
+        ("bid w/5 xfirstword", 9, "no counterpart"),
+        ("apple:5", 6, "weights"),
+        ("subject contains bid", 9, "contains (...)"),
+        ("email subject contains (bid)", 15, "contains (...)"),
+        ("date(jan 1 2001)", 5, "expected and"),
+        ("bid not rig", 5, "and not"),
+    ];
+    require_refusals(Syntax::DtSearch, &examples);
+}
+
+#[test]
+fn the_first_syntax_keeps_its_meaning() {
+    let examples = [
+        ("a OR b AND NOT c W/2 d", "a OR (b AND NOT (c W/2 d))"),
+        ("-copyright", "copyright"),
+        ("infr%inge OR 20== OR subject:spam", r#""infr inge" OR 20 OR "subject spam""#),
+        ("\"copyright w/5 law\" OR PRE/5", r#""copyright w 5 law" OR "pre 5""#),
+    ];
+    require_readings(Syntax::Tideline1, &examples);
+}
+
+#[test]
+fn text_with_quotes_operators_or_wildcards_looks_like_an_expression() {
+    for text in ["\"a b\"", "a AND b", "a w/5 b", "rig*", "a -b", "infr%inge", "subject:a", "(a)", "apply~"] {
+        assert!(looks_like_expression(text), "{text}");
+    }
+    for text in ["", "price and fixing", "e-mail at 10:30, re: 50% - O'Neil's $5.", "東京"] {
+        assert!(!looks_like_expression(text), "{text}");
+    }
+}
+
+#[test]
+fn stems_are_pinned() {
+    let words = "applies application dying skies generously communism possibility universal news biologist";
+    let stems: Vec<_> = words.split(' ').map(Pattern::stem).collect();
+    assert_eq!(stems.join(" "), "appli applic die sky generous communism possibl universal news biolog");
+}
+
+/// Every suffix that the stemmer knows, two at a time, after stems of each shape and its exceptional words.
+#[test]
+fn a_word_begins_with_the_prefix_of_its_own_stem() {
+    let starts =
+        "a d y é ly ty by sk id ug on cr ab ag say hop hopp luxur gent ear sing past gener possi relat fil";
+    let suffixes = " s es ies ied sses us ss is eed eedly ed edly ing ingly ying y ly ily e l ll at bl iz tional \
+        ency ancy ably ently izer ization ational ation ator alism ality ally fulness ously ousness iveness \
+        ivity bility bly ogy ogist fully lessly alize icate icity ical ful ness ative al ance ence er ic \
+        able ible ant ement ment ent ism ate ity ous ive ize sion tion";
+    for start in starts.split(' ') {
+        for first in suffixes.split(' ') {
+            for word in suffixes.split(' ').map(|second| format!("{start}{first}{second}")) {
+                assert!(Pattern::Stem(word.clone()).matches(&word), "{word}: {}", Pattern::stem(&word));
+            }
+        }
     }
 }
 
@@ -44,7 +183,9 @@ fn errors_give_the_position() {
 fn no_input_nests_without_bound() {
     for opening in ["(", "NOT ", "a W/1 ", "a AND (b OR ", "a W/1 a W/1 ("] {
         let source = opening.repeat(10_000) + "a";
-        assert!(Match::parse(&source).unwrap_err().message.contains("deep"));
+        for syntax in [Syntax::Tideline, Syntax::DtSearch, Syntax::Tideline1] {
+            assert!(Match::parse_as(&source, syntax).unwrap_err().message.contains("deep"));
+        }
     }
     assert!(Match::parse(&("a OR ".repeat(10_000) + "a")).is_ok());
     assert!(Match::parse(&("a OR ".repeat(20_000) + "a")).is_err());
@@ -61,6 +202,14 @@ fn highlights_mark_terms_and_wanted_phrases() {
     let marked: Vec<&str> =
         highlights(text, &search, &|| false).unwrap().into_iter().map(|bytes| &text[bytes]).collect();
     assert_eq!(marked, ["CAFÉ", "rigged", "price  fixing", "list"]);
+}
+
+#[test]
+fn highlights_skip_what_must_be_far_away_and_what_is_asked_of_an_attribute() {
+    let text = "jeff@comcast.net applies for the draft bid";
+    let expression = Match::parse("*@comcast.net AND apply~ NOT W/1 draft AND subject:bid").unwrap();
+    let search = Search { filter: Some(Filter::Match(expression)), ..Search::top(1, Ranking::Listing) };
+    assert_eq!(highlights(text, &search, &|| false), Ok(vec![0..16, 17..24]));
 }
 
 #[test]
@@ -105,8 +254,11 @@ proptest! {
     }
 
     #[test]
-    fn whatever_parses_is_written_back(source in r#"(a|É\*|東|\PC| |"|\(|\)| AND | OR | NOT | W/2 ){0,9}"#) {
-        if let Ok(expression) = Match::parse(&source) {
+    fn whatever_parses_is_written_back(
+        source in r#"(a|a|É\*|東|1|=|\*|%|~|-|\.|:|s:|\PC| |"|\(|\)| AND | OR | NOT | W/2 | PRE/1 | contains ){0,7}"#,
+        syntax in prop::sample::select(&[Syntax::Tideline, Syntax::DtSearch, Syntax::Tideline1][..]),
+    ) {
+        if let Ok(expression) = Match::parse_as(&source, syntax) {
             prop_assert_eq!(Match::parse(&expression.to_string()), Ok(expression));
         }
     }

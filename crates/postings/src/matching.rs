@@ -56,7 +56,10 @@ impl Matcher<'_> {
             Match::Or(parts) => union(parts, |part| self.matching(part, within)),
             Match::Not(part) => Ok(within.and_not(&self.matching(part, within)?)),
             Match::Phrase(patterns) if patterns.len() == 1 => self.holding(&patterns[0], within),
-            Match::Phrase(_) | Match::Near { .. } => {
+            Match::NotNear { .. } | Match::Field { .. } => {
+                Err(Error::invalid("this form can't be searched yet"))
+            }
+            Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => {
                 self.check_positions(expression, &self.holding_the_words(expression, within)?)
             }
         }
@@ -68,11 +71,11 @@ impl Matcher<'_> {
             Match::Phrase(patterns) => {
                 patterns.iter().try_fold(within.clone(), |set, pattern| self.holding(pattern, &set))
             }
-            Match::Near { left, right, .. } => {
+            Match::Near { left, right, .. } | Match::Before { left, right, .. } => {
                 self.holding_the_words(right, &self.holding_the_words(left, within)?)
             }
             Match::Or(sides) => union(sides, |side| self.holding_the_words(side, within)),
-            Match::And(_) | Match::Not(_) => Err(no_positions()),
+            _ => Err(no_positions()),
         }
     }
 
@@ -120,10 +123,13 @@ impl Matcher<'_> {
                 };
                 Ok(merged(in_order(left, right)?, in_order(right, left)?))
             }
+            Match::Before { left, right, distance } => {
+                self.ends(right, Start::After { ends: &self.ends(left, start)?, distance: *distance })
+            }
             Match::Or(sides) => {
                 sides.iter().try_fold(Vec::new(), |ends, side| Ok(merged(ends, self.ends(side, start)?)))
             }
-            Match::And(_) | Match::Not(_) => Err(no_positions()),
+            _ => Err(no_positions()),
         }
     }
 
@@ -169,11 +175,11 @@ impl Matcher<'_> {
         self.stop_if_cancelled()?;
         match pattern {
             Pattern::Term(term) => self.postings.list(term)?.into_iter().try_for_each(visit)?,
-            Pattern::Wildcard(wildcard) => {
-                let prefix = wildcard.split(['*', '?']).next().unwrap_or_default();
-                for (term, entry) in self.postings.dictionary.starting_with(prefix.as_bytes()) {
+            _ => {
+                let test = pattern.token_test();
+                for (term, entry) in self.postings.dictionary.starting_with(test.prefix().as_bytes()) {
                     self.stop_if_cancelled()?;
-                    if std::str::from_utf8(term).is_ok_and(|term| pattern.matches(term)) {
+                    if std::str::from_utf8(term).is_ok_and(|term| test.matches(term)) {
                         visit(self.postings.list_of(&entry)?)?;
                     }
                 }

@@ -10,6 +10,7 @@
 //! [`search`] runs both, and [`History`] keeps the documents for it. Documents and searches must
 //! have been admitted by their schema, since that is where `cosine` scales vectors.
 
+mod expression;
 mod filter;
 mod history;
 

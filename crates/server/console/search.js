@@ -6,6 +6,7 @@ import { byId, download, number, plural, showError } from "./dom.js";
 import { exportAll } from "./export.js";
 import { showFilters } from "./filters.js";
 import { hitCard } from "./hit.js";
+import { blameFirstBox, looksLikeExpression, reading } from "./reading.js";
 
 const PAGE = 25;
 // Without a vector, a document is searched for by its first words.
@@ -56,9 +57,11 @@ async function search(signal) {
   // A failed search must not leave the last one's hits looking like its own.
   byId("results").hidden = true;
   const [words, match, snapshot] = ["words", "match", "snapshot"].map((id) => byId(id).value.trim());
-  const conditions = [...readFilters(), ...(match ? [{ match }] : [])];
+  const typed = like ? "" : words;
+  const isExpression = looksLikeExpression(typed);
+  const conditions = [...(isExpression ? [{ match: typed }] : []), ...readFilters(), ...(match ? [{ match }] : [])];
   const request = {
-    ...(like ?? (words && { text: words })),
+    ...(like ?? (typed && !isExpression && { text: typed })),
     filter: conditions.length > 1 ? { and: conditions } : conditions[0],
     snapshot: snapshot ? BigInt(snapshot) : undefined,
     k: PAGE,
@@ -68,7 +71,10 @@ async function search(signal) {
     include: ["text", "attributes", "highlights"],
   };
   const collection = byId("collection").value;
-  show(collection, request, await pageAfter(collection, request, undefined, signal), "Exact");
+  const path = conditions.length > 1 ? "filter.and[0].match: " : "filter.match: ";
+  const answer = pageAfter(collection, request, undefined, signal);
+  show(collection, request, await (isExpression ? answer.catch((error) => blameFirstBox(error, path)) : answer), "Exact");
+  byId("asked").textContent = reading(typed);
 }
 
 async function rerun(file, signal) {
@@ -84,6 +90,11 @@ async function rerun(file, signal) {
   const { text, vector, filter } = request;
   const asked = [text && `the words “${text}”`, vector && "a vector", filter && `the filter ${toJson(filter)}`];
   byId("asked").textContent = `It asked for ${asked.filter(Boolean).join(", ") || "every document"}`;
+  // A new search would read the expression by today's syntax, and might find other documents.
+  if (!receipt.syntax && receipt.request.includes('"match":')) {
+    for (const id of ["more", "export-csv", "export-jsonl"]) byId(id).hidden = true;
+    byId("asked").append(", in the first syntax, which only a rerun still reads");
+  }
 }
 
 function show(collection, request, answer, basis) {
@@ -91,6 +102,7 @@ function show(collection, request, answer, basis) {
   shown = { collection, request: { ...request, snapshot }, count, receipt };
   byId("count").textContent = headline(request, answer);
   byId("asked").textContent = "";
+  for (const id of ["export-csv", "export-jsonl"]) byId(id).hidden = false;
   byId("basis").textContent = `${basis} · ${collection} at snapshot ${snapshot}`;
   showCost(byId("cost"), answer.profile);
   byId("hits").replaceChildren();

@@ -8,6 +8,8 @@ mod unicode;
 use std::borrow::Cow;
 use std::ops::Range;
 
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
+
 /// Calls `visit` with each token and the bytes of `text` that it came from.
 ///
 /// The ranges ascend. They repeat only where one character gives several tokens, as `½` does.
@@ -53,11 +55,16 @@ pub fn fold_case(text: &str) -> Cow<'_, str> {
     if has_capital { text.to_ascii_lowercase().into() } else { text.into() }
 }
 
-/// The tokens of `text` when the characters in `kept` count as letters.
-pub(crate) fn tokens_keeping(text: &str, kept: &[char]) -> Vec<String> {
+/// The tokens of `text`, each with the bytes that it came from, when the characters in `kept` count as letters.
+pub(crate) fn tokens_keeping(text: &str, kept: &[char]) -> Vec<(String, Range<usize>)> {
     let mut tokens = Vec::new();
-    unicode::split(text, 0..text.len(), kept, &mut |token, _| tokens.push(token.to_owned()));
+    unicode::split(text, 0..text.len(), kept, &mut |token, bytes| tokens.push((token.to_owned(), bytes)));
     tokens
+}
+
+/// Whether `c` is a decimal digit of any script, by the pinned Unicode tables.
+pub fn is_digit(c: char) -> bool {
+    c.is_ascii_digit() || !c.is_ascii() && c.general_category() == GeneralCategory::DecimalNumber
 }
 
 const PLAIN: u8 = 1;
@@ -109,7 +116,8 @@ mod tests {
     #[test]
     fn a_match_reads_any_character_after_a_separator_as_a_document_does() {
         for text in (char::MIN..=char::MAX).map(|c| format!("a {c}b")) {
-            assert_eq!(tokens_keeping(&text, &[]), tokens(&text), "{text:?}");
+            let kept: Vec<_> = tokens_keeping(&text, &[]).into_iter().map(|(token, _)| token).collect();
+            assert_eq!(kept, tokens(&text), "{text:?}");
         }
     }
 

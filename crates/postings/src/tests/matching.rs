@@ -27,7 +27,7 @@ fn spans(side: &Match, tokens: &[String]) -> BTreeSet<(usize, usize)> {
             near.map(|(a, b)| (a.0, b.1)).collect()
         }
         Match::Or(sides) => sides.iter().flat_map(|side| spans(side, tokens)).collect(),
-        Match::And(_) | Match::Not(_) => unreachable!("not a side"),
+        _ => unreachable!("not a side"),
     }
 }
 

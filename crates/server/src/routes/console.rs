@@ -10,7 +10,7 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; f
                       require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/icon.svg", "image/svg+xml", include_str!("../../console/icon.svg")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/style.css")),
@@ -22,6 +22,7 @@ const FILES: [(&str, &str, &str); 12] = [
     ("/console/filters.js", SCRIPT, include_str!("../../console/filters.js")),
     ("/console/hit.js", SCRIPT, include_str!("../../console/hit.js")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
+    ("/console/reading.js", SCRIPT, include_str!("../../console/reading.js")),
     ("/console/search.js", SCRIPT, include_str!("../../console/search.js")),
 ];
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use tideline_api::{Attribute, Bounds, FilterBody, Fusion, SearchRequest, UniqueMap, Vector, nearest};
-use tideline_model::{AttributeKind, DocId, Filter, Schema, Snapshot};
+use tideline_model::{AttributeKind, DocId, Filter, Match, Schema, Snapshot, looks_like_expression};
 
 use super::Remote;
 
@@ -32,7 +32,7 @@ pub struct Scope {
 
 #[derive(clap::Args)]
 pub struct Query {
-    /// Rank by these words
+    /// Rank by any of these words. With quotes, operators or wildcards, it is read as --match is
     text: Option<String>,
     /// Rank by the vector in this file, a JSON array
     #[arg(long, value_name = "FILE")]
@@ -59,8 +59,19 @@ impl Scope {
 }
 
 impl Query {
-    pub(super) async fn request(self, remote: &Remote) -> Result<SearchRequest> {
+    pub(super) async fn request(mut self, remote: &Remote) -> Result<SearchRequest> {
         let mut request = self.scope.request(&remote.schema)?;
+        if let Some(text) = self.text.take_if(|text| looks_like_expression(text)) {
+            let expression = Match::parse(&text).context(
+                "the text has quotes, operators or wildcards, so it is read as a Boolean search. \
+                 To rank by its words, leave those out",
+            )?;
+            eprintln!(
+                "read as the Boolean search {expression}, which selects documents and doesn't rank them"
+            );
+            let parts = request.filter.into_iter().chain([FilterBody::Match(text)]);
+            request.filter = Some(FilterBody::And(parts.collect()));
+        }
         if let Some(path) = &self.vector {
             let read = || json(&std::fs::read_to_string(path)?);
             request.vector =

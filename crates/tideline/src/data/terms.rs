@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tideline_api::{FilterBody, Receipt, SearchRequest};
 use tideline_files::SafeCsv;
-use tideline_model::{Match, Snapshot};
+use tideline_model::{Match, Schema, Snapshot};
 
 use super::Remote;
 use super::query::Scope;
@@ -17,7 +17,7 @@ use crate::via::Via;
 #[derive(clap::Args)]
 pub struct Arguments {
     collection: String,
-    /// One Boolean expression a line. Blank lines, and those that start with #, are skipped
+    /// One Boolean expression a line. Blank lines, and those that start with # and a space, are skipped
     terms: PathBuf,
     #[command(flatten)]
     scope: Scope,
@@ -53,8 +53,10 @@ struct Line {
 }
 
 pub async fn run(Arguments { collection, terms, scope, receipts, json, csv, via }: Arguments) -> Result<()> {
-    let terms = read_terms(&terms).with_context(|| terms.display().to_string())?;
+    let numbered = read_terms(&terms).with_context(|| terms.display().to_string())?;
     let remote = Remote::open(&via, &collection).await?;
+    check_terms(&numbered, &terms, &remote.schema)?;
+    let terms: Vec<_> = numbered.into_iter().map(|(term, _)| term).collect();
     let scope = SearchRequest { k: Some(1), ..scope.request(&remote.schema)? };
     let mut counter = Counter { remote, scope, receipts: Vec::new() };
     let report = counter.report(&terms).await?;
@@ -74,17 +76,27 @@ pub async fn run(Arguments { collection, terms, scope, receipts, json, csv, via 
     Ok(print_table(["TERM", "HITS", "UNIQUE"], report.rows())?)
 }
 
-fn read_terms(path: &Path) -> Result<Vec<String>> {
-    let mut terms = Vec::new();
+/// The terms, each with the number of its line.
+fn read_terms(path: &Path) -> Result<Vec<(String, usize)>> {
     let text = std::fs::read_to_string(path)?;
-    for (line, number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {
-        if !line.is_empty() && !line.starts_with('#') {
-            Match::parse(line).with_context(|| format!("line {number}"))?;
-            terms.push(line.to_owned());
-        }
-    }
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
+    // `#smith` is a term in dtSearch, so only a `#` that stands alone begins a comment.
+    let is_term = |line: &str| line.split_whitespace().next().is_some_and(|first| first != "#");
+    let terms: Vec<_> =
+        lines.filter(|(line, _)| is_term(line)).map(|(line, at)| (line.to_owned(), at)).collect();
     ensure!(!terms.is_empty(), "it has no terms");
     Ok(terms)
+}
+
+/// Names every bad line, so that a list can be mended in one go.
+fn check_terms(terms: &[(String, usize)], path: &Path, schema: &Schema) -> Result<()> {
+    let fault = |(term, line): &(String, usize)| {
+        let error = Match::parse(term).and_then(|expression| expression.admit(schema)).err()?;
+        Some(format!("{}: line {line}: {error}", path.display()))
+    };
+    let faults: Vec<_> = terms.iter().filter_map(fault).collect();
+    ensure!(faults.is_empty(), "{} of the terms can't be searched:\n{}", faults.len(), faults.join("\n"));
+    Ok(())
 }
 
 impl Report {

@@ -1,4 +1,5 @@
-//! The written form of a [`Match`].
+//! The first syntax of `match`. Frozen, and kept only so that the receipts that were issued under it
+//! keep their meaning. It shares no code with the current parser, so that no change there can move them.
 //!
 //! ```text
 //! or      = and { "OR" and }
@@ -8,12 +9,12 @@
 //! operand = word | "quoted phrase" | "(" or ")"
 //! ```
 //!
-//! Two operands with no operator between them are refused. Review tools variously read that as
-//! AND, OR or a phrase, and a wrong guess would silently change what is produced to a court.
+//! It drops any punctuation in a word, so `-draft` finds the documents that hold `draft`.
 
 use std::fmt;
 
-use crate::{Error, Filter, Match, Pattern, Result, analyzer};
+use super::{NO_POSITIONS, too_deep};
+use crate::{Error, Match, Pattern, Result, analyzer};
 
 const WILDCARDS: [char; 2] = ['*', '?'];
 /// Other legal search tools read `fraud!` or `fraud~` as every form of the word. Dropping the mark as
@@ -22,86 +23,12 @@ const FOREIGN_WILDCARDS: [char; 2] = ['!', '~'];
 /// Word processors curl the quotes of search terms that lawyers exchange.
 const QUOTES: [char; 3] = ['"', '“', '”'];
 
-impl Match {
-    /// Of the tree, so it bounds the stack of anything that walks one.
-    pub const MAX_DEPTH: usize = 32;
-    pub const MAX_BYTES: usize = 256 * 1024;
-    pub const MAX_DISTANCE: u32 = 1_000_000;
-    /// A wildcard costs up to its length times a token's length to test.
-    pub const MAX_WILDCARD_BYTES: usize = 256;
-    /// Each side of a W/n is read once for each order, so a word under `n` of them is read 2^n times.
-    /// This allows a chain of 14, or the most words that a filter may have under two.
-    pub const MAX_READINGS: u64 = 4 * Filter::MAX_CLAUSES as u64;
-
-    /// Errors give a position in characters, from 1.
-    pub fn parse(source: &str) -> Result<Match> {
-        if source.len() > Self::MAX_BYTES {
-            return Err(Error::invalid(format!("longer than {} bytes", Self::MAX_BYTES)));
-        }
-        let mut parser = Parser { source, next: Symbol::End, start: 0, end: 0, depth: 0 };
-        parser.advance()?;
-        let expression = parser.or()?;
-        parser.expect(Symbol::End)?;
-        expression.check()?;
-        Ok(expression)
-    }
-
-    /// Checks the limits and the shape of a tree, however it was made, and counts its words.
-    pub(crate) fn check(&self) -> Result<usize> {
-        let words = self.count_words(1)?;
-        if words > Filter::MAX_CLAUSES {
-            return Err(Error::invalid(format!("more than {} words", Filter::MAX_CLAUSES)));
-        }
-        if self.readings() > Self::MAX_READINGS {
-            return Err(Error::invalid("W/n is nested too deep: each level doubles the work"));
-        }
-        Ok(words)
-    }
-
-    fn readings(&self) -> u64 {
-        match self {
-            Match::Phrase(patterns) => patterns.len() as u64,
-            Match::Near { left, right, .. } => 2 * (left.readings() + right.readings()),
-            Match::And(parts) | Match::Or(parts) => parts.iter().map(Match::readings).sum(),
-            Match::Not(part) => part.readings(),
-        }
-    }
-
-    fn count_words(&self, depth: usize) -> Result<usize> {
-        if depth > Self::MAX_DEPTH {
-            return Err(Error::invalid(too_deep()));
-        }
-        match self {
-            Match::Phrase(patterns) if patterns.is_empty() => Err(Error::invalid("a phrase has no words")),
-            Match::Phrase(patterns) => Ok(patterns.len()),
-            Match::Near { left, right, .. } => {
-                let words = left.count_words(depth + 1)? + right.count_words(depth + 1)?;
-                if left.has_positions() && right.has_positions() {
-                    Ok(words)
-                } else {
-                    Err(Error::invalid(NO_POSITIONS))
-                }
-            }
-            Match::And(parts) | Match::Or(parts) => {
-                parts.iter().map(|part| part.count_words(depth + 1)).sum()
-            }
-            Match::Not(part) => part.count_words(depth + 1),
-        }
-    }
-
-    fn has_positions(&self) -> bool {
-        match self {
-            Match::Phrase(_) | Match::Near { .. } => true,
-            Match::Or(parts) => parts.iter().all(Match::has_positions),
-            Match::And(_) | Match::Not(_) => false,
-        }
-    }
-}
-
-const NO_POSITIONS: &str = "each side of W/n must be a word, a phrase, another W/n, or an OR of these";
-
-fn too_deep() -> String {
-    format!("nested more than {} deep", Match::MAX_DEPTH)
+pub(super) fn parse(source: &str) -> Result<Match> {
+    let mut parser = Parser { source, next: Symbol::End, start: 0, end: 0, depth: 0 };
+    parser.advance()?;
+    let expression = parser.or()?;
+    parser.expect(Symbol::End)?;
+    Ok(expression)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -262,8 +189,8 @@ fn phrase(words: &str) -> Result<Match> {
             Ok(Pattern::Term(token))
         } else if token.trim_matches(WILDCARDS).is_empty() {
             Err(Error::invalid("a wildcard must be joined to a letter or a digit"))
-        } else if token.len() > Match::MAX_WILDCARD_BYTES {
-            Err(Error::invalid(format!("a wildcard is longer than {} bytes", Match::MAX_WILDCARD_BYTES)))
+        } else if token.len() > Match::MAX_PATTERN_BYTES {
+            Err(Error::invalid(format!("a wildcard is longer than {} bytes", Match::MAX_PATTERN_BYTES)))
         } else {
             Ok(Pattern::Wildcard(token))
         }
@@ -272,27 +199,9 @@ fn phrase(words: &str) -> Result<Match> {
     if tokens.is_empty() {
         return Err(Error::invalid("there is no letter or digit here to search for"));
     }
-    tokens.into_iter().map(pattern).collect::<Result<_>>().map(Match::Phrase)
+    tokens.into_iter().map(|(token, _)| pattern(token)).collect::<Result<_>>().map(Match::Phrase)
 }
 
 fn join(mut parts: Vec<Match>, operator: fn(Vec<Match>) -> Match) -> Match {
     if parts.len() == 1 { parts.remove(0) } else { operator(parts) }
-}
-
-/// Parses back to the same tree, unless an `And` or an `Or` has fewer than two parts.
-impl fmt::Display for Match {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let list =
-            |parts: &[Match], operator| parts.iter().map(Match::to_string).collect::<Vec<_>>().join(operator);
-        match self {
-            Match::Phrase(patterns) => {
-                let words: Vec<&str> = patterns.iter().map(Pattern::as_str).collect();
-                write!(f, "\"{}\"", words.join(" "))
-            }
-            Match::Near { left, right, distance } => write!(f, "({left} W/{distance} {right})"),
-            Match::And(parts) => write!(f, "({})", list(parts, " AND ")),
-            Match::Or(parts) => write!(f, "({})", list(parts, " OR ")),
-            Match::Not(part) => write!(f, "NOT {part}"),
-        }
-    }
 }

@@ -1,0 +1,126 @@
+//! The rules in which dtSearch differs from `parser.rs`. Operators have any case.
+//!
+//! ```text
+//! expression = or { "and" or }
+//! or         = not { "or" not }
+//! words      = name "contains" "(" expression ")"  |  ( word | "quoted phrase" ) { word | "quoted phrase" }
+//! ```
+//!
+//! Adjacent words are a phrase, so an operator that is not known here would silently become a word
+//! of one. Those of dtSearch and its neighbours are therefore refused by name.
+
+use super::lexer::{Symbol, attribute_prefix, is_space};
+use super::parser::{Parsed, Parser, join};
+use super::words::{self, characters, is_word_character};
+use super::{Refusal, abridged, too_deep};
+use crate::{Match, Pattern};
+
+const FOREIGN_OPERATORS: [&str; 4] = ["andany", "xfirstword", "xlastword", "xfilter"];
+/// As in `w/s` or `near/5`.
+const FOREIGN_PROXIMITY: [&str; 5] = ["w", "pre", "near", "within", "adj"];
+
+impl Parser<'_> {
+    pub(super) fn dtsearch_and(&mut self) -> Parsed {
+        let mut parts = vec![self.dtsearch_or()?];
+        while self.take(Symbol::And) {
+            parts.push(self.dtsearch_or()?);
+        }
+        Ok(join(parts, Match::And))
+    }
+
+    fn dtsearch_or(&mut self) -> Parsed {
+        let mut parts = vec![self.not()?];
+        while self.take(Symbol::Or) {
+            parts.push(self.not()?);
+        }
+        Ok(join(parts, Match::Or))
+    }
+
+    pub(super) fn dtsearch_words(&mut self) -> Parsed {
+        let start = self.start();
+        if let (Symbol::Word(name), Symbol::Word(second), Symbol::Open) =
+            (self.peek(0), self.peek(1), self.peek(2))
+            && second.eq_ignore_ascii_case("contains")
+        {
+            if attribute_prefix(&format!("{name}:")) != Some(name) {
+                return Err(self.refusal("expected the name of a text attribute before `contains`"));
+            }
+            self.advance();
+            self.advance();
+            return self.field(name, start);
+        }
+        let mut patterns = Vec::new();
+        loop {
+            let found = match self.peek(0) {
+                Symbol::Word(word) => bare(word),
+                Symbol::Quoted(inside) => quoted(inside),
+                _ => return phrase(&patterns).map_err(|refusal| refusal.shifted(start)),
+            };
+            let text_start = self.advance().start_of_text(self.source);
+            patterns.extend(found.map_err(|refusal| refusal.shifted(text_start))?);
+        }
+    }
+}
+
+fn bare(word: &str) -> Result<Vec<Pattern>, Refusal> {
+    let is_among = |names: &[&str], word: &str| names.iter().any(|name| name.eq_ignore_ascii_case(word));
+    if word.eq_ignore_ascii_case("contains") {
+        let why = "write `subject contains (...)` to search an attribute, or put the word in quotes";
+        return Err(Refusal::at(0, why));
+    }
+    if is_among(&FOREIGN_OPERATORS, word)
+        || word.split_once('/').is_some_and(|(name, _)| is_among(&FOREIGN_PROXIMITY, name))
+    {
+        let word = abridged(word);
+        let why = format!("`{word}` has no counterpart here. Use and, or, w/5 or pre/5, or put it in quotes");
+        return Err(Refusal::at(0, why));
+    }
+    if let Some(name) = attribute_prefix(word) {
+        let why = "there are no weights, and an attribute is searched with `subject contains (...)`";
+        return Err(Refusal::at(name.len(), why));
+    }
+    words::bare(word)
+}
+
+/// In dtSearch, quotes turn operators into words, but its special characters keep their meaning.
+fn quoted(inside: &str) -> Result<Vec<Pattern>, Refusal> {
+    words::refuse_quoted_operator(inside)?;
+    let mut patterns = Vec::new();
+    let mut start = 0;
+    for piece in inside.split_inclusive(is_space) {
+        let word = piece.trim_end_matches(is_space);
+        let found = if has_special_character(word) { words::bare(word) } else { words::quoted(word) };
+        patterns.extend(found.map_err(|refusal| refusal.shifted(start))?);
+        start += piece.len();
+    }
+    Ok(patterns)
+}
+
+fn has_special_character(word: &str) -> bool {
+    words::first_quoted_form(word).is_some()
+        || characters(word).any(|it| {
+            let follows_word = it.before.is_some_and(is_word_character);
+            let precedes_word = it.after.is_some_and(is_word_character);
+            match it.this {
+                '=' => true,
+                '#' => precedes_word && !follows_word,
+                '&' => follows_word && !precedes_word,
+                _ => false,
+            }
+        })
+}
+
+/// Our phrases can't hold a word with `%` or `~`, so `PRE/1` joins such a word to its neighbours.
+fn phrase(patterns: &[Pattern]) -> Parsed {
+    let is_exact = |pattern: &Pattern| !matches!(pattern, Pattern::Stem(_) | Pattern::Fuzzy(_));
+    let mut runs = patterns.chunk_by(|a, b| is_exact(a) && is_exact(b));
+    let mut joined = words::phrase(runs.next().unwrap_or_default().to_vec())?;
+    for (depth, run) in runs.enumerate() {
+        if depth == Match::MAX_DEPTH {
+            return Err(Refusal::at(0, too_deep()));
+        }
+        let right = Box::new(words::phrase(run.to_vec())?);
+        joined = Match::Before { left: Box::new(joined), right, distance: 1 };
+    }
+    Ok(joined)
+}

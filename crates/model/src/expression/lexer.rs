@@ -1,0 +1,139 @@
+//! Cuts an expression into operators, parentheses, words and quoted phrases.
+
+use std::ops::Range;
+
+use super::Refusal;
+use super::words::{is_digit_like, is_letter, is_word_character};
+use crate::Match;
+
+/// Word processors curl the quotes of search terms that lawyers exchange.
+const QUOTES: [char; 3] = ['"', '“', '”'];
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Dialect {
+    Tideline,
+    DtSearch,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Symbol<'a> {
+    Word(&'a str),
+    /// What stands between the quotes.
+    Quoted(&'a str),
+    /// The `subject` of `subject:`.
+    Prefix(&'a str),
+    And,
+    Or,
+    Not,
+    Within(u32),
+    Before(u32),
+    Open,
+    Close,
+    End,
+}
+
+#[derive(Clone)]
+pub(super) struct Lexeme<'a> {
+    pub symbol: Symbol<'a>,
+    pub bytes: Range<usize>,
+}
+
+impl Lexeme<'_> {
+    /// The byte at which a word begins, or the inside of a quoted phrase.
+    pub fn start_of_text(&self, source: &str) -> usize {
+        let unquoted = source[self.bytes.start..].strip_prefix(QUOTES);
+        unquoted.map_or(self.bytes.start, |rest| source.len() - rest.len())
+    }
+}
+
+/// The last one is `End`.
+pub(super) fn lexemes(source: &str, dialect: Dialect) -> Result<Vec<Lexeme<'_>>, Refusal> {
+    let mut lexemes = Vec::new();
+    let mut end = 0;
+    loop {
+        let rest = source[end..].trim_start_matches(is_space);
+        let start = source.len() - rest.len();
+        let (symbol, length) = first_symbol(rest, dialect).map_err(|refusal| refusal.shifted(start))?;
+        end = start + length;
+        lexemes.push(Lexeme { symbol, bytes: start..end });
+        if symbol == Symbol::End {
+            return Ok(lexemes);
+        }
+    }
+}
+
+/// The symbol that `rest` starts with, and its length in bytes.
+fn first_symbol(rest: &str, dialect: Dialect) -> Result<(Symbol<'_>, usize), Refusal> {
+    if let Some(quoted) = rest.strip_prefix(QUOTES) {
+        let unclosed = || Refusal::at(0, "a quote is never closed; end the phrase with another");
+        let (inside, after) = quoted.split_once(QUOTES).ok_or_else(unclosed)?;
+        return Ok((Symbol::Quoted(inside), rest.len() - after.len()));
+    }
+    // Looking no further than the prefix keeps a run of them from costing its length squared.
+    if dialect == Dialect::Tideline
+        && let Some(name) = attribute_prefix(rest)
+    {
+        return Ok((Symbol::Prefix(name), name.len() + 1));
+    }
+    let ends_word = |c| is_space(c) || QUOTES.contains(&c) || c == '(' || c == ')';
+    let word = &rest[..rest.find(ends_word).unwrap_or(rest.len())];
+    match word {
+        "" if rest.starts_with('(') => Ok((Symbol::Open, 1)),
+        "" if rest.starts_with(')') => Ok((Symbol::Close, 1)),
+        "" => Ok((Symbol::End, 0)),
+        _ => Ok((operator(word, dialect)?.unwrap_or(Symbol::Word(word)), word.len())),
+    }
+}
+
+fn operator(word: &str, dialect: Dialect) -> Result<Option<Symbol<'static>>, Refusal> {
+    for (name, symbol) in [("AND", Symbol::And), ("OR", Symbol::Or), ("NOT", Symbol::Not)] {
+        if word == name || dialect == Dialect::DtSearch && word.eq_ignore_ascii_case(name) {
+            return Ok(Some(symbol));
+        }
+    }
+    let Some((name, digits)) = proximity(word) else { return Ok(None) };
+    match digits.parse() {
+        Ok(distance @ 1..=Match::MAX_DISTANCE) if name == "W" => Ok(Some(Symbol::Within(distance))),
+        Ok(distance @ 1..=Match::MAX_DISTANCE) => Ok(Some(Symbol::Before(distance))),
+        _ => Err(Refusal::at(0, format!("the n of {name}/n must be 1 to {}", Match::MAX_DISTANCE))),
+    }
+}
+
+/// If `word` is `W/n` or `PRE/n` in any case: that name in capitals, and the digits.
+pub(super) fn proximity(word: &str) -> Option<(&'static str, &str)> {
+    let (written, digits) = word.split_once('/')?;
+    let name = ["W", "PRE"].into_iter().find(|name| name.eq_ignore_ascii_case(written))?;
+    (!digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some((name, digits))
+}
+
+/// The name with which `text` begins, if a `:` follows that is not between digits, as that of `10:30` is.
+pub(super) fn attribute_prefix(text: &str) -> Option<&str> {
+    let is_in_name = |c| is_word_character(c) || matches!(c, '_' | '-' | '.');
+    let (name, rest) = text.split_at(text.find(|c| !is_in_name(c))?);
+    let after = rest.strip_prefix(':')?;
+    let is_between_digits = name.ends_with(is_digit_like) && after.starts_with(is_digit_like);
+    (name.starts_with(|c| is_word_character(c) || c == '_') && !is_between_digits).then_some(name)
+}
+
+/// A fixed list, since `char::is_whitespace` follows the toolchain's Unicode version.
+pub(super) fn is_space(c: char) -> bool {
+    c.is_ascii_whitespace() || matches!(c, '\u{a0}' | '\u{2000}'..='\u{200a}' | '\u{202f}' | '\u{3000}')
+}
+
+/// Whether text that was typed where words to rank by are expected has quotes, operators or wildcards,
+/// ours or another tool's. Ranking would drop them and find every document with any of the words.
+///
+/// The console has the same rule, in `reading.js`.
+pub fn looks_like_expression(text: &str) -> bool {
+    const MARKS: [char; 13] = ['*', '?', '=', '~', '!', '(', ')', '[', ']', '{', '}', '|', '\\'];
+    let has_letter_after =
+        |word: &str, mark| word.split(mark).skip(1).any(|rest| rest.starts_with(is_letter));
+    text.split(is_space).any(|word| {
+        !matches!(operator(word, Dialect::Tideline), Ok(None))
+            || word.contains(QUOTES)
+            || word.contains(MARKS)
+            || word.strip_prefix(['-', '+', '#', '/']).is_some_and(|rest| rest.starts_with(is_word_character))
+            || has_letter_after(word, '%')
+            || has_letter_after(word, ':')
+    })
+}

@@ -1,0 +1,273 @@
+//! Boolean searches of a text: their tree, its limits, and the syntaxes that it is written in.
+//!
+//! An expression runs as its writer meant it, or is refused with a position and a way to write it.
+//! Review tools give many characters a meaning, and a wrong guess would silently change what is
+//! produced to a court. `docs/match.md` has the syntax for users.
+
+mod dtsearch;
+mod lexer;
+mod parser;
+mod pattern;
+mod spelling;
+mod syntax1;
+mod words;
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+pub use lexer::looks_like_expression;
+pub use pattern::{Pattern, TokenTest};
+use serde::{Deserialize, Serialize};
+
+use crate::nesting::nested;
+use crate::{AttributeKind, Error, Filter, Result, Schema};
+
+/// A Boolean search of the text, with its words already analyzed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Match {
+    /// One or more tokens at consecutive positions.
+    Phrase(Vec<Pattern>),
+    /// `W/n`: an occurrence of each side, in either order and not overlapping, with the later one's first
+    /// position 1 to `distance` past the earlier one's last. It occurs over the span of both.
+    /// A side is a `Phrase`, a `Near`, a `Before`, or an `Or` of such sides.
+    Near {
+        #[serde(deserialize_with = "nested")]
+        left: Box<Match>,
+        #[serde(deserialize_with = "nested")]
+        right: Box<Match>,
+        distance: u32,
+    },
+    And(#[serde(deserialize_with = "nested")] Vec<Match>),
+    Or(#[serde(deserialize_with = "nested")] Vec<Match>),
+    Not(#[serde(deserialize_with = "nested")] Box<Match>),
+    /// `PRE/n`: as `Near`, with `left` first.
+    Before {
+        #[serde(deserialize_with = "nested")]
+        left: Box<Match>,
+        #[serde(deserialize_with = "nested")]
+        right: Box<Match>,
+        distance: u32,
+    },
+    /// `NOT W/n`: some occurrence of `left` has no occurrence of `right` within `distance`. One that
+    /// overlaps it is within any distance, unless the two have the same first and last position.
+    NotNear {
+        #[serde(deserialize_with = "nested")]
+        left: Box<Match>,
+        #[serde(deserialize_with = "nested")]
+        right: Box<Match>,
+        distance: u32,
+    },
+    /// The expression holds in a `text` attribute, which is empty if it has no value. It holds no other `Field`.
+    Field {
+        attribute: String,
+        #[serde(deserialize_with = "nested")]
+        expression: Box<Match>,
+        /// For admission's errors: only the schema can tell that the attribute is wrong.
+        #[serde(skip)]
+        position: Position,
+    },
+}
+
+/// The ways in which an expression can be written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Syntax {
+    #[default]
+    Tideline,
+    DtSearch,
+    /// That of receipts that name no syntax. No new search may use it.
+    Tideline1,
+}
+
+/// Where something was written, in characters from 1. It is no part of an expression's meaning, so
+/// all positions are equal.
+#[derive(Clone, Copy, Debug, Default, Eq)]
+pub struct Position(Option<usize>);
+
+impl Position {
+    fn of(source: &str, byte: usize) -> Self {
+        Self(Some(source[..byte].chars().count() + 1))
+    }
+
+    fn refuse(self, why: impl fmt::Display) -> Error {
+        match self.0 {
+            Some(position) => Error::invalid(format!("at position {position}: {why}")),
+            None => Error::invalid(why.to_string()),
+        }
+    }
+}
+
+impl PartialEq for Position {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Hash for Position {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
+
+impl Match {
+    /// Of the tree, so it bounds the stack of anything that walks one.
+    pub const MAX_DEPTH: usize = 32;
+    pub const MAX_BYTES: usize = 256 * 1024;
+    pub const MAX_DISTANCE: u32 = 1_000_000;
+    /// A wildcard or a fuzzy word costs up to its length times a token's length to test.
+    pub const MAX_PATTERN_BYTES: usize = 256;
+    /// Each side of a W/n is read once for each order, so a word under `n` of them is read 2^n times.
+    /// This allows a chain of 14, or the most words that a filter may have under two.
+    pub const MAX_READINGS: u64 = 4 * Filter::MAX_CLAUSES as u64;
+
+    /// Errors give a position in characters, from 1.
+    pub fn parse(source: &str) -> Result<Match> {
+        Self::parse_as(source, Syntax::Tideline)
+    }
+
+    pub fn parse_as(source: &str, syntax: Syntax) -> Result<Match> {
+        if source.len() > Self::MAX_BYTES {
+            return Err(Error::invalid(format!("longer than {} bytes", Self::MAX_BYTES)));
+        }
+        let expression = match syntax {
+            Syntax::Tideline => parser::parse(source, lexer::Dialect::Tideline)?,
+            Syntax::DtSearch => parser::parse(source, lexer::Dialect::DtSearch)?,
+            Syntax::Tideline1 => syntax1::parse(source)?,
+        };
+        expression.check()?;
+        Ok(expression)
+    }
+
+    /// The expressions directly below this one.
+    pub fn operands(&self) -> impl Iterator<Item = &Match> {
+        let (parts, last): (&[Match], Option<&Match>) = match self {
+            Match::Phrase(_) => (&[], None),
+            Match::And(parts) | Match::Or(parts) => (parts, None),
+            Match::Not(part) | Match::Field { expression: part, .. } => (&[], Some(part)),
+            Match::Near { left, right, .. }
+            | Match::Before { left, right, .. }
+            | Match::NotNear { left, right, .. } => (std::slice::from_ref(left), Some(right)),
+        };
+        parts.iter().chain(last)
+    }
+
+    /// Checks that the expression can be searched in a collection, and counts its words.
+    pub fn admit(&self, schema: &Schema) -> Result<usize> {
+        let words = self.check()?;
+        self.check_fields(schema)?;
+        self.check_executable()?;
+        Ok(words)
+    }
+
+    /// Checks the limits and the shape of a tree, however it was made, and counts its words.
+    fn check(&self) -> Result<usize> {
+        let words = self.count_words(1, false)?;
+        if words > Filter::MAX_CLAUSES {
+            return Err(Error::invalid(format!("more than {} words", Filter::MAX_CLAUSES)));
+        }
+        if self.readings() > Self::MAX_READINGS {
+            return Err(Error::invalid("W/n is nested too deep: each level doubles the work"));
+        }
+        Ok(words)
+    }
+
+    /// Refuses a prefix that names no `text` attribute.
+    fn check_fields(&self, schema: &Schema) -> Result<()> {
+        let Match::Field { attribute, position, .. } = self else {
+            return self.operands().try_for_each(|part| part.check_fields(schema));
+        };
+        let name = abridged(attribute);
+        match schema.attributes.get(attribute) {
+            Some(AttributeKind::Text) => Ok(()),
+            Some(_) => {
+                Err(position
+                    .refuse(format!("`{name}` is not a `text` attribute; test it with `eq` or `like`")))
+            }
+            None => Err(position
+                .refuse(format!("there is no attribute `{name}`; to search for the word, put it in quotes"))),
+        }
+    }
+
+    /// Refuses the forms that shards can't evaluate yet.
+    fn check_executable(&self) -> Result<()> {
+        match self {
+            Match::Phrase(patterns) if patterns.contains(&Pattern::Any) => {
+                Err(Error::invalid("a lone `*` can't be searched yet; leave it out, or use PRE/n"))
+            }
+            Match::NotNear { .. } => Err(Error::invalid("NOT W/n can't be searched yet")),
+            Match::Field { position, .. } => Err(position.refuse("attributes can't be searched yet")),
+            _ => self.operands().try_for_each(Match::check_executable),
+        }
+    }
+
+    fn readings(&self) -> u64 {
+        let below = self.operands().map(Match::readings).sum();
+        match self {
+            Match::Phrase(patterns) => patterns.len() as u64,
+            Match::Near { .. } | Match::NotNear { .. } => 2 * below,
+            _ => below,
+        }
+    }
+
+    fn count_words(&self, depth: usize, is_in_field: bool) -> Result<usize> {
+        if depth > Self::MAX_DEPTH {
+            return Err(Error::invalid(too_deep()));
+        }
+        let is_field = matches!(self, Match::Field { .. });
+        let below = self.operands().map(|part| part.count_words(depth + 1, is_in_field || is_field));
+        let words = below.sum::<Result<usize>>()?;
+        match self {
+            Match::Phrase(patterns) if patterns.iter().all(|pattern| *pattern == Pattern::Any) => {
+                Err(Error::invalid("a phrase has no words"))
+            }
+            Match::Phrase(patterns) => Ok(patterns.len()),
+            Match::Near { .. } | Match::Before { .. } | Match::NotNear { .. }
+                if !self.operands().all(Match::has_positions) =>
+            {
+                Err(Error::invalid(NO_POSITIONS))
+            }
+            Match::Field { .. } if is_in_field => Err(Error::invalid(NESTED_FIELD)),
+            _ => Ok(words),
+        }
+    }
+
+    /// Whether it can be a side of W/n.
+    fn has_positions(&self) -> bool {
+        match self {
+            Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => true,
+            Match::Or(parts) => parts.iter().all(Match::has_positions),
+            Match::And(_) | Match::Not(_) | Match::NotNear { .. } | Match::Field { .. } => false,
+        }
+    }
+}
+
+const NO_POSITIONS: &str = "each side of W/n must be a word, a phrase, another W/n or PRE/n, or an OR of these. \
+    Write `(a W/5 c) AND (b W/5 c)` for `(a AND b) W/5 c`, and `subject:(a W/5 b)` to search an attribute";
+const NESTED_FIELD: &str = "one attribute can't be named inside another; write `subject:a AND title:b`";
+
+fn too_deep() -> String {
+    format!("nested more than {} deep", Match::MAX_DEPTH)
+}
+
+/// Why a piece of an expression is refused, and the byte of that piece at which the fault lies.
+struct Refusal {
+    byte: usize,
+    why: String,
+}
+
+impl Refusal {
+    fn at(byte: usize, why: impl Into<String>) -> Self {
+        Self { byte, why: why.into() }
+    }
+
+    /// The same refusal, for a text in which the piece begins at `start`.
+    fn shifted(self, start: usize) -> Self {
+        Self { byte: start + self.byte, ..self }
+    }
+}
+
+/// Keeps a refusal readable, however long the text that it quotes.
+fn abridged(text: &str) -> String {
+    const MOST_CHARACTERS: usize = 300;
+    match text.char_indices().nth(MOST_CHARACTERS) {
+        Some((end, _)) => format!("{}...", &text[..end]),
+        None => text.to_owned(),
+    }
+}

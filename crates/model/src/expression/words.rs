@@ -1,0 +1,226 @@
+//! Turns a word or a quoted phrase into patterns, and refuses the characters that would be dropped
+//! although their writer may have meant something by them.
+
+use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
+
+use super::lexer::{is_space, proximity};
+use super::pattern::WILDCARDS;
+use super::{Refusal, abridged};
+use crate::{Match, Pattern, analyzer};
+
+/// They join the tokens of `e-mail`, `AT&T` or `1,000` into a phrase.
+const JOINERS: [char; 9] = ['.', ',', '\'', '’', '-', '_', '@', '/', '&'];
+const QUOTED_WILDCARDS: [char; 2] = ['*', '?'];
+
+/// A word outside quotes. It may be several tokens, as `e-mail` and `東京` are.
+pub(super) fn bare(word: &str) -> Result<Vec<Pattern>, Refusal> {
+    let word = word.strip_suffix('.').filter(|rest| !rest.is_empty()).unwrap_or(word);
+    if let Some(stray) = characters(word).find(|character| !character.is_allowed_outside_quotes()) {
+        return Err(Refusal::at(stray.byte, advice_on_stray(word, &stray)));
+    }
+    if word.contains(['%', '~']) { Ok(vec![inexact(word)?]) } else { patterns(word, &WILDCARDS) }
+}
+
+/// What stands between quotes, where punctuation only separates tokens.
+pub(super) fn quoted(inside: &str) -> Result<Vec<Pattern>, Refusal> {
+    refuse_quoted_operator(inside)?;
+    match first_quoted_form(inside) {
+        Some(refusal) => Err(refusal),
+        None => patterns(inside, &QUOTED_WILDCARDS),
+    }
+}
+
+/// Patterns that follow one another.
+pub(super) fn phrase(patterns: Vec<Pattern>) -> Result<Match, Refusal> {
+    if patterns.is_empty() {
+        return Err(Refusal::at(0, "there is no letter or digit here to search for; leave it out"));
+    }
+    if patterns.iter().all(|pattern| *pattern == Pattern::Any) {
+        return Err(Refusal::at(0, LONE_WILDCARD));
+    }
+    Ok(Match::Phrase(patterns))
+}
+
+const LONE_WILDCARD: &str = "a wildcard must be joined to a letter or a digit, as in `rig*`";
+
+fn patterns(text: &str, wildcards: &[char]) -> Result<Vec<Pattern>, Refusal> {
+    let pattern = |(token, bytes): (String, std::ops::Range<usize>)| {
+        // In a script without spaces each character is a token, so the `*` of `東*` comes apart from it.
+        let touches_word = text[..bytes.start].ends_with(is_word_character)
+            || text[bytes.end..].starts_with(is_word_character);
+        match token.as_str() {
+            _ if !token.contains(wildcards) => Ok(Pattern::Term(token)),
+            "*" if !touches_word => Ok(Pattern::Any),
+            _ if !token.trim_matches(QUOTED_WILDCARDS).is_empty() => {
+                within_limit(token).map(Pattern::Wildcard).map_err(|refusal| refusal.shifted(bytes.start))
+            }
+            _ if touches_word => Err(Refusal::at(
+                bytes.start,
+                "each character of this script is a word of its own, so leave the wildcard out",
+            )),
+            _ => Err(Refusal::at(bytes.start, LONE_WILDCARD)),
+        }
+    };
+    analyzer::tokens_keeping(text, wildcards).into_iter().map(pattern).collect()
+}
+
+/// A word with `%` or `~`, each of which is known to stand where it may.
+fn inexact(word: &str) -> Result<Pattern, Refusal> {
+    let mark = word.find(['%', '~']).unwrap_or(0);
+    let unstemmed = word.strip_suffix('~');
+    let mut tokens = analyzer::tokens_keeping(unstemmed.unwrap_or(word), &['%']);
+    if word.contains(WILDCARDS) || unstemmed.is_some() && word.contains('%') {
+        return Err(Refusal::at(
+            mark,
+            "a word with `%` or `~` can have no other pattern; join the two with OR",
+        ));
+    }
+    if let Some((third, _)) = word.match_indices('%').nth(2) {
+        return Err(Refusal::at(third, "a word may have one or two `%`, as in `a%%pply`"));
+    }
+    match tokens.pop() {
+        Some((token, _)) if tokens.is_empty() && unstemmed.is_some() => {
+            within_limit(token).map(Pattern::Stem)
+        }
+        Some((token, _)) if tokens.is_empty() => within_limit(token).map(Pattern::Fuzzy),
+        _ => Err(Refusal::at(
+            mark,
+            "a word with `%` or `~` must be one token; for a phrase write `e PRE/1 mail~`",
+        )),
+    }
+}
+
+fn within_limit(token: String) -> Result<String, Refusal> {
+    if token.len() > Match::MAX_PATTERN_BYTES {
+        return Err(Refusal::at(0, format!("a pattern is longer than {} bytes", Match::MAX_PATTERN_BYTES)));
+    }
+    Ok(token)
+}
+
+/// Says what other tools mean by the character, and how that is written here.
+fn advice_on_stray(word: &str, stray: &Character) -> String {
+    let advice = match (stray.before, stray.this, stray.after) {
+        (None, '-', Some(_)) => "To exclude a word, write `AND NOT word`.",
+        (None, '+', Some(_)) => "To require a word, write `AND word`.",
+        (None, '#', Some('#')) | (_, '\\' | '[' | '{', _) => {
+            "There are no regular expressions: `=` is one digit, `?` one character and `*` any run of them."
+        }
+        (None, '#', Some(_)) => "There is no search by sound: `sm%ith` finds near spellings.",
+        (None, '/', Some(_)) => "For words near each other, write `a W/10 b`.",
+        (None, '&', _) => "For both, write `a AND b`.",
+        (Some(_), '&', None) => "There is no thesaurus: list the synonyms with OR.",
+        (_, '|' | ',' | ';', _) => "For either, write `a OR b`.",
+        (Some(_), '!', None) => "For every ending, write `word*`.",
+        (_, '~', Some('~')) => "There are no ranges of numbers: `20==` finds 2000 to 2099.",
+        (_, '~', _) => "`apply~` finds the forms of a word, and `app%ly` its near spellings.",
+        (_, '%', _) => "Between letters, as in `app%ly`, it finds near spellings.",
+        (_, ':', _) => "After the name of a text attribute, as in `subject:word`, it searches there.",
+        _ => "Only letters and digits are indexed.",
+    };
+    let shown = if stray.this.is_ascii_graphic() {
+        format!("`{}`", stray.this)
+    } else {
+        format!("`{}` (U+{:04X})", stray.this.escape_debug(), u32::from(stray.this))
+    };
+    match analyzer::tokens(word).join(" ").as_str() {
+        "" => format!("{shown} can't be searched for. {advice} Otherwise leave it out"),
+        tokens => {
+            format!("{shown} has no meaning here. {advice} To ignore it, write \"{}\"", abridged(tokens))
+        }
+    }
+}
+
+/// Refuses a `w/5` or `pre/5` inside quotes.
+pub(super) fn refuse_quoted_operator(inside: &str) -> Result<(), Refusal> {
+    let mut start = 0;
+    for piece in inside.split_inclusive(|c| !is_word_character(c) && c != '/') {
+        let word = piece.trim_end_matches(|c| !is_word_character(c));
+        if let Some((name, _)) = proximity(word) {
+            let why = format!(
+                "`{}` is no operator inside quotes. Write `a {name}/n b` without them, \
+                 or a space for the `/` to search for these very words",
+                abridged(word)
+            );
+            return Err(Refusal::at(start, why));
+        }
+        start += piece.len();
+    }
+    Ok(())
+}
+
+/// The first thing inside quotes that would be a pattern outside them, or a regular expression.
+pub(super) fn first_quoted_form(inside: &str) -> Option<Refusal> {
+    characters(inside).find_map(|it| {
+        let why = match it.this {
+            '#' if it.before.is_none_or(is_space) && it.after == Some('#') => {
+                "there are no regular expressions; outside quotes `=` is one digit, as in `===-====`"
+            }
+            '%' if it.before.is_some_and(is_letter)
+                && inside[it.byte..].trim_start_matches('%').starts_with(is_letter) =>
+            {
+                "`%` finds near spellings only outside quotes; for a phrase write `app%ly PRE/1 now`"
+            }
+            '~' if it.before.is_some_and(is_word_or_wildcard) && !it.after.is_some_and(is_word_character) => {
+                "`~` finds the forms of a word only outside quotes; for a phrase write `apply~ PRE/1 now`"
+            }
+            '=' if it.before.is_some_and(is_word_or_wildcard)
+                || it.after.is_some_and(is_word_or_wildcard) =>
+            {
+                "`=` is a digit only outside quotes; write `page-==` for a phrase, or a space to ignore it"
+            }
+            _ => return None,
+        };
+        Some(Refusal::at(it.byte, why))
+    })
+}
+
+/// A character and its neighbours.
+pub(super) struct Character {
+    pub byte: usize,
+    pub before: Option<char>,
+    pub this: char,
+    pub after: Option<char>,
+}
+
+pub(super) fn characters(text: &str) -> impl Iterator<Item = Character> {
+    text.char_indices().map(|(byte, this)| Character {
+        byte,
+        before: text[..byte].chars().next_back(),
+        this,
+        after: text[byte..].chars().nth(1),
+    })
+}
+
+impl Character {
+    fn is_allowed_outside_quotes(&self) -> bool {
+        let is_between =
+            |test: fn(char) -> bool| self.before.is_some_and(test) && self.after.is_some_and(test);
+        match self.this {
+            // With this mark it is the decomposed form of `≠`.
+            '=' => self.after != Some('\u{338}'),
+            ':' => is_between(is_digit_like),
+            '%' => is_between(|c| is_letter(c) || c == '%'),
+            '~' => self.before.is_some() && self.after.is_none(),
+            c if JOINERS.contains(&c) => is_between(is_word_or_wildcard),
+            c => is_word_or_wildcard(c),
+        }
+    }
+}
+
+/// A mark counts as part of the letter that it follows.
+pub(super) fn is_letter(c: char) -> bool {
+    matches!(c.general_category_group(), GeneralCategoryGroup::Letter | GeneralCategoryGroup::Mark)
+}
+
+pub(super) fn is_word_character(c: char) -> bool {
+    c.is_ascii_alphanumeric()
+        || !c.is_ascii() && (is_letter(c) || c.general_category_group() == GeneralCategoryGroup::Number)
+}
+
+pub(super) fn is_digit_like(c: char) -> bool {
+    c == '=' || analyzer::is_digit(c)
+}
+
+fn is_word_or_wildcard(c: char) -> bool {
+    is_word_character(c) || WILDCARDS.contains(&c)
+}
