@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! searches.csv   a line for each search of the reported step
-//! samples        the answers to check, in postcard
+//! samples        the answers to check, encoded by `tideline-codec`
 //! ```
 
 use std::fmt::Write;
@@ -29,7 +29,7 @@ pub fn save(folder: &Path, step: &Step, samples: &[Sample]) -> Result<()> {
         let (ms, failure) = (took.as_secs_f64() * 1e3, outcome.as_ref().err().map_or("", String::as_str));
         writeln!(table, "{due},{},{k},{in_one_matter},{ms:.1},{failure}", kind.name())?;
     }
-    let samples = postcard::to_stdvec(samples)?;
+    let samples = tideline_codec::encode(samples);
     let write = || {
         fs::create_dir_all(folder)?;
         fs::write(folder.join(SEARCHES), table)?;
@@ -43,7 +43,7 @@ pub async fn check_records(corpus: Arc<Corpus>, folders: &[PathBuf], every: NonZ
     let mut samples = Vec::new();
     for path in folders.iter().map(|folder| folder.join(SAMPLES)) {
         let bytes = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
-        samples.append(&mut postcard::from_bytes(&bytes)?);
+        samples.append(&mut tideline_codec::decode(&bytes)?);
     }
     report::print_checked(check(corpus, samples.into_iter().step_by(every.get()).collect()).await?);
     Ok(())

@@ -7,13 +7,11 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
-use serde::{Deserialize, Serialize};
 use tideline_host::Host;
-use tideline_ledger::{Keys, Ledger};
-use tideline_wire::{decode, encode};
 
 use crate::feed::Feed;
-use crate::store::{Store, frame};
+use crate::store::Store;
+use crate::store::snapshot::{self, Contents};
 use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Types};
 
 /// A day's keys make a snapshot large, so the next is put off until it costs no more than this
@@ -28,12 +26,10 @@ pub struct Machine {
     state: State,
 }
 
-/// In postcard, this is a snapshot's payload.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 struct State {
     meta: SnapshotMeta,
-    ledger: Ledger,
-    keys: Keys,
+    contents: Contents,
 }
 
 impl Machine {
@@ -64,7 +60,7 @@ impl RaftStateMachine<Types> for Machine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let State { meta, ledger, keys } = &mut self.state;
+        let State { meta, contents: Contents { ledger, keys } } = &mut self.state;
         let (after, mut effective, mut replies) = (ledger.position(), Vec::new(), Vec::new());
         while let Some((entry, responder)) = entries.try_next().await? {
             let (at, mut outcome) = (ledger.position_of(entry.log_id.index), None);
@@ -96,10 +92,11 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
         let snapshot = RaftSnapshot { meta: meta.clone(), snapshot: file.clone() };
-        let state = self.host.blocking(move || decode(frame::open(0, &file)?.0)).await;
-        self.state = state.ok_or_else(|| io::Error::other("the log's snapshot can't be decoded"))?;
+        let contents = self.host.blocking(move || snapshot::read_contents(&file)).await?;
+        self.state = State { meta: meta.clone(), contents };
         self.store.save_snapshot(&snapshot).await;
-        self.feed.publish(self.store.lineage(), &self.state.ledger, self.state.ledger.position(), Vec::new());
+        let ledger = &self.state.contents.ledger;
+        self.feed.publish(self.store.lineage(), ledger, ledger.position(), Vec::new());
         Ok(())
     }
 
@@ -113,7 +110,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
 
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
         let state = self.state.clone();
-        let file = self.host.blocking(move || frame::seal(0, &encode(&state))).await;
+        let file = self.host.blocking(move || snapshot::seal(&state.meta, &state.contents)).await;
         let snapshot = RaftSnapshot { meta: self.state.meta.clone(), snapshot: file.into() };
         self.store.save_snapshot(&snapshot).await;
         Ok(snapshot)

@@ -1,7 +1,7 @@
 //! A shard's folder, and the one step that changes what it durably holds.
 //!
 //! ```text
-//! manifest           "TLMF", version (u32), a `Listing` in postcard, CRC-32 of all that; little-endian
+//! manifest           "TLMF", version (u32), a stored `Listing`, CRC-32 of all that; little-endian
 //! <digest>.segment   named by the BLAKE3 hash of its bytes
 //! <count>.draft      a segment that is being written
 //! <digest>.part      a segment that is being copied from a peer
@@ -11,10 +11,13 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tideline_codec::stored::{self, Stored};
+use tideline_codec::v1;
 use tideline_host::{Disk, is_shortage};
 use tideline_model::{Digest, Error, ErrorCode, Result, Snapshot};
 
 const MAGIC: &[u8] = b"TLMF";
+/// Of the file's layout. The listing inside has a version of its own.
 const VERSION: u32 = 1;
 const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.draft";
@@ -41,10 +44,13 @@ impl SegmentFile {
     }
 }
 
+impl Stored for Listing {
+    type V1 = v1::data::Listing;
+}
+
 impl Listing {
     fn encode(&self) -> Vec<u8> {
-        let head = [MAGIC, &VERSION.to_le_bytes()].concat();
-        let mut bytes = postcard::to_extend(self, head).expect("a listing can be encoded");
+        let mut bytes = [MAGIC, &VERSION.to_le_bytes(), &stored::encode(self)].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -164,8 +170,8 @@ pub(crate) fn compare(checksum: u32, expected: u32) -> Result<()> {
     if checksum == expected { Ok(()) } else { Err(Error::corrupt("checksum mismatch")) }
 }
 
-pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| Error::corrupt(error.to_string()))
+pub(crate) fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
+    stored::decode(bytes).map_err(|error| Error::corrupt(error.to_string()))
 }
 
 /// A damaged replica is given up, so a shortage must not pass for damage: it may strike every node at once.

@@ -126,7 +126,7 @@ pub struct PartCopies {
 
 /// A set of ids, as one hashed bit for each. Sets that share no bit share no id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct IdBits([u8; 16]);
+pub struct IdBits(#[serde(with = "serde_bytes")] [u8; 16]);
 
 impl IdBits {
     pub fn of<'a>(ids: impl IntoIterator<Item = &'a DocId>) -> Self {
@@ -151,7 +151,7 @@ pub struct Progress {
 
 /// An idempotency key, hashed with its collection to a fixed size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key([u8; 16]);
+pub struct Key(#[serde(with = "serde_bytes")] [u8; 16]);
 
 impl Key {
     pub fn chosen(collection: CollectionId, key: &str) -> Self {

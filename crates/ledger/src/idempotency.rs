@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
 use tideline_model::{Error, ErrorCode, Snapshot};
 
 use crate::command::shorten;
@@ -28,7 +29,7 @@ struct Generation {
     /// Until this position, only the keys stop a duplicate of one of its commits.
     expires: Snapshot,
     /// Half of the write's digest, and its number.
-    writes: BTreeMap<Key, ([u8; 16], Snapshot)>,
+    writes: BTreeMap<Key, (ByteArray<16>, Snapshot)>,
 }
 
 impl Keys {
@@ -52,7 +53,7 @@ impl Keys {
 
     fn recall(&self, commit: &Commit) -> Option<Outcome> {
         let &(digest, number) = self.generations.iter().find_map(|each| each.writes.get(&commit.key))?;
-        if digest != shorten(commit.digest) {
+        if *digest != shorten(commit.digest) {
             let message = format!("write {number} had this idempotency key and another body");
             return Some(Err(Error::new(ErrorCode::Conflict, message).into()));
         }
@@ -66,6 +67,6 @@ impl Keys {
         }
         let newest = Arc::make_mut(self.generations.back_mut().expect("there is a generation"));
         newest.expires = newest.expires.max(commit.expires);
-        newest.writes.insert(commit.key, (shorten(commit.digest), number));
+        newest.writes.insert(commit.key, (shorten(commit.digest).into(), number));
     }
 }

@@ -10,6 +10,7 @@ pub struct Document {
     /// Empty if the document has none.
     pub text: String,
     /// As it is scored: under `cosine` it was scaled once, when the write was admitted.
+    #[serde(with = "tideline_codec::floats::optional")]
     pub vector: Option<Vec<f32>>,
     pub attributes: BTreeMap<String, Value>,
 }

@@ -81,7 +81,9 @@ impl Wall {
         search.filter.as_ref().is_some_and(is_bound)
     }
 
-    /// The same for equal walls.
+    /// The same for equal walls. Frozen: it is part of the idempotency keys that the log remembers, so a write that
+    /// is sent again after an upgrade must find the same. Postcard numbers variants by their place, so new
+    /// filters and values go at the end of their enums.
     pub fn digest(&self) -> Digest {
         Digest::of(&postcard::to_stdvec(self).expect("plain data"))
     }
@@ -147,5 +149,20 @@ impl AdmittedWall<'_> {
             return Some(Value::Keyword(document.id.to_string()));
         }
         self.schema.admit_value(attribute, document.attributes.get(attribute)?.clone()).ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_digest_of_a_wall_is_that_of_its_bytes_in_format_1() {
+        let values = vec![Value::Keyword("m".into()), Value::Integer(-2), Value::Boolean(true)];
+        let one_of = Filter::In { attribute: "a".into(), values };
+        let range = Filter::Range { attribute: "b".into(), min: 1, max: 2 };
+        let filter = Filter::And(vec![one_of, Filter::Or(vec![Filter::Not(Box::new(range))])]);
+        let bytes = [2, 2, 0, 1, b'a', 3, 0, 1, b'm', 1, 3, 2, 1, 3, 1, 4, 1, 1, b'b', 2, 4];
+        assert_eq!(Wall::new(filter).unwrap().digest(), Digest::of(&bytes));
     }
 }

@@ -1,4 +1,4 @@
-//! Bounds how deep a decoder follows a recursive type. Postcard has no bound of its own, so a few
+//! Bounds how deep a decoder follows a recursive type. The decoder counts no enums, so a few
 //! kilobytes from a peer could overflow the stack before anything had looked at them.
 
 use std::cell::Cell;
@@ -30,9 +30,11 @@ mod tests {
     fn all_that_can_be_admitted_decodes_and_a_bottomless_filter_does_not() {
         let deepest = Match::parse(&format!("{}a", "NOT ".repeat(Match::MAX_DEPTH - 1))).unwrap();
         let filter = (1..Filter::MAX_DEPTH).fold(Filter::Match(deepest), |it, _| Filter::Not(Box::new(it)));
-        let bytes = postcard::to_stdvec(&filter).unwrap();
-        assert!(postcard::from_bytes::<Filter>(&vec![bytes[0]; 1 << 20]).is_err());
-        assert_eq!(postcard::from_bytes(&bytes), Ok(filter));
+        let bytes = tideline_codec::encode(&filter);
+        let negation = bytes.split_inclusive(|&byte| byte == b't').next().unwrap();
+        let refusal = tideline_codec::decode::<Filter>(&negation.repeat(1 << 18)).unwrap_err();
+        assert_eq!(refusal.to_string(), "nested too deep");
+        assert_eq!(tideline_codec::decode(&bytes), Ok(filter));
     }
 
     #[test]

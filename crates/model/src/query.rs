@@ -42,9 +42,10 @@ pub enum Ranking {
     Listing,
     Text(TextQuery),
     /// Already scaled under `cosine`.
-    Vector(Vec<f32>),
+    Vector(#[serde(with = "tideline_codec::floats")] Vec<f32>),
     Sum {
         text: TextQuery,
+        #[serde(with = "tideline_codec::floats")]
         vector: Vec<f32>,
         weights: Weights,
     },
@@ -53,6 +54,7 @@ pub enum Ranking {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rrf {
     pub text: TextQuery,
+    #[serde(with = "tideline_codec::floats")]
     pub vector: Vec<f32>,
     pub window: u32,
     pub constant: u32,

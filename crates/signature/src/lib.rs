@@ -11,7 +11,7 @@ use tideline_model::{Digest, Error, Result};
 pub struct SecretKey(SigningKey);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PublicKey([u8; 32]);
+pub struct PublicKey(#[serde(with = "serde_bytes")] [u8; 32]);
 
 impl SecretKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {

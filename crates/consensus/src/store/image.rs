@@ -6,9 +6,10 @@ use std::ops::RangeBounds;
 use bytes::Bytes;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use tideline_wire::decode;
+use tideline_codec::stored::{self, Stored};
+use tideline_codec::{DecodeError, v1};
 
-use super::frame;
+use super::{frame, open_snapshot};
 use crate::recovery::Era;
 use crate::types::{Entry, LogId, Membership, RaftSnapshot, Vote};
 
@@ -26,6 +27,10 @@ pub enum Record {
     Purge(LogId),
 }
 
+impl Stored for Record {
+    type V1 = v1::log::Record;
+}
+
 #[derive(Default)]
 pub struct Image {
     pub vote: Option<Vote>,
@@ -38,8 +43,8 @@ pub struct Image {
 
 impl Image {
     /// Reads the two files, and says whether they are intact. If they aren't, the image is what
-    /// came before the damage, and is not `whole`. `None` if a sound frame holds an unknown record.
-    pub fn load(journal: &[u8], snapshot: Option<Bytes>) -> Option<(Self, bool)> {
+    /// came before the damage, and is not `whole`. Fails if a sound frame holds an unknown record.
+    pub fn load(journal: &[u8], snapshot: Option<Bytes>) -> Result<(Self, bool), DecodeError> {
         let mut image = Image::default();
         let mut is_intact = image.replay(journal)?;
         if let Some(file) = snapshot {
@@ -53,16 +58,16 @@ impl Image {
             (image.entries, image.purged) = (VecDeque::new(), covered);
         }
         image.whole &= is_intact;
-        Some((image, is_intact))
+        Ok((image, is_intact))
     }
 
-    fn replay(&mut self, mut journal: &[u8]) -> Option<bool> {
+    fn replay(&mut self, mut journal: &[u8]) -> Result<bool, DecodeError> {
         let mut place = 0;
         while let Some((payload, rest)) = frame::open(place, journal) {
-            decode::<Vec<Record>>(payload)?.into_iter().for_each(|record| self.apply(record));
+            stored::decode::<Vec<Record>>(payload)?.into_iter().for_each(|record| self.apply(record));
             (place, journal) = (place + 1, rest);
         }
-        Some(frame::is_torn(place, journal))
+        Ok(frame::is_torn(place, journal))
     }
 
     pub fn apply(&mut self, record: Record) {
@@ -121,10 +126,4 @@ impl Image {
         });
         logged.or_else(|| Some(self.snapshot.as_ref()?.meta.last_membership.clone())).unwrap_or_default()
     }
-}
-
-/// `None` if the file is damaged.
-pub fn open_snapshot(file: Bytes) -> Option<RaftSnapshot> {
-    let meta = decode(frame::open(0, &file)?.0)?;
-    Some(RaftSnapshot { meta, snapshot: file })
 }

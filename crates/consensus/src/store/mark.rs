@@ -1,19 +1,24 @@
 //! The little that a voter keeps outside its data folder, so that it outlives a wiped or old disk.
 //!
-//! The file `founded` is one of the store's frames, holding a [`Tip`] in postcard: the last change of
+//! The file `founded` is one of the store's frames, holding a stored [`Tip`]: the last change of
 //! members that the node knows to be committed. While it exists, the node founds nothing.
 
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tideline_codec::stored::{Stored, decode, encode};
+use tideline_codec::v1;
 use tideline_host::{Disk, Host};
-use tideline_wire::{decode, encode};
 
 use super::frame;
 use crate::recovery::Tip;
 
 const MARK: &str = "founded";
+
+impl Stored for Tip {
+    type V1 = v1::log::Tip;
+}
 
 pub struct Mark {
     host: Host,
@@ -27,8 +32,8 @@ impl Mark {
     pub async fn open(host: &Host, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let source = disk.clone();
         let file = host.blocking(move || source.read(MARK)).await?;
-        let tip =
-            file.map(|file| frame::open(0, &file).and_then(|(tip, _)| decode(tip)).unwrap_or(Tip::FIRST));
+        let tip = file
+            .map(|file| frame::open(0, &file).and_then(|(tip, _)| decode(tip).ok()).unwrap_or(Tip::FIRST));
         Ok(Self { host: host.clone(), disk, saved: Arc::new(Mutex::new(tip)), writing: Arc::default() })
     }
 

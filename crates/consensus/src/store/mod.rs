@@ -1,14 +1,15 @@
 //! A voter's vote, log and snapshot: all in memory, and made durable by one writing task.
 //!
-//! Both files are made of [`frame`]s. `log/snapshot` is one frame, whose payload begins with the
-//! snapshot's metadata. `log/journal` has a frame for each sync, holding a list of [`Record`]s in
-//! postcard. The journal is written anew from memory after a start, a purge or any failure, so
+//! Both files are made of [`frame`]s. One is the [`snapshot`]. The other, `log/journal`, has a frame for each
+//! sync, holding a stored list of [`Record`]s.
+//! The journal is written anew from memory after a start, a purge or any failure, so
 //! nothing relies on a file whose sync once failed. While the disk fails, writers just wait.
 
 pub mod frame;
 mod image;
 mod mark;
 mod raft;
+pub mod snapshot;
 
 use std::io;
 use std::sync::Arc;
@@ -16,14 +17,15 @@ use std::time::Duration;
 
 use openraft::EntryPayload;
 use parking_lot::Mutex;
+use tideline_codec::stored::encode;
 use tideline_host::{Disk, File, Host};
 use tideline_model::{Error, Lineage};
-use tideline_wire::encode;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
-pub use image::{Image, Record, open_snapshot};
+pub use image::{Image, Record};
 pub use mark::Mark;
+pub use snapshot::open_snapshot;
 
 use crate::recovery::{Era, Tip};
 use crate::types::RaftSnapshot;
@@ -224,7 +226,7 @@ fn load(disk: &dyn Disk) -> io::Result<Image> {
     let loaded = Image::load(journal.as_deref().unwrap_or_default(), snapshot.clone());
     // Taken for damage, it would be cut off on every voter that went back to this program.
     let (image, is_intact) =
-        loaded.ok_or_else(|| io::Error::other("a later version of Tideline wrote it"))?;
+        loaded.map_err(|error| io::Error::other(format!("a later version of Tideline wrote it: {error}")))?;
     if !is_intact {
         tracing::error!("the log is damaged; its files are kept as log/*.damaged, and it counts as empty");
         for (path, content) in [(JOURNAL, journal), (SNAPSHOT, snapshot)] {

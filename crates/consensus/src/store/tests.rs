@@ -60,11 +60,13 @@ async fn damage_before_the_last_frame_makes_the_store_count_as_empty() {
         flipped[at] ^= 0x80;
         assert!(!verdict(&flipped).0, "flipped byte {at}");
     }
-    for at in 0..journal.len() - 600 {
+    // Zeros that reach into the last frame's header can't be told from a torn write.
+    let last_frame_bytes = frame::seal(0, &encode(&vec![entry(ENTRIES - 1)])).len();
+    for at in 0..=journal.len() - last_frame_bytes - 512 {
         let mut zeroed = journal.clone();
         zeroed[at..at + 512].fill(0);
         assert!(!verdict(&zeroed).0, "zeroed from {at}");
-        for missing in [33, 34, 35, 36, 512] {
+        for missing in [33, 34, 35, 36, last_frame_bytes, 512] {
             assert!(
                 !verdict(&[&journal[..at], &journal[at + missing..]].concat()).0,
                 "{missing} missing at {at}"

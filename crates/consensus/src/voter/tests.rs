@@ -6,7 +6,7 @@ use bytes::Bytes;
 use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{BasicNode, EntryPayload};
 use tideline_host::{Fault, Host, MemoryDisk};
-use tideline_ledger::{Keys, Ledger, NodeSpec};
+use tideline_ledger::NodeSpec;
 use tideline_model::NodeId;
 use tideline_wire::{LocalHub, decode, encode};
 
@@ -14,7 +14,7 @@ use super::*;
 use crate::advice::Advice;
 use crate::message::Chunk;
 use crate::recovery::{Ask, Era, Recovery, Step};
-use crate::store::frame;
+use crate::store::snapshot;
 use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
 use crate::{Config, Settings};
 
@@ -112,7 +112,7 @@ async fn a_voter_whose_disk_fails_takes_no_part_but_says_how_it_stands() {
 async fn a_snapshot_is_taken_only_without_gaps_and_from_the_latest_leader() {
     let (voter, _) = forgetful_voter().await;
     let meta = SnapshotMeta { last_log_id: Some(log_id(9)), ..SnapshotMeta::default() };
-    let file = Bytes::from(frame::seal(0, &encode(&(meta, Ledger::default(), Keys::default()))));
+    let file = Bytes::from(snapshot::seal(&meta, &snapshot::Contents::default()));
     let send = async |term, offset, end| {
         let (vote, bytes) = (Vote::new_committed(term, NodeId(3)), file.slice(offset..end));
         let chunk = Chunk { vote, offset, bytes, is_last: end == file.len() };

@@ -14,6 +14,7 @@ use crate::filter::places_within;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Column {
     /// The distinct keys, end to end.
+    #[serde(with = "serde_bytes")]
     keys: Vec<u8>,
     key_ends: Vec<usize>,
     /// Ordered by key, then ordinal.

@@ -3,12 +3,14 @@
 //! A vector is little-endian f32, or no bytes at all. A record is the attributes and the text's
 //! length in postcard, then the text as one zstd frame. Documents are compressed singly so that a
 //! merge copies them as they are, and a fetch inflates nothing that was not asked for.
+//! So records of every age lie side by side, and have no room for tags: see [`StoredValue`].
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Document, Error, Result, Value};
+use tideline_model::{Date, Document, Error, Result, Value};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::rows::span;
@@ -80,6 +82,44 @@ pub(super) fn out_of_range() -> Error {
     Error::corrupt("a vector is out of range")
 }
 
+/// An attribute's value in a record. Postcard numbers the variants by their place, so new ones go at the end
+/// and the others never change.
+#[derive(Serialize, Deserialize)]
+enum StoredValue<'a> {
+    Keyword(Cow<'a, str>),
+    Integer(i64),
+    Boolean(bool),
+    Keywords(Cow<'a, [String]>),
+    Date(Date),
+    Text(Cow<'a, str>),
+}
+
+impl<'a> From<&'a Value> for StoredValue<'a> {
+    fn from(value: &'a Value) -> Self {
+        match value {
+            Value::Keyword(word) => Self::Keyword(word.into()),
+            Value::Integer(number) => Self::Integer(*number),
+            Value::Boolean(flag) => Self::Boolean(*flag),
+            Value::Keywords(words) => Self::Keywords(words.into()),
+            Value::Date(date) => Self::Date(*date),
+            Value::Text(text) => Self::Text(text.into()),
+        }
+    }
+}
+
+impl From<StoredValue<'_>> for Value {
+    fn from(stored: StoredValue<'_>) -> Self {
+        match stored {
+            StoredValue::Keyword(word) => Self::Keyword(word.into_owned()),
+            StoredValue::Integer(number) => Self::Integer(number),
+            StoredValue::Boolean(flag) => Self::Boolean(flag),
+            StoredValue::Keywords(words) => Self::Keywords(words.into_owned()),
+            StoredValue::Date(date) => Self::Date(date),
+            StoredValue::Text(text) => Self::Text(text.into_owned()),
+        }
+    }
+}
+
 pub(crate) struct RecordEncoder(Compressor<'static>);
 
 impl RecordEncoder {
@@ -88,8 +128,9 @@ impl RecordEncoder {
     }
 
     pub fn encode(&mut self, document: &Document) -> Vec<u8> {
-        let mut record =
-            postcard::to_stdvec(&(&document.attributes, document.text.len())).expect("plain data");
+        let attributes: Vec<(&String, StoredValue)> =
+            document.attributes.iter().map(|(name, value)| (name, value.into())).collect();
+        let mut record = postcard::to_stdvec(&(attributes, document.text.len())).expect("plain data");
         if !document.text.is_empty() {
             record.extend(self.0.compress(document.text.as_bytes()).expect("zstd compresses any bytes"));
         }
@@ -99,7 +140,9 @@ impl RecordEncoder {
 
 pub(crate) fn decode_record(record: &[u8]) -> Result<(BTreeMap<String, Value>, String)> {
     let decode = || {
-        let ((attributes, length), frame) = postcard::take_from_bytes(record).ok()?;
+        let ((attributes, length), frame) =
+            postcard::take_from_bytes::<(Vec<(String, StoredValue)>, usize)>(record).ok()?;
+        let attributes = attributes.into_iter().map(|(name, value)| (name, value.into())).collect();
         let length = Some(length).filter(|&length| length <= MAX_TEXT_BYTES)?;
         let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, length)).ok()?;
         Some((attributes, String::from_utf8(text).ok()?))

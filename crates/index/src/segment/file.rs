@@ -24,6 +24,7 @@ use crate::folder::{Folder, SegmentFile, unreadable, unwritable, verify};
 use crate::scrub::READ_BYTES;
 
 const MAGIC: &[u8] = b"TLSG";
+/// Of the footer and the list of sections. A change within a section is announced by a field of the rows.
 const VERSION: u32 = 1;
 const SECTIONS: usize = 5;
 const FOOTER_BYTES: usize = SECTIONS * 12 + MAGIC.len() + 8;
@@ -134,7 +135,7 @@ impl Sink for Draft<'_> {
 
     /// Opens the synced file as a restart would, so what is served is known to be what is stored.
     fn finish(mut self, rows: Rows) -> Result<Segment> {
-        self.write(&postcard::to_stdvec(&rows).expect("plain data"))?;
+        self.write(&tideline_codec::stored::encode(&rows))?;
         self.end_section()?;
         self.footer.extend([MAGIC, &VERSION.to_le_bytes()].concat());
         self.footer.extend(crc32fast::hash(&self.footer).to_le_bytes());

@@ -7,13 +7,15 @@ use std::ops::Range;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
+use tideline_codec::stored::{Stored, convert_by_name};
+use tideline_codec::{DecodeError, v1};
 use tideline_kernels::prefetch;
 use tideline_model::{Digest, Snapshot};
 
 use super::column::Column;
 use super::content::Blobs;
 
-/// Stored as it is declared, in postcard. A change here is a new version of the file.
+/// Stored under the names of its fields. A new field needs a default that is right for older segments.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
     pub dimensions: Option<u32>,
@@ -46,6 +48,17 @@ pub(crate) enum Mark {
     Purge,
     /// An upsert whose content had this digest.
     Erased(Digest),
+}
+
+impl Stored for Rows {
+    type V1 = v1::data::Rows;
+
+    /// The longest lists are moved, which spares a large segment most of the conversion.
+    fn from_v1(mut old: Self::V1) -> Result<Self, DecodeError> {
+        let ids = std::mem::take(&mut old.ids);
+        let digests = std::mem::take(&mut old.digests).into_iter().map(Digest).collect();
+        Ok(Self { ids, digests, ..convert_by_name(&old)? })
+    }
 }
 
 /// A row's share of the fields above, beside its id.

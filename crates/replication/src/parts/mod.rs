@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tideline_codec::stored::{self, Stored};
+use tideline_codec::v1;
 use tideline_index::Prepared;
 use tideline_ledger::{Collection, IdBits, Link, ShardKey};
 use tideline_model::{Change, Digest, Error, Result, ShardId, Write};
-use tideline_wire::{decode, encode};
 
 pub use lease::Lease;
 pub(crate) use prepared::PreparedCache;
@@ -24,9 +25,20 @@ pub(crate) struct Part {
     pub shard: ShardKey,
     /// The hash of `bytes`.
     pub name: Digest,
-    /// `(salt: u128, Vec<Share>)` in postcard. The salt is drawn for each request, so no two commits
-    /// share a part, and one that has been committed and trimmed can be collected at once.
+    /// Its stored [`Content`].
     pub bytes: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Content<Shares> {
+    /// Drawn for each request, so no two commits share a part, and one that has been committed and trimmed can be
+    /// collected at once.
+    salt: u128,
+    shares: Shares,
+}
+
+impl Stored for Content<Vec<Share>> {
+    type V1 = v1::data::Part;
 }
 
 /// A shard's changes from one write. A part has one, unless it restores a run of old writes.
@@ -76,7 +88,7 @@ pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardI
 
 impl Part {
     pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: &[Share]) -> Self {
-        let bytes = encode(&(salt, shares));
+        let bytes = Bytes::from(stored::encode(&Content { salt, shares }));
         Self { shard: ShardKey { collection: collection.id, shard }, name: Digest::of(&bytes), bytes }
     }
 
@@ -89,7 +101,11 @@ impl Part {
     }
 
     pub fn shares(&self) -> Result<Vec<Share>> {
-        let decoded = self.is_intact().then(|| decode::<(u128, Vec<Share>)>(&self.bytes)).flatten();
-        Ok(decoded.ok_or_else(|| Error::corrupt(format!("part {} is damaged", self.name)))?.1)
+        if !self.is_intact() {
+            return Err(Error::corrupt(format!("part {} is damaged", self.name)));
+        }
+        let content: Content<Vec<Share>> = stored::decode(&self.bytes)
+            .map_err(|error| Error::corrupt(format!("part {} can't be decoded: {error}", self.name)))?;
+        Ok(content.shares)
     }
 }

@@ -1,0 +1,121 @@
+//! A value on the disk, behind the version of its format.
+//!
+//! | format | bytes |
+//! |---|---|
+//! | 1 | The value's type in [`crate::v1`], in postcard, with nothing in front. |
+//! | 2 | Ten bytes of `0xff`, a zero, the number 2, and then the tagged encoding. |
+//!
+//! Every value of format 1 begins with a varint, and postcard writes none that ends in a zero, so the
+//! formats can't be confused. The prefix is also too long for a 64-bit varint, so a program that knows only
+//! format 1 refuses a newer log where it might otherwise read it as empty.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::DecodeError;
+
+const PREFIX: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\0";
+/// It rises only if the encoding itself changes. New fields and variants don't need that.
+const FORMAT: u8 = 2;
+
+/// A type that is the whole content of a file, a frame or a section.
+pub trait Stored: DeserializeOwned {
+    /// What format 1 held in its place.
+    type V1: DeserializeOwned + Serialize;
+
+    /// By default each field of `old` is taken by its name, and newer fields get their defaults.
+    fn from_v1(old: Self::V1) -> Result<Self, DecodeError> {
+        convert_by_name(&old)
+    }
+}
+
+impl<T: Stored> Stored for Vec<T> {
+    type V1 = Vec<T::V1>;
+
+    fn from_v1(old: Self::V1) -> Result<Self, DecodeError> {
+        old.into_iter().map(T::from_v1).collect()
+    }
+}
+
+/// In the newest format.
+pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    let mut bytes = [PREFIX, &[FORMAT]].concat();
+    crate::append(value, &mut bytes);
+    bytes
+}
+
+/// From any format.
+pub fn decode<T: Stored>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match tagged_part(bytes)? {
+        Some(tagged) => crate::decode(tagged),
+        None => T::from_v1(postcard::from_bytes(bytes).map_err(DecodeError::new)?),
+    }
+}
+
+/// The small value that `bytes` begin with, and the rest of them.
+pub fn decode_first<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    if let Some(tagged) = tagged_part(bytes)? {
+        return crate::decode_first(tagged);
+    }
+    let (old, rest) = postcard::take_from_bytes(bytes).map_err(DecodeError::new)?;
+    Ok((T::from_v1(old)?, rest))
+}
+
+/// `None` for format 1.
+fn tagged_part(bytes: &[u8]) -> Result<Option<&[u8]>, DecodeError> {
+    match bytes.strip_prefix(PREFIX).and_then(<[u8]>::split_first) {
+        None => Ok(None),
+        Some((&FORMAT, tagged)) => Ok(Some(tagged)),
+        Some((format, _)) => Err(DecodeError(format!("format {format} is of a later version of Tideline"))),
+    }
+}
+
+/// Gives each field and variant of `old` to the one of `T` that has its name.
+pub fn convert_by_name<T: DeserializeOwned>(old: &impl Serialize) -> Result<T, DecodeError> {
+    crate::decode(&crate::encode(old))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    struct Old {
+        salt: u128,
+        name: Option<String>,
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Grown {
+        added: Option<u8>,
+        salt: u128,
+        name: Option<String>,
+    }
+
+    impl Stored for Grown {
+        type V1 = Old;
+    }
+
+    fn in_format_1(salt: u128) -> Vec<u8> {
+        postcard::to_stdvec(&Old { salt, name: Some("a".into()) }).unwrap()
+    }
+
+    #[test]
+    fn both_formats_are_read_whatever_the_first_number_is() {
+        for salt in (0..128).map(|bits| u128::MAX >> bits).chain([0]) {
+            let grown = Grown { added: None, salt, name: Some("a".into()) };
+            assert_eq!(decode(&in_format_1(salt)).as_ref(), Ok(&grown));
+            assert_eq!(decode(&encode(&grown)), Ok(grown));
+        }
+    }
+
+    #[test]
+    fn no_program_reads_a_format_later_than_its_own() {
+        let mut bytes = encode(&Vec::<Grown>::new());
+        assert!(postcard::from_bytes::<Vec<Old>>(&bytes).is_err());
+        bytes[PREFIX.len()] += 1;
+        assert!(decode::<Vec<Grown>>(&bytes).unwrap_err().to_string().contains("later version"));
+    }
+}
