@@ -1,5 +1,6 @@
 //! Each subcommand takes one measurement, or makes its input, and prints a JSON object.
 
+mod boolean;
 mod ceiling;
 mod corpus;
 mod searches;
@@ -42,6 +43,10 @@ enum Command {
     Tantivy { folder: PathBuf },
     /// Time keyword searches on a shard's folder and on that index, in this process
     Text { shard: PathBuf, tantivy: PathBuf },
+    /// Index each line of a file with tantivy, with positions
+    IndexLines { texts: PathBuf, folder: PathBuf },
+    /// Time a file of Boolean searches on that index
+    Boolean { folder: PathBuf, searches: PathBuf },
     /// The most that this core can get from an exact 8-bit scan
     Ceiling,
 }
@@ -57,6 +62,8 @@ async fn main() -> Result<()> {
         Command::Vectors { documents, queries } => corpus::save_vectors(&corpus, &documents, &queries)?,
         Command::Tantivy { folder } => text::index_with_tantivy(&corpus, &folder)?,
         Command::Text { shard, tantivy } => text::compare(&corpus, shard, &tantivy).await?,
+        Command::IndexLines { texts, folder } => boolean::index(&texts, &folder)?,
+        Command::Boolean { folder, searches } => boolean::search(&folder, &searches)?,
         Command::Ceiling => ceiling::measure(documents as usize)?,
     };
     println!("{figures}");
