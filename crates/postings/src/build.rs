@@ -5,7 +5,7 @@ use tideline_model::analyzer;
 
 use crate::dictionary::sort_key;
 use crate::list_writer::Draft;
-use crate::postings::Writer;
+use crate::postings::{Writer, append_attribute};
 
 /// The index of the texts, whose ordinals are their places. A document without text is `""`.
 pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
@@ -23,6 +23,12 @@ pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
         writer.add(term.as_bytes(), &draft);
     }
     writer.finish()
+}
+
+/// Adds a `text` attribute to what [`build`] returned. There is a value for each document, which is
+/// `""` if it has none. Attributes must be added by ascending name.
+pub fn add_attribute<'a>(index: &mut Vec<u8>, name: &str, values: impl IntoIterator<Item = &'a str>) {
+    append_attribute(index, name, &build(values));
 }
 
 #[derive(Clone, Copy, Default)]

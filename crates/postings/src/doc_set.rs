@@ -25,6 +25,14 @@ struct Bits {
     words: Arc<Vec<u64>>,
 }
 
+impl Bits {
+    #[inline]
+    fn covering(&self, range: &Range<u32>) -> &[u64] {
+        let indexes = word_indexes(range);
+        &self.words[(indexes.start - self.first_word) as usize..][..indexes.len()]
+    }
+}
+
 impl DocSet {
     pub fn range(range: Range<u32>) -> Self {
         if range.is_empty() { Self::default() } else { Self { bounds: range, bits: None } }
@@ -102,14 +110,32 @@ impl DocSet {
         self.next_from(0).is_none()
     }
 
+    /// The places of the members among at most 256 ordinals, which ascend.
+    #[inline]
+    pub(crate) fn find_members<'a>(&self, ordinals: &[u32], places: &'a mut [u8]) -> &'a [u8] {
+        let inside = part_within(ordinals, &self.bounds);
+        let mut found = 0;
+        for place in inside {
+            let ordinal = ordinals[place];
+            places[found] = place as u8;
+            found += (self.unmasked_word(ordinal / WORD_BITS) >> (ordinal % WORD_BITS) & 1) as usize;
+        }
+        &places[..found]
+    }
+
     /// The least member that is at least `ordinal`.
     pub fn next_from(&self, ordinal: u32) -> Option<u32> {
-        let rest = ordinal.max(self.bounds.start)..self.bounds.end;
-        let mut members = word_indexes(&rest).flat_map(|index| {
-            let passed = rest.start.saturating_sub(index * WORD_BITS);
-            ones(self.word(index) & u64::MAX << passed, index * WORD_BITS)
-        });
-        members.next()
+        let from = Some(ordinal.max(self.bounds.start)).filter(|&from| from < self.bounds.end)?;
+        let Some(bits) = &self.bits else { return Some(from) };
+        let words = bits.covering(&(from..self.bounds.end));
+        let next = match words[0] >> (from % WORD_BITS) {
+            0 => {
+                let passed = 1 + words[1..].iter().position(|&word| word != 0)?;
+                (from / WORD_BITS + passed as u32) * WORD_BITS + words[passed].trailing_zeros()
+            }
+            rest => from + rest.trailing_zeros(),
+        };
+        Some(next).filter(|&next| next < self.bounds.end)
     }
 
     /// Ascending.
@@ -128,7 +154,7 @@ impl DocSet {
         match (this.is_range(), other.is_range()) {
             (_, true) => this,
             (true, _) => other,
-            _ => Self::from_words(this.bounds(), |index| this.word(index) & other.word(index)),
+            _ => Marks::of(&this).into_subset_of(&other),
         }
     }
 
@@ -138,9 +164,16 @@ impl DocSet {
             (true, _) => other.clone(),
             _ => {
                 let both = self.bounds.start.min(other.bounds.start)..self.bounds.end.max(other.bounds.end);
-                Self::from_words(both, |index| self.word(index) | other.word(index))
+                Self::union_within(both, [self, other])
             }
         }
+    }
+
+    /// The members of any of the sets that lie in `range`.
+    pub fn union_within<'a>(range: Range<u32>, sets: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut marks = Marks::new(range);
+        sets.into_iter().for_each(|set| marks.add(set));
+        marks.into_set()
     }
 
     pub fn and_not(&self, other: &Self) -> Self {
@@ -205,6 +238,12 @@ impl Marks {
         Self { words: vec![0; word_indexes(&range).len()], range }
     }
 
+    fn of(set: &DocSet) -> Self {
+        let mut marks = Self::new(set.bounds());
+        marks.add(set);
+        marks
+    }
+
     /// Ordinals outside the range are ignored.
     pub fn set_all(&mut self, ordinals: &[u32]) {
         let first_word = self.range.start / WORD_BITS;
@@ -213,10 +252,60 @@ impl Marks {
         }
     }
 
+    /// Likewise, and quicker for ordinals that ascend.
+    #[inline]
+    pub fn set_ascending(&mut self, ordinals: &[u32]) {
+        let first_word = self.range.start / WORD_BITS;
+        for ordinal in &ordinals[part_within(ordinals, &self.range)] {
+            self.words[(ordinal / WORD_BITS - first_word) as usize] |= 1 << (ordinal % WORD_BITS);
+        }
+    }
+
+    /// Likewise, for the members of a set.
+    pub fn add(&mut self, set: &DocSet) {
+        let set = set.within(self.range.clone());
+        let indexes = word_indexes(&set.bounds);
+        if indexes.is_empty() {
+            return;
+        }
+        let words = &mut self.words[(indexes.start - self.range.start / WORD_BITS) as usize..][..indexes.len()];
+        // Only the first and the last word can have bits outside the set's bounds.
+        words[0] |= set.word(indexes.start);
+        words[indexes.len() - 1] |= set.word(indexes.end - 1);
+        let [_, inner @ .., _] = words else { return };
+        match &set.bits {
+            Some(bits) => inner.iter_mut().zip(&bits.covering(&set.bounds)[1..]).for_each(|(a, b)| *a |= b),
+            None => inner.fill(u64::MAX),
+        }
+    }
+
+    /// Those that are also in `set`, whose bounds are this range.
+    pub fn into_subset_of(mut self, set: &DocSet) -> DocSet {
+        assert_eq!(self.range, set.bounds, "both cover the same ordinals");
+        if let Some(bits) = &set.bits {
+            self.words.iter_mut().zip(bits.covering(&self.range)).for_each(|(word, other)| *word &= other);
+        }
+        self.into_set()
+    }
+
     pub fn into_set(self) -> DocSet {
+        if self.range.is_empty() {
+            return DocSet::default();
+        }
         let bits = Bits { first_word: self.range.start / WORD_BITS, words: Arc::new(self.words) };
         DocSet { bounds: self.range, bits: Some(bits) }
     }
+}
+
+/// The places of those ordinals that lie in `range`. The ordinals ascend.
+#[inline]
+fn part_within(ordinals: &[u32], range: &Range<u32>) -> Range<usize> {
+    let rank = |limit: u32| match ordinals {
+        [first, ..] if limit <= *first => 0,
+        [.., last] if *last < limit => ordinals.len(),
+        _ => ordinals.partition_point(|&ordinal| ordinal < limit),
+    };
+    rank(range.start)..rank(range.end)
 }
 
 fn word_indexes(range: &Range<u32>) -> Range<u32> {

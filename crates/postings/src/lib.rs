@@ -1,8 +1,9 @@
 //! One segment's inverted index, as plain bytes that someone else stores and checksums.
 //!
 //! [`build`] and [`merge`] make the bytes and [`Postings`] reads them in place: statistics for BM25,
-//! and the documents that a `match` expression selects. A [`Scorer`] ranks, skipping what cannot
-//! reach a threshold. A [`DocSet`] says which documents take part.
+//! and tokens with their positions. A [`Scorer`] ranks, skipping what cannot reach a threshold. A
+//! [`Matcher`] finds the documents that a `match` expression selects, in [`Steps`] that can be paused.
+//! A [`DocSet`] says which documents take part.
 
 mod build;
 mod check;
@@ -10,6 +11,7 @@ mod cursor;
 mod dictionary;
 mod doc_set;
 mod frontier;
+mod holders;
 mod lengths;
 mod list;
 mod list_writer;
@@ -19,15 +21,18 @@ mod merge;
 mod packing;
 mod pages;
 mod postings;
+mod steps;
 mod sums;
 mod term;
 mod term_table;
 #[cfg(test)]
 mod tests;
 
-pub use build::build;
+pub use build::{add_attribute, build};
 pub use doc_set::DocSet;
+pub use matching::{Condition, Matcher};
 pub use max_score::{Scored, Scorer, WINDOW, least_units};
 pub use merge::{DROPPED, merge};
 pub use postings::Postings;
+pub use steps::{Pace, Steps, run_steps};
 pub use term::{Term, look_up};

@@ -18,7 +18,7 @@ use crate::DocSet;
 use crate::dictionary::Entry;
 use crate::frontier::Frontier;
 use crate::list_writer::Draft;
-use crate::packing::{self, CHUNK, RunReader};
+use crate::packing::{self, CHUNK};
 
 pub const BLOCK: usize = CHUNK;
 pub const BLOCKS_PER_GROUP: usize = 16;
@@ -239,23 +239,5 @@ impl<'a> Block<'a> {
     /// Where the block's positions are in their section.
     pub fn positions(&self) -> Range<usize> {
         self.list.positions_of(self.index.unwrap_or(0))
-    }
-
-    /// Visits the stored gaps of each posting that is `wanted`, in one or more pieces.
-    pub fn for_each_gaps(
-        &mut self,
-        positions: &[u8],
-        wanted: impl Fn(u32) -> bool,
-        mut visit: impl FnMut(u32, &[u32]),
-    ) {
-        let (ordinals, frequencies) = self.postings();
-        let mut run = RunReader::new(positions, occurrences(frequencies));
-        let mut start = 0;
-        for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
-            if wanted(ordinal) {
-                run.read(start, frequency as usize, |gaps| visit(ordinal, gaps));
-            }
-            start += frequency as usize;
-        }
     }
 }

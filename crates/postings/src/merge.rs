@@ -1,6 +1,7 @@
 //! Merges indexes term by term, without analysing any text again.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use tideline_model::Result;
 
@@ -8,7 +9,7 @@ use crate::Postings;
 use crate::dictionary::{Entry, Records, SortKey, sort_key};
 use crate::list::List;
 use crate::list_writer::Draft;
-use crate::postings::Writer;
+use crate::postings::{Writer, append_attribute};
 
 /// To sort a posting by comparing costs about as much as a pass over this many words of a bitset.
 const WORDS_PER_COMPARED_POSTING: usize = 8;
@@ -20,6 +21,20 @@ pub const DROPPED: u32 = u32::MAX;
 /// any order. The result is, byte for byte, what [`build`](crate::build) gives for the same texts.
 pub fn merge(inputs: &[(&Postings, &[u32])]) -> Result<Vec<u8>> {
     let lengths = merged_lengths(inputs);
+    let documents = lengths.len();
+    let mut index = merge_terms(inputs, lengths)?;
+    let attributes = inputs.iter().flat_map(|(input, _)| &input.attributes);
+    for name in BTreeSet::from_iter(attributes.map(|(name, _)| name)) {
+        let having = inputs.iter().filter_map(|&(input, new)| Some((input.attribute(name)?, new)));
+        let having: Vec<(&Postings, &[u32])> = having.collect();
+        let mut lengths = vec![0; documents];
+        kept_lengths(&having).for_each(|(new, length)| lengths[new] = length);
+        append_attribute(&mut index, name, &merge_terms(&having, lengths)?);
+    }
+    Ok(index)
+}
+
+fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>) -> Result<Vec<u8>> {
     let (mut sorter, mut writer) = (Sorter::new(lengths.len()), Writer::new(lengths));
     let mut inputs: Vec<Input> =
         inputs.iter().map(|&(it, new)| Input::new(it, new)).collect::<Result<_>>()?;
@@ -37,15 +52,18 @@ pub fn merge(inputs: &[(&Postings, &[u32])]) -> Result<Vec<u8>> {
 }
 
 fn merged_lengths(inputs: &[(&Postings, &[u32])]) -> Vec<u32> {
-    let kept = inputs.iter().flat_map(|(_, new_ordinals)| *new_ordinals).filter(|&&new| new != DROPPED);
-    let mut lengths = vec![None; kept.count()];
-    for (input, new_ordinals) in inputs {
-        assert_eq!(new_ordinals.len(), input.documents() as usize, "every document has a fate");
-        for (old, &new) in (0..).zip(*new_ordinals).filter(|(_, new)| **new != DROPPED) {
-            lengths[new as usize] = Some(input.length(old));
-        }
-    }
+    let mut lengths = vec![None; kept_lengths(inputs).count()];
+    kept_lengths(inputs).for_each(|(new, length)| lengths[new] = Some(length));
     lengths.into_iter().map(|length| length.expect("no two documents get one ordinal")).collect()
+}
+
+/// The new ordinal and the length of each document that is not dropped.
+fn kept_lengths(inputs: &[(&Postings, &[u32])]) -> impl Iterator<Item = (usize, u32)> {
+    inputs.iter().flat_map(|&(input, new_ordinals)| {
+        assert_eq!(new_ordinals.len(), input.documents() as usize, "every document has a fate");
+        let kept = (0..).zip(new_ordinals).filter(|(_, new)| **new != DROPPED);
+        kept.map(|(old, &new)| (new as usize, input.length(old)))
+    })
 }
 
 struct Input<'a> {

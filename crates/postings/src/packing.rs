@@ -172,6 +172,7 @@ impl<'a> RunReader<'a> {
     }
 
     /// `start` is never before the end of an earlier call's values.
+    #[inline(always)]
     pub fn read(&mut self, mut start: usize, count: usize, mut visit: impl FnMut(&[u32])) {
         let end = start + count;
         assert!(end <= self.length, "a read ends within its run");

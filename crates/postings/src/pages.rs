@@ -19,6 +19,13 @@ pub struct Pages {
     checksums: Option<Box<[u32]>>,
 }
 
+/// Checked copies of some consecutive pages of one [`Pages`].
+#[derive(Default)]
+pub struct PageBuffer {
+    start: usize,
+    copy: Vec<u8>,
+}
+
 impl Pages {
     pub fn on_heap(bytes: Bytes) -> Self {
         Self { bytes, checksums: None }
@@ -58,17 +65,42 @@ impl Pages {
     }
 
     pub fn read(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>> {
-        let Some(checksums) = &self.checksums else { return Ok(Cow::Borrowed(&self.bytes[range])) };
-        let first_page = range.start / PAGE_BYTES;
-        let start = first_page * PAGE_BYTES;
-        let mut copy = self.bytes[start..range.end.next_multiple_of(PAGE_BYTES).min(self.len())].to_vec();
-        if !copy.chunks(PAGE_BYTES).zip(&checksums[first_page..]).all(|(it, &sum)| crc32fast::hash(it) == sum)
-        {
-            return Err(Error::corrupt(format!("postings: checksum mismatch in bytes {range:?}")));
+        if !self.is_mapped() {
+            return Ok(Cow::Borrowed(&self.bytes[range]));
         }
+        let mut buffer = PageBuffer::default();
+        self.read_in(range.clone(), &mut buffer)?;
+        let PageBuffer { start, mut copy } = buffer;
         copy.truncate(range.end - start);
         copy.drain(..range.start - start);
         Ok(Cow::Owned(copy))
+    }
+
+    /// Like [`Self::read`], for one read after another. Neighbouring reads often share a page, which is
+    /// then checked only once.
+    #[inline]
+    pub fn read_in<'a>(&'a self, range: Range<usize>, buffer: &'a mut PageBuffer) -> Result<&'a [u8]> {
+        let Some(checksums) = &self.checksums else { return Ok(&self.bytes[range]) };
+        if range.start < buffer.start || buffer.start + buffer.copy.len() < range.end || range.is_empty() {
+            self.fill(&range, checksums, buffer)?;
+        }
+        Ok(&buffer.copy[range.start - buffer.start..range.end - buffer.start])
+    }
+
+    fn fill(&self, range: &Range<usize>, checksums: &[u32], buffer: &mut PageBuffer) -> Result<()> {
+        let PageBuffer { start, copy } = buffer;
+        let wanted_start = range.start - range.start % PAGE_BYTES;
+        let passed = wanted_start.checked_sub(*start).map_or(copy.len(), |passed| passed.min(copy.len()));
+        copy.drain(..passed);
+        *start = wanted_start;
+        let (kept, end) = (copy.len(), range.end.next_multiple_of(PAGE_BYTES).min(self.len()));
+        copy.extend_from_slice(&self.bytes[end.min(*start + kept)..end]);
+        let mut pages = copy[kept..].chunks(PAGE_BYTES).zip(&checksums[(*start + kept) / PAGE_BYTES..]);
+        if !pages.all(|(page, &checksum)| crc32fast::hash(page) == checksum) {
+            copy.clear();
+            return Err(Error::corrupt(format!("postings: checksum mismatch in bytes {range:?}")));
+        }
+        Ok(())
     }
 
     /// Like [`Self::read`], for bytes that are to stay on the heap.

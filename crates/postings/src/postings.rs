@@ -6,6 +6,8 @@
 //! dictionary  see `dictionary`
 //! lists       see `list`
 //! positions   see `list`
+//! attributes  for each `text` attribute that has a token, by ascending name: the name's size as u32 |
+//!             the name | an index of its values, laid out as above from the header to the positions
 //! ```
 //!
 //! Whoever stores these bytes keeps their checksum.
@@ -13,18 +15,18 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use tideline_model::{Error, Result, TextQuery};
+use tideline_model::{Error, Result};
 
-use crate::DocSet;
 use crate::check::Sections;
 use crate::dictionary::{Dictionary, DictionaryWriter, Entry};
-use crate::doc_set::Marks;
+use crate::holders::CommonTerms;
 use crate::lengths::Lengths;
 use crate::list::{Block, List};
 use crate::list_writer::{Draft, ListWriter};
-use crate::pages::Pages;
+use crate::pages::{PageBuffer, Pages};
 
 const MAGIC: &[u8] = b"TLP2";
 const SECTIONS: usize = 4;
@@ -65,50 +67,68 @@ impl Writer {
     }
 }
 
+/// Appends an attribute's own index to that of the texts. One without tokens is left out.
+pub(crate) fn append_attribute(index: &mut Vec<u8>, name: &str, attribute: &[u8]) {
+    let tokens = (&attribute[MAGIC.len()..]).get_u64_le();
+    if tokens > 0 {
+        index.extend((name.len() as u32).to_le_bytes());
+        index.extend(name.as_bytes());
+        index.extend(attribute);
+    }
+}
+
 /// One segment's inverted index, read in place. Documents are ordinals from 0.
 pub struct Postings {
     tokens: u64,
     lengths: Lengths,
     pub(crate) dictionary: Dictionary,
-    pages: Pages,
+    pages: Arc<Pages>,
     lists: Range<usize>,
     positions: Range<usize>,
     /// Copies of the long lists, if the pages are mapped, and where each starts, by its offset.
     resident: Vec<u8>,
     resident_starts: BTreeMap<usize, usize>,
+    pub(crate) common: CommonTerms,
+    /// The indexes of the `text` attributes, by ascending name. They have no attributes of their own.
+    pub(crate) attributes: Vec<(String, Postings)>,
 }
 
 impl Postings {
     /// Opens what [`build`](crate::build) or [`merge`](crate::merge) returned.
     pub fn open(bytes: Bytes) -> Result<Self> {
-        Self::open_pages(Pages::on_heap(bytes))
+        Self::open_pages(Pages::on_heap(bytes), Ok)
     }
 
     /// For bytes that map a file, and their CRC-32. Later damage to the file gives `corrupt_data` or
     /// has no effect: lengths, terms and long lists are copied, and the rest is checked on each read.
     pub fn open_mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
-        Self::open_pages(Pages::mapped(bytes, checksum)?)?.with_long_lists()
+        Self::open_pages(Pages::mapped(bytes, checksum)?, Self::with_long_lists)
     }
 
     /// Like [`Self::open_mapped`], for bytes that this process did not write. It reads every posting,
     /// and then no use of them can panic.
     pub fn open_foreign(bytes: Bytes, checksum: u32) -> Result<Self> {
-        let postings = Self::open_pages(Pages::mapped(bytes.clone(), checksum)?)?;
-        let (tokens, documents, lengths) = (postings.tokens, postings.documents(), postings.lengths());
-        let (lists, positions) = (&bytes[postings.lists.clone()], &bytes[postings.positions.clone()]);
+        let pages = Pages::mapped(bytes.clone(), checksum)?;
+        Self::open_pages(pages, |postings| postings.checked(&bytes)?.with_long_lists())
+    }
+
+    fn checked(self, bytes: &[u8]) -> Result<Self> {
+        let (tokens, documents, lengths) = (self.tokens, self.documents(), self.lengths());
+        let (lists, positions) = (&bytes[self.lists.clone()], &bytes[self.positions.clone()]);
         let expected =
-            Sections { tokens, documents, lengths, lists, positions }.check(postings.dictionary.records());
-        if !expected.is_some_and(|expected| postings.dictionary.is(&expected)) {
+            Sections { tokens, documents, lengths, lists, positions }.check(self.dictionary.records());
+        if !expected.is_some_and(|expected| self.dictionary.is(&expected)) {
             return Err(Error::corrupt("postings: malformed"));
         }
-        postings.with_long_lists()
+        Ok(self)
     }
 
     fn with_long_lists(mut self) -> Result<Self> {
-        let lists = self.dictionary.all().map(|(_, entry)| entry.list);
-        let long: Vec<Range<usize>> = lists.filter(|list| list.len() >= RESIDENT_LIST_BYTES).collect();
-        self.resident.reserve_exact(long.iter().map(Range::len).sum());
-        for list in long {
+        let entries = self.dictionary.all().map(|(_, entry)| entry);
+        let long: Vec<Entry> = entries.filter(|entry| entry.list.len() >= RESIDENT_LIST_BYTES).collect();
+        self.common = CommonTerms::among(&long, self.documents());
+        self.resident.reserve_exact(long.iter().map(|entry| entry.list.len()).sum());
+        for Entry { list, .. } in long {
             self.resident_starts.insert(list.start, self.resident.len());
             self.resident.extend_from_slice(&self.pages.read(part_of(&self.lists, list))?);
         }
@@ -117,23 +137,54 @@ impl Postings {
         Ok(self)
     }
 
-    fn open_pages(pages: Pages) -> Result<Self> {
-        let header = pages.read(0..HEADER_BYTES.min(pages.len()))?;
+    /// `finish` is applied to the index of the texts, and to each attribute's.
+    fn open_pages(pages: Pages, finish: impl Fn(Self) -> Result<Self>) -> Result<Self> {
+        let pages = Arc::new(pages);
+        let mut texts = finish(Self::open_at(&pages, 0)?)?;
+        let mut end = texts.positions.end;
+        while end < pages.len() {
+            let (name, start) = read_name(&pages, end)?;
+            let attribute = finish(Self::open_at(&pages, start)?)?;
+            let is_in_order = texts.attributes.last().is_none_or(|(last, _)| *last < name);
+            if !is_in_order || attribute.documents() != texts.documents() {
+                return Err(Error::corrupt("postings: an attribute's index does not fit"));
+            }
+            end = attribute.positions.end;
+            texts.attributes.push((name, attribute));
+        }
+        Ok(texts)
+    }
+
+    fn open_at(pages: &Arc<Pages>, start: usize) -> Result<Self> {
+        let header = pages.read(start..pages.len().min(start + HEADER_BYTES))?;
         let header = header.strip_prefix(MAGIC).filter(|_| header.len() == HEADER_BYTES);
         let mut header = header.ok_or_else(|| Error::corrupt("postings: no header of a known version"))?;
-        let (tokens, mut end) = (header.get_u64_le(), HEADER_BYTES);
+        let (tokens, mut end) = (header.get_u64_le(), start + HEADER_BYTES);
         let [lengths, dictionary, lists, positions] = std::array::from_fn(|_| {
             let start = end;
             end = end.saturating_add(header.get_u64_le() as usize);
             start..end
         });
-        if end != pages.len() || !lengths.len().is_multiple_of(4) {
+        if end > pages.len() || !lengths.len().is_multiple_of(4) {
             return Err(Error::corrupt("postings: the sections do not fit their bytes"));
         }
-        let lengths = Lengths::new(pages.read(lengths)?.as_chunks().0);
-        let dictionary = Dictionary::open(pages.keep(dictionary)?)?;
-        let (resident, resident_starts) = Default::default();
-        Ok(Self { tokens, lengths, dictionary, pages, lists, positions, resident, resident_starts })
+        Ok(Self {
+            tokens,
+            lengths: Lengths::new(pages.read(lengths)?.as_chunks().0),
+            dictionary: Dictionary::open(pages.keep(dictionary)?)?,
+            pages: pages.clone(),
+            lists,
+            positions,
+            resident: Vec::new(),
+            resident_starts: BTreeMap::new(),
+            common: CommonTerms::default(),
+            attributes: Vec::new(),
+        })
+    }
+
+    /// The index of a `text` attribute. `None` if no document has a token in it.
+    pub(crate) fn attribute(&self, name: &str) -> Option<&Postings> {
+        self.attributes.iter().find(|(held, _)| held == name).map(|(_, postings)| postings)
     }
 
     pub fn documents(&self) -> u32 {
@@ -151,24 +202,9 @@ impl Postings {
         self.lengths().get(ordinal)
     }
 
-    /// The members of `within` that the query matches: those that hold any of its terms.
-    pub fn holding_any(&self, query: &TextQuery, within: &DocSet) -> Result<DocSet> {
-        let mut marks = Marks::new(within.bounds());
-        for term in &query.terms {
-            if let Some(list) = self.list(&term.term)? {
-                list.for_each_block(within, |ordinals| marks.set_all(ordinals));
-            }
-        }
-        Ok(marks.into_set().and(within))
-    }
-
     #[inline]
     pub(crate) fn lengths(&self) -> &Lengths {
         &self.lengths
-    }
-
-    pub(crate) fn list(&self, term: &str) -> Result<Option<List<'_>>> {
-        self.dictionary.get(term).map(|entry| self.list_of(&entry)).transpose()
     }
 
     pub(crate) fn prefetch_list(&self, entry: &Entry) {
@@ -178,20 +214,48 @@ impl Postings {
     }
 
     pub(crate) fn list_of(&self, entry: &Entry) -> Result<List<'_>> {
-        let bytes = match self.pages.is_mapped() && entry.list.len() >= RESIDENT_LIST_BYTES {
-            true => Cow::Borrowed(&self.resident[self.resident_starts[&entry.list.start]..]),
-            false => self.pages.read(part_of(&self.lists, entry.list.clone()))?,
+        let bytes = match self.resident_list(entry) {
+            Some(bytes) => Cow::Borrowed(bytes),
+            None => self.pages.read(part_of(&self.lists, entry.list.clone()))?,
         };
         Ok(List::new(entry, bytes))
     }
 
-    pub(crate) fn positions_of(&self, block: &Block) -> Result<Cow<'_, [u8]>> {
-        self.pages.read(part_of(&self.positions, block.positions()))
+    /// Like [`Self::list_of`], for one list after another.
+    #[inline]
+    pub(crate) fn list_in<'a>(&'a self, entry: &Entry, buffer: &'a mut PageBuffer) -> Result<List<'a>> {
+        let bytes = match self.resident_list(entry) {
+            Some(bytes) => bytes,
+            None => self.pages.read_in(part_of(&self.lists, entry.list.clone()), buffer)?,
+        };
+        Ok(List::new(entry, Cow::Borrowed(bytes)))
+    }
+
+    #[inline]
+    fn resident_list(&self, entry: &Entry) -> Option<&[u8]> {
+        let is_resident = self.pages.is_mapped() && entry.list.len() >= RESIDENT_LIST_BYTES;
+        is_resident.then(|| &self.resident[self.resident_starts[&entry.list.start]..])
+    }
+
+    /// The positions of the postings that `block` has loaded.
+    #[inline]
+    pub(crate) fn positions_in<'a>(&'a self, block: &Block, buffer: &'a mut PageBuffer) -> Result<&'a [u8]> {
+        self.pages.read_in(part_of(&self.positions, block.positions()), buffer)
     }
 
     pub(crate) fn all_lists_and_positions(&self) -> Result<[Cow<'_, [u8]>; 2]> {
         Ok([self.pages.read(self.lists.clone())?, self.pages.read(self.positions.clone())?])
     }
+}
+
+/// An attribute's name, and where its index starts.
+fn read_name(pages: &Pages, start: usize) -> Result<(String, usize)> {
+    let malformed = || Error::corrupt("postings: an attribute's name does not fit");
+    let read = |range: Range<usize>| if range.end <= pages.len() { pages.read(range) } else { Err(malformed()) };
+    let name_start = start + size_of::<u32>();
+    let end = name_start + (&*read(start..name_start)?).get_u32_le() as usize;
+    let name = String::from_utf8(read(name_start..end)?.into_owned()).map_err(|_| malformed())?;
+    Ok((name, end))
 }
 
 fn part_of(section: &Range<usize>, part: Range<usize>) -> Range<usize> {

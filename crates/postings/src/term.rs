@@ -8,6 +8,7 @@ use tideline_model::Result;
 
 use crate::dictionary::Entry;
 use crate::list::{Block, List};
+use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
 
 /// About as many fetches as a core can have under way.
@@ -54,12 +55,8 @@ impl<'a> Term<'a> {
 
     /// How many members of `set` hold it.
     pub fn holding_in(&self, set: &DocSet) -> Result<u32> {
-        let Some(list) = self.list()? else { return Ok(0) };
-        let mut count = 0;
-        list.for_each_block(set, |ordinals| {
-            count += ordinals.iter().filter(|&&ordinal| set.contains(ordinal)).count() as u32;
-        });
-        Ok(count)
+        let Some(entry) = &self.entry else { return Ok(0) };
+        self.postings.count_holders(entry, set, &mut PageBuffer::default())
     }
 
     /// Whether any member of `set` holds it.

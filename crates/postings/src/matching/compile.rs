@@ -1,0 +1,184 @@
+//! Looks a condition's words up in a segment, and decides in which order to read them.
+
+use std::sync::Arc;
+
+use tideline_model::{Error, Match, Pattern, Result};
+
+use super::word::Word;
+use super::{Arrangement, Condition, Field, Node, Phrase, Side};
+use crate::{DocSet, Pace, Postings};
+
+/// The most terms whose places a matcher remembers, at 40 bytes each. A pattern with more terms than
+/// are left of these walks the dictionary each time that it is read.
+const MAX_LISTED_TERMS: usize = 1 << 16;
+
+pub struct Compiler<'a> {
+    postings: &'a Postings,
+    pace: &'a mut Pace,
+    field: Field,
+    /// Whether the words are in an attribute of which no document here has a token.
+    is_field_empty: bool,
+    room_for_terms: usize,
+}
+
+impl<'a> Compiler<'a> {
+    pub fn new(postings: &'a Postings, pace: &'a mut Pace) -> Self {
+        Self { postings, pace, field: None, is_field_empty: false, room_for_terms: MAX_LISTED_TERMS }
+    }
+
+    pub async fn condition(&mut self, condition: Condition<'_>) -> Result<Node> {
+        let is_and = matches!(condition, Condition::And(_));
+        match condition {
+            Condition::Match(expression) => self.expression(expression).await,
+            Condition::Among(set) => Ok(Node::Among(set)),
+            Condition::And(parts) | Condition::Or(parts) => {
+                let mut nodes = Vec::with_capacity(parts.len());
+                for part in parts {
+                    nodes.push(Box::pin(self.condition(part)).await?);
+                }
+                Ok(if is_and { all_of(nodes) } else { any_of(nodes) })
+            }
+            Condition::Not(part) => Ok(Node::Not(Box::new(Box::pin(self.condition(*part)).await?))),
+        }
+    }
+
+    async fn expression(&mut self, expression: &Match) -> Result<Node> {
+        if let Some(patterns) = as_one_word(expression) {
+            return Ok(Node::Holds(self.field, self.word(patterns).await));
+        }
+        match expression {
+            Match::And(parts) => self.expressions(parts).await.map(all_of),
+            Match::Or(parts) => self.expressions(parts).await.map(any_of),
+            Match::Not(part) => Ok(Node::Not(Box::new(Box::pin(self.expression(part)).await?))),
+            Match::Field { attribute, expression } => self.in_attribute(attribute, expression).await,
+            Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => {
+                let side = self.side(expression).await?;
+                let words = self.words_needed(&side);
+                Ok(self.arranged(words, Arrangement::Occurs(side)))
+            }
+            Match::NotNear { left, right, distance } => {
+                let left = self.side(left).await?;
+                let right = self.side(right).await?;
+                let words = self.words_needed(&left);
+                Ok(self.arranged(words, Arrangement::NotNear { left, right, distance: *distance }))
+            }
+        }
+    }
+
+    async fn expressions(&mut self, expressions: &[Match]) -> Result<Vec<Node>> {
+        let mut nodes = Vec::with_capacity(expressions.len());
+        for expression in expressions {
+            nodes.push(Box::pin(self.expression(expression)).await?);
+        }
+        Ok(nodes)
+    }
+
+    async fn in_attribute(&mut self, attribute: &str, expression: &Match) -> Result<Node> {
+        let outer = (self.field, self.is_field_empty);
+        self.field = self.postings.attributes.iter().position(|(name, _)| name == attribute);
+        self.is_field_empty = self.field.is_none();
+        let node = Box::pin(self.expression(expression)).await;
+        (self.field, self.is_field_empty) = outer;
+        node
+    }
+
+    fn arranged(&self, words: Node, arrangement: Arrangement) -> Node {
+        match self.is_field_empty {
+            true => Node::Among(DocSet::default()),
+            false => all_of(vec![words, Node::Positions(self.field, arrangement)]),
+        }
+    }
+
+    async fn side(&mut self, side: &Match) -> Result<Side> {
+        if let Some(patterns) = as_one_word(side) {
+            return Ok(Side::Phrase(Phrase { words: vec![(Some(self.word(patterns).await), 0)] }));
+        }
+        match side {
+            Match::Phrase(patterns) if !patterns.is_empty() => Ok(Side::Phrase(self.phrase(patterns).await)),
+            Match::Near { left, right, distance } | Match::Before { left, right, distance } => {
+                let left = Box::new(Box::pin(self.side(left)).await?);
+                let right = Box::new(Box::pin(self.side(right)).await?);
+                let is_ordered = matches!(side, Match::Before { .. });
+                Ok(Side::Near { left, right, distance: *distance, is_ordered })
+            }
+            Match::Or(parts) => {
+                let mut sides = Vec::with_capacity(parts.len());
+                for part in parts {
+                    sides.push(Box::pin(self.side(part)).await?);
+                }
+                Ok(Side::Or(sides))
+            }
+            _ => Err(Error::invalid("a side of W/n must be words, a phrase, another W/n or an OR of these")),
+        }
+    }
+
+    async fn phrase(&mut self, patterns: &[Pattern]) -> Phrase {
+        let mut words = Vec::with_capacity(patterns.len());
+        for (following, pattern) in patterns.iter().rev().enumerate() {
+            let word = if *pattern == Pattern::Any { None } else { Some(self.word(vec![pattern]).await) };
+            words.push((word, following));
+        }
+        words.sort_by_key(|(word, _)| word.as_ref().map_or(usize::MAX, |word| word.postings()));
+        Phrase { words }
+    }
+
+    async fn word(&mut self, patterns: Vec<&Pattern>) -> Arc<Word> {
+        let mut word = Word::default();
+        for pattern in patterns.into_iter().filter(|_| !self.is_field_empty) {
+            word.add(self.postings.field(self.field), pattern, &mut self.room_for_terms, self.pace).await;
+        }
+        Arc::new(word)
+    }
+
+    /// Holds wherever the side occurs, and reads no positions.
+    fn words_needed(&self, side: &Side) -> Node {
+        match side {
+            Side::Phrase(Phrase { words }) => {
+                all_of(words.iter().filter_map(|(word, _)| Some(Node::Holds(self.field, word.clone()?))).collect())
+            }
+            Side::Near { left, right, .. } => all_of(vec![self.words_needed(left), self.words_needed(right)]),
+            Side::Or(sides) => any_of(sides.iter().map(|side| self.words_needed(side)).collect()),
+        }
+    }
+}
+
+/// The patterns of an expression that is one word, or a choice among single words.
+fn as_one_word(expression: &Match) -> Option<Vec<&Pattern>> {
+    fn alone(expression: &Match) -> Option<&Pattern> {
+        let Match::Phrase(patterns) = expression else { return None };
+        patterns.first().filter(|&pattern| patterns.len() == 1 && *pattern != Pattern::Any)
+    }
+    match expression {
+        Match::Or(parts) => parts.iter().map(alone).collect(),
+        _ => alone(expression).map(|pattern| vec![pattern]),
+    }
+}
+
+/// The rarest part leads, so that the others can skip the blocks that hold none of its documents.
+fn all_of(parts: Vec<Node>) -> Node {
+    let mut flat = Vec::with_capacity(parts.len());
+    for part in parts {
+        match part {
+            Node::And(inner) => flat.extend(inner),
+            part => flat.push(part),
+        }
+    }
+    flat.sort_by_cached_key(|part| (part.needs_positions(), most_matches(part)));
+    Node::And(flat)
+}
+
+fn any_of(mut parts: Vec<Node>) -> Node {
+    parts.sort_by_key(Node::needs_positions);
+    Node::Or(parts)
+}
+
+/// Only orders the work. A set counts as empty, since it costs next to nothing to apply.
+fn most_matches(node: &Node) -> usize {
+    match node {
+        Node::Among(_) => 0,
+        Node::Holds(_, word) => word.postings(),
+        Node::And(parts) => parts.iter().map(most_matches).min().unwrap_or(usize::MAX),
+        Node::Or(parts) => parts.iter().map(most_matches).fold(0, usize::saturating_add),
+        Node::Positions(..) | Node::Not(_) => usize::MAX,
+    }
+}

@@ -1,0 +1,197 @@
+//! Evaluates `match` expressions on one segment, in two phases, as Lucene's `TwoPhaseIterator` does.
+//!
+//! The first phase reads only which documents hold which words, rarest word first, and gives the
+//! candidates. The second reads positions, for those candidates that the caller still cares about.
+//!
+//! Nothing is refused for its size. Memory stays bounded however many terms a pattern stands for,
+//! and all work is done in short [steps](crate::Steps), between which it can be paused or cancelled.
+
+mod batch;
+mod compile;
+mod places;
+mod proximity;
+mod spans;
+mod word;
+
+use std::sync::Arc;
+
+use tideline_model::{Match, Result};
+
+use crate::{DocSet, Pace, Postings, run_steps};
+use compile::Compiler;
+use word::Word;
+
+/// What a document must meet: `match` expressions, and sets that were found by other means.
+pub enum Condition<'a> {
+    Match(&'a Match),
+    Among(DocSet),
+    And(Vec<Condition<'a>>),
+    Or(Vec<Condition<'a>>),
+    Not(Box<Condition<'a>>),
+}
+
+/// A condition with its words looked up in one segment. Its methods take that segment's postings.
+pub struct Matcher(Node);
+
+/// The `text` attribute that a word is in, by its place among the segment's. `None` is the text itself.
+type Field = Option<usize>;
+
+enum Node {
+    Among(DocSet),
+    Holds(Field, Arc<Word>),
+    /// Always beside the nodes that say which words it needs, in an `And`.
+    Positions(Field, Arrangement),
+    /// The parts are in the order in which to try them. So are those of `Or`.
+    And(Vec<Node>),
+    Or(Vec<Node>),
+    Not(Box<Node>),
+}
+
+/// How words must lie in a document.
+enum Arrangement {
+    Occurs(Side),
+    NotNear { left: Side, right: Side, distance: u32 },
+}
+
+/// What occurs over spans of positions.
+enum Side {
+    Phrase(Phrase),
+    Near { left: Box<Side>, right: Box<Side>, distance: u32, is_ordered: bool },
+    Or(Vec<Side>),
+}
+
+struct Phrase {
+    /// Rarest first, each with the number of tokens that follow it. `None` is any token.
+    words: Vec<(Option<Arc<Word>>, usize)>,
+}
+
+impl Matcher {
+    pub async fn new(postings: &Postings, condition: Condition<'_>, pace: &mut Pace) -> Result<Self> {
+        Compiler::new(postings, pace).condition(condition).await.map(Self)
+    }
+
+    /// If not, every candidate matches.
+    pub fn needs_positions(&self) -> bool {
+        self.0.needs_positions()
+    }
+
+    /// Members of `within`, among them all that match. It reads no positions.
+    pub async fn candidates(&self, postings: &Postings, within: DocSet, pace: &mut Pace) -> Result<DocSet> {
+        self.0.candidates(postings, within, pace).await
+    }
+
+    /// Those that match, of some or all of what [`Self::candidates`] gave.
+    pub async fn confirm(&self, postings: &Postings, candidates: DocSet, pace: &mut Pace) -> Result<DocSet> {
+        self.0.confirm(postings, candidates, pace).await
+    }
+
+    /// The members of `within` that match.
+    pub async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pace) -> Result<DocSet> {
+        self.0.matching(postings, within, pace).await
+    }
+}
+
+impl Postings {
+    /// The members of `within` that match. Fails with `incomplete` soon after `is_cancelled` holds.
+    pub fn matching(
+        &self,
+        expression: &Match,
+        within: &DocSet,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<DocSet> {
+        let work = async {
+            let pace = &mut Pace::default();
+            let matcher = Matcher::new(self, Condition::Match(expression), pace).await?;
+            matcher.matching(self, within.clone(), pace).await
+        };
+        run_steps(work, is_cancelled)
+    }
+
+    fn field(&self, field: Field) -> &Postings {
+        field.map_or(self, |place| &self.attributes[place].1)
+    }
+}
+
+impl Node {
+    fn needs_positions(&self) -> bool {
+        match self {
+            Node::Among(_) | Node::Holds(..) => false,
+            Node::Positions(..) => true,
+            // Those that need positions come last.
+            Node::And(parts) | Node::Or(parts) => parts.last().is_some_and(Node::needs_positions),
+            Node::Not(part) => part.needs_positions(),
+        }
+    }
+
+    async fn candidates(&self, postings: &Postings, within: DocSet, pace: &mut Pace) -> Result<DocSet> {
+        if within.is_empty() {
+            return Ok(DocSet::default());
+        }
+        pace.spend(effort_of_pass(&within)).await;
+        match self {
+            Node::Among(set) => Ok(within.and(set)),
+            Node::Holds(field, word) => word.holders(postings.field(*field), &within, pace).await,
+            Node::Positions(..) => Ok(within),
+            Node::And(parts) => {
+                let mut left = within;
+                for part in parts {
+                    left = Box::pin(part.candidates(postings, left, pace)).await?;
+                }
+                Ok(left)
+            }
+            Node::Or(parts) => {
+                let mut found = DocSet::default();
+                for part in parts {
+                    found = found.or(&Box::pin(part.candidates(postings, within.clone(), pace)).await?);
+                }
+                Ok(found)
+            }
+            // A document that has the words may still lack the phrase.
+            Node::Not(part) if part.needs_positions() => Ok(within),
+            Node::Not(part) => Ok(within.and_not(&Box::pin(part.candidates(postings, within.clone(), pace)).await?)),
+        }
+    }
+
+    async fn confirm(&self, postings: &Postings, candidates: DocSet, pace: &mut Pace) -> Result<DocSet> {
+        if !self.needs_positions() || candidates.is_empty() {
+            return Ok(candidates);
+        }
+        match self {
+            Node::Positions(field, arrangement) => {
+                arrangement.holders(postings.field(*field), &candidates, pace).await
+            }
+            Node::And(parts) => {
+                let mut left = candidates;
+                for part in parts.iter().filter(|part| part.needs_positions()) {
+                    left = Box::pin(part.confirm(postings, left, pace)).await?;
+                }
+                Ok(left)
+            }
+            _ => Box::pin(self.matching(postings, candidates, pace)).await,
+        }
+    }
+
+    async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pace) -> Result<DocSet> {
+        match self {
+            // A document that one part has settled needs no positions read for the others.
+            Node::Or(parts) if self.needs_positions() => {
+                let mut unsettled = within.clone();
+                for part in parts {
+                    let found = Box::pin(part.matching(postings, unsettled.clone(), pace)).await?;
+                    unsettled = unsettled.and_not(&found);
+                }
+                Ok(within.and_not(&unsettled))
+            }
+            Node::Not(part) => Ok(within.and_not(&Box::pin(part.matching(postings, within.clone(), pace)).await?)),
+            _ => {
+                let candidates = self.candidates(postings, within, pace).await?;
+                self.confirm(postings, candidates, pace).await
+            }
+        }
+    }
+}
+
+/// Of a few passes over the set's bits, as [`Pace::spend`] counts it.
+fn effort_of_pass(set: &DocSet) -> usize {
+    100 + set.bounds().len() / 32
+}

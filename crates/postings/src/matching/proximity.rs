@@ -1,0 +1,151 @@
+//! Finds phrases and words that are near each other, a batch of candidates at a time.
+//!
+//! An expression runs like a regular expression over sets of places. Given where it may start, each
+//! part yields the places where it can end. Spans are never listed, since nested proximity has
+//! quadratically many of them.
+
+use tideline_model::Result;
+
+use super::batch::Batch;
+use super::places::Places;
+use super::{Arrangement, Phrase, Side, spans};
+use crate::doc_set::Marks;
+use crate::{DocSet, Pace, Postings};
+
+/// The places of a batch, so that a few sets of them fit a second-level cache.
+const LEAST_BATCH_PLACES: usize = 1 << 19;
+/// Each batch opens every term's list anew, so a word of many terms gets larger batches, up to a limit.
+const BATCH_PLACES_PER_TERM: usize = 1 << 13;
+const MOST_BATCH_PLACES: usize = 1 << 23;
+
+impl Arrangement {
+    /// The candidates in which the words lie so.
+    pub async fn holders(&self, postings: &Postings, candidates: &DocSet, pace: &mut Pace) -> Result<DocSet> {
+        let places = (self.terms() * BATCH_PLACES_PER_TERM).clamp(LEAST_BATCH_PLACES, MOST_BATCH_PLACES);
+        let (mut found, mut next) = (Marks::new(candidates.bounds()), 0);
+        while let Some(first) = candidates.next_from(next) {
+            let batch = Batch::first_of(postings, &candidates.within(first..u32::MAX), places);
+            next = batch.documents.bounds().end;
+            pace.spend(2 * batch.words()).await;
+            match self {
+                Arrangement::Occurs(side) => {
+                    found.add(&batch.documents_with(&side.ends(&batch, None, pace).await?));
+                }
+                Arrangement::NotNear { left, right, distance } => {
+                    found.set_all(&spans::holders_not_near(&batch, left, right, *distance, pace).await?);
+                }
+            }
+        }
+        Ok(found.into_set())
+    }
+
+    fn terms(&self) -> usize {
+        match self {
+            Arrangement::Occurs(side) => side.terms(),
+            Arrangement::NotNear { left, right, .. } => left.terms() + right.terms(),
+        }
+    }
+}
+
+/// A side of W/n, which is needed once for each order.
+enum Operand<'a> {
+    /// All occurrences of a phrase have one length, so its positions need to be read only once.
+    Found { ends: Places, length: usize },
+    Unread(&'a Side),
+}
+
+impl Side {
+    fn terms(&self) -> usize {
+        match self {
+            Side::Phrase(phrase) => phrase.words.iter().flat_map(|(word, _)| word).map(|it| it.terms()).sum(),
+            Side::Near { left, right, .. } => left.terms() + right.terms(),
+            Side::Or(sides) => sides.iter().map(Side::terms).sum(),
+        }
+    }
+
+    /// The last places of the occurrences that begin at one of `starts`, or anywhere if that is `None`.
+    async fn ends(&self, batch: &Batch<'_>, starts: Option<&Places>, pace: &mut Pace) -> Result<Places> {
+        if starts.is_some_and(Places::is_empty) {
+            return Ok(batch.no_places());
+        }
+        match self {
+            Side::Phrase(phrase) => phrase.ends(batch, starts, pace).await,
+            Side::Or(sides) => {
+                let mut ends = batch.no_places();
+                for side in sides {
+                    ends = ends.or(&Box::pin(side.ends(batch, starts, pace)).await?);
+                }
+                Ok(ends)
+            }
+            Side::Near { left, right, distance, is_ordered: true } => {
+                let (left, right) = (Operand::Unread(left), Operand::Unread(right));
+                ends_in_order(batch, [&left, &right], *distance, starts, pace).await
+            }
+            Side::Near { left, right, distance, is_ordered: false } => {
+                let left = Operand::new(left, batch, pace).await?;
+                let right = Operand::new(right, batch, pace).await?;
+                let ends = ends_in_order(batch, [&left, &right], *distance, starts, pace).await?;
+                Ok(ends.or(&ends_in_order(batch, [&right, &left], *distance, starts, pace).await?))
+            }
+        }
+    }
+}
+
+async fn ends_in_order(
+    batch: &Batch<'_>,
+    [earlier, later]: [&Operand<'_>; 2],
+    distance: u32,
+    starts: Option<&Places>,
+    pace: &mut Pace,
+) -> Result<Places> {
+    let followers = earlier.ends(batch, starts, pace).await?.followers(distance, &batch.continuations());
+    pace.spend(4 * batch.words()).await;
+    later.ends(batch, Some(&followers), pace).await
+}
+
+impl<'a> Operand<'a> {
+    async fn new(side: &'a Side, batch: &Batch<'_>, pace: &mut Pace) -> Result<Self> {
+        let Side::Phrase(phrase) = side else { return Ok(Self::Unread(side)) };
+        Ok(Self::Found { ends: phrase.ends(batch, None, pace).await?, length: phrase.length() })
+    }
+
+    async fn ends(&self, batch: &Batch<'_>, starts: Option<&Places>, pace: &mut Pace) -> Result<Places> {
+        match (self, starts) {
+            (Self::Found { ends, .. }, None) => Ok(ends.clone()),
+            (Self::Found { ends, length }, Some(starts)) => Ok(starts.clone().advanced(length - 1).and(ends)),
+            (Self::Unread(side), _) => Box::pin(side.ends(batch, starts, pace)).await,
+        }
+    }
+}
+
+impl Phrase {
+    pub fn length(&self) -> usize {
+        self.words.len()
+    }
+
+    /// As [`Side::ends`]. Each word is read only in the documents where the rarer ones were in place.
+    pub async fn ends(&self, batch: &Batch<'_>, starts: Option<&Places>, pace: &mut Pace) -> Result<Places> {
+        let mut ends = starts.map(|starts| starts.clone().advanced(self.length() - 1));
+        for (read, (word, following)) in self.words.iter().enumerate() {
+            // One word alone rules out no candidate, since all of them have it.
+            let wanted = match &ends {
+                Some(ends) if starts.is_some() || read > 1 => batch.documents_with(ends),
+                _ => batch.documents.clone(),
+            };
+            if wanted.is_empty() {
+                return Ok(batch.no_places());
+            }
+            let places = match word {
+                Some(word) => batch.places_of(word, &wanted, pace).await?,
+                None => batch.tokens(),
+            };
+            let own_ends = places.advanced(*following);
+            ends = Some(match ends {
+                Some(ends) => own_ends.and(&ends),
+                None => own_ends,
+            });
+            pace.spend(2 * batch.words()).await;
+        }
+        Ok(ends.expect("a phrase has a word"))
+    }
+}

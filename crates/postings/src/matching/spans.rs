@@ -1,0 +1,193 @@
+//! Evaluates `a NOT W/n b`, which must know where occurrences start as well as where they end.
+//!
+//! A side with proximity in it can have quadratically many occurrences. But of those that end in one
+//! place, only the one that starts first and the one that starts last can matter, so only those are kept.
+
+use std::collections::VecDeque;
+
+use tideline_model::Result;
+
+use super::Side;
+use super::batch::Batch;
+use crate::Pace;
+
+/// To handle one [`Ending`], as [`Pace::spend`] counts it.
+const ENDING_EFFORT: usize = 15;
+
+/// A document's ordinal and a position in it, in one number that sorts by both. Two documents are
+/// further apart than any distance. No segment has the 2^30 documents at which this would overflow.
+type Point = i64;
+
+const POSITION_BITS: u32 = 33;
+
+fn point(ordinal: u32, position: u32) -> Point {
+    Point::from(ordinal) << POSITION_BITS | Point::from(position)
+}
+
+/// The occurrences of a side that end at one point.
+#[derive(Clone, Copy)]
+struct Ending {
+    end: Point,
+    first_start: Point,
+    last_start: Point,
+}
+
+/// Where an occurrence may start.
+#[derive(Clone, Copy)]
+enum Start<'a> {
+    Anywhere,
+    /// 1 to `distance` past one of these, which ascend. It then counts as starting where that one does.
+    After(&'a [Ending], u32),
+}
+
+/// The ordinals of the documents in which an occurrence of `left` has no other occurrence of `right`
+/// within `distance`, in any order and perhaps more than once.
+pub async fn holders_not_near(
+    batch: &Batch<'_>,
+    left: &Side,
+    right: &Side,
+    distance: u32,
+    pace: &mut Pace,
+) -> Result<Vec<u32>> {
+    let lefts = endings(batch, left, Start::Anywhere, pace).await?;
+    if lefts.is_empty() {
+        return Ok(Vec::new());
+    }
+    let rights = Neighbours::new(endings(batch, right, Start::Anywhere, pace).await?, distance);
+    // The shortest occurrence with an end has the fewest neighbours.
+    let mut alone = Vec::from_iter(lefts.iter().filter(|it| !rights.any_near(it)).map(|it| it.end));
+    pace.spend(ENDING_EFFORT * lefts.len()).await;
+
+    // An occurrence is also alone if its only neighbour is itself. So `left` is tried from the start of
+    // each occurrence of `right` that has no neighbour. Those don't overlap, so if `left` reaches the end
+    // of one from its start, no start that is tried is a later one.
+    let ends_a_left = |right: &Ending| lefts.binary_search_by_key(&right.end, |it| it.end).is_ok();
+    let isolated = Vec::from_iter(rights.isolated().filter(ends_a_left));
+    let before_starts = Vec::from_iter(isolated.iter().map(|&it| Ending { end: it.last_start - 1, ..it }));
+    for found in endings(batch, left, Start::After(&before_starts, 1), pace).await? {
+        let same_end = isolated.binary_search_by_key(&found.end, |it| it.end);
+        if same_end.is_ok_and(|place| isolated[place].last_start == found.last_start) {
+            alone.push(found.end);
+        }
+    }
+    Ok(alone.into_iter().map(|end| (end >> POSITION_BITS) as u32).collect())
+}
+
+/// A side's occurrences, prepared for asking whether one is near a span.
+struct Neighbours {
+    endings: Vec<Ending>,
+    /// For each ending, and for the end of the list, the first start of it and all later ones.
+    first_starts: Vec<Point>,
+    distance: Point,
+}
+
+impl Neighbours {
+    fn new(endings: Vec<Ending>, distance: u32) -> Self {
+        let mut first_starts = vec![Point::MAX; endings.len() + 1];
+        for (place, ending) in endings.iter().enumerate().rev() {
+            first_starts[place] = ending.first_start.min(first_starts[place + 1]);
+        }
+        Self { endings, first_starts, distance: distance.into() }
+    }
+
+    /// Whether one overlaps the shortest of these occurrences, or is within the distance of it.
+    fn any_near(&self, ending: &Ending) -> bool {
+        let too_early = self.endings.partition_point(|it| it.end < ending.last_start - self.distance);
+        self.first_starts[too_early] <= ending.end + self.distance
+    }
+
+    /// Those that no other is near. Each is the only occurrence with its end.
+    fn isolated(&self) -> impl Iterator<Item = Ending> {
+        let is_isolated = |&(place, it): &(usize, &Ending)| {
+            it.first_start == it.last_start
+                && self.endings[..place].last().is_none_or(|before| before.end < it.last_start - self.distance)
+                && self.first_starts[place + 1] > it.end + self.distance
+        };
+        self.endings.iter().enumerate().filter(is_isolated).map(|(_, &ending)| ending)
+    }
+}
+
+/// Ascending.
+async fn endings(batch: &Batch<'_>, side: &Side, start: Start<'_>, pace: &mut Pace) -> Result<Vec<Ending>> {
+    let mut found = Vec::new();
+    match side {
+        _ if matches!(start, Start::After([], _)) => {}
+        Side::Phrase(phrase) => {
+            let ends = phrase.ends(batch, None, pace).await?;
+            found.extend(batch.locate(ends.iter()).map(|(ordinal, position)| {
+                let end = point(ordinal, position);
+                let start = end + 1 - phrase.length() as Point;
+                Ending { end, first_start: start, last_start: start }
+            }));
+            pace.spend(ENDING_EFFORT * found.len()).await;
+            if let Start::After(earlier, distance) = start {
+                found = continuing(earlier, found, distance);
+            }
+        }
+        Side::Near { left, right, distance, is_ordered } => {
+            let orders = [(left, right), (right, left)];
+            for (earlier, later) in &orders[..if *is_ordered { 1 } else { 2 }] {
+                let earlier = Box::pin(endings(batch, earlier, start, pace)).await?;
+                let both = Box::pin(endings(batch, later, Start::After(&earlier, *distance), pace)).await?;
+                found = merged(found, both);
+            }
+        }
+        Side::Or(sides) => {
+            for side in sides {
+                found = merged(found, Box::pin(endings(batch, side, start, pace)).await?);
+                pace.spend(ENDING_EFFORT * found.len()).await;
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// Keeps the occurrences of a phrase that start 1 to `distance` past an earlier ending, and gives each
+/// the first and last start of those.
+fn continuing(earlier: &[Ending], mut phrases: Vec<Ending>, distance: u32) -> Vec<Ending> {
+    let (mut first, mut last) = (SlidingMinimum::default(), SlidingMinimum::default());
+    let mut earlier = earlier.iter().peekable();
+    phrases.retain_mut(|phrase| {
+        while let Some(ending) = earlier.next_if(|it| it.end < phrase.first_start) {
+            first.push(ending.end, ending.first_start);
+            last.push(ending.end, -ending.last_start);
+        }
+        let from = phrase.first_start - Point::from(distance);
+        let (Some(first), Some(negated_last)) = (first.since(from), last.since(from)) else { return false };
+        phrase.first_start = first;
+        phrase.last_start = -negated_last;
+        true
+    });
+    phrases
+}
+
+fn merged(mut endings: Vec<Ending>, others: Vec<Ending>) -> Vec<Ending> {
+    endings.extend(others);
+    // The stable sort merges the two runs that are already there.
+    endings.sort_by_key(|ending| ending.end);
+    endings.dedup_by(|other, kept| {
+        if other.end == kept.end {
+            kept.first_start = kept.first_start.min(other.first_start);
+            kept.last_start = kept.last_start.max(other.last_start);
+        }
+        other.end == kept.end
+    });
+    endings
+}
+
+/// The least value in a window whose two ends only move forward. It holds pairs of a point and a value,
+/// ascending in both.
+#[derive(Default)]
+struct SlidingMinimum(VecDeque<(Point, Point)>);
+
+impl SlidingMinimum {
+    fn push(&mut self, at: Point, value: Point) {
+        while self.0.pop_back_if(|&mut (_, held)| held >= value).is_some() {}
+        self.0.push_back((at, value));
+    }
+
+    fn since(&mut self, from: Point) -> Option<Point> {
+        while self.0.pop_front_if(|&mut (at, _)| at < from).is_some() {}
+        self.0.front().map(|&(_, value)| value)
+    }
+}

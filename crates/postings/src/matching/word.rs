@@ -1,0 +1,138 @@
+//! The terms of one segment that can stand in one place of an expression.
+
+use std::collections::BTreeMap;
+
+use tideline_model::{Pattern, Result};
+
+use crate::dictionary::Entry;
+use crate::doc_set::Marks;
+use crate::pages::PageBuffer;
+use crate::{DocSet, Pace, Postings, run_steps};
+
+/// Efforts, as [`Pace::spend`] counts them: to test a term against a pattern, and to open its list.
+const TEST_EFFORT: usize = 60;
+pub const LIST_EFFORT: usize = 150;
+
+#[derive(Default)]
+pub struct Word {
+    listed: Vec<Entry>,
+    /// Patterns with too many terms to list.
+    unlisted: Vec<Pattern>,
+    terms: usize,
+    postings: usize,
+}
+
+impl Word {
+    /// Adds the terms that fit. It lists them if there is `room`, which they then use up.
+    pub async fn add(&mut self, postings: &Postings, pattern: &Pattern, room: &mut usize, pace: &mut Pace) {
+        if let Pattern::Term(term) = pattern {
+            if let Some(entry) = postings.dictionary.get(term) {
+                self.count(&entry);
+                self.listed.push(entry);
+            }
+            return pace.spend(LIST_EFFORT).await;
+        }
+        let (listed_before, terms_before) = (self.listed.len(), self.terms);
+        let mut add = |_: &str, entry: Entry| {
+            self.count(&entry);
+            if self.listed.len() - listed_before < *room {
+                self.listed.push(entry);
+            }
+            Ok(0)
+        };
+        for_each_fitting(postings, pattern, pace, &mut add).await.expect("adding cannot fail");
+        match room.checked_sub(self.terms - terms_before) {
+            Some(rest) => *room = rest,
+            None => {
+                self.listed.truncate(listed_before);
+                self.listed.shrink_to_fit();
+                self.unlisted.push(pattern.clone());
+            }
+        }
+    }
+
+    fn count(&mut self, entry: &Entry) {
+        self.terms += 1;
+        self.postings += entry.postings;
+    }
+
+    pub fn terms(&self) -> usize {
+        self.terms
+    }
+
+    /// Of all its terms together, so no fewer than the documents that hold it.
+    pub fn postings(&self) -> usize {
+        self.postings
+    }
+
+    /// Calls `visit` for each term, which returns the effort that it took.
+    pub async fn for_each_term(
+        &self,
+        postings: &Postings,
+        pace: &mut Pace,
+        mut visit: impl FnMut(&Entry) -> Result<usize>,
+    ) -> Result<()> {
+        for entry in &self.listed {
+            let effort = visit(entry)?;
+            pace.spend(effort).await;
+        }
+        for pattern in &self.unlisted {
+            for_each_fitting(postings, pattern, pace, |_, entry| visit(&entry)).await?;
+        }
+        Ok(())
+    }
+
+    /// The members of `within` that hold any of the terms.
+    pub async fn holders(&self, postings: &Postings, within: &DocSet, pace: &mut Pace) -> Result<DocSet> {
+        if self.terms == 0 {
+            return Ok(DocSet::default());
+        }
+        let (mut marks, mut buffer) = (Marks::new(within.bounds()), PageBuffer::default());
+        let mark = |entry: &Entry| Ok(LIST_EFFORT + postings.mark_holders(entry, within, &mut marks, &mut buffer)?);
+        self.for_each_term(postings, pace, mark).await?;
+        Ok(marks.into_subset_of(within))
+    }
+}
+
+/// Calls `visit` for each term that fits, ascending, which returns the effort that it took.
+async fn for_each_fitting(
+    postings: &Postings,
+    pattern: &Pattern,
+    pace: &mut Pace,
+    mut visit: impl FnMut(&str, Entry) -> Result<usize>,
+) -> Result<()> {
+    let test = pattern.token_test();
+    for (term, entry) in postings.dictionary.starting_with(test.prefix().as_bytes()) {
+        let effort = match std::str::from_utf8(term) {
+            Ok(term) if test.matches(term) => visit(term, entry)?,
+            _ => 0,
+        };
+        pace.spend(TEST_EFFORT + term.len() + effort).await;
+    }
+    pace.spend(LIST_EFFORT).await;
+    Ok(())
+}
+
+impl Postings {
+    /// Adds to `counts`, for each token that fits `pattern`, how many members of `within` hold it in the
+    /// text or in the `text` attribute. A token that none of them holds is not added.
+    pub fn count_fitting_tokens(
+        &self,
+        attribute: Option<&str>,
+        pattern: &Pattern,
+        within: &DocSet,
+        counts: &mut BTreeMap<String, u64>,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<()> {
+        let Some(postings) = attribute.map_or(Some(self), |name| self.attribute(name)) else { return Ok(()) };
+        let mut buffer = PageBuffer::default();
+        let count = |token: &str, entry: Entry| {
+            let holding = postings.count_holders(&entry, within, &mut buffer)?;
+            if holding > 0 {
+                *counts.entry(token.to_owned()).or_default() += u64::from(holding);
+            }
+            Ok(LIST_EFFORT + holding as usize)
+        };
+        run_steps(for_each_fitting(postings, pattern, &mut Pace::default(), count), is_cancelled)
+    }
+}
