@@ -6,8 +6,8 @@ mod attributes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
-    Change, DocId, Document, Filter, Include, Match, Metric, Pattern, Query, RankKey, Ranking, Rrf, Schema,
-    Score, Search, TextQuery, Weights, Write, analyzer,
+    Change, DocId, Document, Filter, Include, Match, Metric, Pattern, Position, Query, RankKey, Ranking, Rrf,
+    Schema, Score, Search, TextQuery, Weights, Write, analyzer,
 };
 
 use self::attributes::ATTRIBUTES;
@@ -210,7 +210,7 @@ impl Adversary {
 
     /// Its written form parses back to it.
     pub fn expression(&mut self) -> Match {
-        self.expression_within(3)
+        self.expression_within(3, false)
     }
 
     fn document(&mut self, id: DocId) -> Document {
@@ -266,14 +266,25 @@ impl Adversary {
         }
     }
 
-    fn expression_within(&mut self, depth: u32) -> Match {
-        match self.dice.below(if depth == 0 { 1 } else { 7 }) {
-            0..4 => self.located(depth.min(2)),
-            4 => Match::Not(Box::new(self.expression_within(depth - 1))),
-            choice => {
-                let parts = (0..2 + self.dice.below(2)).map(|_| self.expression_within(depth - 1)).collect();
+    fn expression_within(&mut self, depth: u32, is_in_attribute: bool) -> Match {
+        match self.dice.below(if depth == 0 { 1 } else { 9 }) {
+            4 => Match::Not(Box::new(self.expression_within(depth - 1, is_in_attribute))),
+            choice @ (5 | 6) => {
+                let count = 2 + self.dice.below(2);
+                let parts = (0..count).map(|_| self.expression_within(depth - 1, is_in_attribute)).collect();
                 if choice == 5 { Match::And(parts) } else { Match::Or(parts) }
             }
+            7 => {
+                let left = Box::new(self.located(1));
+                let right = if self.dice.percent(20) { left.clone() } else { Box::new(self.located(1)) };
+                Match::NotNear { left, right, distance: *self.dice.pick(&[1, 2, 5]) }
+            }
+            8 if !is_in_attribute => Match::Field {
+                attribute: "subject".to_owned(),
+                expression: Box::new(self.expression_within(depth - 1, true)),
+                position: Position::default(),
+            },
+            _ => self.located(depth.min(2)),
         }
     }
 
@@ -282,6 +293,11 @@ impl Adversary {
         match self.dice.below(if depth == 0 { 1 } else { 7 }) {
             0..3 if self.dice.percent(15) => {
                 Match::parse(self.dice.pick::<&str>(&BARE_PATTERNS)).expect("well formed")
+            }
+            0..3 if self.dice.percent(10) => {
+                let mut patterns = self.patterns();
+                patterns.insert(self.dice.below(patterns.len() as u64 + 1) as usize, Pattern::Any);
+                Match::Phrase(patterns)
             }
             0..3 => Match::Phrase(
                 (0..*self.dice.pick(&[1, 1, 1, 2, 2, 3])).flat_map(|_| self.patterns()).collect(),

@@ -1,15 +1,19 @@
 use std::sync::LazyLock;
 
-use tideline_model::{Filter, Match, Ranking, Schema, Search, Syntax, highlights};
+use tideline_model::{AttributeKind, Filter, Match, Ranking, Schema, Search, Syntax, highlights};
 use tideline_postings::{DocSet, Postings};
 
 use crate::sample;
+
+const ATTRIBUTE: &str = "subject";
 
 /// The last one is as repetitive as text gets, which is the worst case for nested proximity.
 static TEXTS: LazyLock<Vec<String>> =
     LazyLock::new(|| (0..9).map(sample::text).chain(["a ".repeat(40)]).collect());
 static POSTINGS: LazyLock<Postings> = LazyLock::new(|| {
-    Postings::open(tideline_postings::build(TEXTS.iter().map(String::as_str)).into()).expect("just built")
+    let mut bytes = tideline_postings::build(TEXTS.iter().map(String::as_str));
+    tideline_postings::add_attribute(&mut bytes, ATTRIBUTE, TEXTS.iter().rev().map(String::as_str));
+    Postings::open(bytes.into()).expect("just built")
 });
 
 /// Parses a `match` expression in each syntax, prints it, and evaluates it with nothing to cancel it.
@@ -26,7 +30,8 @@ fn evaluate(expression: Match) {
     if let Ok(again) = Match::parse(&expression.to_string()) {
         assert_eq!(again, expression);
     }
-    if expression.admit(&Schema::default()).is_err() {
+    let attributes = [(ATTRIBUTE.to_owned(), AttributeKind::Text)].into();
+    if expression.admit(&Schema { attributes, ..Schema::default() }).is_err() {
         return;
     }
     POSTINGS

@@ -1,30 +1,24 @@
-//! Which of a segment's documents pass a filter.
+//! Which of a segment's documents pass a filter on one attribute, or on the id.
 
 use std::ops::{Bound, Range};
 
-use tideline_model::{Error, ErrorCode, Filter, Like, Result, Value};
-use tideline_postings::DocSet;
+use tideline_model::{Filter, Like, Result, Value};
+use tideline_postings::{DocSet, Pace};
 
 use crate::SegmentView;
 use crate::segment::Column;
 use crate::values::Layer;
 
-/// `like` asks whether its search is still wanted after this many keywords.
-const KEYWORDS_A_STEP: usize = 1024;
+/// To test one keyword against a pattern, as [`Pace::spend`] counts it.
+const LIKE_EFFORT: usize = 100;
 
 pub(crate) struct Sieve<'a> {
     pub view: &'a SegmentView,
-    pub is_cancelled: &'a dyn Fn() -> bool,
 }
 
 impl Sieve<'_> {
-    /// The members of `within` that pass. Each step works on what the last one left.
-    pub fn passing(&self, filter: &Filter, within: &DocSet) -> Result<DocSet> {
-        if within.bounds().is_empty() {
-            return Ok(DocSet::default());
-        }
-        // Each of thousands of clauses may read every row.
-        self.check_wanted()?;
+    /// The members of `within` that pass.
+    pub async fn passing(&self, filter: &Filter, within: &DocSet, pace: &mut Pace) -> Result<DocSet> {
         match filter {
             Filter::In { attribute, values } if attribute == Filter::ID => Ok(self.with_ids(values, within)),
             Filter::In { attribute, values } => {
@@ -41,24 +35,12 @@ impl Sieve<'_> {
                 self.holding(attribute, within, |column| Ok(vec![column.places_between(lower, upper)]))
             }
             Filter::Exists(attribute) => self.holding(attribute, within, |column| Ok(vec![column.places()])),
-            Filter::Like { attribute, pattern } => self.like(attribute, &Like::new(pattern), within),
-            Filter::And(parts) => {
-                let mut parts: Vec<&Filter> = parts.iter().collect();
-                parts.sort_by_key(|part| cost(part));
-                parts.into_iter().try_fold(within.clone(), |left, part| self.passing(part, &left))
+            Filter::Like { attribute, pattern } => {
+                self.like(attribute, &Like::new(pattern), within, pace).await
             }
-            Filter::Or(parts) => {
-                parts.iter().try_fold(DocSet::default(), |all, part| Ok(all.or(&self.passing(part, within)?)))
+            Filter::And(_) | Filter::Or(_) | Filter::Not(_) | Filter::Match(_) => {
+                unreachable!("the selection takes these apart")
             }
-            Filter::Not(part) => Ok(within.and_not(&self.passing(part, within)?)),
-            Filter::Match(expression) => self.view.postings().matching(expression, within, self.is_cancelled),
-        }
-    }
-
-    fn check_wanted(&self) -> Result<()> {
-        match (self.is_cancelled)() {
-            true => Err(Error::new(ErrorCode::Incomplete, "the search was cancelled")),
-            false => Ok(()),
         }
     }
 
@@ -76,26 +58,18 @@ impl Sieve<'_> {
         Ok(all)
     }
 
-    fn like(&self, attribute: &str, like: &Like, within: &DocSet) -> Result<DocSet> {
+    async fn like(&self, attribute: &str, like: &Like, within: &DocSet, pace: &mut Pace) -> Result<DocSet> {
         if attribute == Filter::ID {
             let fits = |&ordinal: &u32| like.fits(self.view.id(ordinal));
-            return Ok(self.those_that(within.iter(), fits)?.into_iter().collect());
+            return Ok(those_that(within.iter(), fits, pace).await.into_iter().collect());
         }
-        self.holding(attribute, within, |column| {
-            let fits = |&place: &usize| column.keyword(place).is_some_and(|word| like.fits(word));
-            self.those_that(column.places(), fits).map(one_by_one)
-        })
-    }
-
-    fn those_that<T>(&self, items: impl Iterator<Item = T>, fits: impl Fn(&T) -> bool) -> Result<Vec<T>> {
-        let mut fitting = Vec::new();
-        for (count, item) in (1..).zip(items) {
-            if count % KEYWORDS_A_STEP == 0 {
-                self.check_wanted()?;
-            }
-            fitting.extend(Some(item).filter(&fits));
+        let mut all = DocSet::default();
+        for layer in self.view.layers(attribute, within)? {
+            let fits = |&place: &usize| layer.column.keyword(place).is_some_and(|word| like.fits(word));
+            let places = those_that(layer.column.places(), fits, pace).await;
+            all = all.or(&holders(&layer, one_by_one(places)));
         }
-        Ok(fitting)
+        Ok(all)
     }
 
     fn with_ids(&self, ids: &[Value], within: &DocSet) -> DocSet {
@@ -135,6 +109,15 @@ pub(crate) fn places_within(
     start..end.max(start)
 }
 
+async fn those_that<T>(items: impl Iterator<Item = T>, fits: impl Fn(&T) -> bool, pace: &mut Pace) -> Vec<T> {
+    let mut fitting = Vec::new();
+    for item in items {
+        fitting.extend(Some(item).filter(&fits));
+        pace.spend(LIKE_EFFORT).await;
+    }
+    fitting
+}
+
 fn keyword(value: &Value) -> Option<&str> {
     if let Value::Keyword(word) = value { Some(word) } else { None }
 }
@@ -170,15 +153,4 @@ fn is_run(ordinals: &[u32], ascend: bool) -> bool {
         return (ordinals[ordinals.len() - 1] - ordinals[0]) as usize == ordinals.len() - 1;
     }
     ordinals.iter().zip(ordinals[0]..).all(|(&ordinal, expected)| ordinal == expected)
-}
-
-/// Orders the parts of an `and`: the text is read last, and for the fewest documents.
-fn cost(filter: &Filter) -> u8 {
-    match filter {
-        Filter::In { .. } => 0,
-        Filter::Range { .. } | Filter::Between { .. } | Filter::Exists(_) | Filter::Like { .. } => 1,
-        Filter::And(parts) | Filter::Or(parts) => parts.iter().map(cost).max().unwrap_or(0),
-        Filter::Not(part) => cost(part).max(1),
-        Filter::Match(_) => 2,
-    }
 }

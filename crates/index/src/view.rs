@@ -13,7 +13,6 @@ use tideline_postings::{DocSet, Postings, look_up};
 use tideline_vectors::Codes;
 
 use crate::Settings;
-use crate::filter::Sieve;
 use crate::history::Visible;
 use crate::purge::{self, Numbered};
 use crate::segment::{Readers, Segment};
@@ -278,10 +277,9 @@ impl SegmentView {
         rows.by_id[start..].iter().copied().filter(|&ordinal| rows.is_upsert(ordinal))
     }
 
-    /// The visible documents that pass. It gives up with `incomplete` once `is_cancelled`.
-    pub fn passing(&self, filter: Option<&Filter>, is_cancelled: &dyn Fn() -> bool) -> Result<DocSet> {
-        let Some(filter) = filter else { return Ok(self.visible.set.clone()) };
-        Sieve { view: self, is_cancelled }.passing(filter, &self.visible.set)
+    /// The documents that the snapshot holds.
+    pub fn visible(&self) -> &DocSet {
+        &self.visible.set
     }
 
     pub fn postings(&self) -> &Postings {

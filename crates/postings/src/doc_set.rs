@@ -149,6 +149,16 @@ impl DocSet {
         if bounds.is_empty() { Self::default() } else { Self { bounds, bits: self.bits.clone() } }
     }
 
+    /// Its parts that are not empty, when it is cut at each multiple of `span`. Each begins with a member.
+    pub fn cut(&self, span: u32) -> impl Iterator<Item = Self> {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let first = self.next_from(next)?;
+            next = (first - first % span).saturating_add(span);
+            Some(self.within(first..next))
+        })
+    }
+
     pub fn and(&self, other: &Self) -> Self {
         let (this, other) = (self.within(other.bounds()), other.within(self.bounds()));
         match (this.is_range(), other.is_range()) {
@@ -268,7 +278,8 @@ impl Marks {
         if indexes.is_empty() {
             return;
         }
-        let words = &mut self.words[(indexes.start - self.range.start / WORD_BITS) as usize..][..indexes.len()];
+        let words =
+            &mut self.words[(indexes.start - self.range.start / WORD_BITS) as usize..][..indexes.len()];
         // Only the first and the last word can have bits outside the set's bounds.
         words[0] |= set.word(indexes.start);
         words[indexes.len() - 1] |= set.word(indexes.end - 1);

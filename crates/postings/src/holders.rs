@@ -81,7 +81,9 @@ impl Postings {
         let list = self.list_of(entry)?;
         Ok(Some(kept.get_or_init(|| {
             let mut marks = Marks::new(0..self.documents());
-            list.for_each_block(&DocSet::range(0..self.documents()), |ordinals| marks.set_ascending(ordinals));
+            list.for_each_block(&DocSet::range(0..self.documents()), |ordinals| {
+                marks.set_ascending(ordinals)
+            });
             marks.into_set()
         })))
     }

@@ -251,7 +251,8 @@ impl Postings {
 /// An attribute's name, and where its index starts.
 fn read_name(pages: &Pages, start: usize) -> Result<(String, usize)> {
     let malformed = || Error::corrupt("postings: an attribute's name does not fit");
-    let read = |range: Range<usize>| if range.end <= pages.len() { pages.read(range) } else { Err(malformed()) };
+    let read =
+        |range: Range<usize>| if range.end <= pages.len() { pages.read(range) } else { Err(malformed()) };
     let name_start = start + size_of::<u32>();
     let end = name_start + (&*read(start..name_start)?).get_u32_le() as usize;
     let name = String::from_utf8(read(name_start..end)?.into_owned()).map_err(|_| malformed())?;

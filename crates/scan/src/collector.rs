@@ -41,7 +41,18 @@ impl<'a> Collector<'a> {
         self.cutoff.as_ref().is_none_or(|cutoff| reaches(cutoff, score, || self.id(ordinal)))
     }
 
-    pub fn after(&self) -> Option<&'a RankKey> {
+    /// Whether it would, and would not be on an earlier page.
+    #[inline]
+    pub fn wants(&self, ordinal: u32, score: Score) -> bool {
+        self.admits(ordinal, score) && !self.is_paged_past(ordinal, score)
+    }
+
+    /// In a listing, the ids up to this one are on earlier pages.
+    pub fn last_listed_id(&self) -> &'a str {
+        self.after().filter(|after| after.score == Score::ZERO).map_or("", |after| after.id.as_str())
+    }
+
+    fn after(&self) -> Option<&'a RankKey> {
         self.job.query.after.as_ref()
     }
 
@@ -54,7 +65,7 @@ impl<'a> Collector<'a> {
     /// Takes a matching document, once, with its exact score.
     #[inline]
     pub fn offer(&mut self, ordinal: u32, score: Score) {
-        if self.admits(ordinal, score) && !self.is_paged_past(ordinal, score) {
+        if self.wants(ordinal, score) {
             self.batch.push(Found { score, segment: self.segment, ordinal });
             if self.batch.len() >= self.batch_size {
                 self.flush();

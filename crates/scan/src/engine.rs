@@ -94,7 +94,7 @@ impl Engine {
         let job = Job::new(Shards::new(views), query, advisor, self.settings, place, reply);
         match &self.pool {
             Some(_) if job.is_tiny() => {
-                while job.take_turn(false) != Next::Turns(0) {}
+                while job.take_turn() != Next::Turns(0) {}
                 job.finish();
             }
             Some(pool) => pool.submit(job),
@@ -106,7 +106,7 @@ impl Engine {
 
 async fn run_inline(job: Job) {
     for turn in 0.. {
-        if job.take_turn(false) == Next::Turns(0) {
+        if job.take_turn() == Next::Turns(0) {
             break;
         }
         if turn < PAUSED_TURNS {

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tideline_index::{SegmentView, View};
@@ -12,6 +11,7 @@ use tideline_postings::Scorer;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::collector::Collector;
+use crate::filtering::{Filtering, Progress};
 use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
 use crate::rescore::Backlog;
 use crate::shards::Shards;
@@ -27,8 +27,6 @@ const MAX_TINY_VALUES: usize = 256;
 /// A search for more hits than this, or with more terms, is heavy.
 const MAX_LIGHT_LIMIT: u32 = 1000;
 const MAX_LIGHT_TERMS: usize = 32;
-/// A filter that takes longer is started again among the heavy searches.
-const MAX_LIGHT_PLANNING: Duration = Duration::from_millis(10);
 
 /// What a job needs after a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,19 +35,18 @@ pub enum Next {
     Turns(usize),
     /// Its slices are to be swept on the shard's circuit.
     Ride,
-    /// It is to go on among the heavy searches.
-    Patience,
 }
 
 pub struct Job {
-    pub query: ShardQuery,
-    pub shards: Shards,
+    pub query: Arc<ShardQuery>,
+    pub shards: Arc<Shards>,
     pub settings: Settings,
     pub backlog: Mutex<Backlog>,
     advisor: Arc<dyn Advisor>,
     /// Held here and not by the caller, since a job that was given up still waits in the queue.
     place: OwnedSemaphorePermit,
     reply: oneshot::Sender<Result<Vec<ShardHits>>>,
+    filtering: Filtering,
     plan: OnceLock<Plan>,
     next_slice: AtomicUsize,
     /// Of the documents that pass the filter.
@@ -69,7 +66,9 @@ impl Job {
         place: OwnedSemaphorePermit,
         reply: oneshot::Sender<Result<Vec<ShardHits>>>,
     ) -> Self {
+        let (shards, query) = (Arc::new(shards), Arc::new(query));
         Self {
+            filtering: Filtering::new(shards.clone(), query.clone(), settings),
             backlog: Mutex::new(Backlog::new(query.limit)),
             top: Mutex::new(Top::new(query.limit)),
             matches: shards.views.iter().map(|_| AtomicU64::new(0)).collect(),
@@ -105,8 +104,8 @@ impl Job {
     }
 
     /// Does a bounded amount of work. The first turn must end before another begins.
-    pub fn take_turn(&self, is_hurried: bool) -> Next {
-        self.or_fail(self.work(is_hurried)).unwrap_or(Next::Turns(0))
+    pub fn take_turn(&self) -> Next {
+        self.or_fail(self.work()).unwrap_or(Next::Turns(0))
     }
 
     /// An error ends the job: its other threads stop, and it is the answer.
@@ -129,7 +128,7 @@ impl Job {
     /// Sends the answer, once every turn has ended.
     pub fn finish(self) {
         let answer = self.check_wanted().and_then(|()| self.shards.segments()).map(|segments| {
-            let is_whole = self.scanned.load(Relaxed) == self.plan.get().map_or(0, |plan| plan.documents);
+            let is_whole = self.plan.get().is_some_and(|plan| self.scanned.load(Relaxed) == plan.documents);
             assert!(
                 is_whole && self.backlog.lock().is_settled(),
                 "a job ends only when all its work is done"
@@ -209,49 +208,54 @@ impl Job {
         self.query.ranking.text().is_some_and(|text| text.terms.len() > MAX_LIGHT_TERMS)
     }
 
-    fn work(&self, is_hurried: bool) -> Result<Next> {
+    fn work(&self) -> Result<Next> {
         self.check_wanted()?;
         if self.plan.get().is_none() {
-            let Some(plan) = self.make_plan(is_hurried)? else { return Ok(Next::Patience) };
-            let plan = self.plan.get_or_init(|| plan);
+            let passing = match self.filtering.take_turn()? {
+                Progress::Turns(turns) => return Ok(Next::Turns(turns)),
+                Progress::Done(passing) => passing,
+            };
+            let plan = Plan::new(&self.shards, &self.query, self.settings.slice_rows, passing)?;
             // A tiny scan would wait longer than it takes, and many terms would hold the others up.
             let is_long = plan.documents >= self.turn_documents().into();
-            if self.settings.threads > 0 && self.has_vector() && is_long && !self.has_many_terms() {
-                self.next_slice.store(plan.slices.len(), Relaxed);
+            let rides = self.settings.threads > 0 && self.has_vector() && is_long && !self.has_many_terms();
+            // Before the plan is seen, since a turn that was meant for the filter may begin at any time.
+            self.next_slice.store(if rides { plan.slices.len() } else { 0 }, Relaxed);
+            assert!(self.plan.set(plan).is_ok(), "one turn ends the filtering");
+            if rides {
                 return Ok(Next::Ride);
             }
         }
+        if let Some(confirming) = &self.plan().confirming {
+            let paused = confirming.take_turn(self, || self.take_slice())?;
+            return Ok(Next::Turns(paused + self.slices_left()));
+        }
         // Small pieces share a turn, so that a tiny shard needs only one.
-        let (plan, mut documents) = (self.plan(), 0);
+        let mut documents = 0;
         while documents < self.turn_documents() {
             if let Some(cost) = self.rescore_some()? {
                 documents += cost;
-            } else if let Some(slice) = plan.slices.get(self.next_slice.fetch_add(1, Relaxed)) {
+            } else if let Some(slice) = self.take_slice() {
                 self.scan(slice)?;
                 documents += slice.documents;
             } else {
                 break;
             }
         }
-        let slices_left = plan.slices.len().saturating_sub(self.next_slice.load(Relaxed));
-        Ok(Next::Turns(slices_left + self.backlog.lock().turns_due()))
+        Ok(Next::Turns(self.slices_left() + self.backlog.lock().turns_due()))
+    }
+
+    fn take_slice(&self) -> Option<&Slice> {
+        self.plan().slices.get(self.next_slice.fetch_add(1, Relaxed))
+    }
+
+    fn slices_left(&self) -> usize {
+        self.plan().slices.len().saturating_sub(self.next_slice.load(Relaxed))
     }
 
     fn turn_documents(&self) -> u32 {
         let is_text = matches!(self.query.ranking, Ranking::Text(_));
         (self.settings.slice_rows * if is_text { TEXT_SLICE_FACTOR } else { 1 }).div_ceil(2)
-    }
-
-    /// `None` if it takes too long for a hurried turn.
-    fn make_plan(&self, is_hurried: bool) -> Result<Option<Plan>> {
-        let deadline =
-            (is_hurried && self.query.filter.is_some()).then(|| Instant::now() + MAX_LIGHT_PLANNING);
-        let is_late = || deadline.is_some_and(|deadline| Instant::now() > deadline);
-        let must_stop = || self.check_wanted().is_err() || is_late();
-        match Plan::new(&self.shards, &self.query, self.settings.slice_rows, &must_stop) {
-            Err(error) if error.code == ErrorCode::Incomplete && is_late() => Ok(None),
-            plan => plan.map(Some),
-        }
     }
 
     fn scan(&self, slice: &Slice) -> Result<()> {

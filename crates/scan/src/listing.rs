@@ -14,10 +14,8 @@ pub fn scan(segment: &SegmentView, slice: &Slice, collector: &mut Collector) -> 
     if slice.documents < segment.rows() / SPARSE {
         slice.passing.iter().for_each(|ordinal| collector.offer(ordinal, Score::ZERO));
     } else {
-        let last_id =
-            collector.after().filter(|after| after.score == Score::ZERO).map(|after| after.id.as_str());
-        for ordinal in segment.by_id(last_id.unwrap_or("")).filter(|&ordinal| slice.passing.contains(ordinal))
-        {
+        let last_id = collector.last_listed_id();
+        for ordinal in segment.by_id(last_id).filter(|&ordinal| slice.passing.contains(ordinal)) {
             if !collector.admits(ordinal, Score::ZERO) {
                 break;
             }

@@ -2,9 +2,11 @@
 
 use tideline_index::{SegmentView, View};
 use tideline_model::score::Bm25;
-use tideline_model::{Error, ErrorCode, Ranking, Result, ShardQuery, TextQuery};
+use tideline_model::{Error, Ranking, Result, ShardQuery, TextQuery};
 use tideline_postings::DocSet;
 
+use crate::confirming::Confirming;
+use crate::filtering::Passing;
 use crate::shards::Shards;
 
 /// Text is mostly skipped, so a slice of it can be longer for the same time.
@@ -18,6 +20,8 @@ pub struct Plan {
     /// In all slices.
     pub documents: u64,
     pub bm25: Bm25,
+    /// If there is one, the slices hold only candidates for the filter, and it scans them.
+    pub confirming: Option<Confirming>,
 }
 
 /// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
@@ -48,42 +52,27 @@ impl Stop {
 }
 
 impl Plan {
-    /// Gives up as `incomplete` once it `must_stop`.
-    pub fn new(
-        shards: &Shards,
-        query: &ShardQuery,
-        slice_rows: u32,
-        must_stop: &dyn Fn() -> bool,
-    ) -> Result<Self> {
+    /// `passing` has an entry for each segment.
+    pub fn new(shards: &Shards, query: &ShardQuery, slice_rows: u32, passing: Vec<Passing>) -> Result<Self> {
         shards.views.iter().try_for_each(|view| check_shape(view, query))?;
+        let confirming = Confirming::new(&passing);
         let span = match query.ranking {
-            Ranking::Listing => u32::MAX,
-            Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
             Ranking::Vector(_) | Ranking::Sum { .. } => slice_rows,
+            Ranking::Listing if confirming.is_none() => u32::MAX,
+            Ranking::Listing | Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
         };
         let mut slices = Vec::new();
-        for (segment, reader) in (0..).zip(shards.segments()?) {
-            if must_stop() {
-                return Err(Error::new(ErrorCode::Incomplete, "the search was cancelled"));
-            }
-            let passing = reader.passing(query.filter.as_ref(), must_stop)?;
-            let mut next = 0;
-            while let Some(first) = passing.next_from(next) {
-                next = (first - first % span).saturating_add(span);
-                let passing = passing.within(first..next);
-                slices.push(Slice {
-                    segment,
-                    documents: passing.len(),
-                    passing,
-                    stop: Stop::new(reader, first / span),
-                });
-            }
+        for ((segment, reader), passing) in (0..).zip(shards.segments()?).zip(passing) {
+            slices.extend(passing.documents.cut(span).map(|passing| {
+                let stop = Stop::new(reader, passing.bounds().start / span);
+                Slice { segment, documents: passing.len(), passing, stop }
+            }));
         }
         // Not by identity too: that is an address, and the simulation must replay.
         slices.sort_by_key(|slice| slice.stop.angle);
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
         let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
-        Ok(Self { slices, documents, bm25 })
+        Ok(Self { slices, documents, bm25, confirming })
     }
 }
 

@@ -93,11 +93,10 @@ impl Shared {
         while let Some(turn) = pool.next_turn() {
             let (began, is_thin) = (Instant::now(), matches!(turn, Turn::ThinSweep(_)));
             match turn {
-                Turn::Job(job) => match guard(&job, || job.take_turn(is_light)) {
+                Turn::Job(job) => match guard(&job, || job.take_turn()) {
                     None | Some(Next::Turns(0)) => let_go(job),
                     Some(Next::Turns(turns)) => pool.requeue(job, turns),
                     Some(Next::Ride) => self.board(job),
-                    Some(Next::Patience) => self.heavy.add(job),
                 },
                 Turn::Sweep(rides) | Turn::ThinSweep(rides) => self.sweep(rides),
             }

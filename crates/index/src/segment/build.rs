@@ -1,9 +1,9 @@
 //! Indexes one write's changes.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::{Change, Digest, Document, Schema, Snapshot};
+use tideline_model::{Change, Digest, Document, Schema, Snapshot, Value};
 use tideline_postings::Postings;
 use tideline_vectors::Builder;
 
@@ -72,6 +72,21 @@ fn columns(documents: &[&Document]) -> BTreeMap<String, Column> {
     pairs.into_iter().map(|(name, pairs)| (name.to_owned(), Column::new(pairs))).collect()
 }
 
+/// Of the texts, and of each `text` attribute that a document has.
+fn postings(documents: &[&Document]) -> Vec<u8> {
+    let mut index = tideline_postings::build(documents.iter().map(|document| document.text.as_str()));
+    let attributes = documents.iter().flat_map(|document| &document.attributes);
+    let names = attributes.filter(|(_, value)| matches!(value, Value::Text(_))).map(|(name, _)| name);
+    for name in BTreeSet::from_iter(names) {
+        let values = documents.iter().map(|document| match document.attributes.get(name) {
+            Some(Value::Text(text)) => text.as_str(),
+            _ => "",
+        });
+        tideline_postings::add_attribute(&mut index, name, values);
+    }
+    index
+}
+
 fn body(documents: &[&Document], rows: &mut Rows) -> Body {
     let (mut vectors, mut records, mut encoder) = (Vec::new(), Vec::new(), RecordEncoder::new());
     for document in documents {
@@ -82,7 +97,7 @@ fn body(documents: &[&Document], rows: &mut Rows) -> Body {
         rows.records.push(&record);
         records.extend(record);
     }
-    let postings = bytes::Bytes::from(tideline_postings::build(documents.iter().map(|it| it.text.as_str())));
+    let postings = bytes::Bytes::from(postings(documents));
     let reader = Postings::open(postings.clone()).expect("just built");
     rows.lengths = (0..reader.documents()).map(|ordinal| reader.length(ordinal)).collect();
     let mut codes = Vec::new();

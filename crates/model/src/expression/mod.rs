@@ -152,7 +152,6 @@ impl Match {
     pub fn admit(&self, schema: &Schema) -> Result<usize> {
         let words = self.check()?;
         self.check_fields(schema)?;
-        self.check_executable()?;
         Ok(words)
     }
 
@@ -182,18 +181,6 @@ impl Match {
             }
             None => Err(position
                 .refuse(format!("there is no attribute `{name}`; to search for the word, put it in quotes"))),
-        }
-    }
-
-    /// Refuses the forms that shards can't evaluate yet.
-    fn check_executable(&self) -> Result<()> {
-        match self {
-            Match::Phrase(patterns) if patterns.contains(&Pattern::Any) => {
-                Err(Error::invalid("a lone `*` can't be searched yet; leave it out, or use PRE/n"))
-            }
-            Match::NotNear { .. } => Err(Error::invalid("NOT W/n can't be searched yet")),
-            Match::Field { position, .. } => Err(position.refuse("attributes can't be searched yet")),
-            _ => self.operands().try_for_each(Match::check_executable),
         }
     }
 

@@ -50,7 +50,7 @@ impl<'a> Compiler<'a> {
             Match::And(parts) => self.expressions(parts).await.map(all_of),
             Match::Or(parts) => self.expressions(parts).await.map(any_of),
             Match::Not(part) => Ok(Node::Not(Box::new(Box::pin(self.expression(part)).await?))),
-            Match::Field { attribute, expression } => self.in_attribute(attribute, expression).await,
+            Match::Field { attribute, expression, .. } => self.in_attribute(attribute, expression).await,
             Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => {
                 let side = self.side(expression).await?;
                 let words = self.words_needed(&side);
@@ -133,9 +133,9 @@ impl<'a> Compiler<'a> {
     /// Holds wherever the side occurs, and reads no positions.
     fn words_needed(&self, side: &Side) -> Node {
         match side {
-            Side::Phrase(Phrase { words }) => {
-                all_of(words.iter().filter_map(|(word, _)| Some(Node::Holds(self.field, word.clone()?))).collect())
-            }
+            Side::Phrase(Phrase { words }) => all_of(
+                words.iter().filter_map(|(word, _)| Some(Node::Holds(self.field, word.clone()?))).collect(),
+            ),
             Side::Near { left, right, .. } => all_of(vec![self.words_needed(left), self.words_needed(right)]),
             Side::Or(sides) => any_of(sides.iter().map(|side| self.words_needed(side)).collect()),
         }

@@ -148,7 +148,9 @@ impl Node {
             }
             // A document that has the words may still lack the phrase.
             Node::Not(part) if part.needs_positions() => Ok(within),
-            Node::Not(part) => Ok(within.and_not(&Box::pin(part.candidates(postings, within.clone(), pace)).await?)),
+            Node::Not(part) => {
+                Ok(within.and_not(&Box::pin(part.candidates(postings, within.clone(), pace)).await?))
+            }
         }
     }
 
@@ -182,7 +184,9 @@ impl Node {
                 }
                 Ok(within.and_not(&unsettled))
             }
-            Node::Not(part) => Ok(within.and_not(&Box::pin(part.matching(postings, within.clone(), pace)).await?)),
+            Node::Not(part) => {
+                Ok(within.and_not(&Box::pin(part.matching(postings, within.clone(), pace)).await?))
+            }
             _ => {
                 let candidates = self.candidates(postings, within, pace).await?;
                 self.confirm(postings, candidates, pace).await

@@ -50,7 +50,10 @@ impl Arrangement {
 /// A side of W/n, which is needed once for each order.
 enum Operand<'a> {
     /// All occurrences of a phrase have one length, so its positions need to be read only once.
-    Found { ends: Places, length: usize },
+    Found {
+        ends: Places,
+        length: usize,
+    },
     Unread(&'a Side),
 }
 

@@ -100,7 +100,9 @@ impl Neighbours {
     fn isolated(&self) -> impl Iterator<Item = Ending> {
         let is_isolated = |&(place, it): &(usize, &Ending)| {
             it.first_start == it.last_start
-                && self.endings[..place].last().is_none_or(|before| before.end < it.last_start - self.distance)
+                && self.endings[..place]
+                    .last()
+                    .is_none_or(|before| before.end < it.last_start - self.distance)
                 && self.first_starts[place + 1] > it.end + self.distance
         };
         self.endings.iter().enumerate().filter(is_isolated).map(|(_, &ending)| ending)

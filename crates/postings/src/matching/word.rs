@@ -88,7 +88,8 @@ impl Word {
             return Ok(DocSet::default());
         }
         let (mut marks, mut buffer) = (Marks::new(within.bounds()), PageBuffer::default());
-        let mark = |entry: &Entry| Ok(LIST_EFFORT + postings.mark_holders(entry, within, &mut marks, &mut buffer)?);
+        let mark =
+            |entry: &Entry| Ok(LIST_EFFORT + postings.mark_holders(entry, within, &mut marks, &mut buffer)?);
         self.for_each_term(postings, pace, mark).await?;
         Ok(marks.into_subset_of(within))
     }

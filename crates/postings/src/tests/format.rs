@@ -3,12 +3,12 @@ use std::os::unix::fs::FileExt;
 use proptest::prelude::ProptestConfig;
 use proptest::proptest;
 use rand::Rng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use tideline_host::{Disk, RealDisk};
 use tideline_model::{Digest, ErrorCode, Match, Pattern, TextQuery};
 
 use super::{Corpus, WORDS, random_set, random_text, seeded};
-use crate::{DROPPED, DocSet, Postings, build, merge};
+use crate::{DROPPED, DocSet, Postings, add_attribute, build, merge};
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
@@ -47,6 +47,51 @@ proptest! {
         let plan: Vec<_> = inputs.iter().zip(&fates).map(|(corpus, fate)| (&corpus.postings, &fate[..])).collect();
         let afresh = build(kept.iter().map(|&(input, old)| inputs[input].texts[old].as_str()));
         assert!(merge(&plan).unwrap() == afresh);
+    }
+
+    #[test]
+    fn merging_attributes_equals_building_them_afresh(seed: u64) {
+        let rng = &mut seeded(seed);
+        let mut random_documents = || {
+            let shares = [1.0, *[0.0, 0.1, 1.0].choose(rng).unwrap(), *[0.0, 0.5].choose(rng).unwrap()];
+            let count = rng.random_range(0..200);
+            let mut value = |share| if rng.random_bool(share) { random_text(rng) } else { String::new() };
+            Vec::from_iter((0..count).map(|_| shares.map(&mut value)))
+        };
+        let inputs = [random_documents(), random_documents()];
+        let (mut kept, mut fates) = (Vec::new(), inputs.each_ref().map(|input| vec![DROPPED; input.len()]));
+        for (input, fates) in inputs.iter().zip(&mut fates).rev() {
+            for old in random_set(rng, 0..input.len() as u32).iter() {
+                fates[old as usize] = kept.len() as u32;
+                kept.push(input[old as usize].clone());
+            }
+        }
+        let opened = inputs.each_ref().map(|input| Postings::open(with_attributes(input).into()).unwrap());
+        assert!(merge(&[(&opened[0], &fates[0]), (&opened[1], &fates[1])]).unwrap() == with_attributes(&kept));
+    }
+}
+
+/// Each document is a text, a subject and a title.
+fn with_attributes(documents: &[[String; 3]]) -> Vec<u8> {
+    let values = |place: usize| documents.iter().map(move |document| document[place].as_str());
+    let mut bytes = build(values(0));
+    add_attribute(&mut bytes, "subject", values(1));
+    add_attribute(&mut bytes, "title", values(2));
+    bytes
+}
+
+#[test]
+fn foreign_attributes_are_refused_or_safe_to_search() {
+    let bytes =
+        with_attributes(&[["a b", "b a", "c"].map(String::from), ["c", "", "a b a"].map(String::from)]);
+    let expression = Match::parse("subject:(a W/2 b) OR title:(\"a *\" NOT W/1 c*)").unwrap();
+    for (at, bit) in (0..bytes.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let mut changed = bytes.clone();
+        changed[at] ^= 1 << bit;
+        let checksum = crc32fast::hash(&changed);
+        if let Ok(postings) = Postings::open_foreign(changed.into(), checksum) {
+            postings.matching(&expression, &DocSet::range(0..postings.documents()), &|| false).unwrap();
+        }
     }
 }
 

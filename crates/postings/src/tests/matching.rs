@@ -1,15 +1,15 @@
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::ProptestConfig;
 use proptest::proptest;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use tideline_model::{ErrorCode, Match, Pattern};
+use tideline_model::{ErrorCode, Match, Pattern, analyzer};
 
-use super::{Corpus, WORDS, random_set, seeded};
-use crate::DocSet;
+use super::{Corpus, WORDS, random_set, random_text, seeded};
+use crate::{Condition, DocSet, Matcher, Pace, Postings, run_steps};
 
 /// The first and last position of every occurrence.
 fn spans(side: &Match, tokens: &[String]) -> BTreeSet<(usize, usize)> {
@@ -20,9 +20,11 @@ fn spans(side: &Match, tokens: &[String]) -> BTreeSet<(usize, usize)> {
             let runs = tokens.windows(patterns.len()).enumerate();
             runs.filter(|(_, run)| is_at(run)).map(|(start, run)| (start, start + run.len() - 1)).collect()
         }
-        Match::Near { left, right, distance } => {
+        Match::Near { left, right, distance } | Match::Before { left, right, distance } => {
             let (left, right) = (spans(left, tokens), spans(right, tokens));
-            let pairs = left.iter().flat_map(|a| right.iter().map(move |b| (a.min(b), a.max(b))));
+            let is_ordered = matches!(side, Match::Before { .. });
+            let in_order = |a, b| if is_ordered || a < b { (a, b) } else { (b, a) };
+            let pairs = left.iter().flat_map(|&a| right.iter().map(move |&b| in_order(a, b)));
             let near = pairs.filter(|(a, b)| a.1 < b.0 && b.0 - a.1 <= *distance as usize);
             near.map(|(a, b)| (a.0, b.1)).collect()
         }
@@ -36,37 +38,71 @@ fn holds(expression: &Match, tokens: &[String]) -> bool {
         Match::And(parts) => parts.iter().all(|part| holds(part, tokens)),
         Match::Or(parts) => parts.iter().any(|part| holds(part, tokens)),
         Match::Not(part) => !holds(part, tokens),
+        Match::NotNear { left, right, distance } => {
+            let (others, distance) = (spans(right, tokens), *distance as usize);
+            let is_near =
+                |a: (usize, usize), b: (usize, usize)| b.0 <= a.1 + distance && a.0 <= b.1 + distance;
+            spans(left, tokens).into_iter().any(|a| !others.iter().any(|&b| a != b && is_near(a, b)))
+        }
         side => !spans(side, tokens).is_empty(),
     }
 }
 
 fn random_pattern(rng: &mut ChaCha8Rng) -> Pattern {
-    match ["*", "a*", "*a", "?a?", "c*b", "b?", "z*"].get(rng.random_range(0..30)) {
-        Some(&wildcard) => Pattern::Wildcard(wildcard.into()),
-        None => Pattern::Term(WORDS[rng.random_range(0..5)].into()),
+    match rng.random_range(0..30) {
+        0..6 => {
+            Pattern::Wildcard(["*", "a*", "*a", "?a?", "c*b", "b?", "z*"].choose(rng).unwrap().to_string())
+        }
+        6..8 => Pattern::Any,
+        8 => Pattern::Fuzzy("c%ab".into()),
+        9 => Pattern::Stem("dads".into()),
+        _ => Pattern::Term(WORDS[rng.random_range(0..5)].into()),
     }
 }
 
+fn random_distance(rng: &mut ChaCha8Rng) -> u32 {
+    if rng.random_bool(0.1) { rng.random_range(5..150) } else { rng.random_range(1..5) }
+}
+
 fn random_side(rng: &mut ChaCha8Rng, depth: u32) -> Match {
-    match rng.random_range(0..if depth == 0 { 1 } else { 4 }) {
+    match rng.random_range(0..if depth == 0 { 1 } else { 5 }) {
         0 => Match::Phrase((0..*[1, 1, 1, 2, 3].choose(rng).unwrap()).map(|_| random_pattern(rng)).collect()),
         1 => Match::Or(vec![random_side(rng, depth - 1), random_side(rng, depth - 1)]),
-        _ => Match::Near {
-            left: Box::new(random_side(rng, depth - 1)),
-            right: Box::new(random_side(rng, depth - 1)),
-            distance: rng.random_range(1..5),
-        },
+        choice => {
+            let left = Box::new(random_side(rng, depth - 1));
+            let right = Box::new(random_side(rng, depth - 1));
+            let distance = random_distance(rng);
+            if choice == 2 {
+                Match::Before { left, right, distance }
+            } else {
+                Match::Near { left, right, distance }
+            }
+        }
     }
+}
+
+/// The sides are often alike, since an occurrence is not near itself.
+fn random_not_near(rng: &mut ChaCha8Rng) -> Match {
+    let depth = rng.random_range(0..3);
+    let left = random_side(rng, depth);
+    let right = match rng.random_range(0..4) {
+        0 => left.clone(),
+        1 => Match::Or(vec![left.clone(), random_side(rng, 1)]),
+        _ => random_side(rng, depth),
+    };
+    let (left, right) = if rng.random() { (left, right) } else { (right, left) };
+    Match::NotNear { left: Box::new(left), right: Box::new(right), distance: random_distance(rng) }
 }
 
 fn random_expression(rng: &mut ChaCha8Rng, depth: u32) -> Match {
     let parts = |rng: &mut ChaCha8Rng| {
         (0..rng.random_range(0..4)).map(|_| random_expression(rng, depth - 1)).collect()
     };
-    match rng.random_range(0..if depth == 0 { 1 } else { 6 }) {
+    match rng.random_range(0..if depth == 0 { 1 } else { 8 }) {
         3 => Match::And(parts(rng)),
         4 => Match::Or(parts(rng)),
         5 => Match::Not(Box::new(random_expression(rng, depth - 1))),
+        6 | 7 => random_not_near(rng),
         _ => random_side(rng, 3),
     }
 }
@@ -83,7 +119,71 @@ proptest! {
             let expected = within.iter().filter(|&ordinal| holds(&expression, &corpus.tokens[ordinal as usize]));
             let matched = corpus.postings.matching(&expression, &within, &|| false).unwrap();
             assert_eq!(Vec::from_iter(matched.iter()), Vec::from_iter(expected), "{expression:?}");
+
+            let some = random_set(rng, corpus.all());
+            assert_eq!(in_two_phases(&corpus.postings, &expression, &within, &some), matched.and(&some));
         }
+    }
+
+    #[test]
+    fn an_attribute_is_searched_as_a_text_of_its_own(seed: u64) {
+        let rng = &mut seeded(seed);
+        let subjects = Corpus::random(rng, 300);
+        let texts = Vec::from_iter(subjects.all().map(|_| random_text(rng)));
+        let mut bytes = crate::build(texts.iter().map(String::as_str));
+        crate::add_attribute(&mut bytes, "subject", subjects.texts.iter().map(String::as_str));
+        let checksum = crc32fast::hash(&bytes);
+        let postings = Postings::open_foreign(bytes.into(), checksum).unwrap();
+        let (inner, all) = (random_expression(rng, 2), DocSet::range(subjects.all()));
+        let matching_in = |attribute: &str| {
+            let field = Match::Field { attribute: attribute.into(), expression: Box::new(inner.clone()), position: Default::default() };
+            postings.matching(&field, &all, &|| false).unwrap()
+        };
+        assert_eq!(matching_in("subject"), all.iter().filter(|&it| holds(&inner, &subjects.tokens[it as usize])).collect());
+        assert_eq!(matching_in("absent"), all.iter().filter(|_| holds(&inner, &[])).collect());
+    }
+
+    #[test]
+    fn fitting_tokens_are_counted_within_a_set(seed: u64) {
+        let rng = &mut seeded(seed);
+        let corpus = Corpus::random(rng, 3000);
+        let (pattern, within) = (random_pattern(rng), random_set(rng, corpus.all()));
+        let (mut counts, mut expected) = (BTreeMap::new(), BTreeMap::new());
+        corpus.postings.count_fitting_tokens(None, &pattern, &within, &mut counts, &|| false).unwrap();
+        for token in within.iter().flat_map(|it| BTreeSet::from_iter(&corpus.tokens[it as usize])) {
+            if pattern.matches(token) {
+                *expected.entry(token.clone()).or_default() += 1;
+            }
+        }
+        assert_eq!(counts, expected);
+    }
+}
+
+/// Confirms only those candidates that are among `some`.
+fn in_two_phases(postings: &Postings, expression: &Match, within: &DocSet, some: &DocSet) -> DocSet {
+    let work = async {
+        let pace = &mut Pace::default();
+        let matcher = Matcher::new(postings, Condition::Match(expression), pace).await?;
+        let candidates = matcher.candidates(postings, within.clone(), pace).await?;
+        matcher.confirm(postings, candidates.and(some), pace).await
+    };
+    run_steps(work, &|| false).unwrap()
+}
+
+/// Only this many documents give lists that are kept as bitsets, and several batches of places.
+#[test]
+fn a_large_mapped_index_matches_as_listing_every_span_does() {
+    let rng = &mut seeded(7);
+    let texts = Vec::from_iter((0..30_000).map(|_| random_text(rng)));
+    let bytes = crate::build(texts.iter().map(String::as_str));
+    let checksum = crc32fast::hash(&bytes);
+    let postings = Postings::open_mapped(bytes.into(), checksum).unwrap();
+    let tokens = Vec::from_iter(texts.iter().map(|text| analyzer::tokens(text)));
+    for _ in 0..24 {
+        let (expression, within) = (random_expression(rng, 1), random_set(rng, 0..30_000));
+        let expected = within.iter().filter(|&ordinal| holds(&expression, &tokens[ordinal as usize]));
+        let matched = postings.matching(&expression, &within, &|| false).unwrap();
+        assert!(matched.iter().eq(expected), "{expression:?}");
     }
 }
 
@@ -120,9 +220,12 @@ fn nested_proximity_in_enormous_documents_lists_no_spans() {
 
 #[test]
 fn a_wildcard_is_expanded_in_full_unless_cancelled() {
-    let corpus = Corpus::of((0..20_000).map(|n| format!("x w{n}")).collect());
     let phrase = Match::Phrase(vec![Pattern::Term("x".into()), Pattern::Wildcard("w*".into())]);
-    assert_eq!(matching(&corpus, &phrase).len(), 20_000);
+    // The larger has more terms than a matcher lists.
+    let [smaller, corpus] =
+        [20_000, 70_000].map(|size| Corpus::of((0..size).map(|n| format!("x w{n}")).collect()));
+    assert_eq!(matching(&smaller, &phrase).len(), 20_000);
+    assert_eq!(matching(&corpus, &phrase).len(), 70_000);
 
     let asked = Cell::new(0);
     let is_cancelled = || asked.replace(asked.get() + 1) >= 100;

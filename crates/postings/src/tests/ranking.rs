@@ -35,7 +35,8 @@ fn score_everything(corpus: &Corpus, query: &TextQuery, bm25: &Bm25) -> Vec<Scor
 /// Each frontier's bound is the best score under it: never less, and, with nothing capped, no more.
 fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64, &u64) -> bool) {
     for (term, text) in query.terms.iter().enumerate() {
-        let Some(list) = corpus.postings.list(&text.term).unwrap().filter(List::has_frontiers) else {
+        let found = crate::look_up([(&corpus.postings, &*text.term)].into_iter()).next().unwrap();
+        let Some(list) = found.list().unwrap().filter(List::has_frontiers) else {
             continue;
         };
         let mut block = Block::new(list);

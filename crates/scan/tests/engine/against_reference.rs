@@ -67,7 +67,7 @@ pub async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, labe
 }
 
 /// Checks the search, and the page after one of its own hits.
-async fn check_search(
+pub async fn check_search(
     engines: &[Engine],
     twin: &Twin,
     search: Search,

@@ -1,4 +1,5 @@
 mod against_reference;
+mod matching;
 mod running;
 mod sharing;
 mod twin;

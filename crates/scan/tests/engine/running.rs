@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use parking_lot::Mutex;
 use tideline_corpus::{Corpus, Shape};
-use tideline_model::{Advisor, ErrorCode, Filter, NoAdvice, RankKey, Ranking, Score, Search, Snapshot};
+use tideline_model::{Advisor, ErrorCode, NoAdvice, RankKey, Ranking, Score, Search, Snapshot};
 use tideline_scan::{Engine, Settings};
 use tokio::sync::Notify;
 
@@ -160,30 +160,6 @@ async fn a_light_search_does_not_wait_for_a_heavy_one_to_end_its_turn() {
     assert_eq!(answer.unwrap(), light.unadvised());
     drop(gate);
     assert!(heavy.await.unwrap());
-}
-
-#[tokio::test]
-async fn a_slow_filter_starts_again_among_the_heavy_searches() {
-    /// Makes planning slow, since that asks whether to stop.
-    struct Slow(AtomicBool);
-    impl Advisor for Slow {
-        fn cutoff(&self) -> Option<RankKey> {
-            None
-        }
-
-        fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {}
-
-        fn is_cancelled(&self) -> bool {
-            if !self.0.fetch_or(std::thread::current().name() == Some("scan-heavy"), SeqCst) {
-                std::thread::sleep(std::time::Duration::from_millis(20));
-            }
-            false
-        }
-    }
-    let (mut case, advisor) = (case(&twin(), 5, 2), Arc::new(Slow(AtomicBool::new(false))));
-    case.query.filter = Some(Filter::And(Vec::new()));
-    let answer = one_thread().search(case.view.clone(), case.query.clone(), advisor.clone()).await;
-    assert!(answer.unwrap() == case.unadvised() && advisor.0.load(SeqCst));
 }
 
 #[tokio::test]

@@ -1,0 +1,205 @@
+//! Scans for the best few documents when the filter has a phrase or proximity, and no count is wanted.
+//!
+//! Reading a document's positions costs far more than scoring it. So the plan holds candidates, which
+//! only have the right words. They are scored first and confirmed best first, in batches. Each batch
+//! raises the cutoff, and the positions of a candidate that falls below it are never read.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use tideline_index::SegmentView;
+use tideline_model::{RankKey, Result, Score, TextQuery, score};
+use tideline_postings::{DocSet, Matcher, Pace, Scorer, Steps, least_units};
+
+use crate::collector::Collector;
+use crate::filtering::{Passing, STEPS_PER_TURN};
+use crate::job::Job;
+use crate::plan::Slice;
+
+/// A batch opens every term's list anew, so a smaller one would save nothing.
+const LEAST_BATCH: usize = 16;
+/// Candidates are scored until there are this many for each place in a batch.
+const CONTENDERS_PER_BATCH: usize = 16;
+/// With fewer candidates than one in this many rows, sorting them beats walking the ids.
+const SPARSE: u32 = 256;
+/// A walk of the ids looks at the cutoff after this many.
+const IDS_PER_CHECK: usize = 256;
+
+/// A candidate that would rank above the cutoff if it matched.
+type Contender = (u32, Score);
+
+pub struct Confirming {
+    /// By segment. Where there is none, every candidate matches.
+    matchers: Vec<Option<Arc<Matcher>>>,
+    /// Of the candidates so far. Their ratio says how large a batch must be to fill the list of hits.
+    checked: AtomicU64,
+    confirmed: AtomicU64,
+    paused: Mutex<Vec<SliceScan>>,
+}
+
+/// The scan of one slice, which can stop between any two steps.
+struct SliceScan {
+    slice: Slice,
+    rest: Rest,
+    contenders: Vec<Contender>,
+    /// The batch that is being confirmed, and the work of doing so.
+    batch: Option<(Vec<Contender>, Steps<Result<DocSet>>)>,
+}
+
+/// The candidates that have yet to be looked at.
+#[derive(Clone, Copy, PartialEq)]
+enum Rest {
+    All,
+    /// In a search by text, those with greater ordinals. In a listing, those with greater ids.
+    After(u32),
+    None,
+}
+
+impl Confirming {
+    /// `None` if there is nothing to confirm.
+    pub fn new(passing: &[Passing]) -> Option<Self> {
+        passing.iter().any(|it| it.unconfirmed.is_some()).then(|| Self {
+            matchers: passing.iter().map(|it| it.unconfirmed.clone()).collect(),
+            checked: AtomicU64::new(0),
+            confirmed: AtomicU64::new(0),
+            paused: Mutex::default(),
+        })
+    }
+
+    /// Returns how many slices are begun and wait for a turn.
+    pub fn take_turn<'a>(&self, job: &Job, next_slice: impl Fn() -> Option<&'a Slice>) -> Result<usize> {
+        let mut current = None;
+        for _ in 0..STEPS_PER_TURN {
+            let begun = current.take().or_else(|| self.paused.lock().pop());
+            let Some(mut scan) = begun.or_else(|| next_slice().map(SliceScan::new)) else { break };
+            if scan.step(self, job)? {
+                current = Some(scan);
+            } else {
+                job.count_scanned(&scan.slice, 0);
+                job.report_progress();
+            }
+        }
+        let mut paused = self.paused.lock();
+        paused.extend(current);
+        Ok(paused.len())
+    }
+
+    /// Enough to hold as many matches as the search returns, if they go on being as common as so far.
+    fn batch_size(&self, limit: u32) -> usize {
+        let checked_per_match =
+            (self.checked.load(Relaxed) + 2) as f64 / (self.confirmed.load(Relaxed) + 1) as f64;
+        ((f64::from(limit) * checked_per_match) as usize).max(LEAST_BATCH)
+    }
+
+    fn confirm(&self, job: &Job, segment: u32, batch: &[Contender]) -> Steps<Result<DocSet>> {
+        let (shards, matcher) = (job.shards.clone(), self.matchers[segment as usize].clone());
+        let candidates: DocSet = batch.iter().map(|&(ordinal, _)| ordinal).collect();
+        Steps::new(async move {
+            let Some(matcher) = matcher else { return Ok(candidates) };
+            let postings = shards.segments()?[segment as usize].postings();
+            matcher.confirm(postings, candidates, &mut Pace::default()).await
+        })
+    }
+}
+
+impl SliceScan {
+    fn new(slice: &Slice) -> Self {
+        Self { slice: slice.clone(), rest: Rest::All, contenders: Vec::new(), batch: None }
+    }
+
+    /// Returns whether there is more to do.
+    fn step(&mut self, shared: &Confirming, job: &Job) -> Result<bool> {
+        let mut collector = Collector::new(job, job.segments(), self.slice.segment);
+        if self.batch.is_none() {
+            let batch = self.next_batch(job, &collector, shared.batch_size(job.query.limit))?;
+            if !batch.is_empty() {
+                let work = shared.confirm(job, self.slice.segment, &batch);
+                self.batch = Some((batch, work));
+            }
+        }
+        if let Some((batch, work)) = &mut self.batch
+            && let Some(matching) = work.step().transpose()?
+        {
+            shared.checked.fetch_add(batch.len() as u64, Relaxed);
+            shared.confirmed.fetch_add(matching.len().into(), Relaxed);
+            collector.offer_all(batch.drain(..).filter(|&(ordinal, _)| matching.contains(ordinal)));
+            collector.refresh()?;
+            job.tightest_cutoff();
+            self.batch = None;
+        }
+        Ok(self.batch.is_some() || !self.contenders.is_empty() || self.rest != Rest::None)
+    }
+
+    /// Takes the best `size` of the contenders, or all if few would be left.
+    fn next_batch(&mut self, job: &Job, collector: &Collector, size: usize) -> Result<Vec<Contender>> {
+        let segment = &job.segments()[self.slice.segment as usize];
+        self.contenders.retain(|&(ordinal, score)| collector.admits(ordinal, score));
+        if self.contenders.is_empty() && self.rest != Rest::None {
+            match job.query.ranking.text() {
+                Some(text) => {
+                    self.score_more(job, text, collector, size.saturating_mul(CONTENDERS_PER_BATCH))?
+                }
+                None => self.list_more(segment, collector, size),
+            }
+        }
+        if self.contenders.len() <= size.saturating_mul(2) {
+            return Ok(std::mem::take(&mut self.contenders));
+        }
+        let worst_first = |a: &Contender, b: &Contender| match a.1 == b.1 {
+            true => RankKey::compare((b.1, segment.id(b.0)), (a.1, segment.id(a.0))),
+            false => a.1.cmp(&b.1),
+        };
+        let left = self.contenders.len() - size;
+        self.contenders.select_nth_unstable_by(left, worst_first);
+        Ok(self.contenders.split_off(left))
+    }
+
+    fn score_more(
+        &mut self,
+        job: &Job,
+        text: &TextQuery,
+        collector: &Collector,
+        enough: usize,
+    ) -> Result<()> {
+        let postings = job.segments()[self.slice.segment as usize].postings();
+        let mut scorer = Scorer::new(postings, text, &job.plan().bm25)?;
+        let (mut rest, least) = (self.slice.passing.bounds(), least_units(collector.least_score()));
+        if let Rest::After(ordinal) = self.rest {
+            rest.start = ordinal + 1;
+        }
+        while !rest.is_empty() && self.contenders.len() < enough {
+            let window = rest.start..rest.end.min(rest.start.saturating_add(scorer.good_window(least)));
+            rest.start = window.end;
+            let scored = scorer.reaching_in_any_order(&self.slice.passing, window, least);
+            let scored = scored.iter().map(|found| (found.ordinal, score::text(found.units)));
+            self.contenders.extend(scored.filter(|&(ordinal, score)| collector.wants(ordinal, score)));
+        }
+        self.rest = if rest.is_empty() { Rest::None } else { Rest::After(rest.start - 1) };
+        Ok(())
+    }
+
+    fn list_more(&mut self, segment: &SegmentView, collector: &Collector, enough: usize) {
+        let wanted = |ordinal: u32| collector.wants(ordinal, Score::ZERO).then_some((ordinal, Score::ZERO));
+        let last_id = match std::mem::replace(&mut self.rest, Rest::None) {
+            _ if self.slice.documents < segment.rows() / SPARSE => {
+                return self.contenders.extend(self.slice.passing.iter().filter_map(wanted));
+            }
+            Rest::After(ordinal) => segment.id(ordinal),
+            _ => collector.last_listed_id(),
+        };
+        for (walked, ordinal) in segment.by_id(last_id).enumerate() {
+            if walked % IDS_PER_CHECK == 0 && !collector.admits(ordinal, Score::ZERO) {
+                return;
+            }
+            if self.slice.passing.contains(ordinal) {
+                self.contenders.extend(wanted(ordinal));
+                if self.contenders.len() >= enough {
+                    self.rest = Rest::After(ordinal);
+                    return;
+                }
+            }
+        }
+    }
+}

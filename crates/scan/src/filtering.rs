@@ -1,0 +1,183 @@
+//! Finds the documents that pass a job's filter, in short turns that several threads can take at once.
+//!
+//! The work is a stack of tasks. A segment's task applies the attributes and looks the words up. It then
+//! becomes one task for each stretch of the segment in which to match them. A turn runs a worker, which
+//! takes tasks until the turn is over, and is then put aside in the middle of whatever it was doing.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tideline_index::Selection;
+use tideline_model::{Ranking, Result, ShardQuery};
+use tideline_postings::{DocSet, Matcher, Pace, Steps};
+
+use crate::Settings;
+use crate::shards::Shards;
+
+/// A step takes about 0.2 ms.
+pub const STEPS_PER_TURN: usize = 6;
+/// A stretch has the rows of this many slices of vectors. Each one opens every term's list anew.
+const SLICES_PER_STRETCH: u32 = 2;
+
+/// One segment's documents that pass the filter.
+#[derive(Clone, Default)]
+pub struct Passing {
+    pub documents: DocSet,
+    /// If there is one, the documents are only candidates, and pass if it confirms them.
+    pub unconfirmed: Option<Arc<Matcher>>,
+}
+
+pub enum Progress {
+    /// So many more turns could begin at once. If none, other threads have the rest in hand.
+    Turns(usize),
+    /// For each segment. Only one turn returns this.
+    Done(Vec<Passing>),
+}
+
+pub struct Filtering {
+    shared: Arc<Shared>,
+    paused: Mutex<Vec<Worker>>,
+}
+
+/// It ends with the result if it did the last task.
+type Worker = Steps<Result<Option<Vec<Passing>>>>;
+
+struct Shared {
+    shards: Arc<Shards>,
+    query: Arc<ShardQuery>,
+    stretch_rows: u32,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The segments from this one on have yet to be begun.
+    next_segment: usize,
+    /// These go first, so that few matchers are in memory at once.
+    stretches: Vec<Stretch>,
+    tasks_running: usize,
+    /// By segment. A segment with several stretches is completed from `matched` at the end.
+    passing: Vec<Passing>,
+    matched: Vec<(usize, DocSet)>,
+}
+
+enum Task {
+    Segment(usize),
+    Stretch(Stretch),
+}
+
+struct Stretch {
+    segment: usize,
+    within: DocSet,
+    matcher: Arc<Matcher>,
+}
+
+impl Filtering {
+    pub fn new(shards: Arc<Shards>, query: Arc<ShardQuery>, settings: Settings) -> Self {
+        let stretch_rows = settings.slice_rows * SLICES_PER_STRETCH;
+        let shared = Shared { shards, query, stretch_rows, state: Mutex::default() };
+        Self { shared: Arc::new(shared), paused: Mutex::default() }
+    }
+
+    /// The first turn must end before another begins.
+    pub fn take_turn(&self) -> Result<Progress> {
+        let segments = self.shared.shards.segments()?;
+        if self.shared.query.filter.is_none() || segments.is_empty() {
+            let all =
+                segments.iter().map(|it| Passing { documents: it.visible().clone(), unconfirmed: None });
+            return Ok(Progress::Done(all.collect()));
+        }
+        let paused = self.paused.lock().pop();
+        let mut worker = paused.unwrap_or_else(|| Steps::new(self.shared.clone().work()));
+        match (0..STEPS_PER_TURN).find_map(|_| worker.step()).transpose()? {
+            Some(Some(passing)) => return Ok(Progress::Done(passing)),
+            Some(None) => {}
+            None => self.paused.lock().push(worker),
+        }
+        let paused = self.paused.lock().len();
+        let state = self.shared.state.lock();
+        Ok(Progress::Turns(paused + state.stretches.len() + segments.len() - state.next_segment))
+    }
+}
+
+impl Shared {
+    async fn work(self: Arc<Self>) -> Result<Option<Vec<Passing>>> {
+        let (segments, pace) = (self.shards.segments()?, &mut Pace::default());
+        let filter = self.query.filter.as_ref().expect("without a filter there are no workers");
+        while let Some(task) = self.begin_task(segments.len()) {
+            let mut state = match task {
+                Task::Segment(segment) => {
+                    let selection = segments[segment].select(filter, pace).await?;
+                    let mut state = self.state.lock();
+                    self.add_selection(&mut state, segment, selection);
+                    state
+                }
+                Task::Stretch(Stretch { segment, within, matcher }) => {
+                    let postings = segments[segment].postings();
+                    let found = match self.may_defer_positions() {
+                        true => matcher.candidates(postings, within, pace).await?,
+                        false => matcher.matching(postings, within, pace).await?,
+                    };
+                    let mut state = self.state.lock();
+                    state.matched.push((segment, found));
+                    state
+                }
+            };
+            state.tasks_running -= 1;
+            if state.tasks_running == 0 && state.stretches.is_empty() && state.next_segment == segments.len()
+            {
+                return Ok(Some(state.take_result()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn begin_task(&self, segments: usize) -> Option<Task> {
+        let mut state = self.state.lock();
+        let task = match state.stretches.pop() {
+            Some(stretch) => Task::Stretch(stretch),
+            None if state.next_segment < segments => {
+                state.passing.resize(segments, Passing::default());
+                state.next_segment += 1;
+                Task::Segment(state.next_segment - 1)
+            }
+            None => return None,
+        };
+        state.tasks_running += 1;
+        Some(task)
+    }
+
+    fn add_selection(&self, state: &mut State, segment: usize, Selection { within, matcher }: Selection) {
+        let Some(matcher) = matcher.map(Arc::new) else {
+            state.passing[segment].documents = within;
+            return;
+        };
+        if self.may_defer_positions() && matcher.needs_positions() {
+            state.passing[segment].unconfirmed = Some(matcher.clone());
+        }
+        let stretches = within.cut(self.stretch_rows);
+        state.stretches.extend(stretches.map(|within| Stretch { segment, within, matcher: matcher.clone() }));
+    }
+
+    /// Whether the scan can tell which candidates could win before it knows which of them match.
+    fn may_defer_positions(&self) -> bool {
+        !self.query.count && matches!(self.query.ranking, Ranking::Text(_) | Ranking::Listing)
+    }
+}
+
+impl State {
+    fn take_result(&mut self) -> Vec<Passing> {
+        let mut matched = std::mem::take(&mut self.matched);
+        matched.retain(|(_, found)| !found.is_empty());
+        matched.sort_unstable_by_key(|(segment, found)| (*segment, found.bounds().start));
+        for parts in matched.chunk_by(|a, b| a.0 == b.0) {
+            let (segment, first) = &parts[0];
+            let bounds = first.bounds().start..parts[parts.len() - 1].1.bounds().end;
+            self.passing[*segment].documents = match parts.len() {
+                1 => first.clone(),
+                _ => DocSet::union_within(bounds, parts.iter().map(|(_, found)| found)),
+            };
+        }
+        std::mem::take(&mut self.passing)
+    }
+}

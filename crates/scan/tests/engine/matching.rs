@@ -1,0 +1,97 @@
+//! Filters with `match`: in many turns, on several threads, and with positions read only for contenders.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+
+use tideline_corpus::{Adversary, Dice};
+use tideline_model::{
+    Advisor, AttributeKind, Change, Document, ErrorCode, Filter, Match, RankKey, Ranking, Schema, Score,
+    Search, Snapshot, TextQuery, Value, Write,
+};
+use tideline_scan::{Engine, Settings};
+
+use crate::against_reference::check_search;
+use crate::twin::{Twin, engines};
+
+const DOCUMENTS: u64 = 6000;
+
+/// Three segments in which ids and ordinals are in different orders, and some versions are replaced.
+fn twin() -> Twin {
+    let attributes = [("matter".to_owned(), AttributeKind::Integer)].into();
+    let schema = Schema { attributes, cluster_by: Some("matter".into()), ..Schema::default() };
+    let (mut twin, mut dice) = (Twin::new(&schema), Dice::new(&[1]));
+    for numbers in [0..DOCUMENTS - 300, DOCUMENTS - 400..DOCUMENTS, 0..50] {
+        let upsert = |number: u64| {
+            let word = |dice: &mut Dice| match dice.below(400) {
+                0 => "rare".to_owned(),
+                1..150 => format!("w{}", dice.below(3000)),
+                _ => dice.pick(&["of", "the", "the", "a"]).to_string(),
+            };
+            let text = Vec::from_iter((0..dice.below(30)).map(|_| word(&mut dice))).join(" ");
+            let attributes = [("matter".to_owned(), Value::Integer(dice.below(4) as i64))].into();
+            Change::Upsert(Document { id: number.to_string().into(), text, vector: None, attributes })
+        };
+        twin.write(&Write { changes: numbers.map(upsert).collect() });
+        twin.shard.checkpoint().unwrap();
+    }
+    twin
+}
+
+fn matching(expression: &str) -> Filter {
+    Filter::Match(Match::parse(expression).unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_best_few_are_those_of_all_that_match() {
+    let (twin, engines, adversary) = (twin(), engines(), &mut Adversary::new(0));
+    let in_matter = Filter::In { attribute: "matter".into(), values: vec![Value::Integer(2)] };
+    let filters = [
+        matching("\"of the\""),
+        matching("\"of of of of a\""),
+        matching("\"rare the rare\""),
+        matching("rare W/1 w1*"),
+        matching("w1* W/3 w2*"),
+        matching("NOT \"the the\""),
+        matching("the NOT W/9 w*"),
+        Filter::And(vec![matching("\"a * a\" OR rare"), in_matter.clone()]),
+        Filter::Or(vec![matching("of PRE/1 rare"), in_matter]),
+    ];
+    let rankings =
+        [Ranking::Listing, Ranking::Text(TextQuery::new("of the")), Ranking::Text(TextQuery::new("rare"))];
+    for (filter, ranking) in filters.iter().flat_map(|it| rankings.iter().map(move |ranking| (it, ranking))) {
+        for (k, count) in [(1, false), (10, false), (300, false), (10, true)] {
+            let search = Search { filter: Some(filter.clone()), count, ..Search::top(k, ranking.clone()) };
+            check_search(&engines, &twin, search, Snapshot(3), adversary, &format!("k = {k}")).await;
+        }
+    }
+}
+
+/// A job asks at the start of each turn. This cancels it once it has asked so often.
+struct CancelsAfter(AtomicU32);
+
+impl Advisor for CancelsAfter {
+    fn cutoff(&self) -> Option<RankKey> {
+        None
+    }
+
+    fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {}
+
+    fn is_cancelled(&self) -> bool {
+        self.0.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_err()
+    }
+}
+
+/// The shard is so small that only the expression can be why it takes many turns.
+#[tokio::test(start_paused = true)]
+async fn a_costly_expression_takes_many_turns_and_can_be_cancelled_between_them() {
+    let costly = matching(&vec!["w* W/1 w*"; 50].join(" AND "));
+    let search = Search { filter: Some(costly), count: true, ..Search::top(1, Ranking::Listing) };
+    let case = twin().case(&search, Snapshot(3)).unwrap();
+    let engine = Engine::with_settings(Settings { slice_rows: 1 << 14, ..Settings::small() });
+    let run = |turns| {
+        engine.search(case.view.clone(), case.query.clone(), Arc::new(CancelsAfter(AtomicU32::new(turns))))
+    };
+    assert_eq!(run(100).await.unwrap_err().code, ErrorCode::Incomplete);
+    assert_eq!(run(u32::MAX).await.unwrap(), case.unadvised());
+}
