@@ -192,3 +192,21 @@ def test_a_key_with_a_forced_filter_exports_its_part_and_can_rerun_it(cluster, c
     cluster.run("rerun", "out.jsonl.receipts.jsonl", "--key", key)
     with pytest.raises(tideline.Forbidden):
         cluster.client(key=key).collection("cases").write([{"id": "a"}])
+
+
+def test_a_scope_scores_as_a_collection_of_its_own_would(cluster):
+    records, _ = corpus(300)
+    client, attributes = (
+        cluster.client(),
+        {"custodian": "keyword", "date": "integer", "privileged": "boolean"},
+    )
+    shared = client.create_collection("shared", attributes=attributes, cluster_by="custodian")
+    alone = client.create_collection("alone", attributes=attributes)
+    shared.upload(records)
+    alone.upload(record for record in records if record["custodian"] == "c1")
+    expected = alone.search(text="price audit").hits
+    assert shared.search(text="price audit", scope="c1").hits == expected
+    key = cluster.run("key", "create", "of-c1", "--role=read", "--scopes=c1").strip()
+    answer = json.loads(cluster.run("search", "shared", "price audit", "--scope=c1", "--json", "--key", key))
+    assert [hit["score_bits"] for hit in answer["hits"]] == [hit.score_bits for hit in expected]
+    assert "scope" in cluster.refuse("search", "shared", "price audit", "--key", key)

@@ -27,6 +27,7 @@ class Query(TypedDict, total=False):
     vector: ArrayLike | None
     fusion: Mapping[str, Mapping[str, float]] | None
     filter: Mapping[str, Any] | None
+    scope: str | int | bool | None
     include: Sequence[Literal["text", "attributes", "vector", "highlights"]]
     timeout_ms: int | None
 

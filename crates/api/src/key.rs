@@ -1,11 +1,11 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, Grant, Result, Role, Syntax, Wall};
+use tideline_model::{Error, Grant, Result, Role, Syntax, Value, Wall};
 use utoipa::ToSchema;
 
-use crate::FilterBody;
 use crate::json::object;
+use crate::{Attribute, FilterBody};
 
 /// What a key may do. None of it can change later.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -20,18 +20,33 @@ pub struct KeySettings {
     /// The key sees and changes only documents that pass this. It may test attributes only.
     #[serde(default)]
     pub filter: Option<FilterBody>,
+    /// Values of `cluster_by`. Each search must name one as its `scope`, and the key sees and changes only
+    /// documents that have one of them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scopes: Option<Vec<Attribute>>,
 }
 object!(KeySettings);
 
 impl KeySettings {
     pub fn into_grant(self) -> Result<Grant> {
-        let Self { role, collections, filter } = self;
+        let Self { role, collections, filter, scopes } = self;
         if role == Role::Admin && filter.is_some() {
             return Err(Error::invalid("filter: an admin key can drop a collection, so no filter binds it"));
         }
+        if role == Role::Admin && scopes.is_some() {
+            return Err(Error::invalid("scopes: an admin key can drop a collection, so no scope binds it"));
+        }
+        let scopes: Option<BTreeSet<Value>> =
+            scopes.map(|scopes| scopes.into_iter().map(Value::from).collect());
+        if scopes
+            .as_ref()
+            .is_some_and(|it| it.is_empty() || it.iter().any(|it| matches!(it, Value::Keywords(_))))
+        {
+            return Err(Error::invalid("scopes: name one or more keywords, integers or booleans"));
+        }
         let wall =
             filter.map(|filter| Wall::new(filter.into_filter("filter", Syntax::Tideline)?)).transpose()?;
-        Ok(Grant { role, collections, wall })
+        Ok(Grant { role, collections, wall, scopes })
     }
 }
 
@@ -43,12 +58,16 @@ pub struct KeyBody {
     pub role: Role,
     pub collections: Option<BTreeSet<String>>,
     pub filter: Option<FilterBody>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scopes: Option<Vec<Attribute>>,
 }
 
 impl KeyBody {
     pub fn new(name: Option<&str>, grant: &Grant) -> Self {
         let (name, filter) = (name.map(str::to_owned), grant.wall.as_ref().map(|wall| wall.filter().into()));
-        Self { name, role: grant.role, collections: grant.collections.clone(), filter }
+        let scopes =
+            grant.scopes.as_ref().map(|scopes| scopes.iter().cloned().map(Attribute::from).collect());
+        Self { name, role: grant.role, collections: grant.collections.clone(), filter, scopes }
     }
 }
 

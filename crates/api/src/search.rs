@@ -2,13 +2,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Search, Snapshot, Syntax, TextQuery, Wall,
-    Weights,
+    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Scope, Search, Snapshot, Syntax, TextQuery,
+    Wall, Weights,
 };
 use utoipa::ToSchema;
 
 use crate::json::{check_label, object};
-use crate::{FilterBody, ScoreBits, Vector};
+use crate::{Attribute, FilterBody, ScoreBits, Vector};
 
 const DEFAULT_K: u32 = 10;
 
@@ -25,6 +25,10 @@ pub struct SearchRequest {
     pub fusion: Option<Fusion>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<FilterBody>,
+    /// A value of the collection's `cluster_by`. The answer is that of a collection which only ever held the
+    /// documents with that value, the statistics behind text scores included.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scope: Option<Attribute>,
     #[schema(minimum = 1, maximum = 100_000, default = 10)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub k: Option<u32>,
@@ -132,6 +136,7 @@ impl SearchRequest {
             vector: vector.cloned().map(Vector::Packed),
             fusion,
             filter: search.filter.as_ref().map(FilterBody::from),
+            scope: search.scope.clone().map(|scope| scope.value.into()),
             k: Some(search.k),
             snapshot: search.snapshot,
             after: search.after.clone().map(|key| After { score_bits: ScoreBits(key.score), id: key.id }),
@@ -183,6 +188,7 @@ impl SearchRequest {
         let search = Search {
             query: query(text, self.vector.map(Vec::from), self.fusion)?,
             filter: self.filter.map(|filter| filter.into_filter("filter", syntax)).transpose()?,
+            scope: self.scope.map(|value| Scope::new(value.into())),
             k: self.k.unwrap_or(DEFAULT_K),
             snapshot: self.snapshot,
             after: self.after.map(|after| RankKey { score: after.score_bits.0, id: after.id }),

@@ -11,17 +11,18 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tideline_api::Receipt;
-use tideline_model::{Change, Digest, DocId, Search, StatedStatistics, Statistics};
+use tideline_model::{Change, Digest, DocId, Scope, Search, StatedStatistics, Statistics};
 use tideline_reference::{Analyzed, Census, Contest};
 
 use crate::format::Manifest;
 use crate::{Archive, Verdict};
 
-/// The documents of a receipt's snapshot.
+/// The documents of a receipt's snapshot and scope.
 struct Corpus<'a> {
     archive: &'a Archive,
     manifest: &'a Manifest,
     receipt: &'a Receipt,
+    scope: Option<&'a Scope>,
     readings: u32,
 }
 
@@ -54,9 +55,9 @@ pub async fn verify(
     }
     let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
     let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
-    let corpus = Corpus { archive, manifest: &manifest, receipt, readings };
-
     let search = manifest.schema().admit_search(receipt.search()?)?;
+    let corpus = Corpus { archive, manifest: &manifest, receipt, scope: search.scope.as_ref(), readings };
+
     let mut contest = Contest::new(&search, &corpus.statistics(&search).await?);
     let tally = corpus.read(|document| contest.add(document)).await?;
     let expected = contest.finish();
@@ -96,6 +97,8 @@ impl Corpus<'_> {
                     return;
                 }
                 match change {
+                    Change::Upsert(document)
+                        if self.scope.is_some_and(|scope| !scope.contains(&document)) => {}
                     Change::Upsert(document) => {
                         visit(&document.into());
                         tally.present += 1;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
     Change, DocId, Document, Filter, Include, Match, Metric, Pattern, Position, Query, RankKey, Ranking, Rrf,
-    Schema, Score, Search, TextQuery, Weights, Write, analyzer,
+    Schema, Scope, Score, Search, TextQuery, Weights, Write, analyzer,
 };
 
 use self::attributes::ATTRIBUTES;
@@ -135,9 +135,24 @@ impl Adversary {
         let include = Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag() };
         let filter = self.dice.percent(50).then(|| self.filter());
         let after = self.dice.percent(15).then(|| self.key_among(&[]));
-        let search =
-            Search { query, filter, k, snapshot: None, after, count: self.dice.percent(30), include };
+        let search = Search {
+            query,
+            filter,
+            scope: None,
+            k,
+            snapshot: None,
+            after,
+            count: self.dice.percent(30),
+            include,
+        };
         self.schema.admit_search(search).expect("the adversary keeps to the limits")
+    }
+
+    /// Now and then, if the schema has scopes.
+    pub fn scope(&mut self) -> Option<Scope> {
+        let attribute = self.schema.scoped_by()?.0.to_owned();
+        let value = self.dice.percent(30).then(|| self.value(&attribute))??;
+        Some(Scope { attribute, value })
     }
 
     /// A key for `after` or a cutoff: one of `hits`, one tied with it, or one a bit away from it.

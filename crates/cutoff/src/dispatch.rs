@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_model::{
-    CollectionId, Error, ErrorCode, Lineage, NodeId, Profile, RankKey, Result, Rise, ShardId, Snapshot,
+    CollectionId, Error, ErrorCode, Lineage, NodeId, Profile, RankKey, Result, Rise, Scope, ShardId, Snapshot,
 };
 
 use crate::replicas::{Replicas, exhausted};
@@ -57,6 +57,7 @@ pub struct Plan {
     pub is_watched: bool,
     pub collection: CollectionId,
     pub snapshot: Snapshot,
+    pub scope: Option<Scope>,
     /// An encoded [`Task`](crate::Task).
     pub task: Bytes,
     pub targets: Vec<Target>,
@@ -116,14 +117,14 @@ pub struct Dispatch {
 
 impl Dispatch {
     pub(crate) fn new(plan: Plan, pruning: Pruning) -> Self {
-        let Plan { round, lineage, is_watched, collection, snapshot, task, targets } = plan;
+        let Plan { round, lineage, is_watched, collection, snapshot, scope, task, targets } = plan;
         let assign = |Target { part, replicas }| {
             (part.shard, Assignment { part, replicas: Replicas::new(replicas), asked: None })
         };
         let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
         Self {
             round,
-            ask: Ask { lineage, is_watched, collection, snapshot, task, pruning, parts: Vec::new() },
+            ask: Ask { lineage, is_watched, collection, snapshot, scope, task, pruning, parts: Vec::new() },
             unasked: shards.keys().copied().collect(),
             shards,
             attempts: BTreeMap::new(),

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, NodeId, RankKey, Score, ShardId,
+    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, NodeId, RankKey, Scope, Score, ShardId,
     ShardQuery, Snapshot, Statistics, TextQuery,
 };
 
@@ -57,6 +57,8 @@ pub struct Ask {
     pub lineage: Lineage,
     pub collection: CollectionId,
     pub snapshot: Snapshot,
+    /// Whatever the task is, the shards see only these documents.
+    pub scope: Option<Scope>,
     /// A [`Task`], encoded once for all nodes.
     pub task: Bytes,
     pub pruning: Pruning,

@@ -51,7 +51,16 @@ mod tests {
             let (lineage, collection, snapshot, task) = Default::default();
             let pruning = Pruning::Advised { cutoff: None, shards: 2 };
             let parts = vec![Part { shard: ShardId(shard), ..Part::default() }];
-            Order::Ask(Ask { lineage, collection, snapshot, task, pruning, is_watched: false, parts })
+            Order::Ask(Ask {
+                lineage,
+                collection,
+                snapshot,
+                scope: None,
+                task,
+                pruning,
+                is_watched: false,
+                parts,
+            })
         };
         let attempt = |round, number| AttemptId { round: RoundId { life: 0, number: round }, number };
         let orders = [

@@ -3,9 +3,13 @@
 //! Beside each segment, in memory only, is the log of its documents' removals in the order of their
 //! numbers. A snapshot sees a prefix of that log. The set and the sums for the whole log are kept up
 //! to date, so the present costs nothing, and a snapshot costs by how much has changed since.
+//!
+//! A scope is a run of ordinals. Its sums, like a common term's count, are remembered with the length of
+//! the log that they were for, and then only the removals in between are looked at.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -26,9 +30,18 @@ struct Log {
     entries: Vec<Removal>,
     /// After all the entries.
     live: Visible,
-    /// By a common term's identity: a length of the log, and how many documents held it after that much.
-    /// Its size is bounded by the postings over `Settings::common_term_documents`.
-    holding: BTreeMap<usize, (usize, u32)>,
+    /// Each with a length of the log, and what it came to after that much. Its size is bounded by twice the
+    /// postings, and the rows, over `Settings::common_term_documents`.
+    sums: BTreeMap<Sum, (usize, u64)>,
+}
+
+/// A sum over the visible documents among the ordinals from `start` up to `end`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Sum {
+    start: u32,
+    end: u32,
+    /// The identity of the term whose holders it counts. `None` if it counts tokens.
+    term: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -36,6 +49,8 @@ pub(crate) struct Visible {
     pub set: DocSet,
     pub documents: u32,
     pub tokens: u64,
+    /// The ordinals that are in the view's scope, visible or not.
+    ordinals: Range<u32>,
     /// How much of the log is seen. `None` if some documents are hidden for being too new.
     removals: Option<usize>,
 }
@@ -64,8 +79,14 @@ impl Visible {
 impl Removals {
     pub fn new(rows: &Rows) -> Self {
         let (documents, tokens) = (rows.documents(), rows.tokens());
-        let live = Visible { set: DocSet::range(0..documents), documents, tokens, removals: None };
-        Self(Mutex::new(Log { entries: Vec::new(), live, holding: BTreeMap::new() }))
+        let live = Visible {
+            set: DocSet::range(0..documents),
+            documents,
+            tokens,
+            ordinals: 0..documents,
+            removals: None,
+        };
+        Self(Mutex::new(Log { entries: Vec::new(), live, sums: BTreeMap::new() }))
     }
 
     /// None of `removals` is older than those that are here already.
@@ -120,42 +141,88 @@ impl Removals {
         (visible.documents > 0).then_some(visible)
     }
 
-    /// How many of the visible documents hold the term.
-    ///
-    /// A rare term's postings are simply counted. A common term's count is remembered with the length
-    /// of the log that it was for, and next time only the removals in between are looked up.
-    pub fn holding(&self, rows: &Rows, visible: &Visible, term: &Term, common: u32) -> Result<u32> {
-        let all = term.holding();
-        let Some(identity) = term.identity().filter(|_| visible.documents < rows.documents()) else {
-            return Ok(all);
+    /// The part of `visible` that lies in a scope's run of ordinals.
+    pub fn narrowed(&self, rows: &Rows, visible: Visible, run: Range<u32>, common: u32) -> Result<Visible> {
+        if run == visible.ordinals {
+            return Ok(visible);
+        }
+        let set = visible.set.within(run.clone());
+        let length = |ordinal: u32| u64::from(rows.lengths[ordinal as usize]);
+        let afresh = || Ok(set.iter().map(length).sum());
+        let tokens = match visible.removals.filter(|_| run.len() >= common as usize) {
+            None => afresh()?,
+            Some(seen) => {
+                let sum = Sum { start: run.start, end: run.end, term: None };
+                let among = |ordinals: &[u32]| Ok(ordinals.iter().copied().map(length).sum());
+                self.sum_after(seen, sum, None, run.len(), among, afresh)?
+            }
         };
+        Ok(Visible { documents: set.len(), set, tokens, ordinals: run, ..visible })
+    }
+
+    /// How many of the visible documents hold the term. A rare term's postings are simply counted.
+    pub fn holding(&self, rows: &Rows, visible: &Visible, term: &Term, common: u32) -> Result<u32> {
+        let Range { start, end } = visible.ordinals;
+        let all =
+            if end - start == rows.documents() { term.holding() } else { term.holding_between(start..end)? };
+        if all == 0 || visible.documents == end - start {
+            return Ok(all);
+        }
         let Some(seen) = visible.removals.filter(|_| all >= common) else {
             return term.holding_in(&visible.set);
         };
-        let (known_at, known, between) = {
+        let sum = Sum { start, end, term: term.identity() };
+        let among = |ordinals: &[u32]| term.holding_among(ordinals).map(u64::from);
+        let afresh = || term.holding_in(&visible.set).map(u64::from);
+        let most_probes = (all as usize / POSTINGS_PER_PROBE).max(1);
+        Ok(self.sum_after(seen, sum, Some(all.into()), most_probes, among, afresh)? as u32)
+    }
+
+    /// What `sum` comes to after `seen` entries of the log, if it was `at_first` before any. `among` gives
+    /// the share of some ordinals, which ascend. If more than `most_probes` would be needed, it is worked
+    /// out `afresh`.
+    fn sum_after(
+        &self,
+        seen: usize,
+        sum: Sum,
+        at_first: Option<u64>,
+        most_probes: usize,
+        among: impl Fn(&[u32]) -> Result<u64>,
+        afresh: impl Fn() -> Result<u64>,
+    ) -> Result<u64> {
+        let (known, between) = {
             let log = self.0.lock();
-            let (known_at, known) = log.holding.get(&identity).copied().unwrap_or((0, all));
-            let between = &log.entries[known_at.min(seen)..known_at.max(seen)];
-            let is_few = between.len() * POSTINGS_PER_PROBE <= (all as usize).max(POSTINGS_PER_PROBE);
-            (known_at, known, is_few.then(|| between.iter().map(|removal| removal.1).collect::<Vec<_>>()))
+            let known = log.sums.get(&sum).copied().or(at_first.map(|value| (0, value)));
+            (known, known.and_then(|(known_at, _)| log.removed_between(known_at, seen, sum, most_probes)))
         };
-        let holding = match between {
-            None => term.holding_in(&visible.set)?,
-            Some(ordinals) if ordinals.is_empty() => known,
-            Some(mut ordinals) => {
+        let value = match known.zip(between) {
+            None => afresh()?,
+            Some(((_, known), ordinals)) if ordinals.is_empty() => known,
+            Some(((known_at, known), mut ordinals)) => {
                 ordinals.sort_unstable();
-                let held = term.holding_among(&ordinals)?;
-                if seen > known_at { known - held } else { known + held }
+                let share = among(&ordinals)?;
+                if seen > known_at { known - share } else { known + share }
             }
         };
-        if seen > known_at {
-            self.0.lock().holding.insert(identity, (seen, holding));
+        if known.is_none_or(|(known_at, _)| seen > known_at) {
+            self.0.lock().sums.insert(sum, (seen, value));
         }
-        Ok(holding)
+        Ok(value)
     }
 }
 
 impl Log {
+    /// The ordinals of `sum` that were removed between two lengths of the log, unless there are over `most`.
+    fn removed_between(&self, one: usize, other: usize, sum: Sum, most: usize) -> Option<Vec<u32>> {
+        let between = &self.entries[one.min(other)..one.max(other)];
+        // Passing over other scopes' removals must not cost more than counting afresh either.
+        if between.len() > most * POSTINGS_PER_PROBE {
+            return None;
+        }
+        let ordinals = between.iter().map(|removal| removal.1).filter(|it| (sum.start..sum.end).contains(it));
+        Some(ordinals.take(most + 1).collect::<Vec<_>>()).filter(|ordinals| ordinals.len() <= most)
+    }
+
     fn seen_at(&self, snapshot: Snapshot) -> usize {
         self.entries.partition_point(|removal| removal.0 <= snapshot)
     }

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use tideline_kernels::Isa;
 use tideline_model::{
-    Change, Digest, DocId, Document, Filter, HistoryPage, Result, Schema, Snapshot, Statistics, TextQuery,
-    Write,
+    Change, Digest, DocId, Document, Filter, HistoryPage, Result, Schema, Scope, Snapshot, Statistics,
+    TextQuery, Write,
 };
 use tideline_postings::{DocSet, Postings, look_up};
 use tideline_vectors::Codes;
@@ -21,10 +21,12 @@ use crate::segment::{Readers, Segment};
 #[derive(Clone)]
 pub struct View(Arc<Pinned>);
 
+#[derive(Clone)]
 struct Pinned {
     schema: Arc<Schema>,
     common_term_documents: u32,
     snapshot: Snapshot,
+    scope: Option<Scope>,
     segments: Arc<[Arc<Segment>]>,
     searchable: Arc<Searchable>,
 }
@@ -50,7 +52,20 @@ impl View {
         searchable: Arc<Searchable>,
     ) -> Self {
         let common_term_documents = settings.common_term_documents;
-        Self(Arc::new(Pinned { schema, common_term_documents, snapshot, segments, searchable }))
+        Self(Arc::new(Pinned { schema, common_term_documents, snapshot, scope: None, segments, searchable }))
+    }
+
+    /// The shard as if it had only ever held the versions in an admitted scope. That goes for its segments
+    /// and statistics; documents by id, chains and history are still the whole shard's.
+    pub fn within(&self, scope: Option<&Scope>) -> View {
+        match scope {
+            None => self.clone(),
+            Some(scope) => Self(Arc::new(Pinned {
+                scope: Some(scope.clone()),
+                searchable: Arc::default(),
+                ..(*self.0).clone()
+            })),
+        }
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -75,28 +90,33 @@ impl View {
     /// What purges have left of the snapshot, and how many documents they took. No search of it is
     /// exact, but a rerun's receipt can show that one is.
     pub fn remains(&self) -> (View, u64) {
-        let Pinned { schema, common_term_documents, snapshot, segments, .. } = &*self.0;
-        let missing = purge::missing_at(segments, *snapshot);
-        let (schema, segments, searchable) =
-            (schema.clone(), segments.clone(), Arc::new(self.searchable(&missing).into()));
-        let (common_term_documents, snapshot) = (*common_term_documents, *snapshot);
-        let remains = Pinned { schema, common_term_documents, snapshot, segments, searchable };
-        (Self(Arc::new(remains)), missing.len() as u64)
+        let missing = purge::missing_at(&self.0.segments, self.0.snapshot);
+        let searchable = Arc::new(self.searchable(&missing).into());
+        (Self(Arc::new(Pinned { searchable, ..(*self.0).clone() })), missing.len() as u64)
     }
 
     fn searchable(&self, withheld: &[Numbered]) -> Result<Vec<SegmentView>> {
-        let Pinned { segments, snapshot, .. } = &*self.0;
+        let Pinned { segments, snapshot, scope, common_term_documents, .. } = &*self.0;
         if purge::missing_at(segments, *snapshot) != withheld {
             return Err(purge::refusal(*snapshot));
         }
-        let at_snapshot = |(place, segment): (u32, &Arc<Segment>)| {
-            let mut visible = segment.removals.visible(&segment.rows, *snapshot)?;
-            let unerased = withheld.iter().filter(|it| it.1 == place && segment.rows.is_upsert(it.2));
-            unerased.for_each(|it| visible.withhold(&segment.rows, it.2));
-            let view = |readers| SegmentView { segment: segment.clone(), readers, visible: visible.clone() };
-            (visible.documents > 0).then(|| segment.readers().map(view))
-        };
-        (0..).zip(&**segments).filter_map(at_snapshot).collect()
+        let scope = scope.as_ref().map(|scope| (&scope.attribute, scope.value.key()));
+        let mut views = Vec::new();
+        for (place, segment) in (0..).zip(&**segments) {
+            let Segment { rows, removals, .. } = &**segment;
+            let run = scope.as_ref().map_or(Ok(0..rows.documents()), |(name, key)| rows.run_of(name, key))?;
+            if run.is_empty() {
+                continue;
+            }
+            let Some(mut visible) = removals.visible(rows, *snapshot) else { continue };
+            let unerased = withheld.iter().filter(|it| it.1 == place && rows.is_upsert(it.2));
+            unerased.for_each(|it| visible.withhold(rows, it.2));
+            let visible = removals.narrowed(rows, visible, run, *common_term_documents)?;
+            if visible.documents > 0 {
+                views.push(SegmentView { segment: segment.clone(), readers: segment.readers()?, visible });
+            }
+        }
+        Ok(views)
     }
 
     /// Work on the view grows with this, at most. Rows that are not visible count too.

@@ -71,6 +71,7 @@ impl Schema {
 
     pub fn admit_search(&self, mut search: Search) -> Result<Search> {
         within_limits("k", search.k, 1, Search::MAX_K)?;
+        search.scope = self.admit_scope(search.scope)?;
         search.query.text().map_or(Ok(()), TextQuery::check)?;
         match &mut search.query {
             Query::Ranked(Ranking::Listing | Ranking::Text(_)) => {}

@@ -5,7 +5,7 @@ use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Document, Error, ErrorCode, Filter, Like, Result, Schema, Search, Value};
+use crate::{Digest, Document, Error, ErrorCode, Filter, Like, Result, Schema, Scope, Search, Value};
 
 /// Each may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,10 +22,12 @@ pub struct Grant {
     /// `None` for all, those of the future too.
     pub collections: Option<BTreeSet<String>>,
     pub wall: Option<Wall>,
+    /// The values of `cluster_by` of which each search must name one. `None` for a key that needs no scope.
+    pub scopes: Option<BTreeSet<Value>>,
 }
 
 impl Grant {
-    pub const EVERYTHING: Self = Self { role: Role::Admin, collections: None, wall: None };
+    pub const EVERYTHING: Self = Self { role: Role::Admin, collections: None, wall: None, scopes: None };
 
     pub fn names(&self, collection: &str) -> bool {
         self.collections.as_ref().is_none_or(|names| names.contains(collection))
@@ -33,7 +35,34 @@ impl Grant {
 
     /// Whether no document is hidden from it.
     pub fn sees_everything(&self) -> bool {
-        self.collections.is_none() && self.wall.is_none()
+        self.collections.is_none() && !self.is_confined()
+    }
+
+    /// Whether some documents of its own collections may be hidden from it.
+    pub fn is_confined(&self) -> bool {
+        self.wall.is_some() || self.scopes.is_some()
+    }
+
+    /// Fails unless the key may search with this scope, or with none.
+    pub fn check_scope(&self, scope: Option<&Scope>) -> Result<()> {
+        match &self.scopes {
+            Some(scopes) if !scope.is_some_and(|scope| scopes.contains(&scope.value)) => {
+                Err(Error::new(ErrorCode::Forbidden, "scope: this key must name one of its own scopes"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// What a document must pass for the key to fetch or change it: the key's filter, and one of its scopes.
+    pub fn wall_in(&self, schema: &Schema) -> Result<Option<Wall>> {
+        let Some(scopes) = &self.scopes else { return Ok(self.wall.clone()) };
+        let (attribute, kind) = schema.scoped_by().ok_or_else(|| {
+            Error::new(ErrorCode::Forbidden, "this key is confined to scopes, and the collection has none")
+        })?;
+        let values = scopes.iter().filter(|scope| scope.kind() == kind).cloned().collect();
+        let in_scopes = Filter::In { attribute: attribute.to_owned(), values };
+        let own = self.wall.iter().map(|wall| wall.0.clone());
+        Ok(Some(Wall(Filter::And(own.chain([in_scopes]).collect()))))
     }
 }
 

@@ -21,6 +21,7 @@ mod query;
 mod rank;
 mod scan;
 mod schema;
+mod scope;
 pub mod score;
 mod sorting;
 mod stated;
@@ -42,5 +43,6 @@ pub use query::{
 pub use rank::{RankKey, Score};
 pub use scan::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
 pub use schema::{AttributeKind, Metric, Schema};
+pub use scope::Scope;
 pub use stated::StatedStatistics;
 pub use value::Value;

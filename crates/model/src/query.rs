@@ -3,13 +3,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Document, Filter, RankKey, Snapshot, StatedStatistics, analyzer};
+use crate::{Digest, Document, Filter, RankKey, Scope, Snapshot, StatedStatistics, analyzer};
 
 /// An admitted search. With a snapshot, it fixes the answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Search {
     pub query: Query,
     pub filter: Option<Filter>,
+    pub scope: Option<Scope>,
     pub k: u32,
     /// `None` for one that holds every write acknowledged so far.
     pub snapshot: Option<Snapshot>,
@@ -25,7 +26,16 @@ impl Search {
     /// The top `k` of the newest snapshot, unfiltered.
     pub fn top(k: u32, query: impl Into<Query>) -> Self {
         let include = Include::default();
-        Self { query: query.into(), filter: None, k, snapshot: None, after: None, count: false, include }
+        Self {
+            query: query.into(),
+            filter: None,
+            scope: None,
+            k,
+            snapshot: None,
+            after: None,
+            count: false,
+            include,
+        }
     }
 }
 

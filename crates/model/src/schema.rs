@@ -9,7 +9,7 @@ pub struct Schema {
     pub dimensions: Option<u32>,
     pub metric: Metric,
     pub attributes: BTreeMap<String, AttributeKind>,
-    /// The attribute that segments are ordered by. It changes speed only.
+    /// The attribute that segments are ordered by. Its values are the scopes that a search may name.
     pub cluster_by: Option<String>,
 }
 

@@ -4,10 +4,12 @@
 //! and the list. A search makes one for each term and segment. So they go in batches, a step at a
 //! time, and the misses of a step overlap.
 
+use std::ops::Range;
+
 use tideline_model::Result;
 
 use crate::dictionary::Entry;
-use crate::list::{Block, List};
+use crate::list::{BLOCK, Block, List};
 use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
 
@@ -57,6 +59,21 @@ impl<'a> Term<'a> {
     pub fn holding_in(&self, set: &DocSet) -> Result<u32> {
         let Some(entry) = &self.entry else { return Ok(0) };
         self.postings.count_holders(entry, set, &mut PageBuffer::default())
+    }
+
+    /// How many documents in a range of ordinals hold it. It decodes two blocks at most.
+    pub fn holding_between(&self, range: Range<u32>) -> Result<u32> {
+        let Some(mut block) = self.list()?.map(Block::new) else { return Ok(0) };
+        let mut postings_before = |ordinal| {
+            let index = block.list.find_block(ordinal, 0);
+            if index == block.list.blocks() {
+                return block.list.postings();
+            }
+            block.load(index);
+            index * BLOCK + block.rank(ordinal)
+        };
+        let start = postings_before(range.start);
+        Ok(postings_before(range.end).saturating_sub(start) as u32)
     }
 
     /// Whether any member of `set` holds it.

@@ -27,7 +27,8 @@ impl History {
 
     pub fn statistics(&self, search: &Search, snapshot: Snapshot) -> Statistics {
         let mut census = Census::new(search);
-        self.live(snapshot).for_each(|document| census.add(document));
+        let in_scope = self.live(snapshot).filter(|document| document.is_in(search.scope.as_ref()));
+        in_scope.for_each(|document| census.add(document));
         census.statistics
     }
 

@@ -21,7 +21,7 @@ pub use filter::passes;
 pub use history::History;
 use tideline_model::score::{self, Bm25};
 use tideline_model::{
-    DocId, Document, Query, RankKey, Ranking, Score, Search, Statistics, TextQuery, analyzer,
+    DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Statistics, TextQuery, analyzer,
 };
 
 /// A document and the tokens of its text.
@@ -34,6 +34,13 @@ pub struct Analyzed {
 impl From<Document> for Analyzed {
     fn from(document: Document) -> Self {
         Self { tokens: analyzer::tokens(&document.text), document }
+    }
+}
+
+impl Analyzed {
+    /// A search with a scope is answered as if there were no other documents, in every pass.
+    pub fn is_in(&self, scope: Option<&Scope>) -> bool {
+        scope.is_none_or(|scope| scope.contains(&self.document))
     }
 }
 
@@ -50,6 +57,7 @@ pub fn search<I>(search: &Search, live: impl Fn() -> I) -> Expected
 where
     I: Iterator<Item: Borrow<Analyzed>>,
 {
+    let live = || live().filter(|document| document.borrow().is_in(search.scope.as_ref()));
     let mut census = Census::new(search);
     live().for_each(|document| census.add(document.borrow()));
     let mut contest = Contest::new(search, &census.statistics);

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use tideline_cutoff::{Gather, Goal, Part, Plan, Ranked, Ranker, Target, Task, fuse};
 use tideline_ledger::Collection;
 use tideline_model::{
-    Answer, DocId, Error, ErrorCode, NodeId, Query, RankKey, Ranking, Result, Rrf, Search, ShardId,
+    Answer, DocId, Error, ErrorCode, NodeId, Query, RankKey, Ranking, Result, Rrf, Scope, Search, ShardId,
     ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
 };
 use tideline_wire::{decode, encode};
@@ -29,6 +29,8 @@ pub(crate) struct Coordinator<'a> {
     trace: &'a Trace,
     pub collection: Arc<Collection>,
     pub snapshot: Snapshot,
+    /// Admitted. It applies to every round.
+    scope: Option<Scope>,
     /// Breaks ties between replicas, the same way in each round.
     chance: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
@@ -55,11 +57,12 @@ impl<'a> Coordinator<'a> {
         let snapshot = ledger.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();
         let chance = searcher.host.random();
-        Ok(Self { searcher, trace, collection, snapshot, chance, salvage: None, wall: None })
+        Ok(Self { searcher, trace, collection, snapshot, scope: None, chance, salvage: None, wall: None })
     }
 
-    pub async fn answer(&self, search: Search) -> Result<Answer> {
+    pub async fn answer(&mut self, search: Search) -> Result<Answer> {
         let search = self.collection.schema.admit_search(search)?;
+        self.scope.clone_from(&search.scope);
         let (chain, Winners { keys, count, statistics }) =
             futures::try_join!(self.chain(), self.winners(&search))?;
         if search.after.is_some() {
@@ -220,6 +223,7 @@ impl<'a> Coordinator<'a> {
             is_watched: self.trace.is_watched,
             collection,
             snapshot,
+            scope: self.scope.clone(),
             task: encode(task),
             targets,
         }

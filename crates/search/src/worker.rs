@@ -259,7 +259,8 @@ impl Shift {
             let why = "one of the two nodes has run since before the log was recovered by force";
             return Err(Error::new(ErrorCode::ShardUnavailable, why));
         }
-        Ok(view)
+        // What a peer says was admitted is checked again, or a wrong attribute would pass for damage.
+        Ok(view.within(view.schema().admit_scope(self.ask.scope.clone())?.as_ref()))
     }
 
     fn key(&self, part: &Part) -> ShardKey {

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tideline_api::{KeySettings, parse};
+use tideline_api::{Attribute, KeySettings, parse};
 use tideline_launcher::write_new_secret;
 
 use crate::via::Via;
@@ -35,16 +35,22 @@ pub struct Create {
     /// The only documents that it may see or change, such as '{"in": {"matter": ["m1", "m2"]}}'
     #[arg(long)]
     filter: Option<String>,
+    /// The values of cluster_by that it is confined to, with commas between. Integers, true and false are read
+    /// as such unless they are in double quotes
+    #[arg(long, value_delimiter = ',')]
+    scopes: Option<Vec<String>>,
     #[command(flatten)]
     via: Via,
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Create(Create { name, role, collections, filter, via }) => {
+        Command::Create(Create { name, role, collections, filter, scopes, via }) => {
             let settings = json!({"role": role, "collections": collections}).to_string();
             let filter = filter.map(|filter| parse(filter.as_bytes())).transpose().context("--filter")?;
-            let settings = KeySettings { filter, ..parse(settings.as_bytes())? };
+            let scope = |text: String| parse(text.as_bytes()).unwrap_or(Attribute::Keyword(text));
+            let scopes = scopes.map(|scopes| scopes.into_iter().map(scope).collect());
+            let settings = KeySettings { filter, scopes, ..parse(settings.as_bytes())? };
             println!("{}", via.client()?.create_key(&name, &settings).await?.expose());
         }
         Command::List(via) => via.client()?.keys().await?.iter().for_each(|key| println!("{}", json!(key))),

@@ -24,7 +24,8 @@ pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
     let answer = || exchange.reply.success::<SearchResponse>();
     match &exchange.request {
         Request::Search { collection, body } => {
-            judge_read(exchange, &truth[collection], body.snapshot, |_| true, |_| true)
+            // The documents that are purged have no attributes, so they are in no scope.
+            judge_read(exchange, &truth[collection], body.snapshot, |_| body.scope.is_none(), |_| true)
         }
         Request::Fetch { collection, id, snapshot } => {
             judge_read(exchange, &truth[collection], *snapshot, |purged| purged == id, |purged| purged == id)

@@ -14,6 +14,7 @@ fn at(score: u8) -> RankKey {
 fn scan(pruning: Pruning, advice: &[u8]) -> NodeScan {
     let (lineage, collection, task) = Default::default();
     let ask = Ask {
+        scope: None,
         lineage,
         is_watched: false,
         collection,

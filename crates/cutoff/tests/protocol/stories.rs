@@ -184,6 +184,7 @@ fn a_node_forgets_a_coordinator_that_went_quiet() {
 fn a_full_desk_refuses() {
     let (collection, task, parts) = (Default::default(), Default::default(), vec![Part::default()]);
     let ask = Ask {
+        scope: None,
         lineage: Default::default(),
         is_watched: false,
         collection,

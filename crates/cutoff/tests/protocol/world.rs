@@ -127,6 +127,7 @@ impl World {
         let targets = (0..corpus.shards.len() as u32).map(target).collect();
         let (collection, task) = (CollectionId(1), Default::default());
         let plan = Plan {
+            scope: None,
             round,
             lineage: Default::default(),
             is_watched: false,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{Stored, convert_by_name};
 use tideline_codec::{DecodeError, v1};
 use tideline_kernels::prefetch;
-use tideline_model::{Digest, Snapshot};
+use tideline_model::{Digest, Error, Result, Snapshot};
 
 use super::column::Column;
 use super::content::Blobs;
@@ -127,6 +127,19 @@ impl Rows {
         self.numbers.fill(number);
         self.chains = vec![(number, chain)];
         (self.first_number, self.last_number) = (number, number);
+    }
+
+    /// The ordinals that have one key of `cluster_by`. Segments are ordered by it, so they are a run.
+    pub fn run_of(&self, cluster_by: &str, key: &[u8]) -> Result<Range<u32>> {
+        let Some(column) = self.columns.get(cluster_by) else { return Ok(0..0) };
+        let holders = column.place_of(key).map_or(&[][..], |place| column.holders(place..place + 1));
+        match (holders.first(), holders.last()) {
+            (Some(&first), Some(&last)) if (last - first) as usize + 1 == holders.len() => {
+                Ok(first..last + 1)
+            }
+            (Some(_), _) => Err(Error::corrupt(format!("a segment is not in the order of {cluster_by:?}"))),
+            (None, _) => Ok(0..0),
+        }
     }
 
     pub fn changes(&self) -> u32 {

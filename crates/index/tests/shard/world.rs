@@ -80,6 +80,15 @@ impl World {
             let text = TextQuery::new(&self.adversary.text());
             let expected = self.history.statistics(&Search::top(1, Ranking::Text(text.clone())), at);
             assert_eq!(view.statistics(&text)?, expected, "at {at}");
+            let scoped =
+                Search { scope: self.adversary.scope(), ..Search::top(1, Ranking::Text(text.clone())) };
+            let expected = self.history.statistics(&scoped, at);
+            assert_eq!(
+                view.within(scoped.scope.as_ref()).statistics(&text)?,
+                expected,
+                "at {at} in {:?}",
+                scoped.scope
+            );
             let filter = self.adversary.filter();
             self.check_filter(view, &filter)?;
             let id = self.adversary.id();

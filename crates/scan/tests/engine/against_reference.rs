@@ -267,7 +267,7 @@ async fn a_shard_scores_by_the_statistics_of_the_whole_corpus() {
         for _ in 0..10 {
             let search = Search { count: false, ..adversary.search() };
             let Some(mut case) = whole.case(&search, Snapshot(12)) else { continue };
-            case.view = part.shard.view(Snapshot(12));
+            case.view = part.shard.view(Snapshot(12)).within(search.scope.as_ref());
             case.all.hits.retain(|hit| is_here(&hit.id));
             check(adversary.dice().pick(&engines), &case, adversary, &format!("seed {seed}")).await;
         }

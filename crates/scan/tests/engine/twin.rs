@@ -65,7 +65,8 @@ impl Twin {
             count: search.count,
         };
         let all = self.history.search(&Search { k: u32::MAX, ..search.clone() }, snapshot);
-        Some(Case { view: self.shard.view(snapshot), query, all })
+        let view = self.shard.view(snapshot).within(search.scope.as_ref());
+        Some(Case { view, query, all })
     }
 }
 

@@ -12,7 +12,8 @@ use super::needs::Need;
 use crate::App;
 
 static EVERYTHING: Grant = Grant::EVERYTHING;
-static NO_COLLECTION: Grant = Grant { role: Role::Read, collections: Some(BTreeSet::new()), wall: None };
+static NO_COLLECTION: Grant =
+    Grant { role: Role::Read, collections: Some(BTreeSet::new()), wall: None, scopes: None };
 
 #[derive(Clone)]
 pub enum Caller {
@@ -88,8 +89,10 @@ impl Caller {
             let message = format!("this takes a key with the role {role:?}").to_lowercase();
             return Err(Error::new(ErrorCode::Forbidden, message));
         }
-        match (&grant.wall, ledger.collection(collection)) {
-            (Some(wall), Ok(collection)) => wall.under(&collection.schema).map(drop),
+        match ledger.collection(collection) {
+            Ok(found) if grant.is_confined() => {
+                grant.wall_in(&found.schema)?.map_or(Ok(()), |wall| wall.under(&found.schema).map(drop))
+            }
             _ => Ok(()),
         }
     }
@@ -112,7 +115,16 @@ impl Caller {
         }
     }
 
-    pub fn wall(&self) -> Option<&Wall> {
+    /// What a document of the collection must pass for this caller to fetch or change it.
+    pub fn wall_in(&self, collection: &str, ledger: &Ledger) -> Result<Option<Wall>> {
+        match self.grant() {
+            grant if grant.is_confined() => grant.wall_in(&ledger.collection(collection)?.schema),
+            _ => Ok(None),
+        }
+    }
+
+    /// The key's filter alone. It confines a search only together with [`Grant::check_scope`].
+    pub fn search_wall(&self) -> Option<&Wall> {
         self.grant().wall.as_ref()
     }
 

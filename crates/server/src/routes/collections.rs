@@ -78,7 +78,7 @@ pub fn check_name(name: &str) -> Result<()> {
 /// A hold's label may name a matter on the other side of a filter.
 fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
     let body = described(app, collection);
-    if caller.wall().is_some() { CollectionBody { holds: Default::default(), ..body } } else { body }
+    if caller.grant().is_confined() { CollectionBody { holds: Default::default(), ..body } } else { body }
 }
 
 pub fn described(app: &App, collection: &Collection) -> CollectionBody {

@@ -30,10 +30,11 @@ pub async fn write(
     let (((write, key), bytes), share) = app.write_bodies.read(body, read).await?;
     let turn = app.write_turns.writing(bytes).await;
     caller.confirm(&app).await?;
+    let wall = caller.wall_in(&name, &app.node.log.ledger())?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
         let _held = (share, turn);
-        match caller.wall() {
+        match &wall {
             Some(wall) => node.write_within(wall, &name, write, key.as_deref()).await,
             None => node.replication.write(&name, write, key.as_deref()).await,
         }
@@ -90,7 +91,8 @@ pub async fn read_by_query(
 async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> Reply {
     let (snapshot, document) = app.node.searcher.document(name, id.clone(), snapshot.map(Snapshot)).await?;
     let schema = app.node.log.ledger().collection(name)?.schema.clone();
-    let wall = caller.wall().map(|wall| wall.under(&schema)).transpose()?;
+    let wall = caller.grant().wall_in(&schema)?;
+    let wall = wall.map(|wall| wall.under(&schema)).transpose()?;
     let document = document.filter(|document| wall.is_none_or(|wall| wall.admits(document)));
     let absent = || format!("{name} has no document {:?} at snapshot {snapshot}", id.as_str());
     let document = document.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;

@@ -29,7 +29,8 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     let ledger = app.node.log.fresh().await?;
     caller.is_valid_in(&ledger)?;
     caller.may(Role::Read, &receipt.collection, &ledger)?;
-    if caller.wall().is_some_and(|wall| !wall.binds(&search)) {
+    caller.grant().check_scope(search.scope.as_ref())?;
+    if caller.search_wall().is_some_and(|wall| !wall.binds(&search)) {
         return Err(
             Error::new(ErrorCode::Forbidden, "the receipt was not issued under this key's filter").into()
         );

@@ -28,15 +28,16 @@ pub async fn search(
     let asked_at = SystemTime::now();
     let asker = caller.clone();
     let read = move |json: &[u8]| {
-        let request = asker.wall().into_iter().fold(parse(json)?, SearchRequest::within);
+        let request = asker.search_wall().into_iter().fold(parse(json)?, SearchRequest::within);
         Ok((request.essentials(), request.watch, request.into_parts()?, json.len()))
     };
     let ((request, is_watched, (search, asked), request_bytes), _share) =
         app.other_bodies.read(body, read).await?;
+    caller.grant().check_scope(search.scope.as_ref())?;
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let include = search.include;
-    let options = Options { timeout, request_id, is_watched, wall: caller.wall().cloned() };
+    let options = Options { timeout, request_id, is_watched, wall: caller.search_wall().cloned() };
     let _candidates = app.answers.reserve(&search)?;
     let _searching = app.write_turns.searching();
     let answer = app.node.searcher.search(&name, search, options).await?;

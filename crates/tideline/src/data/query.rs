@@ -25,6 +25,9 @@ pub struct Scope {
     /// Any filter, as the API takes it
     #[arg(long, value_name = "JSON", value_parser = json::<FilterBody>)]
     filter: Option<FilterBody>,
+    /// A value of the collection's cluster_by: search as if there were no other documents
+    #[arg(long, value_name = "VALUE")]
+    scope: Option<String>,
     /// Search the collection as it was then
     #[arg(long)]
     snapshot: Option<u64>,
@@ -54,7 +57,18 @@ impl Scope {
         let mut parts = self.conditions.iter().map(parse).collect::<Result<Vec<_>>>()?;
         parts.extend(self.filter.into_iter().chain(self.expression.map(FilterBody::Match)));
         let filter = if parts.len() > 1 { Some(FilterBody::And(parts)) } else { parts.pop() };
-        Ok(SearchRequest { filter, snapshot: self.snapshot.map(Snapshot), count: true, ..Default::default() })
+        let scope = |value: String| {
+            let name = schema.cluster_by.as_deref().context("the collection has no cluster_by")?;
+            attribute(name, &value, schema)
+        };
+        let scope = self.scope.map(scope).transpose().context("--scope")?;
+        Ok(SearchRequest {
+            filter,
+            scope,
+            snapshot: self.snapshot.map(Snapshot),
+            count: true,
+            ..Default::default()
+        })
     }
 }
 

@@ -4,6 +4,7 @@ mod audit;
 mod commands;
 mod peers;
 mod revocation;
+mod scopes;
 mod table;
 mod wall;
 

@@ -1,0 +1,63 @@
+//! What a key with scopes can reach.
+
+use serde_json::{Value, json};
+
+use super::{Guarded, document};
+
+const SEARCH: &str = "POST /v1/collections/matters/search";
+const WRITE: &str = "POST /v1/collections/matters/write";
+
+/// Adds the collection `matters`, with one document in each of m1, m2 and m3, and a key for the first two.
+async fn start() -> (Guarded, String) {
+    let guarded = Guarded::start(3).await;
+    let settings = json!({"attributes": {"matter": "keyword"}, "cluster_by": "matter"});
+    guarded.ok(&guarded.root, "PUT /v1/collections/matters", settings).await;
+    let write = json!({"upsert": [document("a", "m1"), document("b", "m2"), document("c", "m3")]});
+    guarded.ok(&guarded.root, WRITE, write).await;
+    let key = guarded.key("scoped", json!({"role": "write", "scopes": ["m1", "m2"]})).await;
+    (guarded, key)
+}
+
+#[tokio::test]
+async fn a_search_must_name_one_of_the_scopes_and_then_tells_nothing_of_the_others() {
+    let (guarded, key) = start().await;
+    let search = json!({"text": "memo m3", "scope": "m1"});
+    let before = guarded.ok(&key, SEARCH, search.clone()).await;
+    assert_eq!(before["receipt"]["statistics"], json!({"documents": 1, "tokens": 4, "holding": [0, 1]}));
+    guarded.ok(&guarded.root, WRITE, json!({"upsert": [document("d", "m3")]})).await;
+    assert_eq!(guarded.ok(&key, SEARCH, search).await["hits"], before["hits"]);
+
+    let rerun = async |answer: &Value| {
+        guarded.send(&key, "POST /v1/rerun", json!({"receipt": answer["receipt"]})).await.status
+    };
+    assert_eq!(rerun(&before).await, 200);
+    for search in [json!({}), json!({"scope": "m3"}), json!({"filter": {"eq": {"matter": "m1"}}})] {
+        assert_eq!(guarded.send(&key, SEARCH, search.clone()).await.status, 403, "{search}");
+        assert_eq!(rerun(&guarded.ok(&guarded.root, SEARCH, search).await).await, 403);
+    }
+}
+
+#[tokio::test]
+async fn nothing_outside_the_scopes_can_be_fetched_or_changed() {
+    let (guarded, key) = start().await;
+    for (request, status) in [
+        ("GET /v1/collections/matters/documents/b", 200),
+        ("GET /v1/collections/matters/documents/c", 404),
+        ("GET /v1/collections/cases/documents/a", 403),
+        ("GET /v1/cluster", 403),
+    ] {
+        assert_eq!(guarded.send(&key, request, json!({})).await.status, status, "{request}");
+    }
+    for (write, status) in [
+        (json!({"upsert": [document("d", "m3")]}), 403),
+        (json!({"upsert": [document("c", "m1")]}), 403),
+        (json!({"upsert": [{"id": "d"}]}), 403),
+        (json!({"delete": ["c"]}), 403),
+        (json!({"upsert": [document("a", "m2")], "delete": ["b"]}), 200),
+    ] {
+        assert_eq!(guarded.send(&key, WRITE, write.clone()).await.status, status, "{write}");
+    }
+    for settings in [json!({"role": "admin", "scopes": ["m1"]}), json!({"role": "read", "scopes": []})] {
+        assert_eq!(guarded.send(&guarded.root, "PUT /v1/keys/bad", settings).await.status, 400);
+    }
+}
