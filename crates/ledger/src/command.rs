@@ -93,6 +93,17 @@ pub enum Command {
         seen: Snapshot,
         origin: Origin,
     },
+    /// A write that purges. See [`Command::commit`].
+    Purge(Commit),
+    /// Refuses from now on every commit whose `expires` is this or less, so that its parts can be collected.
+    Expire(Snapshot),
+}
+
+impl Command {
+    /// The command for a write. Old logs have purges as `Commit`, which also expires every write in flight.
+    pub fn commit(commit: Commit) -> Self {
+        if commit.purges { Self::Purge(commit) } else { Self::Commit(commit) }
+    }
 }
 
 /// A write whose parts are stored. The default has none, and has expired.
@@ -102,7 +113,7 @@ pub struct Commit {
     pub key: Key,
     /// The whole write's digest.
     pub digest: Digest,
-    /// Once the ledger's position is this or more, holders may have collected the parts.
+    /// Once [`crate::Ledger::has_expired`] holds for this, holders may have collected the parts.
     pub expires: Snapshot,
     /// One for each shard that the write touches, in the shards' order.
     pub parts: Vec<PartCopies>,

@@ -35,14 +35,14 @@ struct Generation {
 impl Keys {
     /// [`Ledger::apply`], except that a commit with a known key gets its first answer again.
     pub fn apply(&mut self, ledger: &mut Ledger, at: Snapshot, command: &Command) -> Outcome {
-        if let Command::Commit(commit) = command
+        if let Command::Commit(commit) | Command::Purge(commit) = command
             && let Some(outcome) = self.recall(commit)
         {
             return outcome;
         }
         let effective = ledger.apply(at, command)?;
         match command {
-            Command::Commit(commit) => self.remember(commit, at, ledger.ticks()),
+            Command::Commit(commit) | Command::Purge(commit) => self.remember(commit, at, ledger.ticks()),
             Command::Tick(_) => self.generations.retain(|generation| {
                 ledger.ticks() < generation.ends_at_tick + TICKS_KEPT || at < generation.expires
             }),

@@ -27,6 +27,9 @@ pub struct Ledger {
     pub(crate) signers: Arc<BTreeMap<PublicKey, Signer>>,
     pub(crate) rotated_at: Snapshot,
     pub(crate) api_keys: Arc<ApiKeys>,
+    /// Expiries up to this one count as reached, even if the position is still short of them.
+    #[serde(default)]
+    pub(crate) expired_through: Snapshot,
 }
 
 impl Ledger {
@@ -43,6 +46,16 @@ impl Ledger {
     /// The position of the command at this index of the log, if it is the next to be applied.
     pub fn position_of(&self, index: u64) -> Snapshot {
         Snapshot(index + self.skipped)
+    }
+
+    /// Whether commits with this expiry are refused. Once they are, they always will be.
+    pub fn has_expired(&self, expires: Snapshot) -> bool {
+        expires <= self.position.max(self.expired_through)
+    }
+
+    /// The expiry for a write that begins now, and may wait `lifetime` positions for its commit.
+    pub fn expiry_after(&self, lifetime: u64) -> Snapshot {
+        Snapshot((self.position.0 + lifetime).max(self.expired_through.0 + 1))
     }
 
     pub fn ticks(&self) -> u64 {

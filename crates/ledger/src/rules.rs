@@ -27,7 +27,9 @@ impl Ledger {
             Command::CreateCollection { spec, seen } => self.create_collection(at, spec, *seen, Deal::Ring),
             Command::CreateInGroups { spec, seen } => self.create_collection(at, spec, *seen, Deal::Groups),
             Command::DropCollection(id) => self.drop_collection(at, *id),
-            Command::Commit(commit) => self.commit(at, commit),
+            Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
+            Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
+            Command::Expire(through) => Ok(self.expire(at, *through)),
             Command::Report { node, incarnation, progress, keep } => {
                 self.report(at, *node, *incarnation, progress, *keep)
             }
@@ -192,14 +194,27 @@ impl Ledger {
         Ok(at)
     }
 
+    /// Only for old logs, whose later positions depend on the skip.
+    fn purge_and_skip(&mut self, at: Snapshot, commit: &Commit) -> Outcome {
+        self.commit(at, commit)?;
+        self.skip_past(at, commit.expires);
+        Ok(at)
+    }
+
+    fn expire(&mut self, at: Snapshot, through: Snapshot) -> Snapshot {
+        if self.has_expired(through) {
+            return self.position;
+        }
+        self.expired_through = through;
+        at
+    }
+
     fn commit(&mut self, at: Snapshot, commit: &Commit) -> Outcome {
         let collection = self.collection_by_id(commit.collection)?;
         collection.require_whole()?;
         self.check_commit(commit)?;
         if commit.purges {
             collection.require_no_hold()?;
-            // Abandoned parts may hold the content too. This makes all that are older expire.
-            self.skip_past(at, commit.expires);
         }
         let collection = self.collection_mut(commit.collection);
         collection.last_write = at;
@@ -216,7 +231,7 @@ impl Ledger {
 
     pub(crate) fn check_commit(&self, commit: &Commit) -> Result<(), Refusal> {
         let collection = self.collection_by_id(commit.collection)?;
-        if self.position >= commit.expires {
+        if self.has_expired(commit.expires) {
             return Err(Refusal::Expired);
         }
         if !commit.parts.is_sorted_by(|a, b| a.shard < b.shard) {

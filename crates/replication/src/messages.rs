@@ -14,7 +14,7 @@ use crate::parts::Part;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// All of one write's parts that belong on the node. Replies `Result<Incarnation>`: that start
-    /// of the node has them synced, and keeps them until the ledger's position is `expires`.
+    /// of the node has them synced, and keeps them until the ledger has reached `expires`.
     Store { schema: Arc<Schema>, expires: Snapshot, parts: Vec<Part> },
     /// Replies `Supply<Bytes>`.
     Part(Digest),

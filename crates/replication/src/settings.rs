@@ -28,6 +28,8 @@ pub struct Settings {
     pub patience: Duration,
     /// How many log positions a stored part waits for its commit.
     pub part_lifetime: u64,
+    /// How long an overdue part waits before its holder asks the log to expire it. See `parts/abandoned.rs`.
+    pub abandoned_part_grace: Duration,
     pub part_file_bytes: u64,
     /// A replica that has more than this to apply refuses new parts.
     pub max_lag: Backlog,
@@ -60,6 +62,7 @@ impl Default for Settings {
             call_timeout: Duration::from_secs(5),
             patience: Duration::from_secs(1),
             part_lifetime: 50_000,
+            abandoned_part_grace: Duration::from_secs(90),
             part_file_bytes: 64 * MIB,
             max_lag: Backlog { writes: 1024, bytes: 256 * MIB },
             keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
@@ -83,6 +86,7 @@ impl Settings {
             cores: 2,
             call_timeout: Duration::from_secs(1),
             part_lifetime: 24,
+            abandoned_part_grace: Duration::from_secs(5),
             part_file_bytes: 2048,
             max_lag: Backlog { writes: 16, bytes: 16 * MIB },
             keep_for_stragglers: Backlog { writes: 6, bytes: MIB },
@@ -101,9 +105,13 @@ impl Settings {
     }
 }
 
+pub(crate) fn free_bytes(disk: &dyn Disk) -> Result<u64> {
+    disk.free_bytes().map_err(|error| Error::disk("measuring free space", &error))
+}
+
 /// Fails with `disk_full` unless `bytes` are free.
 pub(crate) fn require_room(disk: &dyn Disk, bytes: u64) -> Result<()> {
-    match disk.free_bytes().map_err(|error| Error::disk("measuring free space", &error))? {
+    match free_bytes(disk)? {
         free if free >= bytes => Ok(()),
         free => Err(Error::disk(format_args!("{free} bytes are free"), &io::ErrorKind::StorageFull.into())),
     }

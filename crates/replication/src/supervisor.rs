@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_ledger::{Command, Incarnation, Ledger, Progress, Shard, ShardKey};
-use tideline_model::{Result, Snapshot};
-use tokio::time::sleep;
+use tideline_model::{Error, Result, Snapshot};
+use tokio::time::{Instant, sleep};
 
-use crate::parts::PartStore;
+use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
+use crate::settings::free_bytes;
 use crate::{Replication, Settings};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Chores are done this often even if the ledger stands still.
 const IDLE_CHORE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -38,6 +40,7 @@ impl Replication {
         // From here on the ledger holds the registration, and so every commit that counted on an earlier start.
         tokio::spawn(self.clone().report_progress(incarnation));
         tokio::spawn(self.clone().do_chores());
+        tokio::spawn(self.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_scrubbing());
         self.keep_roster(incarnation, on_disk).await;
     }
@@ -129,12 +132,35 @@ impl Replication {
         })
     }
 
+    async fn keep_expiring_parts(self: Arc<Self>) {
+        loop {
+            sleep(EXPIRY_INTERVAL).await;
+            if let Err(error) = self.expire_abandoned_parts().await {
+                self.host.failures.report("expire_parts", &error);
+            }
+        }
+    }
+
+    async fn expire_abandoned_parts(&self) -> Result<()> {
+        let parts = self.parts().uncommitted();
+        let now = Instant::now();
+        if parts.iter().all(|part| now < part.overdue_at) {
+            return Ok(());
+        }
+        let disk = self.host.disk.clone();
+        let free_bytes = self.host.blocking(move || free_bytes(&*disk)).await?;
+        if let Some(expires) = worth_expiring(&parts, &self.log.ledger(), free_bytes, now, &self.settings) {
+            self.log.commit(Command::Expire(expires)).await??;
+        }
+        Ok(())
+    }
+
     async fn do_chores(self: Arc<Self>) {
         let mut changes = self.log.changes();
         loop {
             let ledger = changes.borrow_and_update().clone();
             if let Err(error) = self.parts().collect(ledger).await {
-                tracing::warn!(%error, "can't collect parts");
+                self.host.failures.report("collect_parts", &Error::disk("collecting parts", &error));
             }
             self.prepared.drop_stale();
             self.exports.drop_stale();

@@ -1,12 +1,17 @@
 //! Leases and tallies at their exact limits, against a ledger and without a cluster.
 
+use std::time::Duration;
+
 use tideline_ledger::{
     Backlog, CollectionSpec, Command, Commit, Incarnation, Key, Ledger, NodeSpec, PartCopies, Progress,
     ShardKey,
 };
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, ShardId, Snapshot};
+use tokio::time::Instant;
 
+use crate::Settings;
 use crate::parts::Lease::{Committed, Until};
+use crate::parts::{Uncommitted, worth_expiring};
 use crate::tally::Tally;
 
 const KEY: ShardKey = ShardKey { collection: CollectionId(10), shard: ShardId(0) };
@@ -81,10 +86,26 @@ fn a_part_of_an_unknown_collection_is_kept_only_if_the_ledger_is_too_old_to_know
 }
 
 #[test]
-fn only_parts_from_before_a_purge_call_for_another_sweep() {
-    let ledger = ledger_after_trim();
-    let leases = [Until(Snapshot(22)), Until(Snapshot(23)), Committed(Snapshot(20)), Committed(Snapshot(21))];
-    assert_eq!(leases.map(|lease| lease.predates_discard(KEY, &ledger)), [true, false, true, false]);
+fn only_parts_that_may_hold_what_was_purged_call_for_another_sweep() {
+    let leases = [Until(Snapshot(23)), Committed(Snapshot(20)), Committed(Snapshot(21))];
+    assert_eq!(leases.map(|lease| lease.may_hold_discarded(KEY, &ledger_after_trim())), [true, true, false]);
+    assert!(!Until(Snapshot(23)).may_hold_discarded(KEY, &ledger()));
+}
+
+#[test]
+fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_it_predates_a_purge() {
+    let (settings, overdue_at) = (Settings::small(), Instant::now());
+    let expiring = |began: u64, free_bytes, now| {
+        let expires = Snapshot(began + settings.part_lifetime);
+        let parts = [Uncommitted { shard: KEY, expires, bytes: 100, overdue_at }];
+        worth_expiring(&parts, &ledger_after_purge(), settings.reserve_bytes + free_bytes, now, &settings)
+            .is_some()
+    };
+    assert!(!expiring(19, 0, overdue_at - Duration::from_millis(1)));
+    assert!(!expiring(20, 400, overdue_at));
+    assert!(expiring(20, 400, overdue_at + settings.abandoned_part_grace));
+    assert!(expiring(20, 399, overdue_at));
+    assert!(expiring(19, 400, overdue_at));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use tideline_host::BULK_BYTES;
 use tideline_ledger::{Collection, Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
 use tideline_model::{Change, CollectionId, Document, Error, ErrorCode, NodeId, Result, Snapshot, Write};
 use tokio::sync::oneshot;
@@ -53,13 +54,22 @@ impl Replication {
         let split = self.host.blocking_on(bytes as u64, split).await?;
         let _loan = self.coordinating.lend(split.bytes())?;
         let Some(key) = key.map(|key| Key::chosen(id, key)) else {
-            return self.store_and_commit(id, &split, Key::drawn(salt), Command::Commit, check).await;
+            return self.store_and_commit(id, &split, Key::drawn(salt), Command::commit, check).await;
         };
-        match self.store_and_commit(id, &split, key, Command::Commit, check).await {
+        // One more entry in the log costs far less than storing and indexing a large write a second time.
+        if split.bytes() >= BULK_BYTES
+            && let Some(outcome) = self.recall(id, &split, key).await
+        {
+            return outcome;
+        }
+        match self.store_and_commit(id, &split, key, Command::commit, check).await {
             Err(error)
                 if matches!(
                     error.code,
-                    ErrorCode::ShardUnavailable | ErrorCode::DiskFull | ErrorCode::Forbidden
+                    ErrorCode::ShardUnavailable
+                        | ErrorCode::DiskFull
+                        | ErrorCode::MemoryFull
+                        | ErrorCode::Forbidden
                 ) =>
             {
                 self.recall(id, &split, key).await.unwrap_or(Err(error))
@@ -113,7 +123,7 @@ impl Replication {
     async fn recall(&self, collection: CollectionId, split: &Split, key: Key) -> Option<Result<Snapshot>> {
         let Split { digest, purges, .. } = *split;
         let commit = Commit { collection, key, digest, purges, ..Commit::default() };
-        match self.log.commit(Command::Commit(commit)).await {
+        match self.log.commit(Command::commit(commit)).await {
             Ok(Err(Refusal::Expired)) => None,
             Ok(outcome) => Some(outcome.map_err(Error::from)),
             // This request's commit is harmless whatever became of it, but the key's fate is unknown.
@@ -130,7 +140,7 @@ impl Replication {
         key: Key,
     ) -> Result<Commit> {
         let collection = ledger.collection_by_id(id)?;
-        let expires = Snapshot(ledger.position().0 + self.settings.part_lifetime);
+        let expires = ledger.expiry_after(self.settings.part_lifetime);
         let mut tally = Tally::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
         let (mut replies, all_bytes) = (FuturesUnordered::new(), split.bytes());
         for (&node, shards) in tally.shares() {

@@ -31,7 +31,7 @@ fn link(number: u64) -> Link {
 }
 
 #[test]
-fn a_purge_outlives_no_older_part_and_waits_for_no_straggler() {
+fn a_purge_in_an_old_log_outlives_no_older_part_and_waits_for_no_straggler() {
     let mut story = Story::new();
     let abandoned = Commit { key: Key::drawn(0), expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
     story.write_on(&[1, 2]).unwrap();
@@ -44,6 +44,28 @@ fn a_purge_outlives_no_older_part_and_waits_for_no_straggler() {
     story.report(2, purge);
     assert_eq!((story.shard().pending.len(), story.ledger.discarded_at()), (0, story.ledger.position()));
     assert_eq!(story.cases().erasing(), [NodeId(3)].into());
+}
+
+#[test]
+fn a_purge_of_today_expires_nothing_and_takes_effect_once() {
+    let mut story = Story::new();
+    let in_flight = Commit { key: Key::drawn(0), expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
+    let purge =
+        Command::commit(Commit { purges: true, expires: Snapshot(1_001), ..story.commit_on(&[1, 2]) });
+    let number = story.log(&purge).unwrap();
+    assert_eq!((story.log(&purge), story.shard().last_purge), (Ok(number), number));
+    assert!(story.commit(&in_flight).unwrap() < Snapshot(1_000));
+}
+
+#[test]
+fn expiring_refuses_older_commits_for_good_and_leaves_room_for_new_ones() {
+    let mut story = Story::new();
+    let abandoned = Commit { expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
+    story.log(&Command::Expire(abandoned.expires)).unwrap();
+    story.log(&Command::Expire(Snapshot(500))).unwrap();
+    assert_eq!(story.commit(&abandoned), Err(Refusal::Expired));
+    let again = Commit { expires: story.ledger.expiry_after(3), ..abandoned };
+    story.commit(&again).unwrap();
 }
 
 #[test]

@@ -21,8 +21,9 @@ use parking_lot::Mutex;
 use tideline_host::{Disk, File};
 use tideline_ledger::{Ledger, ShardKey};
 use tideline_model::{CollectionId, Digest, ShardId, Snapshot};
+use tokio::time::Instant;
 
-use super::{Lease, Part};
+use super::{Lease, Part, Uncommitted};
 
 const FOLDER: &str = "parts";
 const MAGIC: &[u8; 4] = b"TLP1";
@@ -60,6 +61,8 @@ struct Entry {
     offset: u64,
     length: usize,
     lease: Lease,
+    /// See [`Uncommitted::overdue_at`].
+    overdue_at: Instant,
 }
 
 impl PartFiles {
@@ -80,8 +83,17 @@ impl PartFiles {
     }
 
     /// Stores the parts with one sync. After a failure none of them counts as stored.
-    pub fn append(&self, parts: &[(Part, Lease)]) -> io::Result<()> {
-        self.append_to(&mut self.tail.lock(), parts)
+    pub fn append(&self, parts: &[(Part, Lease)], overdue_at: Instant) -> io::Result<()> {
+        self.append_to(&mut self.tail.lock(), parts, overdue_at)
+    }
+
+    /// As far as the last collection could tell.
+    pub fn uncommitted(&self) -> Vec<Uncommitted> {
+        let describe = |&Entry { shard, length, lease, overdue_at, .. }: &Entry| match lease {
+            Lease::Until(expires) => Some(Uncommitted { shard, expires, bytes: length as u64, overdue_at }),
+            Lease::Committed(_) => None,
+        };
+        self.catalog.lock().entries.values().filter_map(describe).collect()
     }
 
     /// `None` if the part is absent or damaged.
@@ -142,7 +154,7 @@ impl PartFiles {
         for (name, entry) in entries {
             parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
         }
-        if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts) }
+        if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts, Instant::now()) }
     }
 
     fn remove(&self, tail: &mut Tail, number: u64) -> io::Result<()> {
@@ -154,7 +166,7 @@ impl PartFiles {
         Ok(())
     }
 
-    fn append_to(&self, tail: &mut Tail, parts: &[(Part, Lease)]) -> io::Result<()> {
+    fn append_to(&self, tail: &mut Tail, parts: &[(Part, Lease)], overdue_at: Instant) -> io::Result<()> {
         // Put back only on success: after a failure nothing is known of the file's end.
         let mut file = match tail.file.take().filter(|_| tail.length < self.file_bytes) {
             Some(file) => file,
@@ -166,7 +178,7 @@ impl PartFiles {
             let (offset, length) = (tail.length + records.len() as u64, part.bytes.len());
             entries.push((
                 part.name,
-                Entry { shard: part.shard, file: tail.number, offset, length, lease: *lease },
+                Entry { shard: part.shard, file: tail.number, offset, length, lease: *lease, overdue_at },
             ));
             records.extend_from_slice(&part.bytes);
         }
@@ -177,8 +189,11 @@ impl PartFiles {
         (tail.file, tail.length) = (Some(file), tail.length + records.len() as u64);
         let mut catalog = self.catalog.lock();
         for (name, entry) in entries {
-            let lease = catalog.entries.get(&name).map_or(entry.lease, |old| old.lease.extended(entry.lease));
-            catalog.entries.insert(name, Entry { lease, ..entry });
+            let old = catalog.entries.get(&name).copied().unwrap_or(entry);
+            let lease = old.lease.extended(entry.lease);
+            // A part that is only moved, or delivered twice, gets no more time.
+            let overdue_at = if lease == old.lease { old.overdue_at } else { overdue_at };
+            catalog.entries.insert(name, Entry { lease, overdue_at, ..entry });
         }
         Ok(())
     }
@@ -207,7 +222,7 @@ impl Catalog {
         self.entries.retain(|&name, entry| {
             let Some(lease) = entry.lease.reviewed(entry.shard, name, ledger) else {
                 // It may have arrived after the sweep that was meant for it.
-                if entry.lease.predates_discard(entry.shard, ledger) {
+                if entry.lease.may_hold_discarded(entry.shard, ledger) {
                     self.swept_at = Snapshot(0);
                 }
                 return false;
@@ -254,7 +269,8 @@ fn scan(file: u64, content: &[u8]) -> Vec<(Digest, Entry)> {
             continue;
         };
         let offset = (at + HEADER_BYTES) as u64;
-        entries.push((name, Entry { shard, file, offset, length, lease: Lease::Until(Snapshot(0)) }));
+        let lease = Lease::Until(Snapshot(0));
+        entries.push((name, Entry { shard, file, offset, length, lease, overdue_at: Instant::now() }));
         at += HEADER_BYTES + length;
     }
     entries

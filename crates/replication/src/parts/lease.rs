@@ -4,7 +4,7 @@ use tideline_model::{Digest, Snapshot};
 /// How long a node owes it to the cluster to keep a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lease {
-    /// A commit may count on it while the ledger's position is less than this.
+    /// A commit may count on it until [`Ledger::has_expired`] holds for this.
     Until(Snapshot),
     /// It belongs to this write, and is kept until the ledger has trimmed that.
     Committed(Snapshot),
@@ -16,10 +16,11 @@ impl Lease {
         self.max(other)
     }
 
-    /// For a lease that is over: whether its part is from before the latest purge or drop.
-    pub fn predates_discard(self, key: ShardKey, ledger: &Ledger) -> bool {
+    /// For a lease that is over: whether its part may hold what has been purged or dropped.
+    pub fn may_hold_discarded(self, key: ShardKey, ledger: &Ledger) -> bool {
         match self {
-            Lease::Until(expires) => expires <= ledger.discarded_at(),
+            // A client may have sent an old write again, even after the purge.
+            Lease::Until(_) => ledger.shard(key).is_none_or(|shard| shard.last_purge > Snapshot(0)),
             Lease::Committed(number) => ledger.shard(key).is_none_or(|shard| number <= shard.last_purge),
         }
     }
@@ -35,7 +36,7 @@ impl Lease {
             Lease::Committed(number) => (shard.trimmed.number < number).then_some(self),
             Lease::Until(expires) => match shard.pending.iter().rfind(|pending| pending.part == part) {
                 Some(pending) => Some(Lease::Committed(pending.link.number)),
-                None => (ledger.position() < expires).then_some(self),
+                None => (!ledger.has_expired(expires)).then_some(self),
             },
         }
     }

@@ -1,5 +1,6 @@
 //! Parts: how they are made, how a node keeps them, and for how long.
 
+mod abandoned;
 mod files;
 mod lease;
 mod prepared;
@@ -15,6 +16,7 @@ use tideline_index::Prepared;
 use tideline_ledger::{Collection, IdBits, Link, ShardKey};
 use tideline_model::{Change, Digest, Error, Result, ShardId, Write};
 
+pub(crate) use abandoned::{Uncommitted, worth_expiring};
 pub use lease::Lease;
 pub(crate) use prepared::PreparedCache;
 pub(crate) use store::PartStore;

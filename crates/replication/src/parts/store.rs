@@ -5,9 +5,10 @@ use tideline_host::Host;
 use tideline_ledger::Ledger;
 use tideline_model::{Digest, Error, Result, Snapshot};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::files::PartFiles;
-use super::{Lease, Part};
+use super::{Lease, Part, Uncommitted};
 use crate::settings::{Settings, require_room};
 
 /// Requests that wait for the disk, and so the most that share one sync.
@@ -31,7 +32,7 @@ impl PartStore {
         let (disk, file_bytes) = (host.disk.clone(), settings.part_file_bytes);
         let files = Arc::new(host.blocking(move || PartFiles::open(disk, file_bytes)).await?);
         let (queue, appends) = mpsc::channel(QUEUE_LENGTH);
-        tokio::spawn(append_in_groups(host.clone(), files.clone(), appends, settings.reserve_bytes));
+        tokio::spawn(append_in_groups(host.clone(), files.clone(), appends, settings.clone()));
         Ok(Self { host, files, queue })
     }
 
@@ -61,6 +62,10 @@ impl PartStore {
         self.host.blocking(move || files.collect(&ledger)).await
     }
 
+    pub fn uncommitted(&self) -> Vec<Uncommitted> {
+        self.files.uncommitted()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.files.bytes()
     }
@@ -70,7 +75,7 @@ async fn append_in_groups(
     host: Host,
     files: Arc<PartFiles>,
     mut appends: mpsc::Receiver<Append>,
-    reserve: u64,
+    settings: Settings,
 ) {
     let mut group = Vec::new();
     while appends.recv_many(&mut group, QUEUE_LENGTH).await > 0 {
@@ -78,9 +83,11 @@ async fn append_in_groups(
             group.iter().flat_map(|append| append.parts.iter().map(|part| (part.clone(), append.lease)));
         let (disk, files, parts): (_, _, Vec<_>) = (host.disk.clone(), files.clone(), leased.collect());
         let bytes = parts.iter().map(|(part, _)| part.size()).sum();
+        let room_bytes = settings.reserve_bytes + bytes;
+        let overdue_at = Instant::now() + settings.timeout_for(bytes);
         let outcome = host.blocking_on(bytes, move || {
-            require_room(&*disk, reserve + bytes)?;
-            files.append(&parts).map_err(|error| Error::disk("storing parts", &error))
+            require_room(&*disk, room_bytes)?;
+            files.append(&parts, overdue_at).map_err(|error| Error::disk("storing parts", &error))
         });
         let outcome = outcome.await;
         for append in group.drain(..) {

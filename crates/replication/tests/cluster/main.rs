@@ -1,5 +1,6 @@
 //! Real replicas under one staged fault at a time.
 
+mod exhaustion;
 mod harness;
 mod rejoining;
 mod writing;

@@ -43,7 +43,7 @@ pub enum Rule {
 #[derive(Clone, Copy)]
 pub struct Scenario {
     pub writes: u8,
-    /// With ticks, parts expire after two positions; without, never.
+    /// With ticks, parts expire after two positions, or sooner if a holder asks; without, never.
     pub ticks: u64,
     /// Crashes and lost disks. A disk is lost only when the last one to be lost has rejoined.
     pub failures: u8,
@@ -63,9 +63,14 @@ pub enum Step {
     Store(u8, NodeId),
     Commit(u8),
     Tick,
+    /// A holder gives up on a write, however soon.
+    Expire(u8),
     Collect(NodeId, Sight),
     Replay(NodeId),
-    Copy { to: NodeId, from: NodeId },
+    Copy {
+        to: NodeId,
+        from: NodeId,
+    },
     Checkpoint(NodeId),
     Serve(NodeId, Sight),
     Report(NodeId),
@@ -162,6 +167,7 @@ impl World {
         use Step::*;
         let mut steps = vec![Tick, DeliverLateReport, StartMove, CancelMove];
         steps.extend((0..scenario.writes).map(Commit));
+        steps.extend((0..scenario.writes).filter(|_| scenario.ticks > 0).map(Expire));
         if scenario.late_report && self.late_report.is_none() {
             steps.push(SendLateReport(if scenario.moves > 0 { NEWCOMER } else { NODES[1] }));
         }
@@ -188,6 +194,7 @@ impl World {
             Step::Tick => {
                 next.log(Command::Tick(Some(self.ledger.ticks() + 1).filter(|&n| n <= scenario.ticks)?))
             }
+            Step::Expire(write) => next.log(Command::Expire(self.attempts.get(&write)?.0)),
             Step::Collect(node, sight) => next.collect(scenario, node, sight)?,
             Step::Replay(node) => next.replay(scenario, node)?,
             Step::Copy { to, from } => next.copy(to, from)?,
@@ -220,7 +227,7 @@ impl World {
         if write > self.attempts.len() as u8 || self.committed.iter().any(|done| done.1 == write) {
             return None;
         }
-        let expires = if scenario.ticks > 0 { Snapshot(self.ledger.position().0 + 2) } else { NEVER };
+        let expires = if scenario.ticks > 0 { self.ledger.expiry_after(2) } else { NEVER };
         let (expires, holders) = self.attempts.entry(write).or_insert((expires, BTreeSet::new()));
         holders.insert((id, incarnation));
         let expires = if scenario.lacks(Rule::PartIsKeptUntilExpiry) { Snapshot(0) } else { *expires };

@@ -26,7 +26,7 @@ fn readable(files: &PartFiles) -> Vec<u8> {
 #[test]
 fn a_flipped_bit_costs_one_record() {
     let disk = MemoryDisk::default();
-    open(&disk).append(&[part(0, 1), part(1, 1), part(2, 1)]).unwrap();
+    open(&disk).append(&[part(0, 1), part(1, 1), part(2, 1)], Instant::now()).unwrap();
     for bit in 8 * RECORD_BYTES..16 * RECORD_BYTES {
         let damaged = disk.copy();
         damaged.flip_bit(&path_of(1), bit);
@@ -39,11 +39,11 @@ fn what_was_confirmed_survives_failures_before_and_after_it() {
     for fault in [Fault::Full, Fault::FailingSync] {
         let disk = MemoryDisk::default();
         let files = open(&disk);
-        files.append(&[part(0, 1)]).unwrap();
+        files.append(&[part(0, 1)], Instant::now()).unwrap();
         disk.set_fault(fault);
-        files.append(&[part(1, 1)]).unwrap_err();
+        files.append(&[part(1, 1)], Instant::now()).unwrap_err();
         disk.set_fault(Fault::None);
-        files.append(&[part(2, 1)]).unwrap();
+        files.append(&[part(2, 1)], Instant::now()).unwrap();
         assert_eq!(readable(&files), [0, 2]);
         for seed in 0..20 {
             let survivors = readable(&open(&disk.after_power_loss(seed)));
@@ -57,7 +57,9 @@ fn one_needed_part_does_not_pin_a_file_nor_is_it_lost_on_the_way_out() {
     for steps in 0..10 {
         let disk = MemoryDisk::default();
         let files = open(&disk);
-        files.append(&(0..8).map(|fill| part(fill, u64::from(fill == 3))).collect::<Vec<_>>()).unwrap();
+        files
+            .append(&(0..8).map(|fill| part(fill, u64::from(fill == 3))).collect::<Vec<_>>(), Instant::now())
+            .unwrap();
         disk.set_fault(Fault::StopAfter(steps));
         if (0..2).all(|_| files.collect(&Ledger::default()).is_ok()) {
             assert_eq!((readable(&files), files.bytes()), (vec![3], RECORD_BYTES));
@@ -84,9 +86,9 @@ fn after_a_drop() -> Ledger {
 fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
     let (disk, ledger) = (MemoryDisk::default(), after_a_drop());
     let files = open(&disk);
-    files.append(&[part(0, 99)]).unwrap();
+    files.append(&[part(0, 99)], Instant::now()).unwrap();
     for fill in [1, 2] {
-        files.append(&[part(fill, 20)]).unwrap();
+        files.append(&[part(fill, 20)], Instant::now()).unwrap();
         files.collect(&ledger).unwrap();
         assert_eq!(readable(&open(&disk.copy())), [0]);
     }
@@ -96,7 +98,7 @@ fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
 fn a_sweep_that_cannot_read_a_needed_part_keeps_its_file() {
     let (disk, ledger) = (MemoryDisk::default(), after_a_drop());
     let files = open(&disk);
-    files.append(&[part(0, 99), part(1, 20)]).unwrap();
+    files.append(&[part(0, 99), part(1, 20)], Instant::now()).unwrap();
     disk.set_fault(Fault::NoDescriptors);
     let outcome = files.collect(&ledger);
     disk.set_fault(Fault::None);
