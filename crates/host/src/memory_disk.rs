@@ -23,6 +23,8 @@ pub enum Fault {
     FailingSync,
     /// The process has no file descriptor left, so nothing can be opened.
     NoDescriptors,
+    /// The process has no memory map left.
+    NoMaps,
     /// This many more changes succeed, and then none, as if the machine stopped there.
     StopAfter(u64),
 }
@@ -38,6 +40,15 @@ struct State {
     /// Changes to names since their folder's last sync, oldest first. Each is atomic.
     unsynced: Vec<Vec<(String, Option<Inode>)>>,
     fault: Fault,
+    capacity_bytes: Option<u64>,
+    /// The most that the files have held since the capacity was set.
+    peak_bytes: u64,
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(|inode| inode.lock().bytes.len() as u64).sum()
+    }
 }
 
 type Inode = Arc<Mutex<Content>>;
@@ -55,6 +66,22 @@ impl MemoryDisk {
         self.0.lock().fault = fault;
     }
 
+    /// From now on an append stops where the files would hold more than this. Copies of the disk inherit it.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        let mut state = self.0.lock();
+        state.capacity_bytes = bytes;
+        state.peak_bytes = state.used_bytes();
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
+    /// The most that has been used since the capacity was set.
+    pub fn peak_bytes(&self) -> u64 {
+        self.0.lock().peak_bytes
+    }
+
     /// A separate disk with what this one would hold if the power failed now.
     pub fn after_power_loss(&self, seed: u64) -> MemoryDisk {
         let (state, mut chance) = (self.0.lock(), ChaCha8Rng::seed_from_u64(seed));
@@ -68,7 +95,7 @@ impl MemoryDisk {
                 apply(&mut files, change);
             }
         }
-        Self::holding(&files, |content| {
+        Self::holding(&files, state.capacity_bytes, |content| {
             let mut bytes = content.bytes.clone();
             content.dropped.iter().for_each(|dropped| bytes[dropped.clone()].fill(0));
             let longest = if chance.random_bool(0.5) { content.synced } else { bytes.len() };
@@ -79,7 +106,8 @@ impl MemoryDisk {
 
     /// A separate disk with all that this one holds, synced or not.
     pub fn copy(&self) -> MemoryDisk {
-        Self::holding(&self.0.lock().files, |content| content.bytes.clone())
+        let state = self.0.lock();
+        Self::holding(&state.files, state.capacity_bytes, |content| content.bytes.clone())
     }
 
     /// Every file's path and length.
@@ -97,17 +125,36 @@ impl MemoryDisk {
         self.0.lock().files[path].lock().bytes[(bit / 8) as usize] ^= 1 << (bit % 8);
     }
 
-    fn holding(files: &BTreeMap<String, Inode>, mut kept: impl FnMut(&Content) -> Vec<u8>) -> Self {
+    fn holding(
+        files: &BTreeMap<String, Inode>,
+        capacity_bytes: Option<u64>,
+        mut kept: impl FnMut(&Content) -> Vec<u8>,
+    ) -> Self {
         let copies = files.iter().map(|(path, inode)| {
             let bytes = kept(&inode.lock());
             (path.clone(), Arc::new(Mutex::new(Content { synced: bytes.len(), bytes, dropped: Vec::new() })))
         });
         let files: BTreeMap<_, _> = copies.collect();
-        Self(Arc::new(Mutex::new(State { synced_files: files.clone(), files, ..State::default() })))
+        Self(Arc::new(Mutex::new(State {
+            synced_files: files.clone(),
+            files,
+            capacity_bytes,
+            ..State::default()
+        })))
     }
 
     fn inode(&self, path: &str) -> io::Result<Inode> {
         self.0.lock().files.get(path).cloned().ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    /// How many of the bytes of an append fit.
+    fn take_room(&self, wanted: usize) -> usize {
+        let mut state = self.0.lock();
+        let Some(capacity_bytes) = state.capacity_bytes else { return wanted };
+        let used_bytes = state.used_bytes();
+        let taken = capacity_bytes.saturating_sub(used_bytes).min(wanted as u64);
+        state.peak_bytes = state.peak_bytes.max(used_bytes + taken);
+        taken as usize
     }
 
     fn take_descriptor(&self) -> io::Result<()> {
@@ -176,6 +223,9 @@ impl Disk for MemoryDisk {
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
         self.take_descriptor()?;
+        if self.0.lock().fault == Fault::NoMaps {
+            return Err(Errno::NOMEM.into());
+        }
         let inode = self.inode(path)?;
         let bytes = &inode.lock().bytes;
         let mut padded = vec![0; bytes.len() + 64];
@@ -234,7 +284,12 @@ impl Disk for MemoryDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(if self.0.lock().fault == Fault::Full { 0 } else { 1 << 40 })
+        let state = self.0.lock();
+        Ok(match state.capacity_bytes {
+            _ if state.fault == Fault::Full => 0,
+            Some(capacity_bytes) => capacity_bytes.saturating_sub(state.used_bytes()),
+            None => 1 << 40,
+        })
     }
 }
 
@@ -251,8 +306,9 @@ impl File for MemoryFile {
             Err(error) if error.kind() == ErrorKind::StorageFull => bytes.len() / 2,
             Err(_) => 0,
         };
-        self.inode.lock().bytes.extend_from_slice(&bytes[..written]);
-        step
+        let fitting = self.disk.take_room(written);
+        self.inode.lock().bytes.extend_from_slice(&bytes[..fitting]);
+        if fitting < written { Err(ErrorKind::StorageFull.into()) } else { step }
     }
 
     fn sync(&mut self) -> io::Result<()> {

@@ -65,6 +65,24 @@ impl Import {
         Ok(Self { folder, listing, missing, appending: None, arrivals: Vec::new() })
     }
 
+    /// What an import of `listing` would have to write, judging the files that are here by their lengths alone.
+    pub fn bytes_to_fetch(disk: Arc<dyn Disk>, folder: &str, listing: &Listing) -> u64 {
+        let folder = Folder::new(disk, folder);
+        let length = |name: String| folder.disk.length(&folder.path_of(&name)).unwrap_or(0);
+        let present = |file: &SegmentFile| length(file.name(SEGMENT)).max(length(file.name(PART)));
+        listing.files.iter().map(|file| file.length.saturating_sub(present(file))).sum()
+    }
+
+    /// Frees what interrupted imports have fetched.
+    pub fn abandon(disk: Arc<dyn Disk>, folder: &str) {
+        Folder::new(disk, folder).sweep(|name| name.ends_with(PART));
+    }
+
+    /// Makes the folder an empty shard, for a disk that can't hold the old files beside the new.
+    pub fn discard_old_files(disk: Arc<dyn Disk>, folder: &str) -> Result<()> {
+        Folder::new(disk, folder).commit(&Listing::default(), &[])
+    }
+
     /// The file and offset to fetch next, or `None` when it is time to install.
     pub fn wanted(&self) -> Option<(Digest, u64)> {
         self.missing.last().map(|(file, present)| (file.digest, *present))

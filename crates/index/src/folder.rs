@@ -49,6 +49,10 @@ impl Stored for Listing {
 }
 
 impl Listing {
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.length).sum()
+    }
+
     fn encode(&self) -> Vec<u8> {
         let mut bytes = [MAGIC, &VERSION.to_le_bytes(), &stored::encode(self)].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
@@ -127,7 +131,9 @@ impl Folder {
     pub fn tidy(&self, listing: &Listing) {
         self.sweep(|name| name.ends_with(DRAFT));
         // If this fails they only waste room, until a commit or an erasure removes them.
-        let _ = self.remove_strays(listing);
+        if let Err(error) = self.remove_strays(listing) {
+            tracing::warn!(%error, "cannot remove segments that are no longer needed");
+        }
     }
 
     /// Removes the segments that are neither in the manifest nor `in_use`. No commit may be under way.
@@ -150,8 +156,13 @@ impl Folder {
 
     /// A file that cannot be removed only wastes room until the next sweep.
     pub fn sweep(&self, is_waste: impl Fn(&str) -> bool) {
-        for name in self.disk.list(&self.path).unwrap_or_default().iter().filter(|name| is_waste(name)) {
-            self.discard(&self.path_of(name));
+        match self.disk.list(&self.path) {
+            Ok(names) => {
+                names.iter().filter(|name| is_waste(name)).for_each(|name| self.discard(&self.path_of(name)))
+            }
+            Err(error) => {
+                tracing::warn!(self.path, %error, "cannot look for files that are no longer needed")
+            }
         }
     }
 
@@ -177,7 +188,7 @@ pub(crate) fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
 /// A damaged replica is given up, so a shortage must not pass for damage: it may strike every node at once.
 pub(crate) fn unreadable(path: &str) -> impl Fn(io::Error) -> Error {
     move |error| {
-        let code = if is_shortage(&error) { ErrorCode::Overloaded } else { ErrorCode::CorruptData };
+        let code = if is_shortage(&error) { Error::code_for(&error) } else { ErrorCode::CorruptData };
         Error::new(code, format!("reading {path}: {error}"))
     }
 }

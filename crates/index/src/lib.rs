@@ -27,6 +27,7 @@ mod copy;
 mod filter;
 mod folder;
 mod history;
+mod needs;
 mod policy;
 mod purge;
 mod rewrite;
@@ -40,6 +41,7 @@ mod view;
 
 pub use copy::{Export, Import};
 pub use folder::{Listing, SegmentFile};
+pub use needs::{Needs, memory_to_prepare};
 pub use segment::{Prepared, prepare};
 pub use selection::Selection;
 pub use settings::Settings;

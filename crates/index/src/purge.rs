@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
 
-use crate::Shard;
 use crate::segment::{Mark, Segment};
+use crate::{Needs, Shard};
 
 /// A change's number, the place of its segment, and its ordinal.
 pub(crate) type Numbered = (Snapshot, u32, u32);
@@ -68,6 +68,11 @@ impl Shard {
     /// finds none that needs it. A purge counts only once it is saved, so no copy of the files can
     /// lack a version's content without saying why.
     pub fn erase_once(&self) -> Result<()> {
+        self.erase_once_within(|_| Ok(()))
+    }
+
+    /// Likewise, but a rewrite first asks `reserve` for what it needs, and holds the reservation until it ends.
+    pub fn erase_once_within<R>(&self, reserve: impl FnOnce(Needs) -> Result<R>) -> Result<()> {
         let (state, erased) = (self.state(), Snapshot(self.erased_through.load(Ordering::Relaxed)));
         let mut purged = BTreeMap::<u32, Vec<u32>>::new();
         for (id, purge) in purges_after(&state.segments, erased).filter(|purge| purge.1 <= state.durable) {
@@ -80,7 +85,9 @@ impl Shard {
         if let Some((place, mut ordinals)) = purged.pop_first() {
             ordinals.sort_unstable();
             ordinals.dedup();
-            return self.rewrite_without(&state.segments[place as usize], &ordinals);
+            let segment = &state.segments[place as usize];
+            let _reservation = reserve(Needs::to_rewrite([segment]))?;
+            return self.rewrite_without(segment, &ordinals);
         }
         self.remove_strays()?;
         self.erased_through.fetch_max(state.durable.0, Ordering::Relaxed);

@@ -9,11 +9,11 @@ use std::sync::atomic::Ordering;
 use tideline_model::{Result, Snapshot};
 use tideline_postings::{DROPPED, DocSet};
 
-use crate::Shard;
 use crate::folder::{DRAFT, PART};
 use crate::policy::{self, Size};
 use crate::segment::{Draft, Memory, Merge, Segment, Source, check_open};
 use crate::shard::State;
+use crate::{Needs, Shard};
 
 /// A new segment and where its documents came from.
 struct Output {
@@ -58,12 +58,18 @@ impl Shard {
     /// Does one merge of files, if any is due, and says whether it did. Versions that are dead by now
     /// go to a segment of their own. Several calls may run at once.
     pub fn merge_once(&self) -> Result<bool> {
+        self.merge_once_within(|_| Ok(()))
+    }
+
+    /// Likewise, but it first asks `reserve` for what it needs, and holds the reservation until it ends.
+    pub fn merge_once_within<R>(&self, reserve: impl FnOnce(Needs) -> Result<R>) -> Result<bool> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let mut claim = self.claim(true, |sizes| policy::files_to_merge(sizes, &self.settings));
         if claim.segments.is_empty() {
             return Ok(false);
         }
+        let _reservation = reserve(Needs::to_rewrite(&claim.segments))?;
         let inputs = claim.segments.clone();
         let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
         let (present, past) =

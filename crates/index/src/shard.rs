@@ -116,6 +116,11 @@ impl Shard {
         self.state().segments.iter().filter(|segment| segment.file.is_none()).map(|it| it.bytes).sum()
     }
 
+    /// About how much memory the segments keep, apart from files that are mapped.
+    pub fn heap_bytes(&self) -> u64 {
+        self.state().segments.iter().map(|segment| segment.heap_bytes()).sum()
+    }
+
     /// Every write to this shard that is numbered up to `snapshot` must have been applied.
     pub fn view(&self, snapshot: Snapshot) -> View {
         let State { applied, segments, present, .. } = self.state();

@@ -12,10 +12,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use notary::Notary;
 use tideline_consensus::Log;
-use tideline_host::{Disk, Host};
+use tideline_host::{Disk, Host, Purpose};
 use tideline_ledger::{ApiKey, Collection, CollectionSpec, Command, NodeSpec};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
-use tideline_replication::Replication;
+use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
 use tideline_wire::{Handler, Network, Service};
@@ -49,6 +49,7 @@ impl Settings {
 }
 
 pub struct Node {
+    pub host: Host,
     pub log: Arc<Log>,
     pub replication: Arc<Replication>,
     pub searcher: Arc<Searcher>,
@@ -66,9 +67,15 @@ impl Node {
         let notary = Notary::start(host.clone(), marks, log.clone(), network.me());
         let replication =
             Replication::start(host.clone(), network.clone(), log.clone(), settings.replication);
-        let searcher =
-            Searcher::start(host, network, log.clone(), replication.clone(), engine.clone(), settings.search);
-        Arc::new(Node { log, replication, searcher, engine, notary })
+        let searcher = Searcher::start(
+            host.clone(),
+            network,
+            log.clone(),
+            replication.clone(),
+            engine.clone(),
+            settings.search,
+        );
+        Arc::new(Node { host, log, replication, searcher, engine, notary })
     }
 
     /// Whether every replica here serves, and the node votes if it is a voter.
@@ -81,6 +88,11 @@ impl Node {
         spec.schema.check()?;
         let ledger = self.log.fresh().await?;
         ledger.require_nodes_for(&spec)?;
+        if ledger.collection(&spec.name).is_err() {
+            // Every node keeps every collection in its ledger, so this one's memory stands for the others'.
+            let shards = u64::from(spec.shards.unwrap_or(1).min(Collection::MAX_SHARDS));
+            drop(self.host.memory.reserve(shards * EMPTY_REPLICA_BYTES, Purpose::Growth)?);
+        }
         let id = self.commit(Command::CreateCollection { spec, seen: ledger.position() }).await?;
         self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
     }

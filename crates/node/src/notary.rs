@@ -73,7 +73,8 @@ impl Notary {
     /// Spares the first search a commit, and lets the list of keys be complete before any receipt.
     async fn enrol(self: Arc<Self>) {
         _ = self.log.changes().wait_for(|ledger| ledger.node(self.me).is_some()).await;
-        while self.key().await.is_err() {
+        while let Err(error) = self.key().await {
+            self.host.failures.report("enrol_signing_key", &error);
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }

@@ -123,6 +123,11 @@ impl Postings {
         Ok(self)
     }
 
+    /// What [`Self::open_mapped`] has copied to the heap.
+    pub fn copied_bytes(&self) -> usize {
+        self.lists.start + self.resident.len()
+    }
+
     fn with_long_lists(mut self) -> Result<Self> {
         let entries = self.dictionary.all().map(|(_, entry)| entry);
         let long: Vec<Entry> = entries.filter(|entry| entry.list.len() >= RESIDENT_LIST_BYTES).collect();

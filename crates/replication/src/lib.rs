@@ -14,11 +14,13 @@
 mod budget;
 mod exports;
 mod history;
+mod indexing;
 mod messages;
 mod parts;
 mod peers;
 mod replica;
 mod restore;
+mod room;
 mod serve;
 mod settings;
 mod supervisor;
@@ -45,7 +47,8 @@ use exports::Exports;
 pub use parts::Lease;
 use parts::{PartStore, PreparedCache};
 use replica::Replica;
-pub use replica::{Phase, ReplicaStatus};
+pub use replica::{EMPTY_REPLICA_BYTES, Phase, ReplicaStatus};
+use room::Room;
 pub use settings::Settings;
 pub use write::Check;
 
@@ -70,6 +73,7 @@ pub struct Replication {
     /// The bytes on their way to each peer, so that a paused one can't fill this node's memory.
     sending: Shares,
     turns: Turns,
+    room: Room,
     merges: AtomicU64,
 }
 
@@ -91,6 +95,8 @@ struct Turns {
     applying: Semaphore,
     checking: Semaphore,
     checkpoints: Semaphore,
+    /// For those that the memory has no room for. They must run, but not all at once.
+    tight_checkpoints: Semaphore,
     merges: Semaphore,
     copies: Semaphore,
 }
@@ -110,6 +116,7 @@ impl Replication {
     /// Returns at once; the node registers and its replicas rejoin in the background.
     pub fn start(host: Host, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Arc<Self> {
         let node = Arc::new(Self {
+            room: Room::new(&host, settings.reserve_bytes),
             host,
             network,
             log,
@@ -129,6 +136,7 @@ impl Replication {
                 applying: Semaphore::new(settings.cores.max(2)),
                 checking: Semaphore::new(settings.cores),
                 checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
+                tight_checkpoints: Semaphore::new(1),
                 merges: Semaphore::new(settings.cores.div_ceil(4)),
                 copies: Semaphore::new(settings::COPIES_AT_ONCE),
             },

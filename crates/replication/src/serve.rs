@@ -4,17 +4,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join, join_all, try_join_all};
-use tideline_host::BULK_BYTES;
-use tideline_index::{Listing, prepare};
+use futures::future::{join, try_join_all};
+use tideline_index::Listing;
 use tideline_ledger::{Incarnation, ShardKey};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_wire::{decode, encode};
 use tokio::time::{sleep_until, timeout};
 
 use crate::Replication;
+use crate::indexing::Source;
 use crate::messages::{Request, Supply};
-use crate::parts::{Indexed, Lease, Part, Share};
+use crate::parts::{Lease, Part};
+use crate::room::require_room;
 
 impl Replication {
     /// Answers a call to `Service::Replication` or `Service::Copy`.
@@ -47,30 +48,31 @@ impl Replication {
         expires: Snapshot,
         parts: Vec<Part>,
     ) -> Result<Incarnation> {
-        let _loan = self.storing.lend(parts.iter().map(Part::size).sum())?;
+        let all_bytes = parts.iter().map(Part::size).sum();
+        let _loan = self.storing.lend(all_bytes)?;
         let incarnation = self.await_incarnation().await?;
         let mut replicas = parts.iter().filter_map(|part| self.replica(part.shard));
         if let Some(lagging) = replicas.find(|replica| replica.lags_by(self.settings.max_lag)) {
             return Err(lagging.reason_for_lag());
         }
-        let bulk =
-            parts.iter().filter(|part| part.size() >= BULK_BYTES).filter_map(|part| self.replica(part.shard));
-        join_all(bulk.map(|replica| replica.await_checkpoints(&self.settings))).await;
-        let index = |part: &Part| {
-            self.prepared.fill(part.name, part.size(), self.index_part(schema.clone(), part.clone()))
-        };
-        let indexed = try_join_all(parts.iter().map(index));
+        let admit = |part: &Part| self.admit(schema.clone(), part.clone(), Source::Coordinator, all_bytes);
+        let admitted = try_join_all(parts.iter().map(admit)).await?;
+        let bulk = parts.iter().zip(&admitted).filter(|(_, admitted)| admitted.is_bulk());
+        try_join_all(bulk.map(|(part, _)| self.await_room_to_checkpoint(part, all_bytes))).await?;
+        let index =
+            |(part, admitted): (&Part, _)| self.prepared.fill(part.name, part.size(), self.index(admitted));
+        let indexed = try_join_all(parts.iter().zip(admitted).map(index));
         let (stored, indexed) = join(self.parts().put(parts.clone(), Lease::Until(expires)), indexed).await;
         stored.and(indexed).map(|_| incarnation)
     }
 
-    pub(crate) async fn index_part(&self, schema: Arc<Schema>, part: Part) -> Result<Indexed> {
-        let index = move |share: Share| {
-            schema.check_changes(&share.changes)?;
-            Ok((share.restores, prepare(&schema, &share.changes)))
-        };
-        let turns = if part.size() < BULK_BYTES { &self.turns.indexing } else { &self.turns.bulk_indexing };
-        self.in_turn(turns, part.size(), move || part.shares()?.into_iter().map(index).collect()).await
+    /// Only a checkpoint lets parts go. So if they took the room that it needs, the disk would stay full for good.
+    async fn await_room_to_checkpoint(&self, part: &Part, all_bytes: u64) -> Result<()> {
+        let Some(replica) = self.replica(part.shard) else { return Ok(()) };
+        let unsaved_bytes = replica.await_checkpoints(&self.settings).await + part.size();
+        let (disk, bytes) =
+            (self.host.disk.clone(), self.settings.checkpoint_floor_bytes() + unsaved_bytes + all_bytes);
+        self.host.blocking(move || require_room(&*disk, bytes)).await
     }
 
     async fn await_incarnation(&self) -> Result<Incarnation> {
@@ -93,7 +95,10 @@ impl Replication {
             Supply::Unknown => return Supply::Unknown,
             Supply::Absent => return Supply::Absent,
         };
-        if index.durable() < through && self.checkpoint(&index).await.is_err() {
+        if index.durable() < through
+            && let Err(error) = self.checkpoint(&index).await
+        {
+            self.host.failures.report("checkpoint", &error.within(key));
             return Supply::Unknown;
         }
         replica.grown.notify_one();

@@ -1,10 +1,7 @@
-use std::io;
 use std::num::NonZero;
 use std::time::Duration;
 
-use tideline_host::Disk;
 use tideline_ledger::{Backlog, Shard};
-use tideline_model::{Error, Result};
 
 const MIB: u64 = 1 << 20;
 
@@ -100,19 +97,20 @@ impl Settings {
         }
     }
 
+    /// Shrinks what a node holds at once to fit its limit. In particular no segment grows so large that it
+    /// could not be rewritten for a purge in the memory that writes leave free.
+    pub fn fit_memory(&mut self, limit_bytes: u64) {
+        self.memory_bytes = self.memory_bytes.min(limit_bytes / 8);
+        self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
+        self.checkpoint_after.bytes = self.checkpoint_after.bytes.min(limit_bytes / 64);
+    }
+
+    /// A checkpoint may use half of the reserve, because it lets parts be collected.
+    pub(crate) fn checkpoint_floor_bytes(&self) -> u64 {
+        self.reserve_bytes / 2
+    }
+
     pub(crate) fn timeout_for(&self, bytes: u64) -> Duration {
         self.call_timeout + TIME_PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX)
-    }
-}
-
-pub(crate) fn free_bytes(disk: &dyn Disk) -> Result<u64> {
-    disk.free_bytes().map_err(|error| Error::disk("measuring free space", &error))
-}
-
-/// Fails with `disk_full` unless `bytes` are free.
-pub(crate) fn require_room(disk: &dyn Disk, bytes: u64) -> Result<()> {
-    match free_bytes(disk)? {
-        free if free >= bytes => Ok(()),
-        free => Err(Error::disk(format_args!("{free} bytes are free"), &io::ErrorKind::StorageFull.into())),
     }
 }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_ledger::{Command, Incarnation, Ledger, Progress, Shard, ShardKey};
-use tideline_model::{Error, Result, Snapshot};
+use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
-use crate::settings::free_bytes;
+use crate::room::free_bytes;
 use crate::{Replication, Settings};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -32,7 +32,11 @@ impl Replication {
         let incarnation = loop {
             match self.register(nonce).await {
                 Ok(incarnation) => break incarnation,
-                Err(error) => tracing::debug!(%error, "not registered yet"),
+                // A node that has just started has yet to hear of a leader, and `/readyz` says so.
+                Err(error) if error.code == ErrorCode::NoQuorum => {
+                    tracing::debug!(%error, "not registered yet")
+                }
+                Err(error) => self.host.failures.report("register", &error),
             }
             sleep(RETRY_AFTER).await;
         };
@@ -116,8 +120,10 @@ impl Replication {
             let Settings { keep_for_copies, keep_for_stragglers, .. } = self.settings;
             for (progress, keep) in [(awaited, keep_for_copies), (others, keep_for_stragglers)] {
                 if !progress.is_empty()
-                    && self.log.commit(Command::Report { node, incarnation, progress, keep }).await.is_err()
+                    && let Err(error) =
+                        self.log.commit(Command::Report { node, incarnation, progress, keep }).await
                 {
+                    self.host.failures.report("report_progress", &error);
                     self.progressed.notify_one();
                 }
             }

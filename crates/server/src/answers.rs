@@ -4,22 +4,25 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::response::Response;
+use tideline_host::Memory;
 use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit as Share, Semaphore};
 
-use crate::body::{Share, sized};
+use crate::body::{sized, within_limit};
 use crate::reply::encoded;
 
 const BUDGET_BYTES: usize = 3 << 30;
-/// Every legal answer must get out, and the largest must leave room for ordinary ones.
-const MAX_SHARE_BYTES: usize = BUDGET_BYTES / 4 * 3;
 /// In JSON, about.
 const HIT_BYTES: usize = 80;
 const HIGHLIGHT_BYTES: usize = 50;
 /// What spelling a number out adds to it.
 const NUMBER_BYTES: usize = 16;
 
-pub struct Answers(Arc<Semaphore>);
+pub struct Answers {
+    free: Arc<Semaphore>,
+    /// Every legal answer must get out, and the largest must leave room for ordinary ones.
+    max_share_bytes: usize,
+}
 
 /// The bytes of a response. The share is given back when the connection drops them.
 struct Held {
@@ -34,8 +37,9 @@ impl AsRef<[u8]> for Held {
 }
 
 impl Answers {
-    pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+    pub fn new(memory: &Memory) -> Self {
+        let bytes = within_limit(BUDGET_BYTES, memory);
+        Self { free: Arc::new(Semaphore::new(bytes)), max_share_bytes: bytes / 4 * 3 }
     }
 
     /// For the candidates of a search, while it runs.
@@ -60,7 +64,7 @@ impl Answers {
 
     fn charge(&self, bytes: usize) -> Result<Share> {
         let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many large answers");
-        self.0.clone().try_acquire_many_owned(bytes.min(MAX_SHARE_BYTES) as u32).map_err(spent)
+        self.free.clone().try_acquire_many_owned(bytes.min(self.max_share_bytes) as u32).map_err(spent)
     }
 }
 
@@ -84,7 +88,7 @@ mod tests {
 
     #[tokio::test]
     async fn an_answer_keeps_its_share_until_its_bytes_are_dropped() {
-        let answers = Answers(Arc::new(Semaphore::new(2500)));
+        let answers = Answers { free: Arc::new(Semaphore::new(2500)), max_share_bytes: 2500 };
         let send = || answers.send(1000, || vec![b' '; 1000]);
         let unsent = axum::body::to_bytes(send().await.unwrap().into_body(), usize::MAX).await.unwrap();
         assert_eq!(send().await.unwrap_err().code, ErrorCode::Overloaded);

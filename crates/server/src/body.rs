@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::{Body, BodyDataStream, Bytes};
 use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
-use tideline_host::{BULK_BYTES, joined, spawn_sized};
+use tideline_host::{BULK_BYTES, Charge, Memory, Purpose, joined, spawn_sized};
 use tideline_model::{Error, ErrorCode, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -22,46 +22,58 @@ const INLINE_BYTES: usize = 32 << 10;
 /// A chunk of one byte may keep a whole buffer of the connection alive.
 const MAX_LOOSE_CHUNKS: usize = 16;
 
+/// Or a quarter of the node's memory, if that is less.
 const BUDGET_BYTES: usize = 1 << 30;
-/// A guess may exceed the whole budget, yet every legal body must get in. Two as heavy as this
-/// don't fit at once, and one leaves room for ordinary requests.
-const MAX_SHARE_BYTES: usize = BUDGET_BYTES / 4 * 3;
+/// A body that is guessed to take no more is never refused as `memory_full`, since it may only delete.
+const SMALL_SHARE_BYTES: usize = 4 << 20;
 
 /// The memory for bodies, and for what is parsed from them, which can be 40 times as much.
+#[derive(Clone)]
 pub struct Budget {
     free: Arc<Semaphore>,
+    /// A guess may exceed the whole budget, yet every legal body must get in. Two as heavy as this
+    /// don't fit at once, and one leaves room for ordinary requests.
+    max_share_bytes: usize,
+    /// The node's account, if these bodies may be refused for want of memory. Those of searches may not.
+    memory: Option<Memory>,
     /// Guesses what a chunk of JSON will come to. `journal/http-api.md` has the measurements.
     weigh: fn(&[u8]) -> usize,
     max_body_bytes: usize,
 }
 
 /// A body's part of the budget. Hold it for as long as anything made from the body lives.
-pub type Share = OwnedSemaphorePermit;
+pub struct Share {
+    permits: OwnedSemaphorePermit,
+    memory: Option<Charge>,
+}
 
 impl Budget {
     /// Text and vectors stay about their size. Many tiny strings and objects don't.
-    pub fn for_writes() -> Self {
-        Self::new(|json| {
+    pub fn for_writes(memory: &Memory) -> Self {
+        let weigh = |json: &[u8]| {
             // In counts that fit a byte, which the compiler takes many at a time.
             let count_few = |few: &[u8], wanted| few.iter().map(|&byte| u8::from(byte == wanted)).sum::<u8>();
             let count =
                 |wanted| json.chunks(192).map(|few| usize::from(count_few(few, wanted))).sum::<usize>();
             2 * json.len() + 64 * count(b'"') + 256 * count(b'{')
-        })
+        };
+        Self { memory: Some(memory.clone()), ..Self::new(memory, weigh) }
     }
 
     /// Here text too is taken apart, into terms and expressions.
-    pub fn for_searches_and_settings() -> Self {
-        Self::new(|json| 40 * json.len())
+    pub fn for_searches_and_settings(memory: &Memory) -> Self {
+        Self::new(memory, |json| 40 * json.len())
     }
 
-    fn new(weigh: fn(&[u8]) -> usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(BUDGET_BYTES)), weigh, max_body_bytes: MAX_BODY_BYTES }
+    fn new(memory: &Memory, weigh: fn(&[u8]) -> usize) -> Self {
+        let bytes = within_limit(BUDGET_BYTES, memory);
+        let free = Arc::new(Semaphore::new(bytes));
+        Self { free, max_share_bytes: bytes / 4 * 3, memory: None, weigh, max_body_bytes: MAX_BODY_BYTES }
     }
 
     /// The same memory, for larger bodies.
     pub fn allowing(&self, max_body_bytes: usize) -> Self {
-        Self { free: self.free.clone(), weigh: self.weigh, max_body_bytes }
+        Self { max_body_bytes, ..self.clone() }
     }
 
     pub async fn read<T: Send + 'static>(
@@ -87,23 +99,41 @@ impl Budget {
     }
 
     async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, Share)> {
-        let (mut received, mut share) = (Received::default(), self.charge(0)?);
+        let mut received = Received::default();
+        let memory = self.memory.as_ref().map(|memory| memory.charge(0));
+        let mut share = Share { permits: self.take(0)?, memory };
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|fault| Error::invalid(format!("body: {fault}")))?;
             if received.length + chunk.len() > self.max_body_bytes {
                 let message = format!("body: larger than {} MiB", self.max_body_bytes >> 20);
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
-            share.merge(self.charge((self.weigh)(&chunk).min(MAX_SHARE_BYTES - share.num_permits()))?);
+            self.grow(&mut share, (self.weigh)(&chunk))?;
             received.push(chunk).await;
         }
         Ok((received.finish().await, share))
     }
 
-    fn charge(&self, bytes: usize) -> Result<Share> {
+    fn grow(&self, share: &mut Share, bytes: usize) -> Result<()> {
+        share.permits.merge(self.take(bytes.min(self.max_share_bytes - share.permits.num_permits()))?);
+        if let Some((memory, charge)) = self.memory.as_ref().zip(share.memory.as_mut()) {
+            charge.merge(match charge.bytes() as usize + bytes {
+                ..=SMALL_SHARE_BYTES => memory.charge(bytes as u64),
+                _ => memory.reserve(bytes as u64, Purpose::Upkeep).map_err(|error| error.within("body"))?,
+            });
+        }
+        Ok(())
+    }
+
+    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
         let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many request bodies");
         self.free.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
     }
+}
+
+/// A budget of `bytes`, or of a quarter of the node's memory if that is less.
+pub fn within_limit(bytes: usize, memory: &Memory) -> usize {
+    (memory.limit_bytes() / 4).min(bytes as u64) as usize
 }
 
 /// A body as far as it has come. Touching fresh memory is slow, and every search needs the async
@@ -159,16 +189,27 @@ mod tests {
         for chunk_bytes in [1000, 700_000] {
             let chunks: Vec<Result<_>> = sent.chunks(chunk_bytes).map(|chunk| Ok(chunk.to_vec())).collect();
             let body = Body::from_stream(futures::stream::iter(chunks));
-            assert!(Budget::for_writes().receive(body).await.unwrap().0 == sent);
+            assert!(Budget::for_writes(&Memory::default()).receive(body).await.unwrap().0 == sent);
         }
     }
 
     #[tokio::test]
+    async fn a_node_without_memory_takes_only_small_writes_and_any_search() {
+        let memory = Memory::new(1 << 30);
+        let _full = memory.charge(1 << 30);
+        let body = |bytes| Body::from(vec![b' '; bytes]);
+        let writes = Budget::for_writes(&memory);
+        assert!(writes.receive(body(1 << 20)).await.is_ok());
+        assert_eq!(writes.receive(body(3 << 20)).await.err().unwrap().code, ErrorCode::MemoryFull);
+        assert!(Budget::for_searches_and_settings(&memory).receive(body(3 << 20)).await.is_ok());
+    }
+
+    #[tokio::test]
     async fn a_heavy_body_keeps_out_other_heavy_ones_but_not_light_ones() {
-        let budget = Budget::new(|json| json.len() << 20);
+        let budget = Budget::new(&Memory::default(), |json| json.len() << 20);
         let receive = |bytes| budget.receive(Body::from(vec![b' '; bytes]));
         let held = receive(5000).await.unwrap();
-        assert_eq!(receive(5000).await.unwrap_err().code, ErrorCode::Overloaded);
+        assert_eq!(receive(5000).await.err().unwrap().code, ErrorCode::Overloaded);
         assert_eq!(receive(10).await.unwrap().0.len(), 10);
         drop(held);
         assert_eq!(receive(5000).await.unwrap().0.len(), 5000);

@@ -60,6 +60,7 @@ pub struct Door {
 pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<Output = ()>) {
     let Door { port, root_key_hash, monitor_key_hash, audit } = door;
     let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
+    let host = node.host.clone();
     let app = App {
         name,
         node,
@@ -67,14 +68,14 @@ pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<
         monitor_key_hash,
         audit,
         metrics: Metrics::new(),
-        write_bodies: Budget::for_writes(),
-        other_bodies: Budget::for_searches_and_settings(),
-        answers: Answers::new(),
+        write_bodies: Budget::for_writes(&host.memory),
+        other_bodies: Budget::for_searches_and_settings(&host.memory),
+        answers: Answers::new(&host.memory),
         write_turns: WriteTurns::new(tokio::runtime::Handle::current().metrics().num_workers()),
         writes: tasks.clone(),
     };
     tokio::select! {
-        never = port.serve(routes::router(Arc::new(app)), &tasks, &stopping) => never,
+        never = port.serve(routes::router(Arc::new(app)), &tasks, &stopping, &host.failures) => never,
         () = stop => drop(port),
     }
     tracing::info!("stopping once the running requests have ended");

@@ -4,7 +4,9 @@ use std::fmt::{Display, Write};
 use std::time::Duration;
 
 use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use tideline_host::Maps;
 use tideline_model::ErrorCode;
 use tideline_node::Node;
 use tideline_replication::Phase;
@@ -65,6 +67,8 @@ impl Metrics {
         page.searches(node);
         page.cluster(node);
         page.replicas(node);
+        page.resources(node);
+        page.failures(node);
         page.0
     }
 }
@@ -92,6 +96,49 @@ impl Page {
         let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
         if let Some(pages) = statm.split(' ').nth(1).and_then(|pages| pages.parse::<usize>().ok()) {
             self.put("process_resident_memory_bytes", pages * rustix::param::page_size(), "Resident memory");
+        }
+    }
+
+    /// What a node can run out of. `docs/limits.md` has the list.
+    fn resources(&mut self, node: &Node) {
+        let (memory, maps) = (&node.host.memory, Maps::now());
+        self.put("tideline_memory_used_bytes", memory.used_bytes(), "Memory in the node's account");
+        self.put("tideline_memory_limit_bytes", memory.limit_bytes(), "Writes stop at three quarters of it");
+        self.put("tideline_maps", maps.in_use, "Files that are mapped");
+        self.put("tideline_maps_limit", maps.limit, "Writes stop at seven eighths of it");
+        if let Ok(bytes) = node.host.disk.free_bytes() {
+            self.put("tideline_disk_free_bytes", bytes, "Free space on the data folder's disk");
+        }
+        let longest = node.log.ledger().shards().map(|(_, shard)| shard.pending.len()).max().unwrap_or(0);
+        self.put(
+            "tideline_longest_write_queue",
+            longest,
+            "The most writes of a shard that the log still holds",
+        );
+        if let Some(limit) = getrlimit(Resource::Nofile).current {
+            self.put("process_max_fds", limit, "File descriptors that the process may open");
+        }
+        let count = |folder| std::fs::read_dir(folder).map(Iterator::count);
+        if let Ok(descriptors) = count("/proc/self/fd") {
+            self.put("process_open_fds", descriptors, "Open file descriptors");
+        }
+        if let Ok(threads) = count("/proc/self/task") {
+            self.put("process_threads", threads, "Threads of the process");
+        }
+    }
+
+    fn failures(&mut self, node: &Node) {
+        const NAME: &str = "tideline_background_failures_total";
+        let mut counts = node.host.failures.counts();
+        // A series that began at 1 would show no increase, so those that an alert reads are always there.
+        for task in ["catch_up", "checkpoint", "erase", "merge"] {
+            for code in [ErrorCode::DiskFull, ErrorCode::MemoryFull] {
+                counts.entry((task, code)).or_default();
+            }
+        }
+        self.0 += &format!("# HELP {NAME} Errors of tasks that no client waits for\n# TYPE {NAME} counter\n");
+        for ((task, code), count) in counts {
+            self.0 += &format!("{NAME}{{task=\"{task}\",code=\"{}\"}} {count}\n", code_name(code));
         }
     }
 

@@ -11,6 +11,9 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
+use tideline_host::Failures;
+use tideline_model::{Error, ErrorCode};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -54,7 +57,10 @@ impl Port {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Self { listener: socket.listen(BACKLOG)?, tls: None, limits: LIMITS })
+        // Clients may take only half of the descriptors, or they could keep the node from its files and its peers.
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let connections = (descriptors / 2).min(LIMITS.connections as u64) as usize;
+        Ok(Self { listener: socket.listen(BACKLOG)?, tls: None, limits: Limits { connections, ..LIMITS } })
     }
 
     /// Both files are PEM. `chain` has the node's own certificate first.
@@ -75,13 +81,26 @@ impl Port {
     }
 
     /// Each connection is one of `tasks`. Once `stopping`, they end after their running request.
-    pub(crate) async fn serve(&self, router: Router, tasks: &TaskTracker, stopping: &CancellationToken) -> ! {
+    pub(crate) async fn serve(
+        &self,
+        router: Router,
+        tasks: &TaskTracker,
+        stopping: &CancellationToken,
+        failures: &Failures,
+    ) -> ! {
         let places = Arc::new(Semaphore::new(self.limits.connections));
         loop {
             let place = places.clone().acquire_owned().await;
-            let Ok((stream, from)) = self.listener.accept().await else {
-                sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
-                continue;
+            let (stream, from) = match self.listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    failures.report(
+                        "accept",
+                        &Error::new(ErrorCode::Overloaded, format!("accepting a client: {error}")),
+                    );
+                    sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                    continue;
+                }
             };
             let (router, stopping) = (router.clone(), stopping.clone());
             let connection = Connection { from, router, idle: self.limits.idle, stopping };
@@ -138,7 +157,9 @@ mod tests {
         let port = Port { limits, ..Port::bind(([127, 0, 0, 1], 0).into()).await.unwrap() };
         let address = port.listener.local_addr().unwrap();
         let router = Router::new().route("/large", get(|| async { vec![0u8; 64 << 20] }));
-        tokio::spawn(async move { port.serve(router, &TaskTracker::new(), &CancellationToken::new()).await });
+        tokio::spawn(async move {
+            port.serve(router, &TaskTracker::new(), &CancellationToken::new(), &Failures::default()).await
+        });
 
         let mut stalled = Vec::new();
         for sent in ["", "GET / HT", "GET / HTTP/1.1\r\n\r\n", "GET /large HTTP/1.1\r\n\r\n"] {

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tideline_host::{Host, RealDisk};
+use tideline_host::RealDisk;
 use tideline_launcher::{Access, Member, NodeFile};
 use tideline_ledger::NodeSpec;
 use tideline_node::{Config, Node};
@@ -38,7 +38,7 @@ pub fn run(Arguments { config, listen, mut tuning, access }: Arguments) -> Resul
 async fn start(file: NodeFile, home: &Path, tuning: Tuning) -> Result<()> {
     let stop = stop_signal()?;
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
-    let host = Host::real(&file.data).with_context(|| cant_open(&file.data))?;
+    let host = tuning.host(&file.data)?;
     let marks = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
     let door = door::open(&file.listen, file.access.clone(), home).await?;
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;

@@ -2,8 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use tideline_host::Host;
+use anyhow::Result;
 use tideline_launcher::Access;
 use tideline_ledger::NodeSpec;
 use tideline_model::NodeId;
@@ -33,7 +32,7 @@ pub fn run(Arguments { data, listen, tuning, access }: Arguments) -> Result<()> 
         let stop = stop_signal()?;
         let door = door::open(&listen, access, &data).await?;
         let (id, name, url) = (NodeId(1), "n1".to_owned(), door.port.url()?);
-        let host = Host::real(&data).with_context(|| format!("can't open {}", data.display()))?;
+        let host = tuning.host(&data)?;
         let config = Config {
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
             seeds: [(id, String::new())].into(),

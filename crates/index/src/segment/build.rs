@@ -45,6 +45,10 @@ impl Prepared {
         Self(self.0, chain)
     }
 
+    pub fn heap_bytes(&self) -> u64 {
+        self.0.as_ref().map_or(0, Segment::heap_bytes)
+    }
+
     pub(crate) fn numbered(self, number: Snapshot) -> Option<Segment> {
         let mut segment = self.0?;
         segment.rows.number_all(number, self.1);

@@ -172,6 +172,10 @@ impl Mapped {
         Ok(Self { listed, whole, scattered, sections })
     }
 
+    pub(super) fn section_bytes(&self, section: Section) -> u64 {
+        self.sections[section as usize].0.len() as u64
+    }
+
     pub(super) fn scattered(&self, section: Section) -> Bytes {
         self.scattered.slice(self.sections[section as usize].0.clone())
     }

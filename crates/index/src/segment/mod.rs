@@ -8,6 +8,7 @@ mod column;
 mod content;
 mod dots;
 mod file;
+mod memory;
 mod merge;
 mod rows;
 

@@ -34,6 +34,8 @@ const SPARSE: u64 = 4;
 pub(super) struct PartFiles {
     disk: Arc<dyn Disk>,
     file_bytes: u64,
+    /// Moving parts frees a file only afterwards, so it must leave this much of the disk free.
+    floor_bytes: u64,
     /// Held throughout an append or a collection. Readers never take it.
     tail: Mutex<Tail>,
     catalog: Mutex<Catalog>,
@@ -66,7 +68,7 @@ struct Entry {
 }
 
 impl PartFiles {
-    pub fn open(disk: Arc<dyn Disk>, file_bytes: u64) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, file_bytes: u64, floor_bytes: u64) -> io::Result<Self> {
         let mut catalog = Catalog::default();
         for number in disk.list(FOLDER)?.iter().filter_map(|name| name.parse().ok()) {
             let content = disk.map(&path_of(number))?;
@@ -75,7 +77,7 @@ impl PartFiles {
         }
         let number = catalog.file_lengths.last_key_value().map_or(0, |(&number, _)| number);
         let tail = Mutex::new(Tail { number, file: None, length: 0 });
-        Ok(Self { disk, file_bytes, tail, catalog: Mutex::new(catalog) })
+        Ok(Self { disk, file_bytes, floor_bytes, tail, catalog: Mutex::new(catalog) })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -150,6 +152,10 @@ impl PartFiles {
     fn vacate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
+        let bytes: usize = entries.values().map(|entry| HEADER_BYTES + entry.length).sum();
+        if self.disk.free_bytes()? < self.floor_bytes + bytes as u64 {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, format!("no room to move {bytes} bytes")));
+        }
         let mut parts = Vec::new();
         for (name, entry) in entries {
             parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_index::Prepared;
 use tideline_ledger::{Collection, IdBits, Link, ShardKey};
 use tideline_model::{Change, Digest, Error, Result, ShardId, Write};
 
@@ -50,9 +49,6 @@ pub(crate) struct Share {
     pub restores: Option<Link>,
     pub changes: Vec<Change>,
 }
-
-/// A part's shares, ready to be applied.
-pub(crate) type Indexed = Vec<(Option<Link>, Prepared)>;
 
 /// A write, divided among the shards that it touches.
 pub(crate) struct Split {

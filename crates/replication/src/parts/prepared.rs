@@ -7,7 +7,7 @@ use tideline_model::{Digest, Result};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
-use super::Indexed;
+use crate::indexing::Indexed;
 
 /// By then the write was abandoned, or the replica came by the part in another way.
 const MAX_AGE: Duration = Duration::from_secs(30);

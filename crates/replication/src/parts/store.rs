@@ -9,7 +9,8 @@ use tokio::time::Instant;
 
 use super::files::PartFiles;
 use super::{Lease, Part, Uncommitted};
-use crate::settings::{Settings, require_room};
+use crate::room::require_room;
+use crate::settings::Settings;
 
 /// Requests that wait for the disk, and so the most that share one sync.
 const QUEUE_LENGTH: usize = 1024;
@@ -30,7 +31,8 @@ struct Append {
 impl PartStore {
     pub async fn open(host: Host, settings: &Settings) -> io::Result<Self> {
         let (disk, file_bytes) = (host.disk.clone(), settings.part_file_bytes);
-        let files = Arc::new(host.blocking(move || PartFiles::open(disk, file_bytes)).await?);
+        let floor_bytes = settings.reserve_bytes / 4;
+        let files = Arc::new(host.blocking(move || PartFiles::open(disk, file_bytes, floor_bytes)).await?);
         let (queue, appends) = mpsc::channel(QUEUE_LENGTH);
         tokio::spawn(append_in_groups(host.clone(), files.clone(), appends, settings.clone()));
         Ok(Self { host, files, queue })

@@ -149,6 +149,7 @@ impl Follower {
             Err(error) if error.code == ErrorCode::CorruptData => self.condemn(&error).await,
             Err(error) => return Err(error),
         }
+        self.replica.update_memory();
         Ok(self.replica.index())
     }
 
@@ -213,6 +214,7 @@ impl Follower {
         if let Some(index) = index {
             self.node.host.blocking(move || index.close()).await;
         }
+        self.replica.update_memory();
     }
 
     async fn condemn(&self, cause: &Error) {
@@ -227,15 +229,19 @@ impl Follower {
             Phase::Lost(_) if is_lost => {}
             _ if is_lost => {
                 tracing::error!(%shard, %error, "no replica can supply this one");
-                self.replica.set_phase(Phase::Lost(error));
+                self.replica.set_phase(Phase::Lost(error.clone()));
             }
             Phase::Starting | Phase::Lost(_) | Phase::Copying { .. } => {
                 self.replica.set_phase(Phase::Rejoining)
             }
-            _ if self.failures == FAILURES_BEFORE_COPY => {
-                tracing::warn!(%shard, %error, "the replica is held up")
-            }
-            _ => tracing::debug!(%shard, %error, "the replica is held up"),
+            Phase::Rejoining | Phase::Serving => {}
+        }
+        // A part is often a moment late on its way to a peer, so the first few misses are no news.
+        let is_routine = error.code == ErrorCode::ShardUnavailable && self.failures < FAILURES_BEFORE_COPY;
+        if is_routine {
+            tracing::debug!(%shard, %error, "the replica is held up");
+        } else {
+            self.node.host.failures.report("catch_up", &error.within(shard));
         }
         sleep(FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_PAUSE)).await;
         self.failures = self.failures.saturating_add(1);

@@ -10,8 +10,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tideline_host::Disk;
+use tideline_host::{Charge, Disk};
 use tideline_index::{Shard as Index, View};
 use tideline_ledger::{Backlog, Ledger, Progress, Shard, ShardKey};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot};
@@ -22,6 +23,8 @@ use crate::Replication;
 use crate::messages::Supply;
 
 const FOLDER: &str = "shards";
+/// The memory of a replica's tasks and state, before it holds anything.
+pub const EMPTY_REPLICA_BYTES: u64 = 8 << 10;
 /// How long a search waits for a replica that has to get a part from its peers, and so can ask two of
 /// them. After that it is better off with one of the majority that stored the part.
 const PATIENCE_WITH_FETCH: Duration = Duration::from_millis(250);
@@ -60,6 +63,8 @@ pub(crate) struct Replica {
     state: watch::Sender<State>,
     /// Rung when the index may be worth merging, or have purged content to erase.
     pub grown: Notify,
+    /// What it keeps on the heap, in the node's account.
+    memory: Mutex<Charge>,
 }
 
 #[derive(Clone)]
@@ -107,7 +112,8 @@ impl Replica {
             sought: BTreeSet::new(),
         };
         let (goal, state) = (watch::Sender::new(None), watch::Sender::new(state));
-        let replica = Arc::new(Self { key, me: node.me(), goal, state, grown: Notify::new() });
+        let memory = Mutex::new(node.host.memory.charge(EMPTY_REPLICA_BYTES));
+        let replica = Arc::new(Self { key, me: node.me(), goal, state, grown: Notify::new(), memory });
         replica.aim(ledger);
         tokio::spawn(follow::run(node, replica.clone()));
         replica
@@ -200,6 +206,12 @@ impl Replica {
             self.index().map(|index| (index.applied(), index.durable())).unwrap_or_default();
         let lag = self.goal().map(|goal| goal.shard.backlog_after(applied)).unwrap_or_default();
         ReplicaStatus { shard: self.key, phase: self.phase(), applied, durable, lag }
+    }
+
+    /// Follows each change to its segments.
+    fn update_memory(&self) {
+        let mut memory = self.memory.lock();
+        memory.resize(EMPTY_REPLICA_BYTES + self.index().map_or(0, |index| index.heap_bytes()));
     }
 
     fn goal(&self) -> Option<Goal> {

@@ -10,8 +10,9 @@ use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 
 use super::Goal;
 use super::follow::Follower;
+use crate::indexing::{Indexed, Source};
 use crate::messages::{Request, Supply};
-use crate::parts::{Indexed, Lease, Part};
+use crate::parts::{Lease, Part};
 use crate::peers::first_to_supply;
 use crate::settings::COPIES_AT_ONCE;
 
@@ -64,6 +65,7 @@ impl Follower {
 
     /// Fetches and indexes the first writes `after` a checkpoint that is being copied, so that the
     /// replay need not wait for a peer's answer to each. It never returns, and may be dropped at any time.
+    /// What fails here is tried again by the replay, which reports it.
     pub(super) async fn stock_up(&self, goal: &Goal, after: Snapshot) -> Infallible {
         let stock = |write: Pending| async move {
             if let Ok(Supply::Here((_, indexed))) = self.find(goal, write).await {
@@ -81,7 +83,7 @@ impl Follower {
         std::future::pending().await
     }
 
-    async fn apply(&self, index: &Arc<Index>, write: Pending, prepared: Indexed) -> Result<()> {
+    async fn apply(&self, index: &Arc<Index>, write: Pending, indexed: Indexed) -> Result<()> {
         let (node, number) = (&self.node, write.link.number);
         if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * MAX_UNSAVED_CHECKPOINTS {
             node.checkpoint(index).await?;
@@ -92,7 +94,10 @@ impl Follower {
             let link = restores.unwrap_or(Link { number, chain: write.collection_chain });
             index.apply(link.number, prepared.chained(link.chain))
         };
-        node.in_turn(&node.turns.applying, 0, move || prepared.into_iter().try_for_each(apply)).await?;
+        let Indexed { shares, memory } = indexed;
+        node.in_turn(&node.turns.applying, 0, move || shares.into_iter().try_for_each(apply)).await?;
+        self.replica.update_memory();
+        drop(memory);
         node.parts().note_commit(write.part, number);
         self.replica.state.send_modify(|state| state.sought.retain(|&sought| sought > number));
         Ok(())
@@ -111,11 +116,15 @@ impl Follower {
                 Supply::Absent => return Ok(Supply::Absent),
             },
         };
-        if from.is_some() {
-            // It restores this node's share of the write's copies. A full disk is no reason not to serve.
-            let _ = self.node.parts().put(vec![part.clone()], Lease::Committed(write.link.number)).await;
+        let source = if from.is_some() { Source::Peer } else { Source::Disk };
+        let admitted = self.node.admit(goal.schema.clone(), part.clone(), source, write.bytes).await?;
+        // It restores this node's share of the write's copies. A full disk is no reason not to serve.
+        if source == Source::Peer
+            && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
+        {
+            self.node.host.failures.report("store_fetched_part", &error.within(self.replica.key));
         }
-        Ok(Supply::Here((from, self.node.index_part(goal.schema.clone(), part).await?)))
+        Ok(Supply::Here((from, self.node.index(admitted).await?)))
     }
 
     async fn seek(&self, goal: &Goal, write: Pending) -> Supply<(NodeId, Part)> {

@@ -4,16 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tideline_host::Purpose;
 use tideline_index::Shard as Index;
 use tideline_ledger::{Backlog, Shard};
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Replica;
 use crate::Replication;
-use crate::settings::{Settings, require_room};
+use crate::room::require_room;
+use crate::settings::Settings;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+const RETRY_MERGE_AFTER: Duration = Duration::from_secs(5);
 const UNSAVED_CHECKPOINTS_OF_A_LOAD: u64 = 3;
 
 impl Replication {
@@ -31,18 +34,26 @@ impl Replication {
             let error = self.checkpoint(&index).await.err();
             replica.state.send_modify(|state| state.disk_error = error.clone());
             match error {
-                Some(error) => replica.recover_from(error, "checkpoint").await,
+                Some(error) => self.recover_from(&replica, "checkpoint", error).await,
                 None => replica.grown.notify_one(),
             }
         }
     }
 
-    /// It may use half of the reserve, because it lets parts be collected.
+    /// It is never refused for want of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
-        let (disk, index, reserve) = (self.host.disk.clone(), index.clone(), self.settings.reserve_bytes / 2);
+        let (_memory, _alone) = match self.host.memory.reserve(index.unsaved_bytes(), Purpose::Upkeep) {
+            Ok(memory) => (memory, None),
+            Err(_) => {
+                let alone = self.turns.tight_checkpoints.acquire().await.expect("turns are never closed");
+                (self.host.memory.charge(index.unsaved_bytes()), Some(alone))
+            }
+        };
+        let (disk, index, floor) =
+            (self.host.disk.clone(), index.clone(), self.settings.checkpoint_floor_bytes());
         let bytes = index.unsaved_bytes();
         let save =
-            move || require_room(&*disk, reserve + index.unsaved_bytes()).and_then(|()| index.checkpoint());
+            move || require_room(&*disk, floor + index.unsaved_bytes()).and_then(|()| index.checkpoint());
         self.in_turn(&self.turns.checkpoints, bytes, save).await?;
         self.progressed.notify_one();
         Ok(())
@@ -51,25 +62,24 @@ impl Replication {
     pub(super) async fn keep_merging(self: Arc<Self>, replica: Arc<Replica>) {
         loop {
             replica.grown.notified().await;
-            if let Err(error) = self.merge(&replica).await {
-                replica.recover_from(error, "merge").await;
+            while let Err(error) = self.merge(&replica).await {
+                self.recover_from(&replica, "merge", error).await;
+                // A checkpoint ends the pause early, since it may have saved a purge.
+                _ = timeout(RETRY_MERGE_AFTER, replica.grown.notified()).await;
             }
         }
     }
 
-    /// Merges for as long as that is worthwhile, and surely leaves the reserve alone.
+    /// Merges for as long as that is worthwhile.
     async fn merge(&self, replica: &Replica) -> Result<()> {
-        let (reserve, largest) = (self.settings.reserve_bytes, self.settings.index.max_segment_bytes);
         while let Some(index) = replica.serving_index() {
+            replica.update_memory();
             if index.erased_through() < index.durable() {
                 self.erase(replica, index).await;
                 continue;
             }
-            let disk = self.host.disk.clone();
-            let bytes: u64 = index.export().listing().files.iter().map(|file| file.length).sum();
-            let merge = move || -> Result<bool> {
-                Ok(require_room(&*disk, reserve + bytes.min(largest)).is_ok() && index.merge_once()?)
-            };
+            let (bytes, room) = (index.export().listing().bytes(), self.room.clone());
+            let merge = move || index.merge_once_within(|needs| room.reserve(needs));
             if !self.in_turn(&self.turns.merges, bytes, merge).await? {
                 break;
             }
@@ -80,10 +90,20 @@ impl Replication {
 
     /// It comes before any merge, and is tried until it succeeds.
     async fn erase(&self, replica: &Replica, index: Arc<Index>) {
-        match self.in_turn(&self.turns.merges, 0, move || index.erase_once()).await {
+        let room = self.room.clone();
+        let erase = move || index.erase_once_within(|needs| room.reserve(needs));
+        match self.in_turn(&self.turns.merges, 0, erase).await {
             Ok(()) => self.progressed.notify_one(),
-            Err(error) => replica.recover_from(error, "purge").await,
+            Err(error) => self.recover_from(replica, "erase", error).await,
         }
+    }
+
+    async fn recover_from(&self, replica: &Replica, task: &'static str, error: Error) {
+        if error.code == ErrorCode::CorruptData {
+            replica.suspect();
+        }
+        self.host.failures.report(task, &error.within(replica.key));
+        sleep(RETRY_AFTER).await;
     }
 
     /// Reads every replica's files against their checksums, slowly, again and again.
@@ -92,7 +112,7 @@ impl Replication {
             sleep(self.settings.scrub_interval).await;
             for replica in self.replicas() {
                 if let Err(error) = self.scrub(&replica).await {
-                    replica.recover_from(error, "scrub").await;
+                    self.recover_from(&replica, "scrub", error).await;
                 }
             }
         }
@@ -113,25 +133,20 @@ impl Replication {
 
 impl Replica {
     /// Holds a load back while it outruns the disk. If it were let in, applying would have to stop
-    /// later, when its writes are committed and every search waits for them.
-    pub(crate) async fn await_checkpoints(self: Arc<Self>, settings: &Settings) {
+    /// later, when its writes are committed and every search waits for them. Returns the bytes still unsaved.
+    pub(crate) async fn await_checkpoints(&self, settings: &Settings) -> u64 {
         let (mut states, deadline) = (self.state.subscribe(), Instant::now() + settings.call_timeout);
         let limit = settings.checkpoint_after.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD;
-        let is_behind = || self.index().is_some_and(|index| index.unsaved_bytes() > limit);
-        while is_behind() && timeout_at(deadline, states.changed()).await.is_ok() {}
+        let unsaved_bytes = || self.index().map_or(0, |index| index.unsaved_bytes());
+        while unsaved_bytes() > limit && timeout_at(deadline, states.changed()).await.is_ok() {}
+        unsaved_bytes()
     }
 
     fn is_checkpoint_due(&self, limit: Backlog) -> bool {
         let (Some(index), Some(goal)) = (self.index(), self.goal()) else { return false };
-        is_checkpoint_due(&goal.shard, index.durable(), index.applied(), limit)
-    }
-
-    async fn recover_from(&self, error: Error, doing: &str) {
-        tracing::warn!(shard = %self.key, %error, "a {doing} failed");
-        if error.code == ErrorCode::CorruptData {
-            self.suspect();
-        }
-        sleep(RETRY_AFTER).await;
+        // Segments can be many times as large as their parts, such as those of bare ids.
+        index.unsaved_bytes() > limit.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD / 2
+            || is_checkpoint_due(&goal.shard, index.durable(), index.applied(), limit)
     }
 }
 

@@ -27,6 +27,7 @@ pub struct Process {
     pub log: Arc<Log>,
     pub replication: Arc<Replication>,
     pub disk: MemoryDisk,
+    pub host: Host,
     is_dead: Arc<AtomicBool>,
 }
 
@@ -84,6 +85,8 @@ pub struct Cluster {
     wires: Arc<Wires>,
     settings: Settings,
     starts: AtomicU64,
+    /// For the nodes that start from now on.
+    pub memory_limit_bytes: u64,
     /// Every acknowledged write.
     pub history: BTreeMap<Snapshot, Write>,
 }
@@ -95,7 +98,13 @@ impl Cluster {
     }
 
     pub async fn with(settings: Settings, replicas: u32) -> Self {
-        let cluster = Self { wires: Arc::default(), settings, starts: 0.into(), history: BTreeMap::new() };
+        let cluster = Self {
+            wires: Arc::default(),
+            settings,
+            starts: 0.into(),
+            memory_limit_bytes: u64::MAX,
+            history: BTreeMap::new(),
+        };
         (1..=VOTER).for_each(|node| cluster.start(node, MemoryDisk::default()));
         cluster.await_ready().await;
         for node in [SPARE, VOTER] {
@@ -107,14 +116,15 @@ impl Cluster {
 
     pub fn start(&self, node: u32, disk: MemoryDisk) {
         let host = Host::simulated(Arc::new(disk.clone()), self.starts.fetch_add(1, Relaxed));
+        host.memory.set_limit(self.memory_limit_bytes);
         let is_dead = Arc::<AtomicBool>::default();
         let port = Arc::new(Port { me: node, wires: self.wires.clone(), is_dead: is_dead.clone() });
         let settings = tideline_consensus::Settings { concurrent_moves: 0, ..Default::default() };
         let me = NodeSpec { id: NodeId(node), name: node.to_string(), ..NodeSpec::default() };
         let (seeds, marks) = ([(NodeId(VOTER), String::new())].into(), Arc::new(MemoryDisk::default()));
         let log = Log::start(host.clone(), port.clone(), Config { me, seeds, voters: 1, marks, settings });
-        let replication = Replication::start(host, port, log.clone(), self.settings.clone());
-        self.wires.processes.lock().insert(node, Arc::new(Process { log, replication, disk, is_dead }));
+        let replication = Replication::start(host.clone(), port, log.clone(), self.settings.clone());
+        self.wires.processes.lock().insert(node, Arc::new(Process { log, replication, disk, host, is_dead }));
     }
 
     /// Cuts the node's power, and returns what is left on its disk. Its tasks run on, unheard.

@@ -6,6 +6,8 @@ mod bad_input;
 mod commands;
 mod custody;
 mod durability;
+#[cfg(target_os = "linux")]
+mod exhaustion;
 mod http;
 mod layouts;
 mod membership;

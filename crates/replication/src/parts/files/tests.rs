@@ -16,7 +16,7 @@ fn part(fill: u8, collection: u64) -> (Part, Lease) {
 }
 
 fn open(disk: &MemoryDisk) -> PartFiles {
-    PartFiles::open(Arc::new(disk.clone()), 4 * RECORD_BYTES).unwrap()
+    PartFiles::open(Arc::new(disk.clone()), 4 * RECORD_BYTES, 0).unwrap()
 }
 
 fn readable(files: &PartFiles) -> Vec<u8> {

@@ -45,6 +45,10 @@ impl Serve {
         Self { child, client: Client::new(&url).unwrap(), url }
     }
 
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn terminate(&self) {
         kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
     }

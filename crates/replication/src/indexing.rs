@@ -1,0 +1,91 @@
+//! Turning parts into segments, within the node's memory.
+//!
+//! A write is admitted when its parts are stored, and only then can it be refused. Once committed, it is applied
+//! by every replica that stored it, however short of memory: or else a full node could not restart.
+
+use std::sync::Arc;
+
+use tideline_host::{BULK_BYTES, Charge, Purpose};
+use tideline_index::{Prepared, memory_to_prepare, prepare};
+use tideline_ledger::Link;
+use tideline_model::{Change, Result, Schema};
+
+use crate::Replication;
+use crate::parts::{Part, Share};
+
+/// Deletes and purges that need no more memory than this are never refused for want of it.
+const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
+
+/// How a part came here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// From a coordinator, which has yet to commit it.
+    Coordinator,
+    /// From the node's own log of parts, so it has been admitted before.
+    Disk,
+    /// From a peer, after its commit. This node missed it, or refused it.
+    Peer,
+}
+
+/// A part's changes, and the memory to index them.
+pub(crate) struct Admitted {
+    schema: Arc<Schema>,
+    shares: Vec<Share>,
+    part_bytes: u64,
+    memory: Charge,
+}
+
+/// A part's shares, ready to be applied.
+pub(crate) struct Indexed {
+    pub shares: Vec<(Option<Link>, Prepared)>,
+    pub memory: Charge,
+}
+
+impl Admitted {
+    /// A part of few bytes can still be much work, such as one of many ids.
+    pub fn is_bulk(&self) -> bool {
+        self.part_bytes >= BULK_BYTES || self.memory.bytes() >= 8 * BULK_BYTES
+    }
+}
+
+impl Replication {
+    /// Decodes one of some parts that have `all_bytes` together. Fails with `memory_full`.
+    pub(crate) async fn admit(
+        &self,
+        schema: Arc<Schema>,
+        part: Part,
+        source: Source,
+        all_bytes: u64,
+    ) -> Result<Admitted> {
+        let memory = self.host.memory.clone();
+        let admit = move || {
+            let shares = part.shares()?;
+            let bytes = shares.iter().map(|share| memory_to_prepare(&schema, &share.changes)).sum();
+            let mut changes = shares.iter().flat_map(|share| &share.changes);
+            let only_removes = changes.all(|change| matches!(change, Change::Delete(_) | Change::Purge(_)));
+            let memory = match source {
+                Source::Disk => memory.charge(bytes),
+                _ if only_removes && bytes <= SMALL_REMOVAL_BYTES => memory.charge(bytes),
+                Source::Coordinator if !only_removes => memory.reserve(bytes, Purpose::Growth)?,
+                Source::Coordinator | Source::Peer => memory.reserve(bytes, Purpose::Upkeep)?,
+            };
+            Ok(Admitted { schema, shares, part_bytes: part.size(), memory })
+        };
+        self.transcode(all_bytes, admit).await
+    }
+
+    pub(crate) async fn index(&self, admitted: Admitted) -> Result<Indexed> {
+        let turns = if admitted.is_bulk() { &self.turns.bulk_indexing } else { &self.turns.indexing };
+        let Admitted { schema, shares, part_bytes, mut memory } = admitted;
+        let index_share = move |share: Share| {
+            schema.check_changes(&share.changes)?;
+            Ok((share.restores, prepare(&schema, &share.changes)))
+        };
+        let index = move || {
+            let shares = shares.into_iter().map(index_share).collect::<Result<Vec<_>>>()?;
+            memory.resize(shares.iter().map(|(_, prepared)| prepared.heap_bytes()).sum());
+            Ok(Indexed { shares, memory })
+        };
+        self.in_turn(turns, part_bytes, index).await
+    }
+}
