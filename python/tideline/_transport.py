@@ -22,7 +22,13 @@ IN_DOUBT = (NoAnswer, OutcomeUnknown)
 
 class Transport:
     def __init__(
-        self, urls: Sequence[str], key: str | None, ca: str | None, timeout_s: float, retry_for_s: float
+        self,
+        urls: Sequence[str],
+        key: str | None,
+        user: str | None,
+        ca: str | None,
+        timeout_s: float,
+        retry_for_s: float,
     ) -> None:
         self._urls = [url.strip().rstrip("/") for url in urls]
         if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
@@ -32,8 +38,11 @@ class Transport:
         self._timeout_s = timeout_s
         self._retry_for_s = retry_for_s
         headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
+        headers |= {"Tideline-User": user} if user else {}
         trust = ssl.create_default_context(cafile=ca)
-        self._http = httpx.Client(headers=headers, verify=trust, trust_env=False)
+        self._http = httpx.Client(
+            headers=httpx.Headers(headers, encoding="utf-8"), verify=trust, trust_env=False
+        )
 
     def close(self) -> None:
         self._http.close()

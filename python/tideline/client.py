@@ -14,7 +14,8 @@ DEFAULT_URL = "http://127.0.0.1:7700"
 class Client:
     """Talks to one of `urls`, and moves on to the next when that one fails. Threads may share it.
 
-    `urls`, `key` and `ca` default to TIDELINE_URL, TIDELINE_KEY and TIDELINE_CA. `ca` is the file of
+    `urls`, `key`, `user` and `ca` default to TIDELINE_URL, TIDELINE_KEY, TIDELINE_USER and TIDELINE_CA.
+    `user` names the person behind a shared key, for the audit log and for fair shares. `ca` is the file of
     the only authority to trust for HTTPS. A node that is silent for `timeout_s` has failed. A request
     that may yet succeed is tried on every node, and then again for `retry_for_s`.
     """
@@ -24,6 +25,7 @@ class Client:
         urls: str | Sequence[str] | None = None,
         *,
         key: str | None = None,
+        user: str | None = None,
         ca: str | os.PathLike[str] | None = None,
         timeout_s: float = 40,
         retry_for_s: float = 120,
@@ -32,6 +34,7 @@ class Client:
         self._transport = Transport(
             urls.split(",") if isinstance(urls, str) else urls,
             os.environ.get("TIDELINE_KEY") if key is None else key,
+            os.environ.get("TIDELINE_USER") if user is None else user,
             os.environ.get("TIDELINE_CA") if ca is None else os.fspath(ca),
             timeout_s,
             retry_for_s,

@@ -42,3 +42,6 @@ pub use vector::Vector;
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// An old write can't be divided, and the largest grow when they are spelled as archives spell them.
 pub const MAX_RESTORE_BYTES: usize = 4 * MAX_BODY_BYTES;
+
+/// Names the person behind a shared key, for the audit log and for fair shares. It grants nothing.
+pub const USER_HEADER: &str = "Tideline-User";

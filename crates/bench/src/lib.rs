@@ -5,6 +5,7 @@
 
 mod check;
 mod cost;
+mod greedy;
 mod load;
 mod rate;
 mod record;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+pub use greedy::Greed;
 pub use load::load;
 pub use record::check_records;
 pub use target::Target;
@@ -40,6 +42,8 @@ pub struct Bench {
     /// How long each rate is held.
     pub step: Duration,
     pub writes_per_second: f64,
+    /// How many users the searches are spread over. With 0, none is named.
+    pub users: u64,
     /// Machines that share the work take different streams, so that their requests differ.
     pub stream: u16,
     /// Answers to check, beside the first of each class. With 0, none is checked.
@@ -69,6 +73,7 @@ impl Bench {
         let cpu_by_class = cost::cpu_by_class(&traffic, &step).await?;
         report::print_classes(&step, &cpu_by_class);
         report::print_summary(&step);
+        report::print_phases(&step);
         let samples = check::samples(bench, &step).await?;
         match &bench.record {
             Some(folder) => {
@@ -87,6 +92,14 @@ impl Bench {
         let (rate, cpu_seconds) = cost::closed_loop(&Traffic::new(self), clients).await?;
         println!("{rate:.1} searches a second, {} ms of CPU each", report::milliseconds(cpu_seconds));
         Ok(())
+    }
+
+    /// Prints what one user gets who keeps `in_flight` requests of one kind going.
+    pub async fn be_greedy(self, greed: Greed, in_flight: usize) {
+        let greedy::Outcomes { served, failed } = greedy::run(Arc::new(self), greed, in_flight).await;
+        println!(
+            "the greedy user had {served:.1} requests a second served, and {failed:.1} refused or failed"
+        );
     }
 }
 

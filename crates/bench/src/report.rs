@@ -99,6 +99,18 @@ pub fn print_summary(step: &Step) {
     }
 }
 
+pub fn print_phases(step: &Step) {
+    let mut sums = BTreeMap::<&str, f64>::new();
+    for (phase, &ms) in step.searches.iter().flat_map(|search| &search.phases) {
+        *sums.entry(phase).or_default() += f64::from(ms);
+    }
+    let answered = step.searches.iter().filter(|search| search.outcome.is_ok()).count() as f64;
+    let means = Vec::from_iter(sums.iter().map(|(phase, sum)| format!("{phase} {:.2}", sum / answered)));
+    if !means.is_empty() {
+        println!("mean ms by phase: {}", means.join(", "));
+    }
+}
+
 pub fn print_checked(checked: usize) {
     match checked {
         0 => println!("no answer was checked against the reference"),

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tideline_client::{Failure, SearchOptions};
+use tideline_client::{Client, Failure, SearchOptions};
 use tideline_corpus::{Class, Dice, Mix};
 use tideline_model::{Answer, Change, Search, Snapshot, Write};
 use tokio::sync::Semaphore;
@@ -57,6 +57,8 @@ pub struct Searched {
     pub bytes: u64,
     pub hits: u64,
     pub repairs: u32,
+    /// Milliseconds by phase.
+    pub phases: BTreeMap<String, f32>,
     /// Kept to be checked.
     pub sample: Option<Box<(Search, Answer)>>,
 }
@@ -119,9 +121,14 @@ impl Traffic {
         let must_see = Snapshot(self.acknowledged.load(SeqCst));
         let sent = async {
             let _slot = self.in_flight.acquire().await;
-            target.fail_over(turn, |door| door.search(&target.collection, &search, &options)).await
+            let send = |door: &Client| {
+                let door = self.as_user(door, turn);
+                let (search, options) = (&search, &options);
+                async move { door.search(&target.collection, search, options).await }
+            };
+            target.fail_over(turn, send).await
         };
-        let answer = match within(SEARCH_PATIENCE, due, sent).await {
+        let mut answer = match within(SEARCH_PATIENCE, due, sent).await {
             Ok(answer) => answer,
             Err(why) => {
                 return Ok(Searched {
@@ -132,6 +139,7 @@ impl Traffic {
                     bytes: 0,
                     hits: 0,
                     repairs: 0,
+                    phases: BTreeMap::new(),
                     sample: None,
                 });
             }
@@ -149,6 +157,7 @@ impl Traffic {
             bytes: answer.profile.bytes_received,
             hits: answer.profile.hits_received,
             repairs: answer.profile.repairs,
+            phases: std::mem::take(&mut answer.profile.ms),
             sample: is_sample.then(|| Box::new((search, answer))),
         })
     }
@@ -174,6 +183,13 @@ impl Traffic {
         let sent = target.fail_over(turn, |door| door.write(&target.collection, &write, None));
         self.acknowledged.fetch_max(within(WRITE_PATIENCE, due, sent).await?.0, SeqCst);
         Ok(due.elapsed())
+    }
+
+    fn as_user(&self, node: &Client, turn: u64) -> Client {
+        match self.bench.users {
+            0 => node.clone(),
+            users => node.clone().with_user(format!("user-{}", Dice::new(&[turn]).below(users))),
+        }
     }
 
     fn take_number(&self) -> u64 {

@@ -15,7 +15,7 @@ pub use tideline_api::{
 };
 use tideline_api::{
     CollectionList, DocumentBody, Done, ErrorBody, KeyList, NewKey, ReplicasBody, SearchRequest,
-    SearchResponse, WriteRequest, WriteResponse,
+    SearchResponse, USER_HEADER, WriteRequest, WriteResponse,
 };
 use tideline_model::{Answer, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
@@ -72,6 +72,7 @@ pub struct Client {
     http: reqwest::Client,
     node: Url,
     key: Option<Secret>,
+    user: Option<String>,
     patience: Duration,
 }
 
@@ -85,12 +86,18 @@ impl Client {
             http: reqwest::Client::builder().no_proxy().build()?,
             node,
             key: None,
+            user: None,
             patience: DEFAULT_PATIENCE,
         })
     }
 
     pub fn with_key(self, key: Secret) -> Self {
         Self { key: Some(key), ..self }
+    }
+
+    /// Names the person behind a shared key, for the audit log and for fair shares.
+    pub fn with_user(self, user: impl Into<String>) -> Self {
+        Self { user: Some(user.into()), ..self }
     }
 
     /// For HTTPS, trusts the authorities in `pem` in place of the public ones.
@@ -207,6 +214,8 @@ impl Client {
         let mut url = self.node.clone();
         url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(segments);
         let request = self.http.request(method, url).timeout(self.patience);
+        let request =
+            self.user.iter().fold(request, |request, user| request.header(USER_HEADER, user.as_bytes()));
         self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()))
     }
 }

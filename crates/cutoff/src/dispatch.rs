@@ -9,7 +9,7 @@ use tideline_model::{
 };
 
 use crate::replicas::{Replicas, exhausted};
-use crate::{Ask, AttemptId, Fault, Order, Part, Pruning, Reply, RoundId};
+use crate::{Ask, AttemptId, Client, Fault, Order, Part, Pruning, Reply, RoundId};
 
 /// How often both ends are told that time has passed. They count ticks and read no clock, so a
 /// node that was itself paused doesn't wake up to blame its peers.
@@ -124,7 +124,17 @@ impl Dispatch {
         let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
         Self {
             round,
-            ask: Ask { lineage, is_watched, collection, snapshot, scope, task, pruning, parts: Vec::new() },
+            ask: Ask {
+                lineage,
+                is_watched,
+                collection,
+                snapshot,
+                scope,
+                task,
+                pruning,
+                parts: Vec::new(),
+                client: Client::default(),
+            },
             unasked: shards.keys().copied().collect(),
             shards,
             attempts: BTreeMap::new(),

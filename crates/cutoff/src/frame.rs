@@ -65,6 +65,20 @@ pub struct Ask {
     /// Progress is wanted even if no cutoff could save anything.
     pub is_watched: bool,
     pub parts: Vec<Part>,
+    pub client: Client,
+}
+
+/// Whose request an attempt serves, and how urgent it is. This bears on scheduling alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Client {
+    /// Hashes of their names.
+    pub key: u64,
+    pub user: u64,
+    pub weight: u32,
+    /// Since the request reached the coordinator.
+    pub age_us: u64,
+    /// Until its deadline, or 0 if it has none.
+    pub time_left_us: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -121,6 +135,18 @@ pub enum Reply {
     Refused(ShardId, Error),
     /// The shards of this attempt that have yet to send their last frame.
     Running(Vec<ShardId>),
+    /// It comes just before the attempt's last frame. No answer depends on it.
+    Spent(Spent),
+}
+
+/// Where an attempt's time went on its node, in microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Spent {
+    pub elapsed_us: u64,
+    pub catch_up_us: u64,
+    pub queue_us: u64,
+    pub work_us: u64,
+    pub cpu_us: u64,
 }
 
 /// How far a node's scan has got.

@@ -34,7 +34,9 @@ mod spread;
 
 pub use desk::{Desk, Job};
 pub use dispatch::{Dispatch, Plan, Round, TICK, Target};
-pub use frame::{Ask, AttemptId, Basis, Ending, Frame, Order, Part, Progress, Pruning, Reply, RoundId, Task};
+pub use frame::{
+    Ask, AttemptId, Basis, Client, Ending, Frame, Order, Part, Progress, Pruning, Reply, RoundId, Spent, Task,
+};
 pub use fusion::fuse;
 pub use gather::Gather;
 pub use key_set::KeySet;

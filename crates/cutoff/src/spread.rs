@@ -60,6 +60,7 @@ mod tests {
                 pruning,
                 is_watched: false,
                 parts,
+                client: Default::default(),
             })
         };
         let attempt = |round, number| AttemptId { round: RoundId { life: 0, number: round }, number };

@@ -179,6 +179,9 @@ pub struct Profile {
     pub failovers: u32,
     /// Each cutoff that the coordinator came to, and last the k-th hit's score.
     pub cutoffs: Vec<Rise>,
+    /// Milliseconds in each phase and queue, by name.
+    #[serde(default)]
+    pub ms: std::collections::BTreeMap<String, f32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

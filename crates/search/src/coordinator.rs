@@ -10,6 +10,7 @@ use tideline_model::{
     Answer, DocId, Error, ErrorCode, NodeId, Query, RankKey, Ranking, Result, Rrf, Scope, Search, ShardId,
     ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
 };
+use tideline_scheduler::{Phase, timed};
 use tideline_wire::{decode, encode};
 
 use crate::Searcher;
@@ -52,7 +53,7 @@ impl<'a> Coordinator<'a> {
         name: &str,
         snapshot: Option<Snapshot>,
     ) -> Result<Self> {
-        let ledger = searcher.log.fresh().await?;
+        let ledger = timed(Phase::Snapshot, searcher.log.fresh()).await?;
         let collection = ledger.collection(name)?.clone();
         let snapshot = ledger.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();
@@ -148,7 +149,8 @@ impl<'a> Coordinator<'a> {
             None => Task::ScanWhole(query.clone()),
         };
         let goal = Goal { k: query.limit, sums, side: query.ranking.side() };
-        self.searcher.rounds.run(self.trace, Ranker::new(self.plan(&task, targets), goal)).await
+        let ranker = Ranker::new(self.plan(&task, targets), goal);
+        timed(Phase::Scan, self.searcher.rounds.run(self.trace, ranker)).await
     }
 
     async fn statistics(&self, text: &TextQuery) -> Result<Statistics> {
@@ -179,7 +181,12 @@ impl<'a> Coordinator<'a> {
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
     ) -> Result<BTreeMap<ShardId, T>> {
         let plan = self.plan(task, self.targets(shards, Aim::FewNodes));
-        let answers = self.searcher.rounds.run(self.trace, Gather::new(plan)).await?;
+        let phase = match task {
+            Task::Statistics(_) => Phase::Statistics,
+            Task::Fetch(_) => Phase::Fetch,
+            _ => Phase::OtherRounds,
+        };
+        let answers = timed(phase, self.searcher.rounds.run(self.trace, Gather::new(plan))).await?;
         let garbled = |shard| {
             Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
                 .at([shard])

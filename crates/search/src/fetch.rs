@@ -10,6 +10,7 @@ use tideline_index::View;
 use tideline_model::{
     DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
 };
+use tideline_scheduler::{Phase, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::coordinator::Coordinator;
@@ -151,7 +152,8 @@ impl Coordinator<'_> {
         if !search.include.highlights {
             return Ok(hits);
         }
-        Highlighting { hits, done: 0, search, claim }.finish(&self.searcher.host, &self.searcher.room).await
+        let highlighting = Highlighting { hits, done: 0, search, claim };
+        timed(Phase::Highlight, highlighting.finish(&self.searcher.host, &self.searcher.room)).await
     }
 
     /// Those of the documents that exist at the snapshot.

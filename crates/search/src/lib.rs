@@ -5,6 +5,7 @@
 //! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`). In a large
 //! cluster it also passes on the frames of others (`relay`, by the ways of `routes`).
 
+mod accounting;
 mod admission;
 mod budget;
 mod choice;
@@ -34,6 +35,7 @@ use tideline_model::{
 };
 use tideline_replication::Replication;
 use tideline_scan::Engine;
+use tideline_scheduler::{Phase, RequestContext, timed};
 use tideline_wire::{Network, decode, decode_first, encode};
 
 use admission::Admission;
@@ -182,7 +184,7 @@ impl Searcher {
         (trace.is_watched, trace.is_in_overload) = (options.is_watched, self.admission.is_shedding());
         let wall = options.wall.take();
         let work = async {
-            let mut place = self.admission.admit(self.host.random()).await?;
+            let mut place = timed(Phase::Admission, self.admission.admit(self.host.random())).await?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.salvage = salvage;
             coordinator.wall = wall.as_ref();
@@ -225,6 +227,11 @@ impl Searcher {
     /// Cancels the searches sent to any node under `request_id`. Returns whether one was found.
     pub async fn cancel(&self, request_id: &str) -> bool {
         requests::cancel_everywhere(&self.log, self.network.me(), request_id).await
+    }
+
+    /// The time within which searches are meant to be answered.
+    pub fn latency_goal(&self) -> Duration {
+        self.admission.goal
     }
 
     pub fn counters(&self) -> Counters {
@@ -279,6 +286,9 @@ impl Searcher {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let ticket = self.requests.admit(options.request_id)?;
+        let context = RequestContext::current();
+        context.set_timeout(options.timeout);
+        let work = context.scope(work);
         let cause = tokio::select! {
             biased;
             () = ticket.cancelled() => "was cancelled",

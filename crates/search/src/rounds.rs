@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
-use tideline_cutoff::{AttemptId, Fault, Gather, Order, Plan, Reply, Round, RoundId, TICK, Target};
+use tideline_cutoff::{AttemptId, Fault, Gather, Order, Plan, Reply, Round, RoundId, Spent, TICK, Target};
 use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
+use tideline_scheduler::{Phase, RequestContext};
 use tideline_wire::Network;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
+use crate::accounting::{client_of, explain_round};
 use crate::budget::Budget;
 use crate::choice::{Aim, Holders};
 use crate::outbox::Outbox;
@@ -67,6 +69,10 @@ struct Running<'a, R: Round> {
     round: R,
     /// By attempt. All its frames take one way, so a probe's answer doesn't overtake an ending.
     paths: Vec<Path>,
+    context: Arc<RequestContext>,
+    began: Instant,
+    /// Of the attempt that has ended last.
+    last_spent: Spent,
 }
 
 struct Path {
@@ -141,8 +147,16 @@ impl Rounds {
         let (sender, mut inbox) = mpsc::channel(INBOX_EVENTS);
         self.inboxes.lock().insert(round.dispatch().round(), sender);
         self.budget.earn(round.dispatch().shard_count());
-        let mut running =
-            Running { rounds: self, trace, debts: self.peers.debts(), round, paths: Vec::new() };
+        let mut running = Running {
+            rounds: self,
+            trace,
+            debts: self.peers.debts(),
+            round,
+            paths: Vec::new(),
+            context: RequestContext::current(),
+            began: Instant::now(),
+            last_spent: Spent::default(),
+        };
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
@@ -161,7 +175,9 @@ impl Rounds {
     }
 
     pub fn deliver(&self, from: NodeId, attempt: AttemptId, reply: Reply, bytes: usize) {
-        self.peers.heard_from(from);
+        if !matches!(reply, Reply::Spent(_)) {
+            self.peers.heard_from(from);
+        }
         if let Some(inbox) = self.inboxes.lock().get(&attempt.round) {
             inbox.try_send(Event::Reply { from, attempt, reply, bytes }).ok();
         } else if let Reply::Running(_) = reply {
@@ -211,6 +227,10 @@ impl<R: Round> Running<'_, R> {
                 let behind = Vec::from_iter(broken.filter_map(|path| path.way.take().map(|_| path.node)));
                 self.round.dispatch().relay_lost(&behind);
             }
+            Event::Reply { reply: Reply::Spent(spent), .. } => {
+                self.context.add(Phase::Cpu, Duration::from_micros(spent.cpu_us));
+                self.last_spent = spent;
+            }
             Event::Reply { from, attempt, reply, bytes } => {
                 self.trace.profile().bytes_received += bytes as u64;
                 if matches!(reply, Reply::Ended(..) | Reply::Answer(..) | Reply::Refused(..)) {
@@ -248,16 +268,20 @@ impl<R: Round> Running<'_, R> {
         }
     }
 
-    fn send(&mut self, orders: Vec<(NodeId, AttemptId, Order)>) {
+    fn send(&mut self, mut orders: Vec<(NodeId, AttemptId, Order)>) {
         let outbox = &self.rounds.outbox;
         self.debts.asked(orders.iter().filter_map(|(node, _, order)| match order {
             Order::Ask(ask) => Some((*node, ask.parts.len() as u32)),
             _ => None,
         }));
         let routes = outbox.routes();
-        for (node, _, order) in &orders {
+        let client = client_of(&self.context);
+        for (node, _, order) in &mut orders {
             match order {
-                Order::Ask(_) => self.paths.push(Path { node: *node, way: Some(routes.way_to(*node)) }),
+                Order::Ask(ask) => {
+                    ask.client = client;
+                    self.paths.push(Path { node: *node, way: Some(routes.way_to(*node)) });
+                }
                 Order::Cutoff(_) => self.trace.profile().cutoffs_sent += 1,
                 Order::Probe | Order::Cancel => {}
             }
@@ -288,6 +312,7 @@ impl<R: Round> Drop for Running<'_, R> {
         dispatch.cancel();
         self.flush();
         self.leave_late_relays();
+        explain_round(&self.context, self.began.elapsed(), self.last_spent);
         self.round.add_costs_to(&mut self.trace.profile());
     }
 }

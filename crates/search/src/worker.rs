@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -15,11 +16,14 @@ use tideline_ledger::ShardKey;
 use tideline_model::{Error, ErrorCode, Filter, RankKey, Result, ShardQuery, Statistics, TextQuery};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
+use tideline_scheduler::{Phase, RequestContext, timed};
 use tideline_wire::{Network, decode, encode};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout};
 
+use crate::accounting::{context_for, spent_by};
 use crate::line::{Advice, Line};
 use crate::relay::Origin;
 use crate::routes::Way;
@@ -53,6 +57,8 @@ struct Shift {
     worker: Arc<Worker>,
     line: Arc<Line>,
     ask: Ask,
+    /// When the node received it.
+    began: Instant,
 }
 
 /// A shard that is ready to be scanned, with its share of the statistics.
@@ -116,8 +122,13 @@ impl Worker {
         let scan = NodeScan::new(attempt, &ask, k);
         let line = Arc::new(Line::new(self.network.clone(), coordinator, attempt, scan));
         let (worker, its_line) = (self.clone(), line.clone());
-        let job = async move { Shift::begin(worker, its_line, ask).run(task).await };
-        Started { line, task: self.runtime.spawn(job).abort_handle() }
+        let began = Instant::now();
+        let context = context_for(ask.client);
+        let time_left = context.time_left().unwrap_or(Duration::MAX);
+        // At the deadline the work is dropped without a word, since its coordinator has given up too.
+        let job =
+            async move { timeout(time_left, Shift::begin(worker, its_line, ask, began).run(task)).await };
+        Started { line, task: self.runtime.spawn(context.scope(job)).abort_handle() }
     }
 
     async fn statistics(&self, view: &View, text: &TextQuery) -> Result<Statistics> {
@@ -146,13 +157,13 @@ fn is_quick(view: &View, text: &TextQuery) -> bool {
 }
 
 impl Shift {
-    fn begin(worker: Arc<Worker>, line: Arc<Line>, ask: Ask) -> Self {
+    fn begin(worker: Arc<Worker>, line: Arc<Line>, ask: Ask, began: Instant) -> Self {
         worker.running.fetch_add(ask.parts.len(), Ordering::Relaxed);
-        Self { worker, line, ask }
+        Self { worker, line, ask, began }
     }
 
     async fn run(&self, task: Task) {
-        self.catch_up().await;
+        timed(Phase::CatchUp, self.catch_up()).await;
         match task {
             Task::Scan(query) => self.scan(self.members(&query).await, query).await,
             Task::ScanWhole(mut query) => {
@@ -161,13 +172,25 @@ impl Shift {
                 self.scan(members, query).await;
             }
             task => {
-                let answer = async |part: &Part| match self.answer(part, &task).await {
-                    Ok(answer) => self.line.send(Reply::Answer(part.shard, answer)),
-                    Err(error) => self.refuse(self.key(part), error),
+                let open = AtomicUsize::new(self.ask.parts.len());
+                let answer = async |part: &Part| {
+                    let answer = self.answer(part, &task).await;
+                    if open.fetch_sub(1, Ordering::Relaxed) == 1 {
+                        self.report_times();
+                    }
+                    match answer {
+                        Ok(answer) => self.line.send(Reply::Answer(part.shard, answer)),
+                        Err(error) => self.refuse(self.key(part), error),
+                    }
                 };
                 join_all(self.ask.parts.iter().map(answer)).await;
             }
         }
+    }
+
+    /// Call before the last frame, which may end the round.
+    fn report_times(&self) {
+        self.line.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed())));
     }
 
     /// Left to itself, a replica that is behind would connect to the coordinator for the log.
@@ -241,6 +264,7 @@ impl Shift {
             self.ask.is_watched || views.iter().map(View::rows).sum::<u64>() >= settings.reporting_rows;
         let advice = Arc::new(Advice { line: self.line.clone(), reports });
         let results = engine.search_together(views, query.clone(), advice).await?;
+        self.report_times();
         for (Member { key, view, share }, result) in members.iter().zip(results) {
             let basis = Basis::new(view.snapshot(), &query.statistics);
             let replies =
@@ -252,9 +276,11 @@ impl Shift {
 
     async fn view(&self, part: &Part) -> Result<View> {
         let Worker { log, replication, .. } = &*self.worker;
-        let view = replication
-            .view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator.node)
-            .await?;
+        let view =
+            replication.view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator.node);
+        // The shards wait side by side, so the first one's wait stands for all.
+        let is_first = self.ask.parts[0].shard == part.shard;
+        let view = if is_first { timed(Phase::CatchUp, view).await? } else { view.await? };
         if log.lineage() != self.ask.lineage {
             let why = "one of the two nodes has run since before the log was recovered by force";
             return Err(Error::new(ErrorCode::ShardUnavailable, why));
@@ -278,7 +304,7 @@ impl Shift {
 
 impl Drop for Shift {
     fn drop(&mut self) {
-        let Self { worker, line, ask } = self;
+        let Self { worker, line, ask, .. } = self;
         if !line.is_cancelled() {
             worker.desk.lock().finish(line.coordinator.node, line.attempt);
         }

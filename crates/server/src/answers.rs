@@ -6,6 +6,7 @@ use axum::body::Bytes;
 use axum::response::Response;
 use tideline_host::Memory;
 use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search};
+use tideline_scheduler::{Phase, timed};
 use tokio::sync::{OwnedSemaphorePermit as Share, Semaphore};
 
 use crate::body::{sized, within_limit};
@@ -59,7 +60,7 @@ impl Answers {
             drop(share.split(share.num_permits().saturating_sub(json.len())));
             encoded(Bytes::from_owner(Held { json, _share: share }))
         };
-        Ok(sized(bytes, write).await)
+        Ok(timed(Phase::Encode, sized(bytes, write)).await)
     }
 
     fn charge(&self, bytes: usize) -> Result<Share> {

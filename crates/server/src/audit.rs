@@ -28,6 +28,9 @@ const MAX_PATH_CHARS: usize = 1024;
 #[derive(Clone, Default, Serialize)]
 pub struct Entry {
     pub key: Option<String>,
+    /// Whom the key's holder named in `Tideline-User`. Nothing vouches for it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     pub from: Option<SocketAddr>,
     pub request: String,
     pub method: String,
@@ -88,7 +91,8 @@ impl Audit {
         let time =
             humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH)).to_string();
         let path = Secret::redact(&entry.path).chars().take(MAX_PATH_CHARS).collect();
-        let line = Line { time, entry: Entry { path, ..entry.clone() }, stage };
+        let user = entry.user.as_deref().map(Secret::redact);
+        let line = Line { time, entry: Entry { path, user, ..entry.clone() }, stage };
         let mut line = serde_json::to_vec(&line).expect("plain data");
         line.push(b'\n');
         let (sender, written) = oneshot::channel();

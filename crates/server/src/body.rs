@@ -9,6 +9,7 @@ use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_host::{BULK_BYTES, Charge, Memory, Purpose, joined, spawn_sized};
 use tideline_model::{Error, ErrorCode, Result};
+use tideline_scheduler::{Phase, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -81,10 +82,13 @@ impl Budget {
         body: Body,
         parse: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
     ) -> Result<(T, Share)> {
-        let (bytes, share) = self.receive(body).await?;
+        let (bytes, share) = timed(Phase::Body, self.receive(body)).await?;
         // The share goes along, since parsing goes on even if the client hangs up.
         let (length, work) = (bytes.len(), move || Ok((parse(&bytes)?, share)));
-        if length <= INLINE_BYTES { work() } else { joined(spawn_sized(length as u64, work)).await }
+        timed(Phase::Body, async {
+            if length <= INLINE_BYTES { work() } else { joined(spawn_sized(length as u64, work)).await }
+        })
+        .await
     }
 
     /// Bytes are charged as they arrive, so a length that is only claimed costs others nothing.

@@ -25,6 +25,7 @@ use crate::answers::Answers;
 pub use crate::audit::Audit;
 use crate::body::Budget;
 use crate::metrics::Metrics;
+use crate::observe::SlowLog;
 pub use crate::port::Port;
 use crate::write_turns::WriteTurns;
 
@@ -38,6 +39,7 @@ struct App {
     monitor_key_hash: Option<Digest>,
     audit: Option<Audit>,
     metrics: Metrics,
+    slow_log: SlowLog,
     /// Apart from the others, so that a bulk load can't crowd searches out.
     write_bodies: Budget,
     other_bodies: Budget,
@@ -63,6 +65,7 @@ pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<
     let host = node.host.clone();
     let app = App {
         name,
+        slow_log: SlowLog::new(node.searcher.latency_goal()),
         node,
         root_key_hash,
         monitor_key_hash,

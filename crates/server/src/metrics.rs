@@ -3,13 +3,16 @@
 use std::fmt::{Display, Write};
 use std::time::Duration;
 
-use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
+use prometheus::{
+    Histogram, HistogramOpts, HistogramVec, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
+};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tideline_host::Maps;
 use tideline_model::ErrorCode;
 use tideline_node::Node;
 use tideline_replication::Phase;
+use tideline_scheduler::RequestContext;
 
 const LATENCY_BUCKETS_SECONDS: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0];
@@ -17,6 +20,8 @@ const LATENCY_BUCKETS_SECONDS: [f64; 14] =
 pub struct Metrics {
     registry: Registry,
     latency: HistogramVec,
+    /// By the phase's number.
+    phases: Vec<Histogram>,
     errors: IntCounterVec,
     in_flight: IntGauge,
 }
@@ -41,11 +46,16 @@ impl Metrics {
             HistogramVec::new(latency.buckets(LATENCY_BUCKETS_SECONDS.into()), &["method", "route"])?;
         let errors = IntCounterVec::new(Opts::new("tideline_errors_total", "Refusals"), &["route", "code"])?;
         let in_flight = IntGauge::new("tideline_requests_in_flight", "HTTP requests being handled")?;
+        let by_phase = HistogramOpts::new("tideline_phase_seconds", "A request's time in one phase or queue");
+        let by_phase = HistogramVec::new(by_phase.buckets(LATENCY_BUCKETS_SECONDS.into()), &["phase"])?;
+        let phases =
+            tideline_scheduler::Phase::ALL.map(|(_, name)| by_phase.with_label_values(&[name])).into();
         let registry = Registry::new();
+        registry.register(Box::new(by_phase))?;
         registry.register(Box::new(latency.clone()))?;
         registry.register(Box::new(errors.clone()))?;
         registry.register(Box::new(in_flight.clone()))?;
-        Ok(Self { registry, latency, errors, in_flight })
+        Ok(Self { registry, latency, phases, errors, in_flight })
     }
 
     pub fn begin_request(&self) -> InFlight<'_> {
@@ -57,6 +67,12 @@ impl Metrics {
         self.latency.with_label_values(&[method, route]).observe(took.as_secs_f64());
         if let Some(code) = error {
             self.errors.with_label_values(&[route, &code_name(code)]).inc();
+        }
+    }
+
+    pub fn count_phases(&self, context: &RequestContext) {
+        for (phase, time) in context.phases() {
+            self.phases[phase as usize].observe(time.as_secs_f64());
         }
     }
 

@@ -1,6 +1,8 @@
 //! Gives each request an id, and records how it ended in the log and the metrics.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderName, Method};
@@ -8,6 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tideline_api::Secret;
 use tideline_model::{Error, ErrorCode};
+use tideline_scheduler::RequestContext;
 use tokio::time::Instant;
 use tracing::Instrument;
 
@@ -16,6 +19,42 @@ use crate::metrics::code_name;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;
+/// When everything is slow, a line for each request would make it slower, and could fill the disk.
+const SLOW_LOG_GAP: Duration = Duration::from_millis(100);
+
+/// Logs where the time went of requests that took longer than a limit.
+pub struct SlowLog {
+    limit: Duration,
+    silent_until: Mutex<Instant>,
+}
+
+impl SlowLog {
+    pub fn new(limit: Duration) -> Self {
+        Self { limit, silent_until: Mutex::new(Instant::now()) }
+    }
+
+    fn note(&self, took: Duration, context: &RequestContext) {
+        if took < self.limit {
+            return;
+        }
+        let Ok(mut silent_until) = self.silent_until.try_lock() else { return };
+        if Instant::now() >= *silent_until {
+            *silent_until = Instant::now() + SLOW_LOG_GAP;
+            let phases =
+                context.phases().map(|(phase, time)| format!("{}={}", phase.name(), time.as_millis()));
+            tracing::warn!(
+                ms = took.as_millis() as u64,
+                phases = Vec::from_iter(phases).join(" "),
+                "slow request"
+            );
+        }
+    }
+}
+
+/// To the microsecond.
+pub fn milliseconds_by_phase(context: &RequestContext) -> BTreeMap<String, f32> {
+    context.phases().map(|(phase, time)| (phase.name().to_owned(), time.as_micros() as f32 / 1e3)).collect()
+}
 
 #[derive(Clone)]
 pub struct RequestId(pub String);
@@ -36,6 +75,10 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
 
     let error = response.extensions().get::<Error>();
     app.metrics.end_request(method, route, began.elapsed(), error.map(|error| error.code));
+    if let Some(context) = response.extensions().get::<Arc<RequestContext>>() {
+        app.metrics.count_phases(context);
+        span.in_scope(|| app.slow_log.note(began.elapsed(), context));
+    }
     span.in_scope(|| log(route, began, error));
     response.headers_mut().insert(REQUEST_ID, id.try_into().expect("it came from a header, or is hex"));
     response

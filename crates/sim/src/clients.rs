@@ -36,6 +36,7 @@ enum Request {
     },
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly every reply is an answer")]
 enum Reply {
     Created,
     Written(Snapshot),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tideline_bench::{Bench, Target, check_records, load};
+use tideline_bench::{Bench, Greed, Target, check_records, load};
 use tideline_client::Client;
 use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
 use tideline_launcher::LocalCluster;
@@ -87,6 +87,12 @@ struct TrafficArguments {
     /// In place of a rate, keep this many searches in flight, and print only their rate and CPU
     #[arg(long, conflicts_with_all = ["rate", "record"])]
     clients: Option<NonZeroUsize>,
+    /// Those clients are one user, who sends only these: deep, wildcards, writes or bulk
+    #[arg(long, requires = "clients")]
+    greedy: Option<Greed>,
+    /// Spread the searches over this many users
+    #[arg(long, default_value_t = 0)]
+    users: u64,
     /// How long each rate is held
     #[arg(long, default_value = "10", value_parser = positive)]
     seconds: f64,
@@ -200,15 +206,20 @@ async fn measure(
         rate: traffic.rate,
         step: Duration::try_from_secs_f64(traffic.seconds)?,
         writes_per_second: traffic.writes.into(),
+        users: traffic.users,
         stream: traffic.stream,
         checks: traffic.checks,
         record: traffic.record,
         class_time: Duration::from_millis(traffic.class_ms),
         cores: cluster.cores,
     };
-    match traffic.clients {
-        Some(clients) => bench.saturate(clients.get()).await,
-        None => bench.run().await,
+    match (traffic.clients, traffic.greedy) {
+        (Some(clients), Some(greed)) => {
+            bench.be_greedy(greed, clients.get()).await;
+            Ok(())
+        }
+        (Some(clients), None) => bench.saturate(clients.get()).await,
+        (None, _) => bench.run().await,
     }
 }
 

@@ -15,6 +15,7 @@ fn scan(pruning: Pruning, advice: &[u8]) -> NodeScan {
     let (lineage, collection, task) = Default::default();
     let ask = Ask {
         scope: None,
+        client: Default::default(),
         lineage,
         is_watched: false,
         collection,

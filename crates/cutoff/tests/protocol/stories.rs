@@ -185,6 +185,7 @@ fn a_full_desk_refuses() {
     let (collection, task, parts) = (Default::default(), Default::default(), vec![Part::default()]);
     let ask = Ask {
         scope: None,
+        client: Default::default(),
         lineage: Default::default(),
         is_watched: false,
         collection,

@@ -32,7 +32,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 const KEEPER_PASSED_OVER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Admission {
-    goal: Duration,
+    pub goal: Duration,
     gate: Mutex<Gate>,
     /// Used only while this node is a keeper.
     pool: Mutex<Pool>,

@@ -4,12 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, header};
-use tideline_api::Secret;
+use tideline_api::{Secret, USER_HEADER};
 use tideline_ledger::{ApiKey, Ledger};
 use tideline_model::{Error, ErrorCode, Grant, Result, Role, Wall};
+use tideline_scheduler::Account;
 
 use super::needs::Need;
 use crate::App;
+
+const MAX_USER_BYTES: usize = 256;
 
 static EVERYTHING: Grant = Grant::EVERYTHING;
 static NO_COLLECTION: Grant =
@@ -107,6 +110,11 @@ impl Caller {
         }
     }
 
+    /// Who is charged for the request. A key's requests that name no user count as one user's.
+    pub(super) fn account(&self, user: Option<&str>) -> Account {
+        Account::new(self.name().unwrap_or_default(), user.unwrap_or_default(), 1)
+    }
+
     pub fn grant(&self) -> &Grant {
         match self {
             Self::Anyone | Self::Root => &EVERYTHING,
@@ -131,6 +139,14 @@ impl Caller {
     /// A request id, made this caller's own: no key can cancel another's search, or learn of it.
     pub fn scoped(&self, request_id: &str) -> String {
         format!("{}/{request_id}", self.name().unwrap_or_default())
+    }
+}
+
+pub(super) fn user_in(headers: &HeaderMap) -> Result<Option<String>> {
+    let Some(value) = headers.get(USER_HEADER).filter(|value| !value.is_empty()) else { return Ok(None) };
+    match str::from_utf8(value.as_bytes()) {
+        Ok(user) if user.len() <= MAX_USER_BYTES => Ok(Some(user.to_owned())),
+        _ => Err(Error::invalid(format!("{USER_HEADER}: expected at most {MAX_USER_BYTES} bytes of UTF-8"))),
     }
 }
 

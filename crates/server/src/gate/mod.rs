@@ -16,8 +16,10 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tideline_model::{Error, Result};
+use tideline_scheduler::{Phase, RequestContext, timed};
 
 pub use caller::Caller;
+use caller::user_in;
 use needs::{Need, SEARCH, need_of};
 
 use crate::App;
@@ -54,17 +56,29 @@ pub async fn guard(
         Ok(caller) => caller,
         Err(error) => return refuse(request, error).await,
     };
-    let (collection, entry) = (collection_in(&mut request).await, entry_for(&request, &caller));
+    let user = match user_in(request.headers()) {
+        Ok(user) => user,
+        Err(error) => return refuse(request, error).await,
+    };
+    let context = RequestContext::new(caller.account(user.as_deref()));
+    let collection = collection_in(&mut request).await;
+    let entry = entry_for(&request, &caller, user);
     request.extensions_mut().insert(caller.clone());
     let visit = Visit { app: &app, caller, need, collection, is_search, may_change, entry };
-    let response = match visit.enter().await {
-        Ok(()) => visit.leave(next.run(request).await),
-        Err(error) => refuse(request, error).await,
-    };
-    visit.record_end(response).await
+    let mut response = context.clone().scope(visit.serve(request, next)).await;
+    response.extensions_mut().insert(context);
+    response
 }
 
 impl Visit<'_> {
+    async fn serve(&self, request: Request, next: Next) -> Response {
+        let response = match self.enter().await {
+            Ok(()) => self.leave(next.run(request).await),
+            Err(error) => refuse(request, error).await,
+        };
+        self.record_end(response).await
+    }
+
     async fn enter(&self) -> Result<()> {
         if !self.is_search {
             self.caller.confirm(self.app).await?;
@@ -103,7 +117,7 @@ impl Visit<'_> {
         let Some(audit) = self.app.audit.as_ref().filter(|_| self.need != Need::Overview) else {
             return Ok(());
         };
-        match (audit.append(&self.entry, stage).await, &self.caller) {
+        match (timed(Phase::Audit, audit.append(&self.entry, stage)).await, &self.caller) {
             (Ok(()), _) => Ok(()),
             (Err(_), Caller::Root) => {
                 tracing::warn!("the root key was used, and the audit log could not record it");
@@ -120,10 +134,11 @@ async fn collection_in(request: &mut Request) -> String {
     parameters.iter().find(|&(key, _)| key == "name").map(|(_, name)| name.to_owned()).unwrap_or_default()
 }
 
-fn entry_for(request: &Request, caller: &Caller) -> Entry {
+fn entry_for(request: &Request, caller: &Caller, user: Option<String>) -> Entry {
     let (uri, extensions) = (request.uri(), request.extensions());
     Entry {
         key: caller.name().map(str::to_owned),
+        user,
         from: extensions.get::<SocketAddr>().copied(),
         request: extensions.get::<RequestId>().map(|id| id.0.clone()).unwrap_or_default(),
         method: request.method().to_string(),

@@ -5,6 +5,7 @@ use serde::Deserialize;
 use tideline_api::{DocumentBody, Vector, WriteRequest, WriteResponse, parse};
 use tideline_host::joined;
 use tideline_model::{DocId, Error, ErrorCode, Snapshot};
+use tideline_scheduler::{Phase, inherit, timed};
 use tracing::Instrument;
 use utoipa::IntoParams;
 
@@ -39,7 +40,7 @@ pub async fn write(
             None => node.replication.write(&name, write, key.as_deref()).await,
         }
     };
-    let snapshot = joined(app.writes.spawn(task.in_current_span())).await?;
+    let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(at(collection, snapshot, json(&WriteResponse { snapshot })))
 }
 

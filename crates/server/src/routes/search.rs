@@ -5,12 +5,14 @@ use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, Receipt, SearchRequest, SearchResponse, parse};
 use tideline_model::{Error, ErrorCode};
+use tideline_scheduler::RequestContext;
 use tideline_search::Options;
 
 use super::Shared;
 use crate::answers::answer_bytes;
 use crate::extract::Path;
 use crate::gate::Caller;
+use crate::observe::milliseconds_by_phase;
 use crate::reply::{Reply, at, json};
 
 /// Search
@@ -40,7 +42,10 @@ pub async fn search(
     let options = Options { timeout, request_id, is_watched, wall: caller.search_wall().cloned() };
     let _candidates = app.answers.reserve(&search)?;
     let _searching = app.write_turns.searching();
-    let answer = app.node.searcher.search(&name, search, options).await?;
+    let mut answer = app.node.searcher.search(&name, search, options).await?;
+    if asked.profile {
+        answer.profile.ms = milliseconds_by_phase(&RequestContext::current());
+    }
     let key = app.node.notary.key().await?;
     let (collection, snapshot, bytes) = (name.clone(), answer.snapshot, answer_bytes(&answer, request_bytes));
     let body = move || {
