@@ -40,6 +40,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Voter recovery](voter-recovery.md): Raft with voters that forget, and the tree of followers.
 - [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers; and keeping the link busy in a copy.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
+- [Formats that can change](formats.md): tags by name, frozen types for old data, and a version for the cluster.
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
 - [Links](links.md): writes join the grid, cold links are acquitted of the stalls, voters idle more cheaply, and queues share a bound.
 - [A thousand nodes](a-thousand-nodes.md): a load that was lowered and is back, and a curve that nobody chose.

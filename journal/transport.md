@@ -24,7 +24,8 @@ The real network is tonic over mutual TLS. Streams have since been made [two-way
 - Payloads are postcard inside protobuf `bytes`. The messages are Rust enums that the pure state
   machines use directly; a second, generated set of types would double them. The cost: there is no
   schema evolution, so a change to a message needs all nodes restarted together. Since
-  [an upgrade went wrong](runbook.md#upgrades), every call names its release, and any other is refused.
+  [an upgrade went wrong](runbook.md#upgrades), every call named its release, and any other was refused.
+  Payloads have [since been given tags](formats.md), and calls a range of versions.
 
 **One distinction was worth exposing.** `NotSent` means that no connection was made, so a write can be
 refused as `no_quorum`. Anything else is `Lost`, and makes its outcome unknown.

@@ -12,6 +12,8 @@ pub struct ClusterBody {
     pub waiting_for: Option<String>,
     /// How far it has followed the log.
     pub position: u64,
+    /// The cluster's version. Features of a later one are refused until every node supports it.
+    pub version: u32,
     pub leader: Option<String>,
     pub nodes: Vec<NodeBody>,
     pub shards: Vec<ShardBody>,
@@ -29,6 +31,8 @@ pub struct NodeBody {
     /// Whether the leader has heard of it lately.
     pub alive: bool,
     pub draining: bool,
+    /// The newest cluster version that its program supports.
+    pub supports_version: u32,
     /// How many shards it holds or is being given.
     pub replicas: usize,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tideline_host::Disk;
 use tideline_ledger::{NodeSpec, TICK_INTERVAL};
-use tideline_model::NodeId;
+use tideline_model::{NodeId, VersionRange};
 
 #[derive(Clone)]
 pub struct Config {
@@ -38,6 +38,8 @@ pub struct Settings {
     pub tick_interval: Duration,
     /// How many replicas may be moving at once.
     pub concurrent_moves: usize,
+    /// What the node says that it supports. Only tests claim anything else.
+    pub versions: VersionRange,
 }
 
 impl Default for Settings {
@@ -51,6 +53,7 @@ impl Default for Settings {
             dead_after: Duration::from_secs(5 * 60),
             tick_interval: TICK_INTERVAL,
             concurrent_moves: 8,
+            versions: VersionRange::SUPPORTED,
         }
     }
 }
@@ -67,6 +70,7 @@ impl Settings {
             dead_after: Duration::from_secs(10),
             tick_interval: Duration::from_secs(5),
             concurrent_moves: 2,
+            versions: VersionRange::SUPPORTED,
         }
     }
 }

@@ -45,10 +45,11 @@ struct Trip {
 }
 
 impl Log {
-    /// Fails with `no_quorum`, `disk_full` or `overloaded` only if the command is surely not in the
+    /// Fails with `no_quorum`, `disk_full`, `overloaded` or `conflict` only if the command is surely not in the
     /// log, and otherwise with `outcome_unknown`. The command may be delivered more than once. On
     /// `Ok`, this node's ledger is at least as new as the one that gave the outcome.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
+        self.require_version_for(&command).await?;
         let outcome = self.run(Errand::Commit(Arc::new(command))).await?;
         Ok(outcome.expect("a command has an outcome"))
     }
@@ -91,7 +92,7 @@ impl Log {
         Ok((outcome, self.context.feed.update_from(position)))
     }
 
-    async fn run(&self, errand: Errand) -> Result<Option<Outcome>> {
+    pub(crate) async fn run(&self, errand: Errand) -> Result<Option<Outcome>> {
         self.require_a_log()?;
         let trip = Trip { errand, ends_at: Instant::now() + PATIENCE, unsure: AtomicUsize::new(0) };
         let mut leaders = self.context.hearsay.leader.subscribe();
@@ -214,7 +215,7 @@ impl Log {
         Ok(())
     }
 
-    fn no_quorum(&self) -> Error {
+    pub(crate) fn no_quorum(&self) -> Error {
         let reason = self.waiting_for().unwrap_or_else(|| "the leader to answer".into());
         Error::new(
             ErrorCode::NoQuorum,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_ledger::{Command, Ledger};
-use tideline_model::{Lineage, Snapshot};
+use tideline_model::{Lineage, Snapshot, Version};
 use tideline_wire::Network;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -43,6 +43,7 @@ pub struct Feed {
     network: Arc<dyn Network>,
     capacity: usize,
     direct_nodes: usize,
+    newest_version: Version,
     /// Of the ledger's nodes. It is replaced only when it changes.
     grid: watch::Sender<Arc<Grid>>,
     /// Changed only while `recent` is locked.
@@ -73,7 +74,15 @@ impl Feed {
     pub fn new(network: Arc<dyn Network>, settings: &Settings) -> Self {
         let (capacity, direct_nodes) = (settings.feed_commands, settings.direct_nodes);
         let (grid, ledger, recent) = Default::default();
-        Self { network, capacity, direct_nodes, grid, ledger, recent }
+        Self {
+            network,
+            capacity,
+            direct_nodes,
+            newest_version: settings.versions.newest,
+            grid,
+            ledger,
+            recent,
+        }
     }
 
     pub fn grid(&self) -> Arc<Grid> {
@@ -136,6 +145,13 @@ impl Feed {
 
     /// Takes `ledger` if it is newer. `effects` lead to it from the position `after`.
     pub fn publish(&self, lineage: Lineage, ledger: &Ledger, after: Snapshot, effects: Vec<Effect>) {
+        // The decoder skips fields that it doesn't know, so this node would go on with a part of the truth.
+        assert!(
+            ledger.version() <= self.newest_version,
+            "the cluster is at version {}, but this program supports only up to {}: start a later one",
+            ledger.version(),
+            self.newest_version
+        );
         let mut recent = self.recent.lock();
         let before = self.ledger();
         if !recent.admits(lineage) || ledger.position() <= before.position() {
@@ -211,6 +227,13 @@ mod tests {
         ahead.accept(ticks(0, 12..=20));
         [ahead.update_from(Snapshot(11)), old].into_iter().for_each(|update| feed.accept(update));
         assert_eq!((sent_after(&feed, 19), sent_after(&feed, 20)), (None, Some(Vec::new())));
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the cluster is at version 99")]
+    async fn a_program_that_is_older_than_its_cluster_stops() {
+        let effects = vec![(Snapshot(1), Arc::new(Command::RaiseVersion(Version(99))))];
+        feed().accept(Update { lineage: Lineage(0), news: News::Effects(effects) });
     }
 
     #[tokio::test]

@@ -21,6 +21,7 @@ pub mod recovery;
 mod repair;
 mod store;
 mod types;
+mod version;
 mod voter;
 mod ways;
 
@@ -204,6 +205,11 @@ impl Log {
         let command = Command::AddNodes(vec![self.context.config.me.clone()]);
         while !self.has_joined() && self.commit(command.clone()).await.is_err() {
             sleep(BEAT).await;
+        }
+        // A new log begins at version 1, in which no node can work any more.
+        while let Err(error) = self.require_version(self.versions().oldest, "this program").await {
+            tracing::debug!(%error, "the cluster's version is not raised yet");
+            sleep(CUT_OFF_AFTER).await;
         }
     }
 

@@ -1,4 +1,4 @@
-//! What nodes send to each other's log service, in postcard. Each request names its reply's type.
+//! What nodes send to each other's log service. Each request names its reply's type.
 
 use std::sync::Arc;
 use std::time::Duration;

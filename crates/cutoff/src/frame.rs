@@ -2,7 +2,7 @@
 //! doesn't decode, such as a cutoff of NaN, is lost alone.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
     CollectionId, Digest, DocId, Error, Filter, Include, Lineage, NodeId, RankKey, Scope, Score, ShardId,
     ShardQuery, Snapshot, Statistics, TextQuery,
@@ -19,10 +19,17 @@ pub struct RoundId {
 }
 
 /// One request to one node, for one or more of its shards.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct AttemptId {
     pub round: RoundId,
     pub number: u32,
+}
+
+/// Without tags, since it is in every frame. It can gain no field.
+impl Serialize for AttemptId {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        ((self.round.life, self.round.number), self.number).serialize(output)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

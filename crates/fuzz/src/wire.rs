@@ -1,9 +1,11 @@
 //! Every kind of message is decoded. A live node also acts on frames and on calls, except the log's:
 //! Raft believes its peers, so a forged vote or entry may rightly stop a node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::Serialize;
 use tideline_consensus::message::{Appended, Followed, Request, Served, Surveyed};
 use tideline_cutoff::{Frame, Order};
 use tideline_index::Listing;
@@ -75,19 +77,24 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         let frames = live.tap.take_frames().into_iter().map(|frame| (FRAME, frame));
         let ledger = live.node.log.ledger();
         let (shard, _) = ledger.shards().next().expect("there is a shard");
-        // Replication's requests are private: these are in the order of their variants.
-        let content = encode(&(0u128, vec![(None::<()>, &sample::writes()[1].changes)]));
+        // Replication's requests are private, so they are spelled out. A struct may be given as a tuple.
+        let share = (None::<()>, &sample::writes()[1].changes);
+        let content = Bytes::from(tideline_codec::stored::encode(&(0u128, [share].as_slice())));
         let calls = [
-            encode(&(0u8, sample::schema(), u64::MAX, vec![(shard, Digest::of(&content), content)])),
-            encode(&(1u8, Digest::default())),
-            encode(&(2u8, shard, 0u8)),
-            encode(&(3u8, shard, Digest::default(), 0u8)),
-            encode(&4u8),
-            encode(&(5u8, shard, [0u8, 9, 9, 9])),
+            variant("Store", (sample::schema(), u64::MAX, vec![(shard, Digest::of(&content), content)])),
+            variant("Part", Digest::default()),
+            variant("Export", (shard, 0)),
+            variant("Chunk", (shard, Digest::default(), 0)),
+            encode(&"Status"),
+            variant("History", (shard, 0, 9, 9, 9)),
         ];
-        let others = [(2, encode(&"request")), (3, encode(&(0u8, ledger)))];
+        let others = [(2, variant("Cancel", ["request"])), (3, variant("Whole", ledger))];
         let all = frames.chain(calls.map(|call| (1, call))).chain(others);
         seeds = all.map(|(way, message)| [&[way], &message[..]].concat()).collect();
     });
     seeds
+}
+
+fn variant(name: &str, content: impl Serialize) -> Bytes {
+    encode(&BTreeMap::from([(name, content)]))
 }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Digest, DocId, Error, ErrorCode, NodeId, ShardId, Snapshot};
+use tideline_model::{CollectionId, Digest, DocId, Error, ErrorCode, NodeId, ShardId, Snapshot, Version};
 use tideline_signature::PublicKey;
 
 use crate::{ApiKey, Backlog, CollectionSpec, Incarnation, NodeSpec, Origin, Restore, ShardKey};
@@ -23,7 +23,12 @@ pub enum Command {
         replaces: Option<Incarnation>,
         /// Drawn once for each start.
         nonce: u64,
+        /// The newest that the node's program supports.
+        #[serde(default)]
+        supports: Version,
     },
+    /// Refused unless every node supports it. Fine if the cluster is there already.
+    RaiseVersion(Version),
     /// Only in old logs, which must replay as they ran: a `CreateCollection` that may place in groups.
     CreateInGroups {
         spec: CollectionSpec,

@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Version};
 use tideline_signature::PublicKey;
 
 use crate::access::ApiKeys;
@@ -12,6 +12,8 @@ use crate::{Collection, Incarnation, Node, Shard, ShardKey, Signer};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ledger {
     pub(crate) position: Snapshot,
+    #[serde(default)]
+    pub(crate) version: Version,
     pub(crate) placed_at: Snapshot,
     pub(crate) ticks: u64,
     pub(crate) nodes: Arc<BTreeMap<NodeId, Arc<Node>>>,

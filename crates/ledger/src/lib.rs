@@ -18,6 +18,7 @@ mod placement;
 mod repair;
 mod rules;
 mod shard;
+mod version;
 
 pub use access::ApiKey;
 pub use collection::{Collection, CollectionSpec};

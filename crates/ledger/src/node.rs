@@ -1,5 +1,5 @@
 use serde::{Deserialize, Serialize};
-use tideline_model::{NodeId, Snapshot};
+use tideline_model::{NodeId, Snapshot, Version};
 
 /// One start of a node, named by the log position that registered it. Whatever an earlier start
 /// promised to keep may have gone with its disk.
@@ -28,6 +28,9 @@ pub struct Node {
     pub draining: bool,
     /// Tells a repeat of the latest registration from a rival one.
     pub(crate) nonce: u64,
+    /// What its latest registration said.
+    #[serde(default)]
+    pub(crate) supports: Version,
 }
 
 impl Node {

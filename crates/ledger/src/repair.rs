@@ -173,7 +173,15 @@ mod tests {
         for id in ids {
             let spec = NodeSpec { id: NodeId(id), machine: (id % 3).to_string(), ..NodeSpec::default() };
             apply(ledger, Command::AddNodes(vec![spec]));
-            apply(ledger, Command::Register { node: NodeId(id), replaces: None, nonce: 0 });
+            apply(
+                ledger,
+                Command::Register {
+                    node: NodeId(id),
+                    replaces: None,
+                    nonce: 0,
+                    supports: Default::default(),
+                },
+            );
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot, Version};
 
 use crate::placement::Deal;
 use crate::{
@@ -23,7 +23,10 @@ impl Ledger {
             Command::AddNodes(specs) => self.add_nodes(at, specs),
             Command::DrainNode { node, draining } => self.drain_node(at, *node, *draining),
             Command::RemoveNode(node) => self.remove_node(at, *node),
-            Command::Register { node, replaces, nonce } => self.register(at, *node, *replaces, *nonce),
+            Command::Register { node, replaces, nonce, supports } => {
+                self.register(at, *node, *replaces, *nonce, *supports)
+            }
+            Command::RaiseVersion(version) => self.raise_version(at, *version),
             Command::CreateCollection { spec, seen } => self.create_collection(at, spec, *seen, Deal::Ring),
             Command::CreateInGroups { spec, seen } => self.create_collection(at, spec, *seen, Deal::Groups),
             Command::DropCollection(id) => self.drop_collection(at, *id),
@@ -70,7 +73,13 @@ impl Ledger {
             }
             let node = match known {
                 Some(known) => Node { spec: spec.clone(), ..*known },
-                None => Node { spec: spec.clone(), incarnation: None, draining: false, nonce: 0 },
+                None => Node {
+                    spec: spec.clone(),
+                    incarnation: None,
+                    draining: false,
+                    nonce: 0,
+                    supports: Version::V1,
+                },
             };
             Arc::make_mut(&mut self.nodes).insert(spec.id, Arc::new(node));
             effective = at;
@@ -100,14 +109,23 @@ impl Ledger {
         Ok(at)
     }
 
-    fn register(&mut self, at: Snapshot, id: NodeId, replaces: Option<Incarnation>, nonce: u64) -> Outcome {
+    fn register(
+        &mut self,
+        at: Snapshot,
+        id: NodeId,
+        replaces: Option<Incarnation>,
+        nonce: u64,
+        supports: Version,
+    ) -> Outcome {
         let node = self.known_node(id)?;
         if node.incarnation != replaces {
             let repeated = node.incarnation.filter(|_| node.nonce == nonce);
             return repeated.map(|incarnation| incarnation.0).ok_or(Refusal::Outdated);
         }
         let node = self.node_mut(id);
-        (node.incarnation, node.nonce) = (Some(Incarnation(at)), nonce);
+        node.incarnation = Some(Incarnation(at));
+        node.nonce = nonce;
+        node.supports = supports;
         let held: Vec<ShardKey> = self.shards_on(id).map(|(key, _)| key).collect();
         for key in held {
             self.shard_mut(key).holder_mut(id).expect("the node holds this shard").durable = None;

@@ -26,6 +26,7 @@ pub mod score;
 mod sorting;
 mod stated;
 mod value;
+mod version;
 
 pub use date::Date;
 pub use digest::Digest;
@@ -46,3 +47,4 @@ pub use schema::{AttributeKind, Metric, Schema};
 pub use scope::Scope;
 pub use stated::StatedStatistics;
 pub use value::Value;
+pub use version::{Version, VersionRange};

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{DocId, sorting};
 
@@ -71,10 +71,17 @@ impl PartialOrd for Score {
 }
 
 /// A place in a ranking. `a < b` means that `a` ranks first, so sorting puts the best in front.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 pub struct RankKey {
     pub score: Score,
     pub id: DocId,
+}
+
+/// As a pair without tags, which would be half of each of the many that a search sends. It can gain no field.
+impl Serialize for RankKey {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        (self.score, &self.id).serialize(output)
+    }
 }
 
 impl RankKey {

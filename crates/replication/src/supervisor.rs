@@ -59,7 +59,8 @@ impl Replication {
     async fn register(&self, nonce: u64) -> Result<Incarnation> {
         let node = self.me();
         let replaces = self.log.fresh().await?.incarnation(node);
-        Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce }).await??))
+        let supports = self.log.versions().newest;
+        Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))
     }
 
     /// Starts a replica for each shard that is placed here or was left on the disk, and shows each

@@ -28,7 +28,12 @@ fn ledger() -> Ledger {
     let specs = NODES.map(|id| NodeSpec { id, ..NodeSpec::default() });
     ledger.apply(Snapshot(1), &Command::AddNodes(specs.into())).unwrap();
     for node in NODES {
-        ledger.apply(started(node).0, &Command::Register { node, replaces: None, nonce: 0 }).unwrap();
+        ledger
+            .apply(
+                started(node).0,
+                &Command::Register { node, replaces: None, nonce: 0, supports: Default::default() },
+            )
+            .unwrap();
     }
     let spec = CollectionSpec { shards: Some(1), ..CollectionSpec::default() };
     ledger.apply(Snapshot(10), &Command::CreateCollection { spec, seen: Snapshot(0) }).unwrap();

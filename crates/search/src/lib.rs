@@ -253,14 +253,15 @@ impl Searcher {
 
     pub fn frame(&self, peer: NodeId, bytes: &[u8]) {
         let direct = Origin { node: peer, way: Way::Direct };
-        let (origin, frame) = match decode_first(bytes) {
-            Some((Frame::Relayed { from, to }, _)) if from == peer && to != self.network.me() => {
+        let (origin, frame) = match decode(bytes) {
+            Some(Frame::Relayed { from, to }) if from == peer && to != self.network.me() => {
                 return self.relay.pass(to, bytes);
             }
-            Some((Frame::Relayed { from, to }, rest)) if to == self.network.me() => {
-                (Origin { node: from, way: Way::Via(peer) }, decode(rest))
+            Some(Frame::Relayed { from, to }) if to == self.network.me() => {
+                let frame = decode_first::<Frame>(bytes).and_then(|(_, rest)| decode(rest));
+                (Origin { node: from, way: Way::Via(peer) }, frame)
             }
-            other => (direct, other.map(|(frame, _)| frame)),
+            other => (direct, other),
         };
         match frame {
             Some(Frame::Order(attempt, order)) => self.worker.obey(origin, attempt, order),

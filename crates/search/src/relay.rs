@@ -65,5 +65,5 @@ impl Relay {
 }
 
 fn relayed(from: NodeId, to: NodeId, frame: &Frame) -> Bytes {
-    encode(&(Frame::Relayed { from, to }, frame))
+    [encode(&Frame::Relayed { from, to }), encode(frame)].concat().into()
 }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::{BoxStream, StreamExt};
-use tideline_model::NodeId;
+use tideline_model::{NodeId, VersionRange};
 use tokio::net::TcpListener;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::handshake::check_versions;
 use crate::outbound::{
     CONNECTION_WINDOW_BYTES, HTTP2_FRAME_BYTES, Links, SENDER_HEADER, STREAM_WINDOW_BYTES,
 };
@@ -56,7 +57,7 @@ pub(crate) struct Inbound {
 }
 
 fn sender<T>(request: &Request<T>) -> Result<NodeId, Status> {
-    crate::release::check(request)?;
+    check_versions(request, VersionRange::SUPPORTED)?;
     let proven = || {
         let claimed = NodeId(request.metadata().get(SENDER_HEADER)?.to_str().ok()?.parse().ok()?);
         tls::belongs_to(request.peer_certs()?.first()?, claimed).then_some(claimed)

@@ -1,11 +1,11 @@
 //! How nodes reach each other. Cluster code sees only [`Network`] and [`Handler`], so the
 //! simulation can put a hostile network in the place of the real one.
 
+mod handshake;
 mod inbound;
 mod local;
 mod outbound;
 mod pace;
-mod release;
 mod stream;
 pub mod tls;
 
@@ -112,14 +112,14 @@ impl dyn Network {
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("messages have known lengths").into()
+    tideline_codec::encode(message).into()
 }
 
 pub fn decode<Message: DeserializeOwned>(bytes: &[u8]) -> Option<Message> {
-    postcard::from_bytes(bytes).ok()
+    tideline_codec::decode(bytes).inspect_err(|error| tracing::debug!(%error, "can't decode a message")).ok()
 }
 
 /// The message that `bytes` begin with, and the rest of them.
 pub fn decode_first<Message: DeserializeOwned>(bytes: &[u8]) -> Option<(Message, &[u8])> {
-    postcard::take_from_bytes(bytes).ok()
+    tideline_codec::decode_first(bytes).ok()
 }

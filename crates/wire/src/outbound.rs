@@ -24,7 +24,7 @@ use crate::proto::peer_client::PeerClient;
 use crate::proto::{Batch, Question};
 use crate::stream::End;
 use crate::tls::Credentials;
-use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch};
+use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch, handshake};
 
 pub(crate) const SENDER_HEADER: &str = "tideline-sender";
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -68,6 +68,7 @@ struct Peer {
     /// Our ends of the latest streams that we opened, and that it did.
     ours: Option<Arc<End>>,
     theirs: Option<Arc<End>>,
+    has_refused_us: bool,
 }
 
 struct Connection {
@@ -165,7 +166,7 @@ impl TlsNetwork {
 
     fn signed<T>(&self, message: T) -> Request<T> {
         let mut request = Request::new(message);
-        crate::release::stamp(&mut request);
+        handshake::state_versions(&mut request);
         request.metadata_mut().insert(SENDER_HEADER, self.me.0.into());
         request
     }
@@ -180,7 +181,18 @@ impl TlsNetwork {
         match connection.ok_or(NoReply::NotSent)?.call(question).await {
             Ok(reply) => Ok(reply.into_inner().payload),
             Err(status) if failed_to_connect(&status) => Err(NoReply::NotSent),
+            Err(status) if handshake::is_refusal(&status) => {
+                self.report_refusal(to, &status);
+                Err(NoReply::Lost)
+            }
             Err(_) => Err(NoReply::Lost),
+        }
+    }
+
+    /// Only once for each peer, since every call to it is refused alike.
+    fn report_refusal(&self, peer: NodeId, refusal: &Status) {
+        if !std::mem::replace(&mut self.links.peers.lock().entry(peer).or_default().has_refused_us, true) {
+            tracing::error!(%peer, cause = refusal.message(), "a peer has no version in common with this node");
         }
     }
 

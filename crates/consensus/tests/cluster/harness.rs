@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tideline_consensus::{Config, Log, Settings};
 use tideline_host::{Host, MemoryDisk};
 use tideline_ledger::{CollectionSpec, Command, NodeSpec};
-use tideline_model::{NodeId, Result, Snapshot};
+use tideline_model::{NodeId, Result, Snapshot, VersionRange};
 use tideline_wire::{Network, NoReply, Service};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -80,6 +80,8 @@ pub struct Cluster {
     wires: Arc<Mutex<Wires>>,
     founders: u32,
     pub voters: usize,
+    /// What the nodes that start from now on support.
+    pub versions: VersionRange,
     pub disks: BTreeMap<u32, MemoryDisk>,
     pub marks: BTreeMap<u32, MemoryDisk>,
     /// Counts starts, and seeds each.
@@ -89,7 +91,15 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(founders: u32, seed: u64) -> Self {
         let (wires, disks, marks) = Default::default();
-        Self { wires, founders, voters: founders as usize, disks, marks, draw: seed << 16 }
+        Self {
+            wires,
+            founders,
+            voters: founders as usize,
+            versions: VersionRange::SUPPORTED,
+            disks,
+            marks,
+            draw: seed << 16,
+        }
     }
 
     pub async fn ready(founders: u32, nodes: u32, seed: u64) -> Self {
@@ -107,7 +117,7 @@ impl Cluster {
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
             voters: self.voters,
             marks: Arc::new(self.marks.entry(node).or_default().clone()),
-            settings: Settings::small(),
+            settings: Settings { versions: self.versions, ..Settings::small() },
         };
         let host = Host::simulated(Arc::new(self.disks.entry(node).or_default().clone()), self.draw);
         let plug = Plug { me: id, start: self.draw, wires: self.wires.clone() };

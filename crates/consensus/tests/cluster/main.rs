@@ -2,6 +2,7 @@
 
 mod delays;
 mod harness;
+mod upgrades;
 
 use std::time::Duration;
 

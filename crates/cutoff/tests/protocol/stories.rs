@@ -161,10 +161,10 @@ fn a_hit_from_a_second_run_on_another_snapshot_is_not_served() {
 #[test]
 fn a_cutoff_of_nan_does_not_decode() {
     let frame = Frame::Order(AttemptId::default(), Order::Cutoff(key(f32::INFINITY, "")));
-    let bytes = postcard::to_stdvec(&frame).unwrap();
+    let bytes = tideline_codec::encode(&frame);
     let with_score = |bits: u32| {
-        let tail = postcard::to_stdvec(&(bits, "")).unwrap();
-        postcard::from_bytes::<Frame>(&[&bytes[..bytes.len() - tail.len()], &tail].concat()).ok()
+        let tail = tideline_codec::encode(&(bits, ""));
+        tideline_codec::decode::<Frame>(&[&bytes[..bytes.len() - tail.len()], &tail].concat()).ok()
     };
     assert_eq!(with_score(f32::INFINITY.to_bits()), Some(frame));
     assert_eq!(with_score(f32::NAN.to_bits()), None);

@@ -2,6 +2,7 @@
 
 mod custody;
 mod edges;
+mod replay;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,7 +62,12 @@ impl Story {
 
     fn registration(&self, node: u32) -> Command {
         let node = NodeId(node);
-        Command::Register { node, replaces: self.ledger.incarnation(node), nonce: self.length }
+        Command::Register {
+            node,
+            replaces: self.ledger.incarnation(node),
+            nonce: self.length,
+            supports: Default::default(),
+        }
     }
 
     fn restart(&mut self, node: u32) {

@@ -371,7 +371,12 @@ impl World {
     }
 
     fn register(&mut self, node: NodeId) {
-        self.log(Command::Register { node, replaces: self.ledger.incarnation(node), nonce: 0 });
+        self.log(Command::Register {
+            node,
+            replaces: self.ledger.incarnation(node),
+            nonce: 0,
+            supports: Default::default(),
+        });
         self.node(node).incarnation = self.ledger.incarnation(node);
     }
 

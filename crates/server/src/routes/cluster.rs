@@ -24,6 +24,7 @@ pub async fn status(State(app): Shared) -> Reply {
         voter: log.voters.contains(&node.spec.id),
         alive: !log.silent.contains(&node.spec.id),
         draining: node.draining,
+        supports_version: node.supported_version().0,
         replicas: held.get(&node.spec.id).copied().unwrap_or(0),
     });
     let replicas = app.node.replication.status().replicas.into_iter();
@@ -31,6 +32,7 @@ pub async fn status(State(app): Shared) -> Reply {
         node: app.name.clone(),
         waiting_for: waiting_for(&app.node).map(|reason| reason.message),
         position: ledger.position().0,
+        version: ledger.version().0,
         leader: log.leader.map(|leader| name_of(&ledger, leader)),
         nodes: nodes.collect(),
         shards: shards(&ledger),

@@ -21,6 +21,7 @@ pub async fn run(Arguments { json, via }: Arguments) -> Result<()> {
     }
     let replicas = nodes.insist(|node| async move { node.replicas().await }).await?;
     println!("As {} knows it, at log position {}", cluster.node, cluster.position);
+    print_upgrade(&cluster);
     if let Some(reason) = &cluster.waiting_for {
         println!("{} is not ready. It waits for: {reason}", cluster.node);
     }
@@ -36,6 +37,16 @@ pub async fn run(Arguments { json, via }: Arguments) -> Result<()> {
         print_table(["COLLECTION", "SHARD", "ON", "NOT SERVING"], troubles)?;
     }
     Ok(())
+}
+
+/// Says nothing unless some nodes run a later program than others.
+fn print_upgrade(cluster: &ClusterBody) {
+    let newest = cluster.nodes.iter().map(|node| node.supports_version).max().unwrap_or(0);
+    let older = cluster.nodes.iter().filter(|node| node.supports_version < newest);
+    let names: Vec<&str> = older.map(|node| node.name.as_str()).collect();
+    if !names.is_empty() {
+        println!("Still to be upgraded to version {newest}: {}", names.join(", "));
+    }
 }
 
 fn node_rows(cluster: &ClusterBody, replicas: &ReplicasBody) -> impl Iterator<Item = [String; 6]> {

@@ -48,8 +48,8 @@ async fn knock(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
     // A recovering voter's survey, a request for a part, and a cancellation.
     let calls = [
         (Service::Log, encode(&Request::Recover(Ask::Survey))),
-        (Service::Replication, encode(&(1u8, [0u8; 32]))),
-        (Service::Search, encode(&(0u8, "r"))),
+        (Service::Replication, encode(&json!({"Part": vec![0u8; 32]}))),
+        (Service::Search, encode(&json!({"Cancel": {"request_id": "r"}}))),
     ];
     let mut answered = 0;
     for (service, request) in calls {

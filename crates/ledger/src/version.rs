@@ -1,0 +1,90 @@
+//! The cluster's version: the newest one whose commands, messages and stored fields may be used.
+//!
+//! A node could not decode a command that is newer than its program, so no rule here can refuse one.
+//! The sender must ask [`Command::since`] first, and `consensus::Log` does.
+
+use tideline_model::{Error, ErrorCode, Snapshot, Version};
+
+use crate::{Command, Ledger, Node, Outcome};
+
+/// How many nodes a refusal names.
+const MAX_NAMED_NODES: usize = 8;
+
+impl Command {
+    /// The cluster version that this command needs. A field that changes what an older command does counts too.
+    pub fn since(&self) -> Version {
+        match self {
+            Command::AddNodes(_)
+            | Command::DrainNode { .. }
+            | Command::RemoveNode(_)
+            | Command::Register { .. }
+            | Command::CreateInGroups { .. }
+            | Command::DropCollection(_)
+            | Command::Commit(_)
+            | Command::Report { .. }
+            | Command::MoveReplica { .. }
+            | Command::CancelMove { .. }
+            | Command::Tick(_)
+            | Command::BeginRestoreInGroups { .. }
+            | Command::Restore(_)
+            | Command::PlaceHold { .. }
+            | Command::ReleaseHold { .. }
+            | Command::AddSigner { .. }
+            | Command::RotateSigners { .. }
+            | Command::CreateKey(_)
+            | Command::RevokeKey(_)
+            | Command::CreateCollection { .. }
+            | Command::BeginRestore { .. } => Version::V1,
+            // It is newer, but is the way out of version 1, and every node that can be reached knows it.
+            Command::RaiseVersion(_) => Version::V1,
+            Command::Purge(_) | Command::Expire(_) => Version::V2,
+        }
+    }
+
+    /// The name of its variant, for messages.
+    pub fn name(&self) -> String {
+        format!("{self:?}").chars().take_while(char::is_ascii_alphanumeric).collect()
+    }
+}
+
+impl Node {
+    /// The newest version that its program supports. A node that has not said so can only ever join with a
+    /// program of version 2 or later.
+    pub fn supported_version(&self) -> Version {
+        self.supports.max(Version::V2)
+    }
+}
+
+impl Ledger {
+    /// It never falls.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Fails with `conflict`, and names the nodes in the way, unless all support `version`. Nodes that are down
+    /// count too, since they may come back with the program that they last had.
+    pub fn require_support_for(&self, version: Version) -> Result<(), Error> {
+        let older = self.nodes().filter(|node| node.supported_version() < version);
+        let names: Vec<&str> = older.map(|node| node.spec.name.as_str()).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        let mut named = names[..names.len().min(MAX_NAMED_NODES)].join(", ");
+        if names.len() > MAX_NAMED_NODES {
+            named += &format!(" and {} more", names.len() - MAX_NAMED_NODES);
+        }
+        Err(Error::new(
+            ErrorCode::Conflict,
+            format!("needs cluster version {version}: first upgrade or remove {named}"),
+        ))
+    }
+
+    pub(crate) fn raise_version(&mut self, at: Snapshot, version: Version) -> Outcome {
+        if version <= self.version {
+            return Ok(self.position);
+        }
+        self.require_support_for(version)?;
+        self.version = version;
+        Ok(at)
+    }
+}

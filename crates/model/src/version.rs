@@ -1,0 +1,66 @@
+//! Versions of what nodes say to each other. `docs/formats.md` explains how a cluster moves from one to the next.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// Names a set of messages, commands and stored fields. It rises with each release that adds to them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version(pub u32);
+
+impl Version {
+    /// Tideline 0.1, whose messages had no tags. No later program can talk to it.
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+}
+
+/// The version of a log that has never been told another.
+impl Default for Version {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The versions that a program can work in, both ends included. Written as `2-3`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VersionRange {
+    pub oldest: Version,
+    pub newest: Version,
+}
+
+impl VersionRange {
+    /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
+    /// that nodes can be upgraded one at a time.
+    pub const SUPPORTED: Self = Self { oldest: Version::V2, newest: Version::V2 };
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
+
+impl fmt::Display for VersionRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.oldest, self.newest)
+    }
+}
+
+impl FromStr for VersionRange {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let (oldest, newest) = text.split_once('-')?;
+            Some(Self { oldest: Version(oldest.parse().ok()?), newest: Version(newest.parse().ok()?) })
+        };
+        parse().ok_or_else(|| Error::invalid(format!("{text:?} is not a range of versions, such as 2-3")))
+    }
+}
