@@ -49,9 +49,19 @@ impl Log {
     /// log, and otherwise with `outcome_unknown`. The command may be delivered more than once. On
     /// `Ok`, this node's ledger is at least as new as the one that gave the outcome.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
-        self.require_version_for(&command).await?;
-        let outcome = self.run(Errand::Commit(Arc::new(command))).await?;
-        Ok(outcome.expect("a command has an outcome"))
+        Ok(self.commit_all(vec![command]).await?.remove(0))
+    }
+
+    /// As [`Self::commit`] for each command, at about the cost of one. They are not atomic: each is
+    /// judged alone, and after `outcome_unknown` any of them may have taken effect.
+    pub async fn commit_all(&self, commands: Vec<Command>) -> Result<Vec<Outcome>> {
+        for command in &commands {
+            self.require_version_for(command).await?;
+        }
+        let count = commands.len();
+        let outcomes = self.run(Errand::Commit(commands.into_iter().map(Arc::new).collect())).await?;
+        assert_eq!(outcomes.len(), count, "each command has an outcome");
+        Ok(outcomes)
     }
 
     /// A ledger with every command that was committed before this call.
@@ -83,7 +93,7 @@ impl Log {
     /// Runs another node's errand. Its read is one of this node's that begins after it was asked for.
     pub(crate) async fn relay(&self, errand: Errand, position: Snapshot) -> Served {
         let outcome = match errand {
-            Errand::Read => self.fresh().await.map(|_| None).map_err(|_| Unserved::NotLeading)?,
+            Errand::Read => self.fresh().await.map(|_| Vec::new()).map_err(|_| Unserved::NotLeading)?,
             Errand::Commit(_) => {
                 let leader = self.leader().ok_or(Unserved::NotLeading)?;
                 self.attempt(leader, leader, errand, PATIENCE).await?
@@ -92,7 +102,7 @@ impl Log {
         Ok((outcome, self.context.feed.update_from(position)))
     }
 
-    pub(crate) async fn run(&self, errand: Errand) -> Result<Option<Outcome>> {
+    pub(crate) async fn run(&self, errand: Errand) -> Result<Vec<Outcome>> {
         self.require_a_log()?;
         let trip = Trip { errand, ends_at: Instant::now() + PATIENCE, unsure: AtomicUsize::new(0) };
         let mut leaders = self.context.hearsay.leader.subscribe();
@@ -117,7 +127,7 @@ impl Log {
     }
 
     /// The first outcome or refusal that any way brings. `None` once the trip's time is up.
-    async fn race(&self, leader: Option<Leader>, trip: &Trip) -> Option<Result<Option<Outcome>>> {
+    async fn race(&self, leader: Option<Leader>, trip: &Trip) -> Option<Result<Vec<Outcome>>> {
         if let Some(leader) = leader {
             let head_start = if trip.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START };
             let try_way = async |(place, way): (u32, NodeId)| {
@@ -147,7 +157,7 @@ impl Log {
         way: NodeId,
         leader: NodeId,
         trip: &Trip,
-    ) -> Option<Result<Option<Outcome>>> {
+    ) -> Option<Result<Vec<Outcome>>> {
         let mut limit = if trip.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT };
         while Instant::now() < trip.ends_at {
             // Sending a command into the void would only make its outcome unknown.
@@ -173,7 +183,7 @@ impl Log {
         leader: NodeId,
         errand: Errand,
         limit: Duration,
-    ) -> Result<Option<Outcome>, Unserved> {
+    ) -> Result<Vec<Outcome>, Unserved> {
         let position = self.context.feed.position();
         let (outcome, update) = match way {
             _ if way == self.context.me => {

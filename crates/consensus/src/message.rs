@@ -56,13 +56,14 @@ pub struct Followed {
 /// What only the leader can do.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Errand {
-    Commit(Arc<Command>),
+    /// Appends each command as an entry of its own, all with one sync and one round to the voters.
+    Commit(Vec<Arc<Command>>),
     /// Confirms with a majority that it still leads.
     Read,
 }
 
-/// A commit's outcome, and what brings the asker's ledger up to the leader's.
-pub type Served = Result<(Option<Outcome>, Update), Unserved>;
+/// The outcome of each command, and what brings the asker's ledger up to the leader's.
+pub type Served = Result<(Vec<Outcome>, Update), Unserved>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Unserved {

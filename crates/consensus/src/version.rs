@@ -22,17 +22,18 @@ impl Log {
         }
         // Refusals that can be foreseen are kept out of the log.
         self.fresh().await?.require_support_for(version).map_err(|error| error.within(feature))?;
-        let outcome = self.run(Errand::Commit(Command::RaiseVersion(version).into())).await;
+        let outcome = self.run(Errand::Commit(vec![Command::RaiseVersion(version).into()])).await;
         // Whatever became of the raise, the feature itself has had no effect.
         let outcome = outcome.map_err(|error| match error.code {
             ErrorCode::OutcomeUnknown => self.no_quorum(),
             _ => error,
         })?;
-        outcome.expect("a command has an outcome").map_err(|refusal| Error::from(refusal).within(feature))?;
+        outcome[0].clone().map_err(|refusal| Error::from(refusal).within(feature))?;
         Ok(())
     }
 
-    pub(crate) async fn require_version_for(&self, command: &Command) -> Result<()> {
+    /// Every commit does this. A caller that joins commands of several clients can do it first, to refuse only one.
+    pub async fn require_version_for(&self, command: &Command) -> Result<()> {
         if self.ledger().version() >= command.since() {
             return Ok(());
         }

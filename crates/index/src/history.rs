@@ -251,17 +251,18 @@ pub(crate) fn link(segments: &[Arc<Segment>]) {
     }
 }
 
-/// Logs the removal of each live version that the write in `new` replaces or deletes.
+/// Logs the removal of each live version that a change in `new` replaces or deletes. No id is in `new` twice.
 pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Rows) {
     for segment in segments.iter().filter(|segment| !segment.removals.is_history()) {
-        let latest = (0..new.changes()).filter_map(|change| segment.versions_of(new.id(change)).last());
-        let replaced: Vec<Removal> = {
-            let live = segment.removals.live();
-            latest
-                .filter(|&ordinal| live.contains(ordinal))
-                .map(|ordinal| (new.last_number, ordinal))
-                .collect()
-        };
+        let latest = |change| Some((new.number(change), segment.versions_of(new.id(change)).last()?));
+        let mut replaced: Vec<Removal> = (0..new.changes()).filter_map(latest).collect();
+        if replaced.is_empty() {
+            continue;
+        }
+        let live = segment.removals.live();
+        replaced.retain(|&(_, ordinal)| live.contains(ordinal));
+        // While this copy is held, the first removal would have to copy the whole set.
+        drop(live);
         segment.removals.extend(&segment.rows, replaced);
         segment.release_if_history();
     }

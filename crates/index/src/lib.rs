@@ -42,7 +42,7 @@ mod view;
 pub use copy::{Export, Import};
 pub use folder::{Listing, SegmentFile};
 pub use needs::{Needs, memory_to_prepare};
-pub use segment::{Prepared, prepare};
+pub use segment::{CommittedWrite, Prepared, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
 pub use shard::Shard;

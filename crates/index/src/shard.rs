@@ -1,5 +1,6 @@
 //! One replica of one shard, and the locks that let its writes, merges and searches run at once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -9,9 +10,9 @@ use tideline_model::{Error, Result, Schema, Snapshot};
 
 use crate::folder::{Folder, Listing, SEGMENT};
 use crate::scrub::Pass;
-use crate::segment::{Rows, Segment};
+use crate::segment::{Rows, Segment, build_run};
 use crate::view::Searchable;
-use crate::{Export, Prepared, Settings, View, history};
+use crate::{CommittedWrite, Export, Prepared, Settings, View, history};
 
 /// Locks are taken in the order of the fields.
 pub struct Shard {
@@ -88,12 +89,30 @@ impl Shard {
     /// milliseconds; left to the background, they would pile up behind a long merge. An error is from
     /// that merge: the write is applied all the same.
     pub fn apply(&self, number: Snapshot, prepared: Prepared) -> Result<()> {
+        self.append(number, prepared.numbered(number))
+    }
+
+    /// Indexes and applies writes that are in the order of their numbers. They share segments, which
+    /// costs far less than a segment for each and the merges that would follow. Only one thread at a
+    /// time may apply writes to a shard.
+    pub fn apply_run(&self, schema: &Schema, writes: &[CommittedWrite]) -> Result<()> {
+        let mut rest = &writes[writes.partition_point(|write| write.number <= self.applied())..];
+        while !rest.is_empty() {
+            let (run, later) = rest.split_at(count_with_distinct_ids(rest));
+            self.append(run[run.len() - 1].number, build_run(schema, run))?;
+            rest = later;
+        }
+        Ok(())
+    }
+
+    /// `new` holds the changes of all writes after [`Self::applied`] and up to `number`.
+    fn append(&self, number: Snapshot, new: Option<Segment>) -> Result<()> {
         let _changing = self.changing.lock();
         let State { applied, durable, mut segments, .. } = self.state();
         if number <= applied {
             return Ok(());
         }
-        if let Some(new) = prepared.numbered(number) {
+        if let Some(new) = new {
             history::supersede(&segments, &new.rows);
             segments = segments.iter().cloned().chain([Arc::new(new)]).collect();
         }
@@ -150,6 +169,15 @@ impl Shard {
     pub(crate) fn state(&self) -> State {
         self.state.lock().clone()
     }
+}
+
+/// How many of the first writes share no id. A new segment never replaces a version of its own, so
+/// that only older segments have removals to log.
+fn count_with_distinct_ids(writes: &[CommittedWrite]) -> usize {
+    let mut ids = BTreeSet::new();
+    let is_all_new =
+        |write: &&CommittedWrite| write.changes.iter().all(|change| ids.insert(change.id().clone()));
+    writes.iter().take_while(is_all_new).count().max(1)
 }
 
 fn load(folder: &Folder, listing: &Listing, schema: &Schema) -> Result<Arc<[Arc<Segment>]>> {

@@ -106,6 +106,13 @@ impl Change {
 }
 
 impl Write {
+    /// About how much a message with all its changes takes.
+    pub fn total_bytes(&self) -> usize {
+        let bytes =
+            |change: &Change| change.document().map_or(change.id().as_str().len(), Document::total_bytes);
+        self.changes.iter().map(bytes).sum()
+    }
+
     pub fn purges(&self) -> bool {
         self.changes.iter().any(|change| matches!(change, Change::Purge(_)))
     }

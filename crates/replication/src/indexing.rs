@@ -35,10 +35,16 @@ pub(crate) struct Admitted {
     memory: Charge,
 }
 
-/// A part's shares, ready to be applied.
-pub(crate) struct Indexed {
-    pub shares: Vec<(Option<Link>, Prepared)>,
+/// A part's shares, checked and ready to be applied.
+pub(crate) struct Ready {
+    pub shares: Shares,
     pub memory: Charge,
+}
+
+pub(crate) enum Shares {
+    Indexed(Vec<(Option<Link>, Prepared)>),
+    /// Too small to be worth a segment of their own. They are indexed with the writes around them.
+    Small(Vec<Share>),
 }
 
 impl Admitted {
@@ -74,7 +80,16 @@ impl Replication {
         self.transcode(all_bytes, admit).await
     }
 
-    pub(crate) async fn index(&self, admitted: Admitted) -> Result<Indexed> {
+    pub(crate) async fn make_ready(&self, admitted: Admitted, is_small: bool) -> Result<Ready> {
+        if !is_small || admitted.is_bulk() {
+            return self.index(admitted).await;
+        }
+        let Admitted { schema, shares, memory, .. } = admitted;
+        shares.iter().try_for_each(|share| schema.check_changes(&share.changes))?;
+        Ok(Ready { shares: Shares::Small(shares), memory })
+    }
+
+    async fn index(&self, admitted: Admitted) -> Result<Ready> {
         let turns = if admitted.is_bulk() { &self.turns.bulk_indexing } else { &self.turns.indexing };
         let Admitted { schema, shares, part_bytes, mut memory } = admitted;
         let index_share = move |share: Share| {
@@ -84,7 +99,7 @@ impl Replication {
         let index = move || {
             let shares = shares.into_iter().map(index_share).collect::<Result<Vec<_>>>()?;
             memory.resize(shares.iter().map(|(_, prepared)| prepared.heap_bytes()).sum());
-            Ok(Indexed { shares, memory })
+            Ok(Ready { shares: Shares::Indexed(shares), memory })
         };
         self.in_turn(turns, part_bytes, index).await
     }

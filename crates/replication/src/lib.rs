@@ -4,7 +4,8 @@
 //! each on a majority of that shard's replicas (`write`, `parts`); the log then orders one small
 //! record. Replicas watch the ledger, find the parts that it names and apply them in order
 //! (`replica`). Every start is a rejoin: no replica serves before it has checked its files, replayed
-//! the log and found its content equal to the ledger's chain.
+//! the log and found its content equal to the ledger's chain. Concurrent small writes share their
+//! calls and syncs (`group`), and replicas index them together (`replica/gather`).
 //!
 //! ```text
 //! parts/0000000000000007   the node's log of parts, which is also its write-ahead log
@@ -13,6 +14,7 @@
 
 mod budget;
 mod exports;
+mod group;
 mod history;
 mod indexing;
 mod messages;
@@ -39,7 +41,7 @@ use tideline_index::View;
 use tideline_ledger::{Incarnation, ShardKey};
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_wire::Network;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use budget::{Budget, Shares};
@@ -62,6 +64,8 @@ pub struct Replication {
     parts: OnceLock<PartStore>,
     prepared: PreparedCache,
     exports: Exports,
+    /// The small writes that wait for the next group.
+    joining: mpsc::Sender<group::Joiner>,
     roster: watch::Sender<Roster>,
     /// Rung when a replica has left the roster.
     retired: Notify,
@@ -115,6 +119,7 @@ pub struct Status {
 impl Replication {
     /// Returns at once; the node registers and its replicas rejoin in the background.
     pub fn start(host: Host, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Arc<Self> {
+        let (joining, joiners) = mpsc::channel(group::MAX_WRITES);
         let node = Arc::new(Self {
             room: Room::new(&host, settings.reserve_bytes),
             host,
@@ -123,6 +128,7 @@ impl Replication {
             parts: OnceLock::new(),
             prepared: PreparedCache::new(settings.memory_bytes),
             exports: Exports::new(settings.copy_bytes_per_second),
+            joining,
             roster: watch::Sender::default(),
             retired: Notify::new(),
             progressed: Notify::new(),
@@ -144,6 +150,7 @@ impl Replication {
             settings,
         });
         tokio::spawn(node.clone().supervise());
+        tokio::spawn(node.clone().keep_grouping(joiners));
         node
     }
 

@@ -13,9 +13,8 @@ use crate::parts::Part;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// All of one write's parts that belong on the node. Replies `Result<Incarnation>`: that start
-    /// of the node has them synced, and keeps them until the ledger has reached `expires`.
-    Store { schema: Arc<Schema>, expires: Snapshot, parts: Vec<Part> },
+    /// Replies with a `Result<Incarnation>` for each: that start of the node has its parts synced.
+    Store(Vec<Store>),
     /// Replies `Supply<Bytes>`.
     Part(Digest),
     /// Asks for a checkpoint that goes at least `through` a write. Replies `Supply<Listing>`.
@@ -28,10 +27,27 @@ pub(crate) enum Request {
     History(Stretch),
 }
 
+/// All of one write's parts that belong on a node.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Store {
+    pub schema: Arc<Schema>,
+    /// The node keeps the parts until the ledger has reached this.
+    pub expires: Snapshot,
+    pub parts: Vec<Part>,
+    /// The whole write is small, so its parts are indexed only after the commit, together with others.
+    pub is_small: bool,
+}
+
+impl Store {
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(Part::size).sum()
+    }
+}
+
 impl Request {
     pub fn service(&self) -> Service {
         match self {
-            Request::Store { .. } | Request::Part(_) | Request::Status => Service::Replication,
+            Request::Store(_) | Request::Part(_) | Request::Status => Service::Replication,
             Request::Export { .. } | Request::Chunk { .. } | Request::History(_) => Service::Copy,
         }
     }

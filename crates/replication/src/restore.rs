@@ -7,6 +7,7 @@ use tideline_ledger::{Collection, Command, Key, Link, Restore};
 use tideline_model::{Change, Digest, Error, ErrorCode, Result, ShardId, Snapshot, Write};
 
 use crate::Replication;
+use crate::group::Group;
 use crate::parts::{Part, Share, Split, by_shard};
 
 /// Old writes, divided among the new shards.
@@ -49,7 +50,7 @@ impl Replication {
         let _loan = self.coordinating.lend(split.bytes())?;
         let command =
             |commit| Command::Restore(Restore { commit, after, head, shard_heads: shard_heads.clone() });
-        self.store_and_commit(id, &split, Key::drawn(salt), command, None).await.map(drop)
+        self.store_and_commit(id, &split, Key::drawn(salt), command, None, Group::none()).await.map(drop)
     }
 }
 

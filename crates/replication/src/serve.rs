@@ -1,19 +1,17 @@
 //! Answering other nodes. Replicas that are still rejoining give what they have too, or a cluster
 //! whose nodes all died would wait for ever.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use futures::future::{join, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use tideline_index::Listing;
 use tideline_ledger::{Incarnation, ShardKey};
-use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
+use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_wire::{decode, encode};
 use tokio::time::{sleep_until, timeout};
 
 use crate::Replication;
 use crate::indexing::Source;
-use crate::messages::{Request, Supply};
+use crate::messages::{Request, Store, Supply};
 use crate::parts::{Lease, Part};
 use crate::room::require_room;
 
@@ -21,7 +19,7 @@ impl Replication {
     /// Answers a call to `Service::Replication` or `Service::Copy`.
     pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
         Some(match self.transcode(request.len() as u64, move || decode(&request)).await? {
-            Request::Store { schema, expires, parts } => encode(&self.keep(schema, expires, parts).await),
+            Request::Store(stores) => encode(&self.keep_all(stores).await),
             Request::Part(name) => {
                 let supply = self.supply_part(name).await;
                 let bytes = if let Supply::Here(part) = &supply { part.len() as u64 } else { 0 };
@@ -41,13 +39,14 @@ impl Replication {
         })
     }
 
-    /// Syncs the parts and indexes them. A bulk load thus waits for its own indexing, and searches don't.
-    pub(crate) async fn keep(
-        &self,
-        schema: Arc<Schema>,
-        expires: Snapshot,
-        parts: Vec<Part>,
-    ) -> Result<Incarnation> {
+    /// Each write succeeds or fails alone, but they reach the disk together and so share a sync.
+    pub(crate) async fn keep_all(&self, stores: Vec<Store>) -> Vec<Result<Incarnation>> {
+        join_all(stores.into_iter().map(|store| self.keep(store))).await
+    }
+
+    /// Syncs the parts, and indexes those of a large write. A bulk load thus waits for its own
+    /// indexing, and searches don't.
+    async fn keep(&self, Store { schema, expires, parts, is_small }: Store) -> Result<Incarnation> {
         let all_bytes = parts.iter().map(Part::size).sum();
         let _loan = self.storing.lend(all_bytes)?;
         let incarnation = self.await_incarnation().await?;
@@ -59,8 +58,9 @@ impl Replication {
         let admitted = try_join_all(parts.iter().map(admit)).await?;
         let bulk = parts.iter().zip(&admitted).filter(|(_, admitted)| admitted.is_bulk());
         try_join_all(bulk.map(|(part, _)| self.await_room_to_checkpoint(part, all_bytes))).await?;
-        let index =
-            |(part, admitted): (&Part, _)| self.prepared.fill(part.name, part.size(), self.index(admitted));
+        let index = |(part, admitted): (&Part, _)| {
+            self.prepared.fill(part.name, part.size(), self.make_ready(admitted, is_small))
+        };
         let indexed = try_join_all(parts.iter().zip(admitted).map(index));
         let (stored, indexed) = join(self.parts().put(parts.clone(), Lease::Until(expires)), indexed).await;
         stored.and(indexed).map(|_| incarnation)

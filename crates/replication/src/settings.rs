@@ -30,6 +30,14 @@ pub struct Settings {
     pub part_file_bytes: u64,
     /// A replica that has more than this to apply refuses new parts.
     pub max_lag: Backlog,
+    /// A write of fewer bytes than this joins a group, and its replicas gather it with others.
+    pub small_write_bytes: u64,
+    /// The longest that a small write waits for others to join its group.
+    pub group_wait: Duration,
+    /// While no search needs them, a replica leaves up to this many committed writes unapplied, for
+    /// up to `gather_age`, so that it can index them together.
+    pub gather: Backlog,
+    pub gather_age: Duration,
     /// A replica that falls further behind its peers' checkpoints has to copy one.
     pub keep_for_stragglers: Backlog,
     /// Kept instead for a replica that may be copying, so that the copy is not out of date when it ends.
@@ -62,6 +70,10 @@ impl Default for Settings {
             abandoned_part_grace: Duration::from_secs(90),
             part_file_bytes: 64 * MIB,
             max_lag: Backlog { writes: 1024, bytes: 256 * MIB },
+            small_write_bytes: 64 << 10,
+            group_wait: Duration::from_millis(16),
+            gather: Backlog { writes: 128, bytes: MIB / 2 },
+            gather_age: Duration::from_secs(1),
             keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
             keep_for_copies: Backlog { writes: Shard::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
             checkpoint_after: Backlog { writes: 512, bytes: 64 * MIB },
@@ -86,6 +98,9 @@ impl Settings {
             abandoned_part_grace: Duration::from_secs(5),
             part_file_bytes: 2048,
             max_lag: Backlog { writes: 16, bytes: 16 * MIB },
+            small_write_bytes: 1024,
+            gather: Backlog { writes: 2, bytes: 4096 },
+            gather_age: Duration::from_millis(200),
             keep_for_stragglers: Backlog { writes: 6, bytes: MIB },
             keep_for_copies: Backlog { writes: 1024, bytes: 64 * MIB },
             checkpoint_after: Backlog { writes: 3, bytes: MIB },

@@ -1,19 +1,21 @@
 //! The coordinator's side of a write: split, store, commit.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use tideline_host::BULK_BYTES;
-use tideline_ledger::{Collection, Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
-use tideline_model::{Change, CollectionId, Document, Error, ErrorCode, NodeId, Result, Snapshot, Write};
+use tideline_ledger::{Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Write};
 use tokio::sync::oneshot;
 
 use crate::Replication;
-use crate::messages::Request;
-use crate::parts::{Part, Split};
+use crate::group::{Group, StoreCall, reply_to_each};
+use crate::messages::{Request, Store};
+use crate::parts::Split;
 use crate::tally::Tally;
 
 /// How often a write is stored afresh because a node restarted, a replica moved or its parts expired.
@@ -43,18 +45,22 @@ impl Replication {
         key: Option<&str>,
         check: Option<&Check<'_>>,
     ) -> Result<Snapshot> {
+        let bytes = write.total_bytes() as u64;
+        let is_small = bytes < self.settings.small_write_bytes;
         // Fresh, or the write could be judged by the schema of a collection that has been replaced.
-        let collection = self.log.fresh().await?.collection(collection)?.clone();
+        let (ledger, group) = match is_small {
+            true => self.join_group().await?,
+            false => (self.log.fresh().await?, Group::none()),
+        };
+        let collection = ledger.collection(collection)?.clone();
         collection.require_whole()?;
         let (id, salt) = (collection.id, self.salt());
-        let bytes =
-            write.changes.iter().filter_map(Change::document).map(Document::content_bytes).sum::<usize>();
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
-        let split = self.host.blocking_on(bytes as u64, split).await?;
+        let split = if is_small { split() } else { self.host.blocking_on(bytes, split).await }?;
         let _loan = self.coordinating.lend(split.bytes())?;
         let Some(key) = key.map(|key| Key::chosen(id, key)) else {
-            return self.store_and_commit(id, &split, Key::drawn(salt), Command::commit, check).await;
+            return self.store_and_commit(id, &split, Key::drawn(salt), Command::commit, check, group).await;
         };
         // One more entry in the log costs far less than storing and indexing a large write a second time.
         if split.bytes() >= BULK_BYTES
@@ -62,7 +68,7 @@ impl Replication {
         {
             return outcome;
         }
-        match self.store_and_commit(id, &split, key, Command::commit, check).await {
+        match self.store_and_commit(id, &split, key, Command::commit, check, group).await {
             Err(error)
                 if matches!(
                     error.code,
@@ -89,11 +95,12 @@ impl Replication {
         key: Key,
         command: impl Fn(Commit) -> Command,
         check: Option<&Check<'_>>,
+        mut group: Group,
     ) -> Result<Snapshot> {
         let mut round = 1;
         loop {
-            let commit = self.store(&self.log.ledger(), id, split, key).await?;
-            match self.commit_if(commit, &command, check).await? {
+            let commit = self.store(&self.log.ledger(), id, split, key, &mut group).await?;
+            match self.commit_if(commit, &command, check, &mut group).await? {
                 Err(Refusal::TooFewCopies(_) | Refusal::Expired) if round < MAX_ROUNDS => round += 1,
                 outcome => return Ok(outcome?),
             }
@@ -106,12 +113,13 @@ impl Replication {
         commit: Commit,
         command: impl Fn(Commit) -> Command,
         check: Option<&Check<'_>>,
+        group: &mut Group,
     ) -> Result<Outcome> {
-        let Some(check) = check else { return self.log.commit(command(commit)).await };
+        let Some(check) = check else { return group.commit(&self.log, command(commit)).await };
         let mut checks = 1;
         loop {
             let checked = Commit { checked_at: Some(check().await?), ..commit.clone() };
-            match self.log.commit(command(checked)).await? {
+            match group.commit(&self.log, command(checked)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),
             }
@@ -138,26 +146,27 @@ impl Replication {
         id: CollectionId,
         split: &Split,
         key: Key,
+        group: &mut Group,
     ) -> Result<Commit> {
         let collection = ledger.collection_by_id(id)?;
         let expires = ledger.expiry_after(self.settings.part_lifetime);
         let mut tally = Tally::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
-        let (mut replies, all_bytes) = (FuturesUnordered::new(), split.bytes());
+        let is_small = split.bytes() < self.settings.small_write_bytes;
+        let mut replies = FuturesUnordered::new();
+        let mut calls = Vec::new();
         for (&node, shards) in tally.shares() {
             let parts = split.parts.iter().map(|(part, _)| part);
-            let share = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
-            let (sender, reply) = oneshot::channel();
-            let (this, collection) = (self.clone(), collection.clone());
-            // A task of its own, so that slower replicas still get their parts after the commit.
-            tokio::spawn(async move {
-                sender.send((node, this.store_on(node, &collection, expires, share, all_bytes).await))
-            });
-            replies.push(reply);
+            let parts = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
+            let store = Store { schema: collection.schema.clone(), expires, parts, is_small };
+            let (reply, replied) = oneshot::channel();
+            calls.push(StoreCall { node, store, reply });
+            replies.push(replied.map_ok(move |reply| (node, reply)));
         }
+        group.store(self, calls);
         while !tally.is_complete() {
             let stopping = || Error::new(ErrorCode::ShardUnavailable, "the node is stopping");
             let (node, reply) = replies.next().await.and_then(|reply| reply.ok()).ok_or_else(stopping)?;
-            tally.record(node, reply)?;
+            tally.record(node, reply.flatten())?;
         }
         let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {
             let (shard, name, bytes) = (part.shard.shard, part.name, part.size());
@@ -174,21 +183,36 @@ impl Replication {
         })
     }
 
+    /// Makes one call to each node. Each has a task of its own, so that slower replicas still get
+    /// their parts after the commit.
+    pub(crate) fn send_stores(self: &Arc<Self>, calls: impl IntoIterator<Item = StoreCall>) {
+        let mut by_node = BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new();
+        let mut all_bytes = 0;
+        for StoreCall { node, store, reply } in calls {
+            all_bytes += store.bytes();
+            by_node.entry(node).or_default().extend([(store, reply)]);
+        }
+        for (node, (stores, replies)) in by_node {
+            let this = self.clone();
+            tokio::spawn(async move {
+                let stored = this.store_on(node, stores, all_bytes).await;
+                reply_to_each(replies, stored);
+            });
+        }
+    }
+
     async fn store_on(
         &self,
         node: NodeId,
-        collection: &Collection,
-        expires: Snapshot,
-        parts: Vec<Part>,
+        stores: Vec<Store>,
         all_bytes: u64,
-    ) -> Result<Incarnation> {
-        let schema = collection.schema.clone();
+    ) -> Result<Vec<Result<Incarnation>>> {
         if node == self.me() {
-            return self.keep(schema, expires, parts).await;
+            return Ok(self.keep_all(stores).await);
         }
-        let bytes = parts.iter().map(Part::size).sum();
+        let bytes = stores.iter().map(Store::bytes).sum();
         let _loans = self.sending.lend(node, bytes)?;
-        let reply = self.ask_among(node, Request::Store { schema, expires, parts }, bytes, all_bytes).await;
-        reply.unwrap_or_else(|| Err(Error::new(ErrorCode::ShardUnavailable, "no reply")))
+        let replies = self.ask_among(node, Request::Store(stores), bytes, all_bytes).await;
+        replies.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "no reply"))
     }
 }

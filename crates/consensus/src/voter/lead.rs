@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use openraft::async_runtime::WatchReceiver;
-use openraft::errors::{ClientWriteError, RaftError};
+use openraft::errors::ClientWriteError;
+use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
 use tideline_ledger::{Command, Health, Outcome};
 use tideline_model::{Error, ErrorCode, NodeId};
@@ -21,17 +23,17 @@ use crate::types::{Proposal, Raft};
 const MAX_UNCOMMITTED: u64 = 8192;
 
 impl Voter {
-    pub async fn serve(&self, errand: Errand) -> Result<Option<Outcome>, Unserved> {
+    pub async fn serve(&self, errand: Errand) -> Result<Vec<Outcome>, Unserved> {
         let raft = self.raft().filter(Raft::is_leader).ok_or(Unserved::NotLeading)?;
         match errand {
-            Errand::Commit(command) => self.propose(&raft, command).await,
+            Errand::Commit(commands) => self.propose(&raft, commands).await,
             Errand::Read => {
-                self.confirmations.share(confirm(&raft)).await.then_some(None).ok_or(Unserved::NotLeading)
+                self.confirmations.share(confirm(&raft)).await.then(Vec::new).ok_or(Unserved::NotLeading)
             }
         }
     }
 
-    async fn propose(&self, raft: &Raft, command: Arc<Command>) -> Result<Option<Outcome>, Unserved> {
+    async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, Unserved> {
         if let Some(failure) = self.store.failure() {
             return Err(Unserved::Refused(failure.within(format!("node {}", self.context.config.me.name))));
         }
@@ -43,11 +45,15 @@ impl Voter {
         if is_established && logged > committed + MAX_UNCOMMITTED {
             return Err(Unserved::Refused(Error::new(ErrorCode::Overloaded, "the log's voters lag")));
         }
-        match raft.client_write(Proposal(command)).await {
-            Ok(written) => Ok(written.data),
-            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Err(Unserved::NotLeading),
-            Err(_) => Err(Unserved::Unsure),
+        let proposals = commands.into_iter().map(Proposal);
+        let results = raft.client_write_many(proposals, WriteOption::default()).await;
+        let results: Vec<_> = results.map_err(|_| Unserved::Unsure)?.collect().await;
+        let is_turned_away = |result: &_| matches!(result, Ok(Err(ClientWriteError::ForwardToLeader(_))));
+        if results.iter().all(is_turned_away) {
+            return Err(Unserved::NotLeading);
         }
+        let outcomes = results.into_iter().map(|result| result.ok()?.ok()?.response);
+        outcomes.collect::<Option<_>>().ok_or(Unserved::Unsure)
     }
 
     pub(super) async fn lead_when_elected(&self, raft: &Raft) {

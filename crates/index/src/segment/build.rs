@@ -1,4 +1,4 @@
-//! Indexes one write's changes.
+//! Indexes the changes of one write, or of a run of small ones.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,35 +8,56 @@ use tideline_postings::Postings;
 use tideline_vectors::Builder;
 
 use super::column::{Column, keys_of};
-use super::content::RecordEncoder;
+use super::content::encode_record;
 use super::file::aligned_copy;
 use super::{Body, Mark, Rows, Segment};
 
 /// A write that is indexed and lacks only its number.
 pub struct Prepared(Option<Segment>, Digest);
 
+/// A shard's share of a write that the log has numbered, not yet indexed.
+pub struct CommittedWrite {
+    pub number: Snapshot,
+    /// The collection's hash chain after this write.
+    pub chain: Digest,
+    pub changes: Vec<Change>,
+}
+
 /// Does all the heavy work of a write. The changes were admitted under `schema`, so no id is there
 /// twice and every vector has its dimensions.
 pub fn prepare(schema: &Schema, changes: &[Change]) -> Prepared {
+    let unnumbered = changes.iter().map(|change| (Snapshot::default(), change));
+    Prepared(build(schema, unnumbered.collect()), Digest::default())
+}
+
+/// One segment for all the writes, which are in the order of their numbers and share no id.
+pub(crate) fn build_run(schema: &Schema, writes: &[CommittedWrite]) -> Option<Segment> {
+    let numbered = writes.iter().flat_map(|write| write.changes.iter().map(|change| (write.number, change)));
+    let mut segment = build(schema, numbered.collect())?;
+    let effective = writes.iter().filter(|write| !write.changes.is_empty());
+    segment.rows.chains = effective.map(|write| (write.number, write.chain)).collect();
+    Some(segment)
+}
+
+fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>) -> Option<Segment> {
     if changes.is_empty() {
-        return Prepared(None, Digest::default());
+        return None;
     }
-    let mut changes: Vec<&Change> = changes.iter().collect();
-    changes.sort_by_cached_key(|&change| {
+    changes.sort_by_cached_key(|&(_, change)| {
         let key = |document: &Document| Some(document.attributes.get(schema.cluster_by.as_ref()?)?.key());
         let cluster = change.document().map(key);
         (cluster.is_none(), cluster, change.id())
     });
     let mut rows = Rows::new(schema.dimensions);
-    for change in &changes {
+    for &(number, change) in &changes {
         rows.marks.extend(mark(change).map(|mark| (rows.numbers.len() as u32, mark)));
-        rows.push(change.id().as_str(), Snapshot::default(), change.digest());
+        rows.push(change.id().as_str(), number, change.digest());
     }
     rows.finish();
-    let documents: Vec<&Document> = changes.into_iter().filter_map(Change::document).collect();
+    let documents: Vec<&Document> = changes.into_iter().filter_map(|(_, change)| change.document()).collect();
     rows.columns = columns(&documents);
     let body = body(&documents, &mut rows);
-    Prepared(Some(Segment::in_memory(rows, body)), Digest::default())
+    Some(Segment::in_memory(rows, body))
 }
 
 impl Prepared {
@@ -92,12 +113,12 @@ fn postings(documents: &[&Document]) -> Vec<u8> {
 }
 
 fn body(documents: &[&Document], rows: &mut Rows) -> Body {
-    let (mut vectors, mut records, mut encoder) = (Vec::new(), Vec::new(), RecordEncoder::new());
+    let (mut vectors, mut records) = (Vec::new(), Vec::new());
     for document in documents {
         let vector = bytemuck::cast_slice(document.vector.as_deref().unwrap_or_default());
         rows.vectors.push(vector);
         vectors.extend_from_slice(vector);
-        let record = encoder.encode(document);
+        let record = encode_record(document);
         rows.records.push(&record);
         records.extend(record);
     }

@@ -23,6 +23,9 @@ const MAX_TEXT_BYTES: usize = 128 << 20;
 thread_local! {
     /// Making one costs more than inflating a document. It keeps nothing between uses.
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+    /// Likewise, making one costs more than a small write's text.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("zstd has this level"));
 }
 
 /// Where each document's bytes lie in a section, and their CRC-32. These stay on the heap, apart
@@ -120,22 +123,15 @@ impl From<StoredValue<'_>> for Value {
     }
 }
 
-pub(crate) struct RecordEncoder(Compressor<'static>);
-
-impl RecordEncoder {
-    pub fn new() -> Self {
-        Self(Compressor::new(ZSTD_LEVEL).expect("zstd has this level"))
+pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
+    let attributes: Vec<(&String, StoredValue)> =
+        document.attributes.iter().map(|(name, value)| (name, value.into())).collect();
+    let mut record = postcard::to_stdvec(&(attributes, document.text.len())).expect("plain data");
+    if !document.text.is_empty() {
+        let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(document.text.as_bytes()));
+        record.extend(frame.expect("zstd compresses any bytes"));
     }
-
-    pub fn encode(&mut self, document: &Document) -> Vec<u8> {
-        let attributes: Vec<(&String, StoredValue)> =
-            document.attributes.iter().map(|(name, value)| (name, value.into())).collect();
-        let mut record = postcard::to_stdvec(&(attributes, document.text.len())).expect("plain data");
-        if !document.text.is_empty() {
-            record.extend(self.0.compress(document.text.as_bytes()).expect("zstd compresses any bytes"));
-        }
-        record
-    }
+    record
 }
 
 pub(crate) fn decode_record(record: &[u8]) -> Result<(BTreeMap<String, Value>, String)> {

@@ -22,7 +22,8 @@ use tideline_model::{Change, Document, Error, Result};
 use tideline_postings::Postings;
 use tideline_vectors::Codes;
 
-pub use build::{Prepared, prepare};
+pub(crate) use build::build_run;
+pub use build::{CommittedWrite, Prepared, prepare};
 pub(crate) use column::Column;
 pub(crate) use file::{Draft, Mapped, Memory};
 pub(crate) use merge::{Merge, Source, check_open};

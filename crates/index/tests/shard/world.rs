@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tideline_corpus::{Adversary, Limits};
 use tideline_host::{Disk, MemoryDisk};
-use tideline_index::{Export, Import, Settings, Shard, View, prepare};
+use tideline_index::{CommittedWrite, Export, Import, Settings, Shard, View, prepare};
 use tideline_kernels::Isa;
 use tideline_model::{Digest, DocId, Filter, Ranking, Result, Search, Snapshot, TextQuery, Write};
 use tideline_reference::{History, passes};
@@ -51,8 +51,17 @@ impl World {
         }
     }
 
-    /// Applies what the shard lacks, as after a restart.
+    /// Applies what the shard lacks, as after a restart: half of the time as one run, or else write by write.
     pub fn replay(&self, shard: &Shard) {
+        if self.last().0.is_multiple_of(2) {
+            let committed = |(number, write): &(Snapshot, Write)| CommittedWrite {
+                number: *number,
+                chain: Digest::default(),
+                changes: write.changes.clone(),
+            };
+            let all: Vec<_> = self.writes.iter().map(committed).collect();
+            return shard.apply_run(self.adversary.schema(), &all).unwrap();
+        }
         for (number, write) in self.writes.iter().filter(|write| write.0 > shard.applied()) {
             shard.apply(*number, prepare(self.adversary.schema(), &write.changes)).unwrap();
         }

@@ -7,13 +7,13 @@ use tideline_model::{Digest, Result};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
-use crate::indexing::Indexed;
+use crate::indexing::Ready;
 
 /// By then the write was abandoned, or the replica came by the part in another way.
 const MAX_AGE: Duration = Duration::from_secs(30);
 
-/// Parts that were indexed ahead of their commits, so that applying one takes no time. One that is
-/// missing here is simply indexed again.
+/// Parts that were made ready ahead of their commits, so that applying one takes little time. One that is
+/// missing here is simply read from the disk.
 pub(crate) struct PreparedCache {
     limit_bytes: u64,
     content: Mutex<Content>,
@@ -27,7 +27,7 @@ struct Content {
 
 struct Slot {
     /// Locked while the part is being indexed.
-    prepared: Arc<tokio::sync::Mutex<Option<Indexed>>>,
+    prepared: Arc<tokio::sync::Mutex<Option<Ready>>>,
     bytes: u64,
     made: Instant,
 }
@@ -42,7 +42,7 @@ impl PreparedCache {
         &self,
         name: Digest,
         bytes: u64,
-        work: impl Future<Output = Result<Indexed>>,
+        work: impl Future<Output = Result<Ready>>,
     ) -> Result<()> {
         if let Some(mut slot) = self.reserve(name, bytes) {
             *slot = Some(work.await?);
@@ -51,7 +51,7 @@ impl PreparedCache {
     }
 
     /// Waits if the part is being indexed right now.
-    pub async fn take(&self, name: Digest) -> Option<Indexed> {
+    pub async fn take(&self, name: Digest) -> Option<Ready> {
         let slot = {
             let mut content = self.content.lock();
             let slot = content.slots.remove(&name)?;
@@ -67,7 +67,7 @@ impl PreparedCache {
         content.bytes = content.slots.values().map(|slot| slot.bytes).sum();
     }
 
-    fn reserve(&self, name: Digest, bytes: u64) -> Option<OwnedMutexGuard<Option<Indexed>>> {
+    fn reserve(&self, name: Digest, bytes: u64) -> Option<OwnedMutexGuard<Option<Ready>>> {
         let mut content = self.content.lock();
         if content.slots.contains_key(&name) || content.bytes + bytes > self.limit_bytes {
             return None;

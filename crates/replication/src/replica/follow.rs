@@ -96,6 +96,7 @@ impl Follower {
                 Ok(()) => {
                     self.failures = 0;
                     let _ = goals.changed().await;
+                    self.replica.gather_writes(&self.node.settings).await;
                 }
                 Err(error) => self.pause_after(error).await,
             }

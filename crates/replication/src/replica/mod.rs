@@ -2,6 +2,7 @@
 
 mod copy;
 mod follow;
+mod gather;
 mod replay;
 mod upkeep;
 
@@ -61,6 +62,8 @@ pub(crate) struct Replica {
     /// What the ledger wants it to be; `None` if the ledger has no such replica.
     goal: watch::Sender<Option<Goal>>,
     state: watch::Sender<State>,
+    /// The newest write that a reader has asked for.
+    wanted: watch::Sender<Snapshot>,
     /// Rung when the index may be worth merging, or have purged content to erase.
     pub grown: Notify,
     /// What it keeps on the heap, in the node's account.
@@ -112,8 +115,10 @@ impl Replica {
             sought: BTreeSet::new(),
         };
         let (goal, state) = (watch::Sender::new(None), watch::Sender::new(state));
+        let wanted = watch::Sender::default();
         let memory = Mutex::new(node.host.memory.charge(EMPTY_REPLICA_BYTES));
-        let replica = Arc::new(Self { key, me: node.me(), goal, state, grown: Notify::new(), memory });
+        let replica =
+            Arc::new(Self { key, me: node.me(), goal, state, wanted, grown: Notify::new(), memory });
         replica.aim(ledger);
         tokio::spawn(follow::run(node, replica.clone()));
         replica
@@ -139,6 +144,9 @@ impl Replica {
 
     /// Waits until write `needs` is applied.
     pub async fn view(&self, needs: Snapshot, at: Snapshot) -> Result<View> {
+        if *self.wanted.borrow() < needs {
+            self.wanted.send_modify(|wanted| *wanted = needs.max(*wanted));
+        }
         let mut states = self.state.subscribe();
         let is_decided = |state: &State| match state.phase {
             Phase::Starting => false,

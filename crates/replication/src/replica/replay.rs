@@ -4,13 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use tideline_index::{Prepared, Shard as Index};
-use tideline_ledger::{Link, Pending};
+use tideline_index::Shard as Index;
+use tideline_ledger::Pending;
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 
 use super::Goal;
 use super::follow::Follower;
-use crate::indexing::{Indexed, Source};
+use super::gather::Run;
+use crate::indexing::{Ready, Source};
 use crate::messages::{Request, Supply};
 use crate::parts::{Lease, Part};
 use crate::peers::first_to_supply;
@@ -47,18 +48,23 @@ impl Follower {
         let (this, mut supplier) = (&*self, None);
         let find = |write| async move { (write, this.find(goal, write).await) };
         let mut found = stream::iter(writes).map(find).buffered(READ_AHEAD);
+        let mut run = Run::default();
         let missing = loop {
             let Some((write, supply)) = found.next().await else { break None };
             let number = write.link.number;
-            let (from, prepared) = match supply? {
+            let (from, ready) = match supply? {
                 Supply::Here(found) => found,
                 Supply::Unknown => break Some(Missing { number, everywhere: false }),
                 Supply::Absent => break Some(Missing { number, everywhere: true }),
             };
             supplier = from.or(supplier);
-            this.apply(index, write, prepared).await?;
+            run.add(write, ready);
+            if run.is_complete(this.node.settings.gather) {
+                this.apply(goal, index, std::mem::take(&mut run)).await?;
+            }
         };
         drop(found);
+        self.apply(goal, index, run).await?;
         self.supplier = supplier.or(self.supplier);
         Ok(missing)
     }
@@ -68,8 +74,8 @@ impl Follower {
     /// What fails here is tried again by the replay, which reports it.
     pub(super) async fn stock_up(&self, goal: &Goal, after: Snapshot) -> Infallible {
         let stock = |write: Pending| async move {
-            if let Ok(Supply::Here((_, indexed))) = self.find(goal, write).await {
-                _ = self.node.prepared.fill(write.part, write.bytes, async { Ok(indexed) }).await;
+            if let Ok(Supply::Here((_, ready))) = self.find(goal, write).await {
+                _ = self.node.prepared.fill(write.part, write.bytes, async { Ok(ready) }).await;
             }
         };
         // More would not fit the cache, and would take room on the disk that the copy may need.
@@ -83,28 +89,27 @@ impl Follower {
         std::future::pending().await
     }
 
-    async fn apply(&self, index: &Arc<Index>, write: Pending, indexed: Indexed) -> Result<()> {
-        let (node, number) = (&self.node, write.link.number);
+    async fn apply(&self, goal: &Goal, index: &Arc<Index>, run: Run) -> Result<()> {
+        let node = &self.node;
+        let writes = run.writes();
+        let Some(last) = writes.last().map(|write| write.link.number) else { return Ok(()) };
         if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * MAX_UNSAVED_CHECKPOINTS {
             node.checkpoint(index).await?;
             self.replica.grown.notify_one();
         }
-        let index = index.clone();
-        let apply = move |(restores, prepared): (Option<Link>, Prepared)| {
-            let link = restores.unwrap_or(Link { number, chain: write.collection_chain });
-            index.apply(link.number, prepared.chained(link.chain))
-        };
-        let Indexed { shares, memory } = indexed;
-        node.in_turn(&node.turns.applying, 0, move || shares.into_iter().try_for_each(apply)).await?;
+        let (index, schema) = (index.clone(), goal.schema.clone());
+        let reserved = node.in_turn(&node.turns.applying, 0, move || run.apply_to(&index, &schema)).await?;
         self.replica.update_memory();
-        drop(memory);
-        node.parts().note_commit(write.part, number);
-        self.replica.state.send_modify(|state| state.sought.retain(|&sought| sought > number));
+        drop(reserved);
+        for write in writes {
+            node.parts().note_commit(write.part, write.link.number);
+        }
+        self.replica.state.send_modify(|state| state.sought.retain(|&sought| sought > last));
         Ok(())
     }
 
-    /// The write's part, indexed, and the peer that it came from if it wasn't here.
-    async fn find(&self, goal: &Goal, write: Pending) -> Result<Supply<(Option<NodeId>, Indexed)>> {
+    /// The write's part, ready to be applied, and the peer that it came from if it wasn't here.
+    async fn find(&self, goal: &Goal, write: Pending) -> Result<Supply<(Option<NodeId>, Ready)>> {
         if let Some(prepared) = self.node.prepared.take(write.part).await {
             return Ok(Supply::Here((None, prepared)));
         }
@@ -124,7 +129,8 @@ impl Follower {
         {
             self.node.host.failures.report("store_fetched_part", &error.within(self.replica.key));
         }
-        Ok(Supply::Here((from, self.node.index(admitted).await?)))
+        let is_small = write.bytes < self.node.settings.small_write_bytes;
+        Ok(Supply::Here((from, self.node.make_ready(admitted, is_small).await?)))
     }
 
     async fn seek(&self, goal: &Goal, write: Pending) -> Supply<(NodeId, Part)> {

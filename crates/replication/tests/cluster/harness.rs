@@ -37,6 +37,8 @@ struct Wires {
     /// Calls from, to and of these wait, and arrive once they are released.
     held: watch::Sender<BTreeSet<(u32, u32, Service)>>,
     copied_bytes: AtomicU64,
+    /// How many calls each node has made to each service.
+    calls: Mutex<BTreeMap<(u32, Service), u64>>,
 }
 
 struct Port {
@@ -62,6 +64,7 @@ impl Network for Port {
     ) -> Result<Bytes, NoReply> {
         let peer = self.wires.processes.lock().get(&to.0).cloned();
         let peer = peer.filter(|_| !self.is_dead.load(Relaxed)).ok_or(NoReply::NotSent)?;
+        *self.wires.calls.lock().entry((self.me, service)).or_default() += 1;
         let (from, wires) = (self.me(), self.wires.clone());
         let delivery = tokio::spawn(async move {
             _ = wires.held.subscribe().wait_for(|held| !held.contains(&(from.0, to.0, service))).await;
@@ -156,6 +159,10 @@ impl Cluster {
 
     pub fn copied_bytes(&self) -> u64 {
         self.wires.copied_bytes.load(Relaxed)
+    }
+
+    pub fn calls(&self, from: u32, service: Service) -> u64 {
+        self.wires.calls.lock().get(&(from, service)).copied().unwrap_or_default()
     }
 
     pub async fn await_ready(&self) {

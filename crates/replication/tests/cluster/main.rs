@@ -1,6 +1,7 @@
 //! Real replicas under one staged fault at a time.
 
 mod exhaustion;
+mod groups;
 mod harness;
 mod rejoining;
 mod writing;
