@@ -3,11 +3,14 @@ use std::fmt;
 
 use serde::de::{Error, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tideline_model::{Answer, DocId, Document, Hit, Include, Profile, RankKey, Score, Snapshot};
+use tideline_model::{
+    Answer, Details, DocId, Document, Hit, Include, Profile, RankKey, Score, Snapshot, Value,
+};
 use utoipa::ToSchema;
 
 use crate::document::converted;
-use crate::{Attribute, Receipt, Vector};
+use crate::sort::{converted_buckets, present};
+use crate::{After, Attribute, BucketBody, Receipt, Vector};
 
 /// In JSON, about.
 const RECEIPT_BYTES: usize = 1024;
@@ -21,6 +24,9 @@ pub struct SearchResponse {
     pub hits: Vec<HitBody>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
+    /// For each attribute that the request's `facets` named.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub facets: BTreeMap<String, Vec<BucketBody>>,
     /// Keep it to have this search rerun, or verified without the cluster.
     pub receipt: Receipt,
     /// What the search cost: `hits_received`, `bytes_received`, `repairs` and more.
@@ -36,6 +42,10 @@ pub struct HitBody {
     /// The exact value of the f32 in `score_bits`.
     pub score: f64,
     pub score_bits: ScoreBits,
+    /// In a search with `sort`: the value, `null` if the document has none, or a sample's digest.
+    #[schema(value_type = Option<Attribute>)]
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub sort: Option<Option<Attribute>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -64,17 +74,19 @@ pub struct ScoreBits(pub Score);
 impl SearchResponse {
     /// The JSON of the response to `answer`. Its hits are written one by one, and never all held twice.
     pub fn write(answer: Answer, receipt: Receipt, include: Include, profile: bool) -> Vec<u8> {
-        let Answer { snapshot, hits, count, .. } = answer;
+        let Answer { snapshot, hits, count, details: Details { sorts, facets }, .. } = answer;
+        let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
         let mut json =
             Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + BARE_HIT_BYTES * hits.len());
-        append(&mut json, &Self { snapshot, hits: Vec::new(), count, receipt, profile });
+        append(&mut json, &Self { snapshot, hits: Vec::new(), count, facets, receipt, profile });
         let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
-        if include == Include::default() {
+        if include == Include::default() && sorts.is_empty() {
             append_bare_hits(&mut json, &hits);
         } else {
+            let mut sorts = sorts.into_iter().map(|sort| sort.map(Attribute::from));
             for hit in hits {
-                append(&mut json, &HitBody::new(hit, include));
+                append(&mut json, &HitBody { sort: sorts.next(), ..HitBody::new(hit, include) });
                 json.push(b',');
             }
         }
@@ -108,15 +120,23 @@ fn append_bare_hits(json: &mut Vec<u8>, hits: &[Hit]) {
 }
 
 impl From<SearchResponse> for Answer {
-    fn from(SearchResponse { snapshot, hits, count, receipt, profile }: SearchResponse) -> Self {
+    fn from(SearchResponse { snapshot, mut hits, count, facets, receipt, profile }: SearchResponse) -> Self {
+        let sorts = hits.iter_mut().filter_map(|hit| hit.sort.take()).map(|sort| sort.map(Value::from));
+        let details = Details { sorts: sorts.collect(), facets: converted_buckets(facets) };
         let hits = hits.into_iter().map(Hit::from).collect();
         let (chain, statistics) =
             (receipt.chain.parse().unwrap_or_default(), receipt.statistics.map(Into::into));
-        Self { snapshot, chain, hits, count, statistics, profile: profile.unwrap_or_default() }
+        Self { snapshot, chain, hits, count, details, statistics, profile: profile.unwrap_or_default() }
     }
 }
 
 impl HitBody {
+    /// The `after` of the page that follows this hit.
+    pub fn after(&self) -> After {
+        let score_bits = self.sort.is_none().then_some(self.score_bits);
+        After { score_bits, sort: self.sort.clone(), id: self.id.clone() }
+    }
+
     fn new(hit: Hit, include: Include) -> Self {
         let Document { text, vector, attributes, .. } = hit.document.map(|it| *it).unwrap_or_default();
         let highlights = (hit.highlights.into_iter()).map(|span| Highlight {
@@ -128,6 +148,7 @@ impl HitBody {
             id: hit.key.id,
             score: hit.key.score.value().into(),
             score_bits: ScoreBits(hit.key.score),
+            sort: None,
             highlights: include.highlights.then(|| highlights.collect()),
             text: include.text.then_some(text),
             attributes: include.attributes.then(|| converted(attributes)),
@@ -198,7 +219,14 @@ mod tests {
             for hits in [&hits[..], &[]] {
                 let bodies = hits.iter().map(|hit| HitBody::new(hit.clone(), include)).collect();
                 let (snapshot, count, receipt) = (Snapshot(7), Some(9), Receipt::default());
-                let expected = SearchResponse { snapshot, hits: bodies, count, receipt, profile: None };
+                let expected = SearchResponse {
+                    snapshot,
+                    hits: bodies,
+                    count,
+                    facets: BTreeMap::new(),
+                    receipt,
+                    profile: None,
+                };
                 let answer = Answer { snapshot, hits: hits.to_vec(), count, ..Answer::default() };
                 let json = SearchResponse::write(answer, Receipt::default(), include, false);
                 assert_eq!(String::from_utf8(json).unwrap(), serde_json::to_string(&expected).unwrap());

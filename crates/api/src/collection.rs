@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::json::{UniqueMap, object};
 
-/// What a collection is made with. None of it can change later.
+/// What a collection is made with. Attributes can be added later, and nothing else can change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct CollectionSettings {
@@ -26,6 +26,16 @@ pub struct CollectionSettings {
     pub cluster_by: Option<String>,
 }
 object!(CollectionSettings);
+
+/// Documents and snapshots from before have no value for them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct AddAttributes {
+    /// Each one's kind. One that the collection has must be given the kind that it has.
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub attributes: UniqueMap<AttributeKind>,
+}
+object!(AddAttributes);
 
 impl CollectionSettings {
     pub fn new(schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Self {

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, Filter, Match, Result, Syntax, Value};
+use tideline_model::{Error, Filter, Match, Related, Result, Syntax, Value, Wall};
 use utoipa::ToSchema;
 
 use crate::Attribute;
@@ -30,8 +30,21 @@ pub enum FilterBody {
     /// A whole keyword fits the pattern in any case, such as `*@firm.com`. `?` is one character.
     #[schema(value_type = BTreeMap<String, String>)]
     Like(UniqueMap<String>),
+    Related(RelatedBody),
 }
 object!(FilterBody);
+
+/// The documents that pass `to`, and those that have the same value of `by` as one that does. The
+/// filters beside it don't narrow `to`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct RelatedBody {
+    /// A keyword, such as the id of a family or a thread.
+    pub by: String,
+    #[schema(no_recursion)]
+    pub to: Box<FilterBody>,
+}
+object!(RelatedBody);
 
 /// Integers, dates or keywords. A bare day stands for all its milliseconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -88,6 +101,38 @@ impl Bounds {
 }
 
 impl FilterBody {
+    /// The filter that a key with `wall` runs when it asks for `asked`. The wall also goes into each
+    /// `related`, or a hidden document could show itself by bringing in its visible relatives.
+    pub fn within(asked: Option<Self>, wall: &Wall) -> Result<Self> {
+        let forced = Self::from(wall.filter());
+        let Some(mut asked) = asked else { return Ok(forced) };
+        asked.narrow_related(&forced, &mut 0)?;
+        Ok(Self::And(vec![asked, forced]))
+    }
+
+    /// Admission has the same limit, but by then a long filter would have made millions of copies.
+    fn narrow_related(&mut self, forced: &Self, count: &mut usize) -> Result<()> {
+        match self {
+            Self::And(parts) | Self::Or(parts) => {
+                parts.iter_mut().try_for_each(|it| it.narrow_related(forced, count))
+            }
+            Self::Not(part) => part.narrow_related(forced, count),
+            Self::Related(_) if *count == Related::MAX_CLAUSES => {
+                Err(Error::invalid(format!("filter: it may hold `related` {count} times at most")))
+            }
+            Self::Related(RelatedBody { to, .. }) => {
+                *count += 1;
+                to.narrow_related(forced, count)?;
+                let asked = std::mem::replace(&mut **to, Self::And(Vec::new()));
+                **to = Self::And(vec![asked, forced.clone()]);
+                Ok(())
+            }
+            Self::Eq(_) | Self::In(_) | Self::Range(_) | Self::Match(_) | Self::Exists(_) | Self::Like(_) => {
+                Ok(())
+            }
+        }
+    }
+
     /// `path` is where this filter stands in the request, for errors.
     pub(crate) fn into_filter(self, path: &str, syntax: Syntax) -> Result<Filter> {
         let each = |parts: Vec<Self>, key| {
@@ -108,6 +153,9 @@ impl FilterBody {
             Self::Range(entry) => {
                 let (attribute, bounds) = only(entry, path, "range")?;
                 bounds.into_filter(attribute)
+            }
+            Self::Related(RelatedBody { by, to }) => {
+                Filter::related(by, to.into_filter(&format!("{path}.related.to"), syntax)?)
             }
             Self::Exists(attribute) => Filter::Exists(attribute),
             Self::Like(entry) => {
@@ -147,6 +195,9 @@ impl From<&Filter> for FilterBody {
             }
             Filter::Between { attribute, lower, upper } => {
                 Self::Range(entry(attribute, Bounds::new(lower.clone(), upper.clone())))
+            }
+            Filter::Related(related) => {
+                Self::Related(RelatedBody { by: related.by.clone(), to: Box::new((&related.to).into()) })
             }
             Filter::Exists(attribute) => Self::Exists(attribute.clone()),
             Filter::Like { attribute, pattern } => Self::Like(entry(attribute, pattern.clone())),

@@ -16,6 +16,7 @@ mod key;
 mod receipt;
 mod search;
 mod secret;
+mod sort;
 #[cfg(test)]
 mod tests;
 mod vector;
@@ -24,10 +25,10 @@ pub use answer::{Highlight, HitBody, ScoreBits, SearchResponse};
 pub use cluster::{
     ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
 };
-pub use collection::{CollectionBody, CollectionList, CollectionSettings};
+pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings};
 pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
 pub use error::{ErrorBody, ErrorDetail};
-pub use filter::{Bounds, FilterBody};
+pub use filter::{Bounds, FilterBody, RelatedBody};
 pub use history::{
     ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgePreview, PurgeRequest, RestoreRequest, Seal,
     SnapshotRange,
@@ -37,6 +38,7 @@ pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use secret::Secret;
+pub use sort::{BucketBody, FacetBody, SortBody};
 pub use vector::Vector;
 
 pub const MAX_BODY_BYTES: usize = 64 << 20;

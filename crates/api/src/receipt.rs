@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Answer, Digest, Error, RankKey, Result, Search, Snapshot, StatedStatistics, Syntax, score,
+    Answer, Details, Digest, Error, RankKey, Result, Search, Snapshot, StatedStatistics, Syntax, score,
 };
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
@@ -44,7 +44,7 @@ pub struct Receipt {
     pub hits: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
-    /// Of the hits' ids and score bits, in order.
+    /// Of the hits' ids and score bits, in order, and of any `sort` values and facets.
     pub digest: String,
     /// The name of the API key. Absent on a cluster without keys.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -105,7 +105,7 @@ impl Receipt {
             statistics: answer.statistics.clone().map(Into::into),
             hits: answer.hits.len() as u64,
             count: answer.count,
-            digest: digest_of(answer.hits.iter().map(|hit| &hit.key)).to_string(),
+            digest: answer.details.digest_with(digest_of(answer.hits.iter().map(|hit| &hit.key))).to_string(),
             asked_at: humantime::format_rfc3339_millis(asked_at).to_string(),
             ..Self::default()
         }
@@ -135,9 +135,18 @@ impl Receipt {
         Ok(Search { snapshot: Some(self.snapshot), ..search })
     }
 
-    /// Whether these are the hits and the count that it was issued for.
-    pub fn is_for<'a>(&self, hits: impl Iterator<Item = &'a RankKey>, count: Option<u64>) -> bool {
-        digest_of(hits).to_string() == self.digest && count == self.count
+    /// Whether these are the hits, the count and the details that it was issued for.
+    pub fn is_for<'a>(
+        &self,
+        hits: impl Iterator<Item = &'a RankKey>,
+        count: Option<u64>,
+        details: &Details,
+    ) -> bool {
+        details.digest_with(digest_of(hits)).to_string() == self.digest && count == self.count
+    }
+
+    pub fn is_for_answer(&self, answer: &Answer) -> bool {
+        self.is_for(answer.hits.iter().map(|hit| &hit.key), answer.count, &answer.details)
     }
 
     fn message(&self) -> Digest {

@@ -2,17 +2,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Scope, Search, Snapshot, Syntax, TextQuery,
-    Wall, Weights,
+    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Scope, Score, Search, Snapshot, Sort,
+    Syntax, TextQuery, Value, Wall, Weights,
 };
 use utoipa::ToSchema;
 
-use crate::json::{check_label, object};
-use crate::{Attribute, FilterBody, ScoreBits, Vector};
+use crate::document::converted;
+use crate::json::{UniqueMap, check_label, object};
+use crate::sort::present;
+use crate::{Attribute, FacetBody, FilterBody, ScoreBits, SortBody, Vector};
 
 const DEFAULT_K: u32 = 10;
 
-/// With neither `text` nor `vector`, a listing in id order.
+/// With neither `text` nor `vector`, a listing in id order, or in that of `sort`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct SearchRequest {
@@ -29,6 +31,8 @@ pub struct SearchRequest {
     /// documents with that value, the statistics behind text scores included.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scope: Option<Attribute>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sort: Option<SortBody>,
     #[schema(minimum = 1, maximum = 100_000, default = 10)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub k: Option<u32>,
@@ -42,6 +46,10 @@ pub struct SearchRequest {
     /// Also count all matches, whatever `k` and `after` are.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub count: bool,
+    /// Also count all matches by the values of these attributes. Not with rank fusion.
+    #[schema(value_type = BTreeMap<String, FacetBody>)]
+    #[serde(skip_serializing_if = "UniqueMap::is_empty")]
+    pub facets: UniqueMap<FacetBody>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub include: Vec<Included>,
     #[schema(format = Int64, minimum = 1, maximum = 4_294_967_295u32, default = 30_000)]
@@ -103,11 +111,38 @@ impl Default for RrfBody {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct After {
-    pub score_bits: ScoreBits,
+    /// For a search without `sort`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub score_bits: Option<ScoreBits>,
+    /// For a search with `sort`. It is `null` if the hit's was.
+    #[schema(value_type = Option<Attribute>)]
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub sort: Option<Option<Attribute>>,
     #[schema(value_type = String)]
     pub id: DocId,
 }
 object!(After);
+
+impl After {
+    fn of(search: &Search) -> Option<Self> {
+        let RankKey { score, id } = search.after.clone()?;
+        let sort = search.query.sort().map(|_| search.after_sort.clone().map(Attribute::from));
+        Some(Self { score_bits: sort.is_none().then_some(ScoreBits(score)), sort, id })
+    }
+
+    fn into_parts(self, sort: Option<&Sort>) -> Result<(RankKey, Option<Value>)> {
+        let key = |score| RankKey { score, id: self.id };
+        match (sort, self.score_bits, self.sort) {
+            (None, Some(bits), None) => Ok((key(bits.0), None)),
+            (None, ..) => Err(Error::invalid("after: without `sort` it is a hit's `score_bits` and `id`")),
+            (Some(Sort::Sample(_)), None, Some(None)) => {
+                Err(Error::invalid("after.sort: in a sample it is never null"))
+            }
+            (Some(_), None, Some(value)) => Ok((key(Score::ZERO), value.map(Value::from))),
+            (Some(_), ..) => Err(Error::invalid("after: with `sort` it is a hit's `sort` and `id`")),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -121,7 +156,7 @@ pub enum Included {
 impl SearchRequest {
     pub fn new(search: &Search, options: &SearchOptions) -> Self {
         let (vector, fusion) = match &search.query {
-            Query::Ranked(Ranking::Listing | Ranking::Text(_)) => (None, None),
+            Query::Ranked(Ranking::Listing | Ranking::Sorted(_) | Ranking::Text(_)) => (None, None),
             Query::Ranked(Ranking::Vector(vector)) => (Some(vector), None),
             Query::Ranked(Ranking::Sum { vector, weights, .. }) => {
                 let sum = SumBody { text: weights.text.into(), vector: weights.vector.into() };
@@ -137,10 +172,12 @@ impl SearchRequest {
             fusion,
             filter: search.filter.as_ref().map(FilterBody::from),
             scope: search.scope.clone().map(|scope| scope.value.into()),
+            sort: search.query.sort().cloned().map(SortBody::from),
             k: Some(search.k),
             snapshot: search.snapshot,
-            after: search.after.clone().map(|key| After { score_bits: ScoreBits(key.score), id: key.id }),
+            after: After::of(search),
             count: search.count,
+            facets: UniqueMap(converted(search.facets.clone())),
             include: listed(search.include),
             timeout_ms: options.timeout.map(|timeout| timeout.as_millis().try_into().unwrap_or(u32::MAX)),
             profile: options.profile,
@@ -157,13 +194,8 @@ impl SearchRequest {
     }
 
     /// The same search, of only what `wall` admits.
-    pub fn within(mut self, wall: &Wall) -> Self {
-        let forced = FilterBody::from(wall.filter());
-        self.filter = Some(match self.filter {
-            Some(asked) => FilterBody::And(vec![asked, forced]),
-            None => forced,
-        });
-        self
+    pub fn within(self, wall: &Wall) -> Result<Self> {
+        Ok(Self { filter: Some(FilterBody::within(self.filter, wall)?), ..self })
     }
 
     /// The search, not yet admitted, and how to run it.
@@ -185,14 +217,18 @@ impl SearchRequest {
             highlights: wants(Included::Highlights),
         };
         let text = self.text.as_deref().map(TextQuery::new);
+        let query = sorted(query(text, self.vector.map(Vec::from), self.fusion)?, self.sort)?;
+        let (after, after_sort) = self.after.map(|after| after.into_parts(query.sort())).transpose()?.unzip();
         let search = Search {
-            query: query(text, self.vector.map(Vec::from), self.fusion)?,
+            query,
             filter: self.filter.map(|filter| filter.into_filter("filter", syntax)).transpose()?,
             scope: self.scope.map(|value| Scope::new(value.into())),
             k: self.k.unwrap_or(DEFAULT_K),
             snapshot: self.snapshot,
-            after: self.after.map(|after| RankKey { score: after.score_bits.0, id: after.id }),
+            after,
+            after_sort: after_sort.flatten(),
             count: self.count,
+            facets: converted(self.facets.0),
             include,
         };
         let timeout = self.timeout_ms.map(|ms| Duration::from_millis(ms.into()));
@@ -214,6 +250,16 @@ fn query(text: Option<TextQuery>, vector: Option<Vec<f32>>, fusion: Option<Fusio
         (None, Some(vector), None) => Ranking::Vector(vector).into(),
         (None, None, None) => Ranking::Listing.into(),
     })
+}
+
+fn sorted(query: Query, sort: Option<SortBody>) -> Result<Query> {
+    match (query, sort) {
+        (query, None) => Ok(query),
+        (Query::Ranked(Ranking::Listing), Some(sort)) => Ok(Ranking::Sorted(sort.into_sort()?).into()),
+        _ => {
+            Err(Error::invalid("sort: `text` and `vector` give an order of their own; use a `match` filter"))
+        }
+    }
 }
 
 /// A text that the analyzer turns back into `query`.

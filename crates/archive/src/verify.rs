@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tideline_api::Receipt;
 use tideline_model::{Change, Digest, DocId, Scope, Search, StatedStatistics, Statistics};
-use tideline_reference::{Analyzed, Census, Contest};
+use tideline_reference::{Analyzed, Census, Contest, Relatives};
 
 use crate::format::Manifest;
 use crate::{Archive, Verdict};
@@ -55,13 +55,18 @@ pub async fn verify(
     }
     let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
     let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
-    let search = manifest.schema().admit_search(receipt.search()?)?;
-    let corpus = Corpus { archive, manifest: &manifest, receipt, scope: search.scope.as_ref(), readings };
+    let mut search = manifest.schema().admit_search(receipt.search()?)?;
+    let scope = search.scope.clone();
+    let corpus = Corpus { archive, manifest: &manifest, receipt, scope: scope.as_ref(), readings };
 
+    while let Some(mut relatives) = Relatives::next_in(&mut search) {
+        corpus.read(|document| relatives.add(document)).await?;
+        relatives.finish();
+    }
     let mut contest = Contest::new(&search, &corpus.statistics(&search).await?);
     let tally = corpus.read(|document| contest.add(document)).await?;
     let expected = contest.finish();
-    if !receipt.is_for(expected.hits.iter(), search.count.then_some(expected.count)) {
+    if !receipt.is_for(expected.hits.iter(), search.count.then_some(expected.count), &expected.details) {
         ensure!(tally.purged == 0, purged(receipt, tally));
         anyhow::bail!("the archive gives another answer than the one that the receipt was issued for");
     }

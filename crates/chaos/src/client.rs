@@ -81,7 +81,7 @@ impl Client<'_> {
     }
 
     pub async fn search(&mut self, snapshot: Option<Snapshot>, timeout: Option<Duration>) {
-        let search = Search { snapshot, ..self.collection.adversary.lock().search() };
+        let search = Search { snapshot, ..self.collection.adversary.lock().any_search() };
         let request = self.collection.search(&search, &SearchOptions { timeout, ..Default::default() });
         let reply = self.caller.call(self.node(), request).await;
         if self.dice.percent(4)
@@ -126,7 +126,7 @@ impl Client<'_> {
         let mut reads =
             vec![Request::Fetch { collection: collection.name.clone(), id: id.clone(), snapshot }];
         for _ in 0..RECEIPTS_OF_A_PURGE {
-            let search = Search { snapshot, ..collection.adversary.lock().search() };
+            let search = Search { snapshot, ..collection.adversary.lock().any_search() };
             let request = collection.search(&search, &SearchOptions::default());
             if let Some(answer) = caller.call(self.node(), request.clone()).await.success() {
                 reads.extend([self.keep_receipt(search, answer), request]);

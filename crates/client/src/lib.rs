@@ -6,18 +6,19 @@
 mod custody;
 mod failover;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
+use tideline_api::{
+    AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, KeyList, NewKey, ReplicasBody,
+    SearchRequest, SearchResponse, USER_HEADER, UniqueMap, WriteRequest, WriteResponse,
+};
 pub use tideline_api::{
     ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, Receipt, SearchOptions, Secret,
 };
-use tideline_api::{
-    CollectionList, DocumentBody, Done, ErrorBody, KeyList, NewKey, ReplicasBody, SearchRequest,
-    SearchResponse, USER_HEADER, WriteRequest, WriteResponse,
-};
-use tideline_model::{Answer, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
+use tideline_model::{Answer, AttributeKind, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
 pub use crate::failover::{Failover, retry};
 
@@ -120,6 +121,16 @@ impl Client {
         settings: &CollectionSettings,
     ) -> Result<CollectionBody> {
         read(self.request(Method::PUT, &["v1", "collections", name]).json(settings)).await
+    }
+
+    /// Safe to send again, since an attribute that is there already with its kind is fine.
+    pub async fn add_attributes(
+        &self,
+        name: &str,
+        attributes: BTreeMap<String, AttributeKind>,
+    ) -> Result<CollectionBody> {
+        let body = AddAttributes { attributes: UniqueMap(attributes) };
+        read(self.request(Method::PATCH, &["v1", "collections", name]).json(&body)).await
     }
 
     pub async fn collection(&self, name: &str) -> Result<CollectionBody> {

@@ -2,6 +2,7 @@
 //! ties the rule rather than the exception.
 
 mod attributes;
+mod review;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -124,7 +125,7 @@ impl Adversary {
         self.schema.admit_write(Write { changes }).expect("the adversary keeps to the limits")
     }
 
-    /// Any kind of search, with no snapshot.
+    /// A search with any ranking and filter that a shard can answer by itself, and with no snapshot.
     pub fn search(&mut self) -> Search {
         let mut k = *self.dice.pick(&[1, 1, 2, 3, 3, 5, 10, 10, 30, 200, Search::MAX_K]);
         let query = self.query();
@@ -135,16 +136,7 @@ impl Adversary {
         let include = Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag() };
         let filter = self.dice.percent(50).then(|| self.filter());
         let after = self.dice.percent(15).then(|| self.key_among(&[]));
-        let search = Search {
-            query,
-            filter,
-            scope: None,
-            k,
-            snapshot: None,
-            after,
-            count: self.dice.percent(30),
-            include,
-        };
+        let search = Search { filter, after, count: self.dice.percent(30), include, ..Search::top(k, query) };
         self.schema.admit_search(search).expect("the adversary keeps to the limits")
     }
 

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
     CollectionId, Digest, DocId, Error, Filter, Include, Lineage, NodeId, RankKey, Scope, Score, ShardId,
-    ShardQuery, Snapshot, Statistics, TextQuery,
+    ShardQuery, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
 use crate::Spread;
@@ -107,6 +107,8 @@ pub enum Task {
     StatisticsWithin(TextQuery, Filter),
     /// Answered, for each of the part's ids, with the stretches of snapshots that showed a version of it.
     Lifetimes,
+    /// Answered with a [`Tally`](tideline_model::Tally) for each of the query's columns.
+    Tally(TallyQuery),
 }
 
 /// One shard's part in a round.
@@ -170,11 +172,11 @@ impl Progress {
     pub const STEPS: u8 = 32;
 }
 
-/// What a score depends on besides the query.
+/// What a shard's hits depend on besides the query and its own documents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Basis {
     pub snapshot: Snapshot,
-    /// Of the corpus-wide statistics.
+    /// Of the corpus-wide statistics, which include the fingerprint of the values of `related`.
     pub digest: Digest,
 }
 
@@ -195,7 +197,8 @@ pub struct Ending {
 
 impl Basis {
     pub fn new(snapshot: Snapshot, sums: &Statistics) -> Self {
-        let numbers = [sums.documents, sums.tokens].into_iter().chain(sums.holding.iter().copied());
+        let numbers =
+            [sums.documents, sums.tokens, sums.related].into_iter().chain(sums.holding.iter().copied());
         Self { snapshot, digest: Digest::of(&numbers.flat_map(u64::to_le_bytes).collect::<Vec<u8>>()) }
     }
 }

@@ -20,6 +20,7 @@
 
 mod desk;
 mod dispatch;
+mod facet;
 mod frame;
 mod fusion;
 mod gather;
@@ -34,6 +35,7 @@ mod spread;
 
 pub use desk::{Desk, Job};
 pub use dispatch::{Dispatch, Plan, Round, TICK, Target};
+pub use facet::{FacetCount, TallySizes, add_page, first_page};
 pub use frame::{
     Ask, AttemptId, Basis, Client, Ending, Frame, Order, Part, Progress, Pruning, Reply, RoundId, Spent, Task,
 };

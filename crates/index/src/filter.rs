@@ -2,7 +2,7 @@
 
 use std::ops::{Bound, Range};
 
-use tideline_model::{Filter, Like, Result, Value};
+use tideline_model::{Counts, Filter, Like, Result, Value};
 use tideline_postings::{DocSet, Pace};
 
 use crate::SegmentView;
@@ -38,10 +38,15 @@ impl Sieve<'_> {
             Filter::Like { attribute, pattern } => {
                 self.like(attribute, &Like::new(pattern), within, pace).await
             }
-            Filter::And(_) | Filter::Or(_) | Filter::Not(_) | Filter::Match(_) => {
+            Filter::And(_) | Filter::Or(_) | Filter::Not(_) | Filter::Match(_) | Filter::Related(_) => {
                 unreachable!("the selection takes these apart")
             }
         }
+    }
+
+    /// The members of `within` whose value of `attribute` has one of the keys.
+    pub fn holding_any(&self, attribute: &str, keys: &Counts, within: &DocSet) -> Result<DocSet> {
+        self.holding(attribute, within, |column| Ok(one_by_one(column.places_among(keys))))
     }
 
     /// The members of `within` that hold one of the values that `choose` picks in a column.

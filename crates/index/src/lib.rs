@@ -36,6 +36,8 @@ mod segment;
 mod selection;
 mod settings;
 mod shard;
+mod sorted;
+mod tally;
 mod values;
 mod view;
 
@@ -46,4 +48,5 @@ pub use segment::{CommittedWrite, Prepared, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
 pub use shard::Shard;
+pub use sorted::SortedPage;
 pub use view::{SegmentView, View};

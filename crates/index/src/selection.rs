@@ -1,6 +1,6 @@
 //! Applies a filter to a segment: its attributes at once, and its `match` expressions when asked.
 
-use tideline_model::{Filter, Result};
+use tideline_model::{Error, Filter, Related, Result};
 use tideline_postings::{Condition, DocSet, Matcher, Pace, run_steps};
 
 use crate::SegmentView;
@@ -54,6 +54,7 @@ impl SegmentView {
             Filter::Match(expression) => Condition::Match(expression),
             Filter::And(parts) => Box::pin(self.all_of(parts, within, pace)).await?,
             Filter::Or(parts) => Box::pin(self.any_of(parts, within, pace)).await?,
+            Filter::Related(related) => Box::pin(self.related(related, within, pace)).await?,
             Filter::Not(part) => match Box::pin(self.condition(part, within, pace)).await? {
                 Condition::Among(failing) => Condition::Among(within.and_not(&failing)),
                 condition => Condition::Not(Box::new(condition)),
@@ -79,6 +80,29 @@ impl SegmentView {
             }
         }
         Ok(join(left, others, Condition::And))
+    }
+
+    /// A document that passes the inner filter has put its value among the collected ones. So that
+    /// filter need only be applied to documents without a value.
+    async fn related<'f>(
+        &self,
+        related: &'f Related,
+        within: &DocSet,
+        pace: &mut Pace,
+    ) -> Result<Condition<'f>> {
+        let values =
+            related.values.as_ref().ok_or_else(|| Error::invalid("`related` came without its values"))?;
+        let by_value = Sieve { view: self }.holding_any(&related.by, values, within)?;
+        let without_value = self.without_value(&related.by, within)?;
+        if without_value.is_empty() {
+            return Ok(Condition::Among(by_value));
+        }
+        Ok(match self.condition(&related.to, &without_value, pace).await? {
+            Condition::Among(passing) => Condition::Among(by_value.or(&passing)),
+            condition => {
+                join(by_value, vec![join(without_value, vec![condition], Condition::And)], Condition::Or)
+            }
+        })
     }
 
     async fn any_of<'f>(
@@ -119,6 +143,7 @@ fn cost(filter: &Filter) -> u8 {
         Filter::In { .. } => 0,
         Filter::And(parts) | Filter::Or(parts) => parts.iter().map(cost).max().unwrap_or(0),
         Filter::Not(part) => cost(part).max(1),
+        Filter::Related(related) => cost(&related.to).max(1),
         Filter::Match(_) => 2,
         _ => 1,
     }

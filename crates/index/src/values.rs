@@ -19,4 +19,19 @@ impl SegmentView {
         let column = self.segment.rows.columns.get(attribute);
         Ok(column.map(|column| Layer { column, documents: within.clone() }).into_iter().collect())
     }
+
+    /// The members of `within` that have no value of an attribute that is not a list.
+    pub(crate) fn without_value(&self, attribute: &str, within: &DocSet) -> Result<DocSet> {
+        let mut left = within.clone();
+        for Layer { column, documents } in self.layers(attribute, within)? {
+            let holders = column.holders(column.places());
+            left = match holders.len() == self.rows() as usize {
+                true => left.and_not(&documents),
+                false => {
+                    left.and_not(&holders.iter().copied().filter(|&it| documents.contains(it)).collect())
+                }
+            };
+        }
+        Ok(left)
+    }
 }

@@ -133,7 +133,7 @@ impl View {
 
     /// This shard's share of the corpus statistics.
     pub fn statistics(&self, query: &TextQuery) -> Result<Statistics> {
-        let mut sum = Statistics { documents: 0, tokens: 0, holding: vec![0; query.terms.len()] };
+        let mut sum = Statistics { holding: vec![0; query.terms.len()], ..Statistics::default() };
         let (segments, common) = (self.segments()?, self.0.common_term_documents);
         let wanted =
             segments.iter().flat_map(|it| query.terms.iter().map(|term| (it.postings(), &*term.term)));

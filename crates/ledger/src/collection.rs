@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ pub struct Collection {
     pub id: CollectionId,
     pub name: Arc<str>,
     pub schema: Arc<Schema>,
+    /// The schema's attributes that it was not created with.
+    #[serde(default)]
+    pub added_attributes: Arc<BTreeSet<String>>,
     pub replicas: u32,
     /// The newest write's number, or the position that created the collection.
     pub last_write: Snapshot,
@@ -54,9 +57,11 @@ impl Collection {
         (0..).map(key).zip(&self.shards)
     }
 
-    /// Whether `spec` asks for nothing but what this collection already is.
+    /// Whether `spec` asks for nothing but what this collection already is, or was created as.
     pub(crate) fn satisfies(&self, spec: &CollectionSpec) -> bool {
-        *self.schema == spec.schema
+        let mut created = (*self.schema).clone();
+        created.attributes.retain(|name, _| !self.added_attributes.contains(name));
+        (*self.schema == spec.schema || created == spec.schema)
             && spec.shards.is_none_or(|shards| shards == self.shard_count())
             && spec.replicas.is_none_or(|replicas| replicas == self.replicas)
     }

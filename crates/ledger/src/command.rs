@@ -1,7 +1,10 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Digest, DocId, Error, ErrorCode, NodeId, ShardId, Snapshot, Version};
+use tideline_model::{
+    AttributeKind, CollectionId, Digest, DocId, Error, ErrorCode, NodeId, ShardId, Snapshot, Version,
+};
 use tideline_signature::PublicKey;
 
 use crate::{ApiKey, Backlog, CollectionSpec, Incarnation, NodeSpec, Origin, Restore, ShardKey};
@@ -36,6 +39,11 @@ pub enum Command {
     },
     /// Fine if it is gone already. Refused under a legal hold.
     DropCollection(CollectionId),
+    /// Fine for those that it has with the same type, and refused whole if one has another.
+    AddAttributes {
+        collection: CollectionId,
+        attributes: BTreeMap<String, AttributeKind>,
+    },
     Commit(Commit),
     Report {
         node: NodeId,

@@ -1,8 +1,9 @@
 //! What each command does to the ledger, and when it is refused.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot, Version};
+use tideline_model::{AttributeKind, CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot, Version};
 
 use crate::placement::Deal;
 use crate::{
@@ -33,6 +34,9 @@ impl Ledger {
             Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
             Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
             Command::Expire(through) => Ok(self.expire(at, *through)),
+            Command::AddAttributes { collection, attributes } => {
+                self.add_attributes(at, *collection, attributes)
+            }
             Command::Report { node, incarnation, progress, keep } => {
                 self.report(at, *node, *incarnation, progress, *keep)
             }
@@ -154,6 +158,7 @@ impl Ledger {
             id: CollectionId(at.0),
             name: spec.name.as_str().into(),
             schema: Arc::new(spec.schema.clone()),
+            added_attributes: Arc::default(),
             replicas,
             last_write: at,
             chain: Digest::default(),
@@ -167,6 +172,25 @@ impl Ledger {
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));
         self.placed_at = at;
+        Ok(at)
+    }
+
+    fn add_attributes(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        attributes: &BTreeMap<String, AttributeKind>,
+    ) -> Outcome {
+        let collection = self.collection_by_id(id)?;
+        collection.require_whole()?;
+        let (old, new) = (collection.schema.clone(), collection.schema.with_attributes(attributes)?);
+        if *old == new {
+            return Ok(self.position);
+        }
+        let collection = self.collection_mut(id);
+        let added = attributes.keys().filter(|&name| !old.attributes.contains_key(name));
+        Arc::make_mut(&mut collection.added_attributes).extend(added.cloned());
+        collection.schema = Arc::new(new);
         Ok(at)
     }
 

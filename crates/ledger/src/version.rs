@@ -37,7 +37,7 @@ impl Command {
             | Command::BeginRestore { .. } => Version::V1,
             // It is newer, but is the way out of version 1, and every node that can be reached knows it.
             Command::RaiseVersion(_) => Version::V1,
-            Command::Purge(_) | Command::Expire(_) => Version::V2,
+            Command::AddAttributes { .. } | Command::Purge(_) | Command::Expire(_) => Version::V2,
         }
     }
 

@@ -75,6 +75,9 @@ impl Schema {
         search.query.text().map_or(Ok(()), TextQuery::check)?;
         match &mut search.query {
             Query::Ranked(Ranking::Listing | Ranking::Text(_)) => {}
+            Query::Ranked(Ranking::Sorted(sort)) => {
+                search.after_sort = self.admit_sort(sort, search.after_sort.take())?;
+            }
             Query::Ranked(Ranking::Vector(vector)) => self.admit_vector(vector)?,
             Query::Ranked(Ranking::Sum { vector, weights, .. }) => {
                 weights.check()?;
@@ -82,11 +85,18 @@ impl Schema {
             }
             Query::Rrf(rrf) => {
                 rrf.check(search.k)?;
+                if !search.facets.is_empty() {
+                    let why = "facets: rank fusion matches only its two windows; give `fusion` a `sum`";
+                    return Err(Error::invalid(why));
+                }
                 self.admit_vector(&mut rrf.vector)?;
             }
         }
         if let Some(after) = &search.after {
             within_limits("after.id: its length in bytes", after.id.as_str().len(), 1, DocId::MAX_BYTES)?;
+        }
+        for (name, &facet) in &search.facets {
+            self.check_facet(name, facet).map_err(|error| error.within("facets"))?;
         }
         search.filter = search.filter.map(|filter| self.admit_filter(filter)).transpose()?;
         Ok(search)
@@ -96,7 +106,7 @@ impl Schema {
     pub fn check_ranking(&self, ranking: &Ranking) -> Result<()> {
         ranking.text().map_or(Ok(()), TextQuery::check)?;
         match ranking {
-            Ranking::Listing | Ranking::Text(_) => Ok(()),
+            Ranking::Listing | Ranking::Sorted(_) | Ranking::Text(_) => Ok(()),
             Ranking::Vector(vector) => self.check_vector(vector),
             Ranking::Sum { vector, weights, .. } => weights.check().and_then(|()| self.check_vector(vector)),
         }

@@ -8,7 +8,7 @@ use std::ops::Bound;
 
 use crate::admit::within_limits;
 use crate::value::mismatch;
-use crate::{AttributeKind, Date, Error, Filter, Like, Result, Schema, Value};
+use crate::{AttributeKind, Date, Error, Filter, Like, Related, Result, Schema, Value};
 
 impl Filter {
     pub const MAX_DEPTH: usize = 32;
@@ -20,7 +20,7 @@ impl Filter {
 
 impl Schema {
     pub fn admit_filter(&self, filter: Filter) -> Result<Filter> {
-        let mut admission = Admission { schema: self, clauses: 0 };
+        let mut admission = Admission { schema: self, clauses: 0, related: 0 };
         admission.admit(filter, 1).map_err(|error| Error::invalid(format!("filter{error}")))
     }
 }
@@ -28,6 +28,7 @@ impl Schema {
 struct Admission<'a> {
     schema: &'a Schema,
     clauses: usize,
+    related: usize,
 }
 
 impl Admission<'_> {
@@ -52,6 +53,11 @@ impl Admission<'_> {
             Filter::Not(part) => {
                 Filter::Not(Box::new(self.admit(*part, depth + 1).map_err(|error| under("not", error))?))
             }
+            Filter::Related(related) => {
+                self.check_related_by(&related.by).map_err(|error| error.within(".related"))?;
+                let to = self.admit(related.to, depth + 1).map_err(|error| under("related.to", error))?;
+                Filter::related(related.by, to)
+            }
             Filter::Match(expression) => {
                 self.clauses += expression.admit(self.schema).map_err(|error| error.within(".match"))?;
                 Filter::Match(expression)
@@ -66,6 +72,15 @@ impl Admission<'_> {
         let admit =
             |(at, part)| self.admit(part, depth + 1).map_err(|it| under(&format!("{name}[{at}]"), it));
         parts.into_iter().enumerate().map(admit).collect()
+    }
+
+    fn check_related_by(&mut self, by: &str) -> Result<()> {
+        self.related += 1;
+        within_limits("their number in one filter", self.related, 1, Related::MAX_CLAUSES)?;
+        match self.schema.kind_of(by)? {
+            AttributeKind::Keyword => Ok(()),
+            kind => Err(unfit(by, kind, "can't relate documents; `by` names a keyword")),
+        }
     }
 
     /// The name that an admitted filter has for what it tests, and the type of that.

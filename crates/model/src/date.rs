@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use chrono::{DateTime, Datelike, Timelike, Utc};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, Timelike, Utc};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -41,6 +41,15 @@ impl Date {
 
     pub fn milliseconds(self) -> i64 {
         self.0
+    }
+
+    pub(crate) fn day(self) -> NaiveDate {
+        self.utc().date_naive()
+    }
+
+    /// The first millisecond of `day`. `None` beyond the year 9999.
+    pub(crate) fn start_of(day: NaiveDate) -> Option<Self> {
+        Self::try_from(day.and_time(NaiveTime::MIN).and_utc().timestamp_millis()).ok()
     }
 
     fn utc(self) -> DateTime<Utc> {

@@ -3,7 +3,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 
 use crate::nesting::nested;
-use crate::{Match, Value};
+use crate::{Match, Related, Value};
 
 /// Which documents a search may return. A filter never changes a score.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,6 +38,7 @@ pub enum Filter {
         attribute: String,
         pattern: String,
     },
+    Related(Box<Related>),
 }
 
 impl Filter {

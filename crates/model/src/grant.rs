@@ -72,8 +72,10 @@ pub struct Wall(Filter);
 
 impl Wall {
     pub fn new(filter: Filter) -> Result<Self> {
-        if has_match(&filter) {
-            return Err(Error::invalid("filter: a key's filter may test attributes only, not `match`"));
+        if needs_index(&filter) {
+            return Err(Error::invalid(
+                "filter: a key's filter may test attributes only, not `match` or `related`",
+            ));
         }
         if depth_of(&filter) >= Filter::MAX_DEPTH {
             return Err(Error::invalid(format!(
@@ -102,12 +104,15 @@ impl Wall {
         Ok(self.under(schema)?.filter)
     }
 
-    /// Whether the search's filter is this one, or an `and` with this among its parts.
+    /// Whether the search's filter is this one, or an `and` with this among its parts. The same must hold
+    /// within each `related`, or hidden documents could bring in their visible relatives.
     pub fn binds(&self, search: &Search) -> bool {
         let is_bound = |filter: &Filter| {
             *filter == self.0 || matches!(filter, Filter::And(parts) if parts.contains(&self.0))
         };
-        search.filter.as_ref().is_some_and(is_bound)
+        search.filter.as_ref().is_some_and(|filter| {
+            is_bound(filter) && filter.all_related().iter().all(|related| is_bound(&related.to))
+        })
     }
 
     /// The same for equal walls. Frozen: it is part of the idempotency keys that the log remembers, so a write that
@@ -118,13 +123,13 @@ impl Wall {
     }
 }
 
-fn has_match(filter: &Filter) -> bool {
+fn needs_index(filter: &Filter) -> bool {
     match filter {
         Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => false,
         Filter::Exists(_) | Filter::Like { .. } => false,
-        Filter::And(parts) | Filter::Or(parts) => parts.iter().any(has_match),
-        Filter::Not(part) => has_match(part),
-        Filter::Match(_) => true,
+        Filter::And(parts) | Filter::Or(parts) => parts.iter().any(needs_index),
+        Filter::Not(part) => needs_index(part),
+        Filter::Match(_) | Filter::Related(_) => true,
     }
 }
 
@@ -168,7 +173,7 @@ impl AdmittedWall<'_> {
             Filter::And(parts) => parts.iter().all(|part| self.passes(part, document)),
             Filter::Or(parts) => parts.iter().any(|part| self.passes(part, document)),
             Filter::Not(part) => !self.passes(part, document),
-            Filter::Match(_) => unreachable!("a wall holds no match"),
+            Filter::Match(_) | Filter::Related(_) => unreachable!("a wall tests attributes only"),
         }
     }
 

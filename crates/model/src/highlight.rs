@@ -82,6 +82,7 @@ impl Filter {
             Filter::And(parts) | Filter::Or(parts) => {
                 parts.iter().for_each(|part| part.wanted_phrases(is_wanted, found))
             }
+            Filter::Related(related) => related.to.wanted_phrases(is_wanted, found),
             Filter::Not(part) => part.wanted_phrases(!is_wanted, found),
             Filter::Match(expression) => expression.wanted_phrases(is_wanted, found),
         }

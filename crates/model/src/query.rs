@@ -3,7 +3,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Document, Filter, RankKey, Scope, Snapshot, StatedStatistics, analyzer};
+use crate::{
+    Details, Digest, Document, Facet, Filter, RankKey, Scope, Snapshot, Sort, StatedStatistics, Value,
+    analyzer,
+};
 
 /// An admitted search. With a snapshot, it fixes the answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,7 +19,11 @@ pub struct Search {
     pub snapshot: Option<Snapshot>,
     /// Only documents that rank strictly after this are returned.
     pub after: Option<RankKey>,
+    /// With a sort and `after`: the `sort` of that hit, or `None` if it had no value.
+    pub after_sort: Option<Value>,
     pub count: bool,
+    /// By attribute.
+    pub facets: BTreeMap<String, Facet>,
     pub include: Include,
 }
 
@@ -29,13 +36,22 @@ impl Search {
         Self {
             query: query.into(),
             filter: None,
-            scope: None,
             k,
             snapshot: None,
             after: None,
+            scope: None,
+            after_sort: None,
             count: false,
+            facets: BTreeMap::new(),
             include,
         }
+    }
+
+    /// The page that follows the hit at this place in `answer`, at the same snapshot.
+    pub fn after_hit(self, answer: &Answer, place: usize) -> Self {
+        let after = answer.hits.get(place).map(|hit| hit.key.clone());
+        let after_sort = answer.details.sorts.get(place).cloned().flatten();
+        Self { snapshot: Some(answer.snapshot), after, after_sort, ..self }
     }
 }
 
@@ -59,6 +75,8 @@ pub enum Ranking {
         vector: Vec<f32>,
         weights: Weights,
     },
+    /// A listing in another order than that of the ids. Every score is 0.
+    Sorted(Sort),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +120,7 @@ impl TextQuery {
 impl Ranking {
     pub fn side(&self) -> Side {
         match self {
-            Ranking::Listing => Side::Listing,
+            Ranking::Listing | Ranking::Sorted(_) => Side::Listing,
             Ranking::Text(_) => Side::Text,
             Ranking::Vector(_) => Side::Vector,
             Ranking::Sum { .. } => Side::Sum,
@@ -112,12 +130,16 @@ impl Ranking {
     pub fn text(&self) -> Option<&TextQuery> {
         match self {
             Ranking::Text(text) | Ranking::Sum { text, .. } => Some(text),
-            Ranking::Listing | Ranking::Vector(_) => None,
+            Ranking::Listing | Ranking::Sorted(_) | Ranking::Vector(_) => None,
         }
     }
 }
 
 impl Query {
+    pub fn sort(&self) -> Option<&Sort> {
+        if let Query::Ranked(Ranking::Sorted(sort)) = self { Some(sort) } else { None }
+    }
+
     pub fn text(&self) -> Option<&TextQuery> {
         match self {
             Query::Ranked(ranking) => ranking.text(),
@@ -149,6 +171,7 @@ pub struct Answer {
     pub chain: Digest,
     pub hits: Vec<Hit>,
     pub count: Option<u64>,
+    pub details: Details,
     /// The corpus-wide sums that the text was scored with, if there was text.
     pub statistics: Option<StatedStatistics>,
     pub profile: Profile,

@@ -11,12 +11,17 @@ pub struct Statistics {
     pub tokens: u64,
     /// How many documents hold each of the query's terms, in the query's order.
     pub holding: Vec<u64>,
+    /// The [fingerprint](Filter::related_fingerprint) of the values that the filter's `related` stand for.
+    /// It is in no score, but it too is collected from all shards, and the proof holds it to their shares.
+    #[serde(default)]
+    pub related: u64,
 }
 
 impl Statistics {
     pub fn add(&mut self, share: &Statistics) {
         self.documents += share.documents;
         self.tokens += share.tokens;
+        self.related = self.related.wrapping_add(share.related);
         self.holding.resize(self.holding.len().max(share.holding.len()), 0);
         for (sum, holding) in self.holding.iter_mut().zip(&share.holding) {
             *sum += holding;
@@ -30,7 +35,8 @@ pub struct ShardQuery {
     /// Corpus-wide. Ignored by a ranking without text.
     pub statistics: Statistics,
     pub filter: Option<Filter>,
-    /// Documents at or before this key are not candidates, though they are counted.
+    /// Documents at or before this key are not candidates, though they are counted. Under a sort this
+    /// and all other keys are [spelled by it](crate::Sort::rank_key).
     pub after: Option<RankKey>,
     /// The most hits to return.
     pub limit: u32,

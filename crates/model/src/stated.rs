@@ -38,12 +38,12 @@ impl StatedStatistics {
     /// candidate held the term after all, it would rise rather than stay out of sight.
     pub fn for_scoring(&self) -> Statistics {
         let holding = self.holding.iter().map(|holding| holding.unwrap_or(0)).collect();
-        Statistics { documents: self.documents, tokens: self.tokens, holding }
+        Statistics { documents: self.documents, tokens: self.tokens, holding, related: 0 }
     }
 }
 
 impl From<Statistics> for StatedStatistics {
-    fn from(Statistics { documents, tokens, holding }: Statistics) -> Self {
+    fn from(Statistics { documents, tokens, holding, .. }: Statistics) -> Self {
         Self { documents, tokens, holding: holding.into_iter().map(Some).collect() }
     }
 }

@@ -72,6 +72,17 @@ impl Value {
         }
     }
 
+    /// The keyword, integer, boolean or date whose [`Self::key`] this is.
+    pub fn of_key(key: &[u8]) -> Option<Value> {
+        let number = |bytes: &[u8]| Some(i64::from_be_bytes(bytes.try_into().ok()?) ^ i64::MIN);
+        match key.split_first()? {
+            (b'i', bytes) => number(bytes).map(Value::Integer),
+            (b'd', bytes) => Date::try_from(number(bytes)?).ok().map(Value::Date),
+            (b'b', &[flag]) => Some(Value::Boolean(flag != 0)),
+            _ => Self::keyword_of_key(key).map(|word| Value::Keyword(word.to_owned())),
+        }
+    }
+
     /// The keyword whose [`Self::key`] this is.
     pub fn keyword_of_key(key: &[u8]) -> Option<&str> {
         str::from_utf8(key.strip_prefix(b"k")?).ok()

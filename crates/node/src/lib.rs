@@ -14,7 +14,7 @@ pub use notary::Notary;
 use tideline_consensus::Log;
 use tideline_host::{Disk, Host, Purpose};
 use tideline_ledger::{ApiKey, Collection, CollectionSpec, Command, NodeSpec};
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
@@ -87,6 +87,9 @@ impl Node {
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         let ledger = self.log.fresh().await?;
+        if ledger.collection(&spec.name).is_err() {
+            spec.schema.attributes.keys().try_for_each(|name| Schema::check_new_name(name))?;
+        }
         ledger.require_nodes_for(&spec)?;
         if ledger.collection(&spec.name).is_err() {
             // Every node keeps every collection in its ledger, so this one's memory stands for the others'.
@@ -95,6 +98,19 @@ impl Node {
         }
         let id = self.commit(Command::CreateCollection { spec, seen: ledger.position() }).await?;
         self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
+    }
+
+    /// Fine for those that the collection has already with the same types.
+    pub async fn add_attributes(
+        &self,
+        name: &str,
+        attributes: BTreeMap<String, AttributeKind>,
+    ) -> Result<Arc<Collection>> {
+        let collection = self.collection(name).await?;
+        // The log would refuse it too, but only after it had stored up to 64 MiB of names.
+        collection.schema.with_attributes(&attributes)?;
+        self.commit(Command::AddAttributes { collection: collection.id, attributes }).await?;
+        self.log.ledger().collection_by_id(collection.id).cloned()
     }
 
     pub async fn collection(&self, name: &str) -> Result<Arc<Collection>> {

@@ -24,6 +24,10 @@ pub fn passes(filter: &Filter, document: &Analyzed) -> bool {
         Filter::And(parts) => parts.iter().all(|part| passes(part, document)),
         Filter::Or(parts) => parts.iter().any(|part| passes(part, document)),
         Filter::Not(part) => !passes(part, document),
+        Filter::Related(related) => {
+            let shared = related.values.as_ref().expect("`Relatives` has collected them");
+            passes(&related.to, document) || values(&related.by).any(|value| shared.contains(&value.key()))
+        }
         Filter::Match(expression) => holds(expression, &document.tokens, &document.document),
     }
 }

@@ -2,27 +2,36 @@
 //!
 //! There is no index here, no compression and no shortcut. It shares with the engine only the
 //! definitions in `tideline-model`: tokens, score formulas and the order of results. A search
-//! takes two passes over the documents of a snapshot, which may come in any order:
+//! takes these passes over the documents of a snapshot, which may come in any order:
 //!
-//! 1. a [`Census`] counts documents, tokens and the holders of each term;
-//! 2. a [`Contest`] scores each document that passes the filter, and keeps the best.
+//! 1. for each `related` in the filter, [`Relatives`] collects the values that it stands for;
+//! 2. a [`Census`] counts documents, tokens and the holders of each term;
+//! 3. a [`Contest`] scores each document that passes the filter, and keeps the best.
 //!
-//! [`search`] runs both, and [`History`] keeps the documents for it. Documents and searches must
+//! [`search`] runs them, and [`History`] keeps the documents for it. Documents and searches must
 //! have been admitted by their schema, since that is where `cosine` scales vectors.
 
 mod expression;
+mod facets;
 mod filter;
 mod history;
+mod related;
+mod sort;
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use filter::passes;
 pub use history::History;
+pub use related::Relatives;
 use tideline_model::score::{self, Bm25};
 use tideline_model::{
-    DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Statistics, TextQuery, analyzer,
+    Details, DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Sort, Statistics, TextQuery,
+    analyzer,
 };
+
+use crate::facets::Facets;
+use crate::sort::Place;
 
 /// A document and the tokens of its text.
 #[derive(Clone, Debug)]
@@ -50,6 +59,7 @@ pub struct Expected {
     pub hits: Vec<RankKey>,
     /// All matches, whatever `k` and `after` are.
     pub count: u64,
+    pub details: Details,
 }
 
 /// Answers `search` over the documents that `live` yields. It is called once for each pass.
@@ -58,14 +68,19 @@ where
     I: Iterator<Item: Borrow<Analyzed>>,
 {
     let live = || live().filter(|document| document.borrow().is_in(search.scope.as_ref()));
-    let mut census = Census::new(search);
+    let mut search = search.clone();
+    while let Some(mut relatives) = Relatives::next_in(&mut search) {
+        live().for_each(|document| relatives.add(document.borrow()));
+        relatives.finish();
+    }
+    let mut census = Census::new(&search);
     live().for_each(|document| census.add(document.borrow()));
-    let mut contest = Contest::new(search, &census.statistics);
+    let mut contest = Contest::new(&search, &census.statistics);
     live().for_each(|document| contest.add(document.borrow()));
     contest.finish()
 }
 
-/// The first pass. Filters play no part in it.
+/// The pass that gives the statistics. Filters play no part in it.
 #[derive(Clone, Debug)]
 pub struct Census<'a> {
     query: Option<&'a TextQuery>,
@@ -76,7 +91,7 @@ impl<'a> Census<'a> {
     pub fn new(search: &'a Search) -> Self {
         let query = search.query.text();
         let holding = vec![0; query.map_or(0, |query| query.terms.len())];
-        Self { query, statistics: Statistics { documents: 0, tokens: 0, holding } }
+        Self { query, statistics: Statistics { documents: 0, tokens: 0, holding, related: 0 } }
     }
 
     pub fn add(&mut self, document: &Analyzed) {
@@ -101,16 +116,19 @@ fn frequencies(query: &TextQuery, document: &Analyzed) -> BTreeMap<usize, u32> {
     frequencies
 }
 
-/// The second pass.
+/// The last pass.
 #[derive(Clone, Debug)]
 pub struct Contest<'a> {
     search: &'a Search,
     bm25: Bm25,
     matches: u64,
-    best: Best,
+    facets: Facets<'a>,
+    best: Best<RankKey>,
+    /// In place of `best`, for a search with a sort.
+    sorted: Best<Place>,
     /// The two rankings that RRF fuses.
-    by_text: Best,
-    by_vector: Best,
+    by_text: Best<RankKey>,
+    by_vector: Best<RankKey>,
 }
 
 impl<'a> Contest<'a> {
@@ -121,7 +139,9 @@ impl<'a> Contest<'a> {
             search,
             bm25: Bm25::new(search.query.text().unwrap_or(&TextQuery::default()), corpus),
             matches: 0,
+            facets: Facets::new(&search.facets),
             best: Best::new(search.k),
+            sorted: Best::new(search.k),
             by_text: Best::new(window),
             by_vector: Best::new(window),
         }
@@ -133,8 +153,10 @@ impl<'a> Contest<'a> {
         }
         let key = |score| RankKey { score, id: document.document.id.clone() };
         match &self.search.query {
+            Query::Ranked(Ranking::Sorted(sort)) => self.add_sorted(sort, &document.document),
             Query::Ranked(ranking) => {
                 if let Some(score) = self.score(ranking, document) {
+                    self.facets.add(&document.document);
                     self.add_match(key(score));
                 }
             }
@@ -148,7 +170,9 @@ impl<'a> Contest<'a> {
     /// Takes in a contest of the same search that saw other documents of the same snapshot.
     pub fn merge(&mut self, other: Self) {
         self.matches += other.matches;
+        self.facets.merge(other.facets);
         self.best.extend(other.best.keys);
+        self.sorted.extend(other.sorted.keys);
         self.by_text.extend(other.by_text.keys);
         self.by_vector.extend(other.by_vector.keys);
     }
@@ -161,7 +185,21 @@ impl<'a> Contest<'a> {
                 self.add_match(RankKey { score, id: id.clone() });
             }
         }
-        Expected { hits: self.best.keys.into_iter().collect(), count: self.matches }
+        let sorts = self.sorted.keys.iter().map(Place::returned).collect();
+        let sorted = self.sorted.keys.into_iter().map(|place| RankKey { score: Score::ZERO, id: place.id });
+        let hits = self.best.keys.into_iter().chain(sorted).collect();
+        Expected { hits, count: self.matches, details: Details { sorts, facets: self.facets.finish() } }
+    }
+
+    fn add_sorted(&mut self, sort: &Sort, document: &Document) {
+        self.matches += 1;
+        self.facets.add(document);
+        let Search { after, after_sort, .. } = self.search;
+        let after = after.as_ref().map(|after| Place::new(sort, after_sort.clone(), after.id.clone()));
+        let place = Place::of(sort, document);
+        if after.is_none_or(|after| place > after) {
+            self.sorted.extend([place]);
+        }
     }
 
     fn add_match(&mut self, key: RankKey) {
@@ -174,7 +212,7 @@ impl<'a> Contest<'a> {
     /// `None` if the document does not match.
     fn score(&self, ranking: &Ranking, document: &Analyzed) -> Option<Score> {
         match ranking {
-            Ranking::Listing => Some(Score::ZERO),
+            Ranking::Listing | Ranking::Sorted(_) => Some(Score::ZERO),
             Ranking::Text(text) => self.text_score(text, document),
             Ranking::Vector(vector) => vector_score(vector, document),
             Ranking::Sum { text, vector, weights } => {
@@ -200,19 +238,19 @@ fn vector_score(query: &[f32], document: &Analyzed) -> Option<Score> {
     document.document.vector.as_ref().map(|vector| score::vector(query, vector))
 }
 
-/// The first `limit` keys, in rank order, of all that it was given.
+/// The first `limit` keys, in their order, of all that it was given.
 #[derive(Clone, Debug)]
-struct Best {
+struct Best<K> {
     limit: usize,
-    keys: BTreeSet<RankKey>,
+    keys: BTreeSet<K>,
 }
 
-impl Best {
+impl<K: Ord> Best<K> {
     fn new(limit: u32) -> Self {
         Self { limit: limit as usize, keys: BTreeSet::new() }
     }
 
-    fn extend(&mut self, keys: impl IntoIterator<Item = RankKey>) {
+    fn extend(&mut self, keys: impl IntoIterator<Item = K>) {
         for key in keys {
             self.keys.insert(key);
             if self.keys.len() > self.limit {
@@ -220,7 +258,9 @@ impl Best {
             }
         }
     }
+}
 
+impl Best<RankKey> {
     fn ranks(&self) -> BTreeMap<DocId, u32> {
         self.keys.iter().map(|key| key.id.clone()).zip(1..).collect()
     }

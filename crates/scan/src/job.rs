@@ -15,6 +15,7 @@ use crate::filtering::{Filtering, Progress};
 use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
 use crate::rescore::Backlog;
 use crate::shards::Shards;
+use crate::sorted::{self, SortedTop};
 use crate::sweep::sweep;
 use crate::top::{Found, Top};
 use crate::{Settings, listing, text};
@@ -54,6 +55,8 @@ pub struct Job {
     /// For each shard.
     matches: Vec<AtomicU64>,
     top: Mutex<Top>,
+    /// In place of `top`, for a sorted listing.
+    sorted: Mutex<SortedTop>,
     failure: OnceLock<Error>,
 }
 
@@ -71,6 +74,7 @@ impl Job {
             filtering: Filtering::new(shards.clone(), query.clone(), settings),
             backlog: Mutex::new(Backlog::new(query.limit)),
             top: Mutex::new(Top::new(query.limit)),
+            sorted: Mutex::default(),
             matches: shards.views.iter().map(|_| AtomicU64::new(0)).collect(),
             query,
             shards,
@@ -93,6 +97,7 @@ impl Job {
         let max_rows = if is_rare { MAX_TINY_ROWS_FOR_RARE_TERMS } else { MAX_TINY_ROWS };
         self.query.limit <= MAX_TINY_LIMIT
             && !self.has_vector()
+            && !matches!(self.query.ranking, Ranking::Sorted(_))
             && !self.has_many_terms()
             && self.has_plain_filter()
             && views.iter().map(View::rows).sum::<u64>() <= max_rows
@@ -133,7 +138,12 @@ impl Job {
                 is_whole && self.backlog.lock().is_settled(),
                 "a job ends only when all its work is done"
             );
-            let (hits, floor) = self.top.into_inner().finish(self.advisor.cutoff(), &self.shards, segments);
+            let (hits, floor) = match &self.query.ranking {
+                Ranking::Sorted(sort) => {
+                    self.sorted.into_inner().finish(sort, self.query.limit, self.matches.len())
+                }
+                _ => self.top.into_inner().finish(self.advisor.cutoff(), &self.shards, segments),
+            };
             let counts = self.matches.into_iter().map(|it| self.query.count.then_some(it.into_inner()));
             let answer = |(hits, count)| ShardHits { hits, floor: floor.clone(), count };
             hits.into_iter().zip(counts).map(answer).collect()
@@ -263,6 +273,10 @@ impl Job {
             sweep(&[(self, slice)])
                 .into_iter()
                 .try_for_each(|(rider, catch)| rider.alight(catch).map(drop))?;
+            return self.check_wanted();
+        }
+        if let Ranking::Sorted(sort) = &self.query.ranking {
+            self.count_scanned(slice, sorted::scan(self, sort, slice, &self.sorted)?);
             return self.check_wanted();
         }
         let segment = &self.segments()[slice.segment as usize];

@@ -27,6 +27,7 @@ mod queue;
 mod rescore;
 mod shards;
 mod shortlist;
+mod sorted;
 mod sum;
 mod sweep;
 mod text;

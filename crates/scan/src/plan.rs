@@ -2,7 +2,7 @@
 
 use tideline_index::{SegmentView, View};
 use tideline_model::score::Bm25;
-use tideline_model::{Error, Ranking, Result, ShardQuery, TextQuery};
+use tideline_model::{Error, Ranking, Result, ShardQuery, Sort, TextQuery};
 use tideline_postings::DocSet;
 
 use crate::confirming::Confirming;
@@ -57,7 +57,8 @@ impl Plan {
         shards.views.iter().try_for_each(|view| check_shape(view, query))?;
         let confirming = Confirming::new(&passing);
         let span = match query.ranking {
-            Ranking::Vector(_) | Ranking::Sum { .. } => slice_rows,
+            Ranking::Vector(_) | Ranking::Sum { .. } | Ranking::Sorted(Sort::Sample(_)) => slice_rows,
+            Ranking::Sorted(Sort::By { .. }) => u32::MAX,
             Ranking::Listing if confirming.is_none() => u32::MAX,
             Ranking::Listing | Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
         };

@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use tideline_cutoff::{Gather, Goal, Part, Plan, Ranked, Ranker, Target, Task, fuse};
 use tideline_ledger::Collection;
 use tideline_model::{
-    Answer, DocId, Error, ErrorCode, NodeId, Query, RankKey, Ranking, Result, Rrf, Scope, Search, ShardId,
-    ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
+    Answer, Details, DocId, Error, ErrorCode, Filter, NodeId, Query, RankKey, Ranking, Result, Rrf, Scope,
+    Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
 };
 use tideline_scheduler::{Phase, timed};
 use tideline_wire::{decode, encode};
@@ -62,16 +62,24 @@ impl<'a> Coordinator<'a> {
     }
 
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
-        let search = self.collection.schema.admit_search(search)?;
+        let mut search = self.collection.schema.admit_search(search)?;
         self.scope.clone_from(&search.scope);
-        let (chain, Winners { keys, count, statistics }) =
-            futures::try_join!(self.chain(), self.winners(&search))?;
+        if let Some(filter) = &mut search.filter {
+            self.collect_related(filter).await?;
+        }
+        let (chain, Winners { keys, count, statistics }, facets) =
+            futures::try_join!(self.chain(), self.winners(&search), self.facets(&search))?;
+        let (keys, sorts) = match search.query.sort() {
+            Some(sort) => keys.iter().map(|key| sort.hit_of(key)).collect::<Result<_>>()?,
+            None => (keys, Vec::new()),
+        };
         if search.after.is_some() {
             // Counts take no notice of `after`.
             self.trace.profile().hits_without_cutoff = None;
         }
         let hits = self.hits(keys, search).await?;
-        Ok(Answer { snapshot: self.snapshot, chain, hits, count, statistics, ..Answer::default() })
+        let details = Details { sorts, facets };
+        Ok(Answer { snapshot: self.snapshot, chain, hits, count, details, statistics, ..Answer::default() })
     }
 
     async fn winners(&self, search: &Search) -> Result<Winners> {
@@ -79,7 +87,11 @@ impl<'a> Coordinator<'a> {
             Query::Rrf(rrf) => self.fused(rrf, search).await,
             Query::Ranked(ranking) => {
                 let query = shard_query(ranking.clone(), search.k, search);
-                self.ranked(ShardQuery { after: search.after.clone(), ..query }).await
+                let after = search.after.as_ref().map(|after| match search.query.sort() {
+                    Some(sort) => sort.rank_key_of_hit(search.after_sort.as_ref(), &after.id),
+                    None => after.clone(),
+                });
+                self.ranked(ShardQuery { after, ..query }).await
             }
         }
     }
@@ -133,10 +145,12 @@ impl<'a> Coordinator<'a> {
     ) -> Result<Ranked> {
         let aim = Aim::of(query);
         let mut targets = self.targets(self.every_shard(), aim);
+        let related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         let sums = match query.ranking.text() {
             None => Some(Statistics::default()),
             Some(_) if known.is_some() => known,
-            Some(_) if is_first_try && is_for_one_node(&targets) => None,
+            // Such a node's own sums would not hold the values of `related` to anything.
+            Some(_) if is_first_try && is_for_one_node(&targets) && related == 0 => None,
             Some(text) => {
                 let sums = self.statistics(text).await?;
                 // The round may have shown some replicas to be down.
@@ -144,6 +158,7 @@ impl<'a> Coordinator<'a> {
                 Some(sums)
             }
         };
+        let sums = sums.map(|sums| Statistics { related, ..sums });
         let task = match sums.clone() {
             Some(statistics) => Task::Scan(ShardQuery { statistics, ..query.clone() }),
             None => Task::ScanWhole(query.clone()),

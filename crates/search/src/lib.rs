@@ -20,6 +20,7 @@ mod relay;
 mod requests;
 mod rounds;
 mod routes;
+mod tally;
 mod trust;
 mod worker;
 
@@ -28,7 +29,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_consensus::Log;
-use tideline_cutoff::{Frame, name_shards};
+use tideline_cutoff::{Frame, TallySizes, name_shards};
 use tideline_host::Host;
 use tideline_model::{
     Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot, Wall,
@@ -66,6 +67,8 @@ pub struct Settings {
     pub page_hits: usize,
     /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
     pub reporting_rows: u64,
+    /// How many values each shard first sends for a facet, and how many all shards send in a page.
+    pub tally_sizes: TallySizes,
 }
 
 impl Default for Settings {
@@ -78,6 +81,7 @@ impl Default for Settings {
             content_bytes: 1 << 30,
             page_hits: 1024,
             reporting_rows: 1 << 18,
+            tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
         }
     }
 }
@@ -92,6 +96,7 @@ impl Settings {
             content_bytes: 32 << 20,
             page_hits: 4,
             reporting_rows: 0,
+            tally_sizes: TallySizes { commonest: 2, page: 8 },
             ..Self::default()
         }
     }
@@ -127,6 +132,7 @@ pub struct Searcher {
     relay: Relay,
     worker: Arc<Worker>,
     totals: Totals,
+    tally_sizes: TallySizes,
 }
 
 impl Searcher {
@@ -149,6 +155,7 @@ impl Searcher {
             network,
             log,
             totals: Totals::default(),
+            tally_sizes: settings.tally_sizes,
         })
     }
 

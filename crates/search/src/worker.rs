@@ -27,7 +27,7 @@ use crate::accounting::{context_for, spent_by};
 use crate::line::{Advice, Line};
 use crate::relay::Origin;
 use crate::routes::Way;
-use crate::{Settings, fetch, past};
+use crate::{Settings, fetch, past, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
@@ -213,6 +213,7 @@ impl Shift {
                 let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
                 encode(&worker.host.blocking(lifetimes).await)
             }
+            Task::Tally(query) => encode(&tally::tally(&worker.host, &self.line, view, query.clone()).await?),
             Task::Chain => encode(&view.chain()),
             Task::Salvage(query) => {
                 encode(&past::scan_remains(&worker.host, &worker.engine, view, query.clone()).await?)
@@ -229,10 +230,12 @@ impl Shift {
     async fn members(&self, query: &ShardQuery) -> Vec<Member> {
         let ready = async |part: &Part| {
             let view = self.view(part).await?;
-            let share = match query.ranking.text() {
+            let mut share = match query.ranking.text() {
                 Some(text) => self.worker.statistics(&view, text).await?,
                 None => Statistics::default(),
             };
+            share.related =
+                tally::related_share(&self.worker.host, &self.line, &view, query.filter.as_ref()).await?;
             Ok(Member { key: self.key(part), view, share })
         };
         let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();
@@ -241,6 +244,7 @@ impl Shift {
 
     async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
         query.limit = self.line.scan.lock().limit();
+        query.statistics.related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         match self.scan_together(&members, &query).await {
             Ok(()) => {}
             // The error doesn't say whose the damage is, and the others must not be blamed for it.

@@ -75,7 +75,9 @@ pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
         let content = hit.document.as_deref().map_or(0, document_bytes);
         HIT_BYTES + hit.key.id.as_str().len() + content + HIGHLIGHT_BYTES * hit.highlights.len()
     });
-    request_bytes + hits.sum::<usize>()
+    let buckets = answer.details.facets.values().flatten().map(|bucket| &bucket.value);
+    let values = answer.details.sorts.iter().flatten().chain(buckets);
+    request_bytes + hits.chain(values.map(|value| 2 * NUMBER_BYTES + value.bytes())).sum::<usize>()
 }
 
 pub fn document_bytes(document: &Document) -> usize {

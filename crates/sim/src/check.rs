@@ -109,6 +109,9 @@ impl Record {
         if answer.count != search.count.then_some(expected.count) {
             return Err(format!("counted {:?}, not {}", answer.count, expected.count));
         }
+        if answer.details != expected.details {
+            return Err(format!("gave {:?}, not {:?}, for {search:?}", answer.details, expected.details));
+        }
         let include = search.include;
         for hit in answer.hits.iter().filter(|_| include.text && include.attributes && include.vector) {
             if hit.document.as_deref() != history.document(&hit.key.id, answer.snapshot) {

@@ -22,6 +22,7 @@ const LONGEST_THOUGHT_MS: u64 = 500;
 const PATIENCE_MS: u64 = 4_000;
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "each client has only one at a time")]
 enum Request {
     Create(CollectionSpec),
     /// Sent again until it is acknowledged, so every write's number is known in the end.
@@ -157,7 +158,8 @@ impl Clients {
         let writes = &self.record.writes;
         let earlier = (!writes.is_empty() && self.dice.percent(15)).then(|| self.dice.pick(writes));
         if index >= WRITERS {
-            let search = Search { snapshot: earlier.map(|write| write.number), ..self.adversary.search() };
+            let search =
+                Search { snapshot: earlier.map(|write| write.number), ..self.adversary.any_search() };
             return Some(Request::Search { search, began_ms });
         }
         if let Some(Acknowledged { key, write, began_ms, .. }) = earlier.cloned() {

@@ -56,6 +56,7 @@ enum Request {
     History(Snapshot, Snapshot),
 }
 
+#[allow(clippy::large_enum_variant, reason = "there is only one at a time")]
 enum Reply {
     Done,
     Written(Snapshot),

@@ -66,12 +66,15 @@ fn judge_read(
     Ok(())
 }
 
-/// A rerun has to survive unless the document was a hit, or may have been counted or fused.
+/// A rerun has to survive unless the document was a hit, or may have been counted, fused or followed
+/// to its relatives.
 fn may_matter(id: &DocId, request: &SearchRequest, snapshot: Snapshot, collection: &Collection) -> bool {
     let search = request.clone().into_parts().and_then(|(search, _)| collection.schema.admit_search(search));
     search.is_ok_and(|search| {
         let is_hit = || collection.history.search(&search, snapshot).hits.iter().any(|hit| hit.id == *id);
-        search.count || matches!(search.query, Query::Rrf(_)) || is_hit()
+        let has_related = search.filter.as_ref().is_some_and(|filter| !filter.all_related().is_empty());
+        let is_counted = search.count || !search.facets.is_empty();
+        is_counted || has_related || matches!(search.query, Query::Rrf(_)) || is_hit()
     })
 }
 

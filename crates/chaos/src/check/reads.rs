@@ -2,7 +2,7 @@
 //! this also catches one that is torn across shards, and an old snapshot that has changed.
 
 use tideline_api::{DocumentBody, HitBody, Receipt, SearchRequest, SearchResponse};
-use tideline_model::{DocId, Document, Hit, RankKey, Search, Snapshot, highlights};
+use tideline_model::{Answer, DocId, Document, Hit, RankKey, Search, Snapshot, highlights};
 
 use super::writes::Collection;
 use super::{Breach, Verdict};
@@ -49,7 +49,8 @@ fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> 
         let breach = if got < wanted { Breach::ShortAnswer } else { Breach::WrongAnswer };
         return Err((breach, format!("{got} hits instead of {wanted}")));
     }
-    let is_receipt_right = vouches_for(&answer, search, collection);
+    let read = Answer::from(answer.clone());
+    let is_receipt_right = vouches_for(&answer.receipt, &read, search, collection);
     for (rank, (hit, key)) in answer.hits.into_iter().zip(&expected.hits).enumerate() {
         let document = collection.history.document(&key.id, answer.snapshot).expect("the reference found it");
         if !is_exact(hit.clone(), key, document, search) {
@@ -62,6 +63,9 @@ fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> 
             format!("a count of {:?} instead of {}", answer.count, expected.count),
         ));
     }
+    if read.details != expected.details {
+        return Err((Breach::WrongAnswer, format!("{:?} instead of {:?}", read.details, expected.details)));
+    }
     if !is_receipt_right {
         return Err((Breach::WrongAnswer, format!("its receipt is {:?}", answer.receipt)));
     }
@@ -69,12 +73,10 @@ fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> 
 }
 
 /// Whether the receipt is signed, and for this very search and answer. Few are ever rerun.
-fn vouches_for(answer: &SearchResponse, search: &Search, collection: &Collection) -> bool {
-    let receipt = &answer.receipt;
-    let keys = answer.hits.iter().map(|hit| RankKey { score: hit.score_bits.0, id: hit.id.clone() });
+fn vouches_for(receipt: &Receipt, answer: &Answer, search: &Search, collection: &Collection) -> bool {
     let named = receipt.search().and_then(|named| collection.schema.admit_search(named));
     receipt.check().is_ok()
-        && receipt.is_for(Vec::from_iter(keys).iter(), answer.count)
+        && receipt.is_for_answer(answer)
         && named.is_ok_and(|named| named == Search { snapshot: Some(answer.snapshot), ..search.clone() })
 }
 

@@ -4,10 +4,12 @@
 //! A value's *place* is its number in that order. A document with a list holds each of its keywords.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::ops::{Bound, Range};
 
 use serde::{Deserialize, Serialize};
-use tideline_model::Value;
+use tideline_model::{Counts, Value, partition_point};
+use tideline_postings::DocSet;
 
 use crate::filter::places_within;
 
@@ -71,6 +73,32 @@ impl Column {
         places
     }
 
+    /// The same for keys that are in order, of which there may be far more or far fewer than here.
+    pub fn places_among(&self, keys: &Counts) -> Vec<usize> {
+        let mut places = Vec::new();
+        let (mut here, mut there) = (0, 0);
+        while here < self.starts.len() && there < keys.len() {
+            let (own, other) = (self.key(here), keys.key(there));
+            match own.cmp(other) {
+                Ordering::Less => {
+                    here = partition_point(here + 1..self.starts.len(), |it| self.key(it) < other)
+                }
+                Ordering::Greater => there = partition_point(there + 1..keys.len(), |it| keys.key(it) < own),
+                Ordering::Equal => {
+                    places.push(here);
+                    here += 1;
+                    there += 1;
+                }
+            }
+        }
+        places
+    }
+
+    /// Those of `places` whose value a member of `documents` holds.
+    pub fn held<'a>(&'a self, places: Range<usize>, documents: &'a DocSet) -> Held<'a> {
+        Held { column: self, places, documents }
+    }
+
     pub fn place_of(&self, key: &[u8]) -> Option<usize> {
         let place = self.keys_while(|other| other < key);
         (place < self.starts.len() && self.key(place) == key).then_some(place)
@@ -85,8 +113,11 @@ impl Column {
 
     /// Ordered by value, then ordinal.
     pub fn holders(&self, places: Range<usize>) -> &[u32] {
-        let start = |place: usize| self.starts.get(place).map_or(self.holders.len(), |&start| start as usize);
-        &self.holders[start(places.start)..start(places.end)]
+        &self.holders[self.start(places.start)..self.start(places.end)]
+    }
+
+    fn start(&self, place: usize) -> usize {
+        self.starts.get(place).map_or(self.holders.len(), |&start| start as usize)
     }
 
     /// Every key with each of its holders.
@@ -107,6 +138,11 @@ impl Column {
         &self.keys[super::rows::span(&self.key_ends, place)]
     }
 
+    /// `None` beyond the last place.
+    pub fn value(&self, place: usize) -> Option<Value> {
+        self.places().contains(&place).then(|| Value::of_key(self.key(place)))?
+    }
+
     pub fn keyword(&self, place: usize) -> Option<&str> {
         Value::keyword_of_key(self.key(place))
     }
@@ -119,5 +155,40 @@ impl Column {
             if is_before(self.key(middle)) { low = middle + 1 } else { high = middle }
         }
         low
+    }
+}
+
+/// Runs along the holders and not the values, so a value that nobody in the set holds costs next to nothing.
+pub(crate) struct Held<'a> {
+    column: &'a Column,
+    places: Range<usize>,
+    documents: &'a DocSet,
+}
+
+impl Held<'_> {
+    /// The place of the value that the holder at this offset among the remaining ones is listed under.
+    fn place_at(&self, offset: usize) -> usize {
+        let index = self.column.start(self.places.start) + offset;
+        partition_point(self.places.clone(), |place| self.column.start(place + 1) <= index)
+    }
+}
+
+impl Iterator for Held<'_> {
+    type Item = usize;
+
+    fn next(&mut self) -> Option<usize> {
+        let holders = self.column.holders(self.places.clone());
+        let place = self.place_at(holders.iter().position(|&holder| self.documents.contains(holder))?);
+        self.places.start = place + 1;
+        Some(place)
+    }
+}
+
+impl DoubleEndedIterator for Held<'_> {
+    fn next_back(&mut self) -> Option<usize> {
+        let holders = self.column.holders(self.places.clone());
+        let place = self.place_at(holders.iter().rposition(|&holder| self.documents.contains(holder))?);
+        self.places.end = place;
+        Some(place)
     }
 }

@@ -61,6 +61,10 @@ impl Blobs {
         Document::can_score(out).then_some(()).ok_or_else(out_of_range)
     }
 
+    pub fn has_bytes(&self, ordinal: u32) -> bool {
+        !span(&self.ends, ordinal as usize).is_empty()
+    }
+
     pub fn checksum(&self, ordinal: u32) -> &u32 {
         &self.checksums[ordinal as usize]
     }

@@ -192,6 +192,7 @@ impl Cluster {
         let keys: Vec<_> = answer.hits.iter().map(|hit| hit.key.clone()).collect();
         assert_eq!((answer.snapshot, keys), (snapshot, expected.hits), "{search:?}");
         assert_eq!(answer.count, search.count.then_some(expected.count), "{search:?}");
+        assert_eq!(answer.details, expected.details, "{search:?}");
         answer
     }
 

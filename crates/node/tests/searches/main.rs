@@ -7,5 +7,6 @@ mod draining;
 mod failover;
 mod overload;
 mod relays;
+mod review;
 mod stopping;
 mod tampering;

@@ -17,7 +17,7 @@ fn random_query(rng: &mut ChaCha8Rng) -> (TextQuery, Bm25) {
     let documents: u64 = *[10, 100_000, 4_000_000_000].choose(rng).unwrap();
     let tokens = (documents as f64 * [0.1, 7.0, 5000.0].choose(rng).unwrap()) as u64;
     let holding = query.terms.iter().map(|_| documents >> rng.random_range(0..8)).collect();
-    let bm25 = Bm25::new(&query, &Statistics { documents, tokens, holding });
+    let bm25 = Bm25::new(&query, &Statistics { documents, tokens, holding, related: 0 });
     (query, bm25)
 }
 
@@ -137,7 +137,8 @@ fn frequencies_and_lengths_beyond_sixteen_bits_are_still_bounded() {
 #[test]
 fn a_match_worth_no_units_is_still_a_match() {
     let (corpus, query) = (Corpus::of(vec!["a b".into(), "c".into()]), TextQuery::new("a b"));
-    let everywhere = Statistics { documents: 1 << 33, tokens: 1 << 33, holding: vec![1 << 33; 2] };
+    let everywhere =
+        Statistics { documents: 1 << 33, tokens: 1 << 33, holding: vec![1 << 33; 2], related: 0 };
     let bm25 = Bm25::new(&query, &everywhere);
     let mut scorer = Scorer::new(&corpus.postings, &query, &bm25).unwrap();
     assert_eq!(scorer.reaching(&DocSet::range(0..2), 0..2, 0), [Scored { ordinal: 0, units: 0 }]);
@@ -147,7 +148,10 @@ fn a_match_worth_no_units_is_still_a_match() {
 fn a_window_is_longer_the_fewer_postings_it_must_score() {
     let texts = (0..8192).map(|ordinal| if ordinal % 4 == 0 { "a b" } else { "a" }.to_owned());
     let (corpus, query) = (Corpus::of(texts.collect()), TextQuery::new("a b"));
-    let bm25 = Bm25::new(&query, &Statistics { documents: 8192, tokens: 10_240, holding: vec![8192, 2048] });
+    let bm25 = Bm25::new(
+        &query,
+        &Statistics { documents: 8192, tokens: 10_240, holding: vec![8192, 2048], related: 0 },
+    );
     let mut scorer = Scorer::new(&corpus.postings, &query, &bm25).unwrap();
     let least = bm25.units(1, 1, 2);
     assert_eq!(scorer.reaching(&DocSet::range(0..8192), 0..64, least).len(), 16);

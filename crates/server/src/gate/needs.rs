@@ -32,6 +32,7 @@ pub fn need_of(method: &str, route: &str) -> Need {
         }
         ("POST", "/v1/collections/{name}/write") => Need::Collection(Role::Write),
         ("PUT" | "DELETE", "/v1/collections/{name}" | "/v1/collections/{name}/holds/{label}")
+        | ("PATCH", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")
         | ("GET", "/v1/collections/{name}/seal" | "/v1/collections/{name}/history") => {
             Need::Collection(Role::Admin)

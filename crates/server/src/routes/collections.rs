@@ -1,7 +1,7 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{CollectionBody, CollectionList, CollectionSettings, Done, Secret, parse};
+use tideline_api::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, Secret, parse};
 use tideline_ledger::{Collection, CollectionSpec};
 use tideline_model::{Error, Result};
 
@@ -25,7 +25,7 @@ pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> R
 
 /// Create a collection
 ///
-/// Fine if it exists with these settings, and a conflict if with others.
+/// Fine if it was created with these settings or has them now, and a conflict if with others.
 #[utoipa::path(put, path = "/v1/collections/{name}", params(("name" = String, Path)),
     request_body = CollectionSettings, responses((status = 200, body = CollectionBody)))]
 pub async fn create(
@@ -41,6 +41,22 @@ pub async fn create(
     let (shards, replicas) = (settings.shards, settings.replicas);
     let spec = CollectionSpec { name, schema: settings.into_schema(), shards, replicas };
     Ok(json(&described(&app, &*app.node.create_collection(spec).await?)))
+}
+
+/// Add attributes to a collection
+///
+/// Earlier documents have no value for them. The same type again is fine, and another is a conflict.
+#[utoipa::path(patch, path = "/v1/collections/{name}", params(("name" = String, Path)),
+    request_body = AddAttributes, responses((status = 200, body = CollectionBody)))]
+pub async fn add_attributes(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let (AddAttributes { attributes }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
+    Ok(json(&described(&app, &*app.node.add_attributes(&name, attributes.0).await?)))
 }
 
 /// Describe a collection

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use axum::http::{Method, Uri};
 use axum::routing::get;
 use axum::{Router, middleware};
-use tideline_api::{Bounds, ErrorBody, nearest};
+use tideline_api::{Bounds, ErrorBody, RelatedBody, nearest};
 use tideline_model::{Error, ErrorCode};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
@@ -33,13 +33,18 @@ type Shared = axum::extract::State<Arc<App>>;
 
 /// Status 200 means complete and exact. Any other has an `ErrorBody` and no hits.
 #[derive(OpenApi)]
-#[openapi(info(title = "Tideline"), components(schemas(Bounds, ErrorBody)))]
+#[openapi(info(title = "Tideline"), components(schemas(Bounds, RelatedBody, ErrorBody)))]
 struct Description;
 
 pub fn router(app: Arc<App>) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(collections::list))
-        .routes(routes!(collections::create, collections::describe, collections::remove))
+        .routes(routes!(
+            collections::create,
+            collections::add_attributes,
+            collections::describe,
+            collections::remove
+        ))
         .routes(routes!(documents::write))
         .routes(routes!(documents::read))
         .routes(routes!(documents::read_by_query))
@@ -84,8 +89,9 @@ fn describe_errors(description: &mut openapi::OpenApi) {
     let body = Content::new(Some(Ref::from_schema_name(ErrorBody::name())));
     let refusal = ResponseBuilder::new().description("A refusal").content("application/json", body).build();
     for path in description.paths.paths.values_mut() {
-        for operation in
-            [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten()
+        for operation in [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete]
+            .into_iter()
+            .flatten()
         {
             operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
         }

@@ -65,8 +65,7 @@ async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: O
         let message = format!("snapshot {snapshot} of {name} has another history here than in the receipt");
         return Err(Error::new(ErrorCode::Conflict, message));
     }
-    let is_same = receipt.is_for(answer.hits.iter().map(|hit| &hit.key), answer.count);
-    is_same.then_some(answer).ok_or(mismatch)
+    receipt.is_for_answer(&answer).then_some(answer).ok_or(mismatch)
 }
 
 /// List the keys that sign receipts

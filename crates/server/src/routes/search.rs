@@ -30,7 +30,7 @@ pub async fn search(
     let asked_at = SystemTime::now();
     let asker = caller.clone();
     let read = move |json: &[u8]| {
-        let request = asker.search_wall().into_iter().fold(parse(json)?, SearchRequest::within);
+        let request = asker.search_wall().into_iter().try_fold(parse(json)?, SearchRequest::within)?;
         Ok((request.essentials(), request.watch, request.into_parts()?, json.len()))
     };
     let ((request, is_watched, (search, asked), request_bytes), _share) =

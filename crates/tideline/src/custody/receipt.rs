@@ -6,7 +6,6 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use tideline_api::{Receipt, SearchResponse, SignerList};
 use tideline_archive::Archive;
-use tideline_model::Hit;
 
 use crate::table::print_json;
 use crate::via::Via;
@@ -134,9 +133,9 @@ fn receipt_in(json: Value) -> Result<Receipt> {
         return Ok(serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?);
     }
     let reply: SearchResponse = serde_json::from_value(json)?;
-    let keys: Vec<_> = reply.hits.into_iter().map(|hit| Hit::from(hit).key).collect();
-    ensure!(reply.receipt.is_for(keys.iter(), reply.count), "the hits are not those of their receipt");
-    Ok(reply.receipt)
+    let receipt = reply.receipt.clone();
+    ensure!(receipt.is_for_answer(&reply.into()), "the hits are not those of their receipt");
+    Ok(receipt)
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {

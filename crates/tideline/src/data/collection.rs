@@ -1,6 +1,8 @@
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
-use tideline_client::{CollectionBody, CollectionSettings};
+use tideline_client::{Client, CollectionBody, CollectionSettings};
 use tideline_model::{AttributeKind, Metric, Schema};
 
 use crate::table::{print_json, print_table};
@@ -8,8 +10,17 @@ use crate::via::Via;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make one. None of its settings can change later
+    /// Make one. Attributes can be added later, and nothing else can change
     Create(Create),
+    /// Add attributes to one. Earlier documents have no value for them
+    AddAttributes {
+        name: String,
+        /// KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or `text`
+        #[arg(required = true, value_name = "NAME:KIND", value_delimiter = ',', value_parser = attribute)]
+        attributes: Vec<(String, AttributeKind)>,
+        #[command(flatten)]
+        output: Output,
+    },
     /// List them all
     List(Output),
     /// Show one's settings and its last snapshot
@@ -66,6 +77,11 @@ pub struct Output {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create(arguments) => create(arguments).await,
+        Command::AddAttributes { name, attributes, output } => {
+            let (name, attributes) = (&name, &each_once(attributes)?);
+            let add = |node: Client| async move { node.add_attributes(name, attributes.clone()).await };
+            output.print(output.via.failover()?.insist(add).await?)
+        }
         Command::List(Output { json, via }) => {
             let all = via.failover()?.insist(|node| async move { node.collections().await }).await?;
             Ok(if json { print_json(&all) } else { print_rows(&all) }?)
@@ -85,11 +101,17 @@ pub async fn run(command: Command) -> Result<()> {
 
 async fn create(arguments: Create) -> Result<()> {
     let Create { name, dimensions, metric, attributes, cluster_by, shards, replicas, output } = arguments;
-    let schema = Schema { dimensions, metric, attributes: attributes.iter().cloned().collect(), cluster_by };
-    ensure!(schema.attributes.len() == attributes.len(), "--attribute: a name is given twice");
+    let schema = Schema { dimensions, metric, attributes: each_once(attributes)?, cluster_by };
     let (name, settings) = (&name, &CollectionSettings::new(schema, shards, replicas));
-    let create = |node: tideline_client::Client| async move { node.create_collection(name, settings).await };
+    let create = |node: Client| async move { node.create_collection(name, settings).await };
     output.print(output.via.failover()?.insist(create).await?)
+}
+
+fn each_once(attributes: Vec<(String, AttributeKind)>) -> Result<BTreeMap<String, AttributeKind>> {
+    let given = attributes.len();
+    let by_name = BTreeMap::from_iter(attributes);
+    ensure!(by_name.len() == given, "an attribute's name is given twice");
+    Ok(by_name)
 }
 
 impl Output {
@@ -119,6 +141,6 @@ fn attribute(text: &str) -> Result<(String, AttributeKind)> {
 }
 
 /// As the API spells it.
-fn spelled<T: DeserializeOwned>(word: &str) -> Result<T, value::Error> {
+pub(super) fn spelled<T: DeserializeOwned>(word: &str) -> Result<T, value::Error> {
     T::deserialize(word.into_deserializer())
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
-use tideline_api::{After, Fusion, Included, RrfBody, SearchRequest, SearchResponse};
+use tideline_api::{Fusion, Included, RrfBody, SearchRequest, SearchResponse};
 use tideline_files::{Columns, Writer};
 use tideline_model::ErrorCode;
 
@@ -117,7 +117,7 @@ impl Pages {
             bar.set_position(hits);
             bar.set_message(format!("{hits} hits"));
             let Some(last) = page.hits.pop().filter(|_| hits < wanted) else { break };
-            self.request.after = Some(After { score_bits: last.score_bits, id: last.id });
+            self.request.after = Some(last.after());
             page = self.next(limit - hits).await?;
         }
         bar.finish_and_clear();

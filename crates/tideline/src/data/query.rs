@@ -5,13 +5,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
-use tideline_api::{Attribute, Bounds, FilterBody, Fusion, SearchRequest, UniqueMap, Vector, nearest};
+use tideline_api::{
+    Attribute, Bounds, FilterBody, Fusion, RelatedBody, SearchRequest, SortBody, UniqueMap, Vector, nearest,
+};
 use tideline_model::{AttributeKind, DocId, Filter, Match, Schema, Snapshot, looks_like_expression};
 
 use super::Remote;
 
 /// Longer ones first, so that `>=` is not read as `>`.
 const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
+
+/// The flags that rank by a score. A relative need not have one, and a sort leaves no room for it.
+const RANKINGS: [&str; 3] = ["text", "vector", "like"];
 
 /// A document must meet all of these.
 #[derive(clap::Args)]
@@ -46,6 +51,18 @@ pub struct Query {
     /// How to join words and a vector, such as '{"sum": {"text": 1, "vector": 5}}'. RRF if left out
     #[arg(long, value_name = "JSON", value_parser = json::<Fusion>)]
     fusion: Option<Fusion>,
+    /// Order by this keyword, integer, date or boolean
+    #[arg(long, value_name = "ATTRIBUTE", conflicts_with_all = RANKINGS)]
+    sort: Option<String>,
+    /// With --sort: the greatest value first
+    #[arg(long, requires = "sort")]
+    descending: bool,
+    /// Order at random, in a way that anyone who has this seed can repeat
+    #[arg(long, value_name = "SEED", conflicts_with_all = RANKINGS, conflicts_with = "sort")]
+    sample: Option<String>,
+    /// Add every document that has the same value of this keyword as one that is found
+    #[arg(long, value_name = "ATTRIBUTE", conflicts_with_all = RANKINGS)]
+    families: Option<String>,
     #[command(flatten)]
     scope: Scope,
 }
@@ -97,6 +114,13 @@ impl Query {
             let vector = like.await?.vector.with_context(|| format!("{id} has no vector"))?;
             request.vector = Some(Vector::Packed(vector));
         }
+        if let Some(by) = self.families {
+            let to = Box::new(request.filter.take().unwrap_or(FilterBody::And(Vec::new())));
+            request.filter = Some(FilterBody::Related(RelatedBody { by, to }));
+        }
+        let sort =
+            SortBody { by: self.sort, descending: self.descending.then_some(true), sample: self.sample };
+        request.sort = (sort.by.is_some() || sort.sample.is_some()).then_some(sort);
         Ok(SearchRequest { text: self.text, fusion: self.fusion, ..request })
     }
 }

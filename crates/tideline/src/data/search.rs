@@ -1,13 +1,16 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tideline_api::{HitBody, Included, SearchRequest};
+use tideline_api::{Attribute, BucketBody, FacetBody, HitBody, Included, SearchRequest, UniqueMap};
+use tideline_model::{AttributeKind, Period, Schema};
 
 use super::Remote;
+use super::collection::spelled;
 use super::query::Query;
 use crate::table::{print_json, print_table};
 use crate::via::Via;
 
+const DEFAULT_TOP: u32 = 10;
 const EXCERPT_CHARS: usize = 80;
 const BYTES_BEFORE_HIGHLIGHT: usize = 25;
 
@@ -19,6 +22,9 @@ pub struct Arguments {
     /// How many to show
     #[arg(short, default_value_t = 10)]
     k: u32,
+    /// Count all matches by an attribute, such as custodian, custodian:50 or sent:year
+    #[arg(long = "facet", value_name = "ATTRIBUTE[:HOW]")]
+    facets: Vec<String>,
     /// Save the receipt, for `tideline rerun`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -29,11 +35,13 @@ pub struct Arguments {
     via: Via,
 }
 
-pub async fn run(Arguments { collection, query, k, receipt, json, via }: Arguments) -> Result<()> {
+pub async fn run(Arguments { collection, query, k, facets, receipt, json, via }: Arguments) -> Result<()> {
     let remote = Remote::open(&via, &collection).await?;
     let include = vec![Included::Text, Included::Attributes, Included::Highlights];
-    let answer =
-        remote.search(&SearchRequest { k: Some(k), include, ..query.request(&remote).await? }).await?;
+    let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
+    let answer = remote
+        .search(&SearchRequest { k: Some(k), include, facets, ..query.request(&remote).await? })
+        .await?;
     if let Some(path) = receipt {
         let saved = std::fs::write(&path, serde_json::to_vec(&answer.receipt)?);
         saved.with_context(|| format!("can't write {}", path.display()))?;
@@ -42,12 +50,43 @@ pub async fn run(Arguments { collection, query, k, receipt, json, via }: Argumen
         return Ok(print_json(&answer)?);
     }
     let row = |(hit, rank): (&HitBody, u32)| {
-        [rank.to_string(), hit.id.to_string(), format!("{:.5}", hit.score), excerpt(hit)]
+        let order = match &hit.sort {
+            Some(value) => value.as_ref().map(shown).unwrap_or_default(),
+            None => format!("{:.5}", hit.score),
+        };
+        [rank.to_string(), hit.id.to_string(), order, excerpt(hit)]
     };
-    print_table(["RANK", "ID", "SCORE", "TEXT"], answer.hits.iter().zip(1..).map(row))?;
+    let order = if answer.hits.iter().any(|hit| hit.sort.is_some()) { "SORT" } else { "SCORE" };
+    print_table(["RANK", "ID", order, "TEXT"], answer.hits.iter().zip(1..).map(row))?;
+    for (name, buckets) in &answer.facets {
+        println!();
+        let row = |bucket: &BucketBody| [shown(&bucket.value), bucket.count.to_string()];
+        print_table([&name.to_uppercase(), "COUNT"], buckets.iter().map(row))?;
+    }
     let count = answer.count.context("the answer has no count")?;
     eprintln!("{} of {count} matches at snapshot {}", answer.hits.len(), answer.snapshot);
     Ok(())
+}
+
+/// Left to itself, a date is counted by month, and anything else gives its commonest values.
+fn facet(text: &str, schema: &Schema) -> Result<(String, FacetBody)> {
+    let split = text.rsplit_once(':').filter(|_| !schema.attributes.contains_key(text));
+    let facet = match (split, schema.attributes.get(text)) {
+        (None, Some(AttributeKind::Date)) => FacetBody::Per(Period::Month),
+        (None, _) => FacetBody::Top(DEFAULT_TOP),
+        (Some((_, how)), _) => {
+            let facet = how.parse().map(FacetBody::Top).or_else(|_| spelled(how).map(FacetBody::Per));
+            facet.ok().with_context(|| format!("--facet {text}: expected a number, year, month or day"))?
+        }
+    };
+    Ok((split.map_or(text, |(name, _)| name).to_owned(), facet))
+}
+
+fn shown(value: &Attribute) -> String {
+    match value {
+        Attribute::Keyword(word) => word.clone(),
+        other => serde_json::json!(other).to_string(),
+    }
 }
 
 /// One line of the text, from the start of a word shortly before the first thing that matched.

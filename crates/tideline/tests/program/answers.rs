@@ -25,7 +25,9 @@ async fn searches_and_documents_equal_the_reference_at_every_snapshot() {
         let mut adversary = Adversary::with_limits(seed, MEDIUM);
         let record = filled(&serve, &mut adversary, &format!("c{seed}")).await;
         for &snapshot in record.snapshots.iter().cycle().take(100) {
-            record.verify(&serve.client, &Search { snapshot: Some(snapshot), ..adversary.search() }).await;
+            record
+                .verify(&serve.client, &Search { snapshot: Some(snapshot), ..adversary.any_search() })
+                .await;
             let id = adversary.id();
             let read = serve.client.document(&record.name, &id, Some(snapshot)).await;
             let stored = record.document(id.as_str(), snapshot).map(Document::as_returned);
@@ -39,16 +41,25 @@ async fn pages_of_one_snapshot_hold_each_match_once_while_writes_go_on() {
     let (_folder, serve) = Serve::fresh().await;
     let mut adversary = Adversary::with_limits(7, MEDIUM);
     let mut record = filled(&serve, &mut adversary, "cases").await;
-    for _ in 0..12 {
-        let search = adversary.search();
+    for turn in 0..24 {
+        let search = if turn < 12 { adversary.search() } else { adversary.review_search() };
         let k = if let Query::Rrf(rrf) = &search.query { rrf.window.min(37) } else { 37 };
-        let mut page = Search { k, snapshot: Some(record.latest()), after: None, count: true, ..search };
+        let mut page = Search {
+            k,
+            snapshot: Some(record.latest()),
+            after: None,
+            after_sort: None,
+            count: true,
+            ..search
+        };
         let mut seen = 0;
         loop {
             let answer = record.verify(&serve.client, &page).await;
             seen += answer.hits.len() as u64;
-            let Some(last) = answer.hits.last() else { break assert_eq!(answer.count, Some(seen)) };
-            page.after = Some(last.key.clone());
+            let Some(last) = answer.hits.len().checked_sub(1) else {
+                break assert_eq!(answer.count, Some(seen));
+            };
+            page = page.after_hit(&answer, last);
             record.write(&serve.client, &adversary.write()).await;
         }
     }

@@ -46,6 +46,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 yy yyy yyy yy y y", "GET /v1/collections"),
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}"),
     ("111 3y 33y 33y 33 3 3", "PUT /v1/collections/{name}"),
+    ("111 3y 33y 33y 33 3 3", "PATCH /v1/collections/{name}"),
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents"),
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents/{id}"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/search"),

@@ -60,7 +60,7 @@ async fn work(
     for client in clients.iter().cycle().take(writes) {
         record.write(client, &adversary.write()).await;
         for snapshot in [None, Some(*adversary.dice().pick(&record.snapshots))] {
-            let search = Search { snapshot, ..adversary.search() };
+            let search = Search { snapshot, ..adversary.any_search() };
             let reply = ask(client, &search).await;
             record.check(&search, &reply.clone().into(), record.latest());
             replies.push(reply);

@@ -121,7 +121,7 @@ async fn a_purge_reaches_every_disk_and_the_archive_and_changes_no_rerun() {
     require_reruns(std::slice::from_ref(&restored.client), &unchanged).await;
 }
 
-/// Without a count or ranks to fuse, only a purged hit may stop a rerun.
+/// Without a count, facets, relatives or ranks to fuse, only a purged hit may stop a rerun.
 #[tokio::test]
 async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
     let (_folder, serve) = Serve::fresh().await;
@@ -136,7 +136,9 @@ async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
 
     let mut outcomes = [0, 0];
     for reply in replies {
-        let Search { query, count, .. } = reply.receipt.search().unwrap();
+        let Search { query, count, facets, filter, .. } = reply.receipt.search().unwrap();
+        let reads_other_documents =
+            count || !facets.is_empty() || filter.is_some_and(|it| !it.all_related().is_empty());
         let keys = tideline_model::Answer::from(reply.clone()).hits.into_iter().map(|hit| hit.key);
         let has_lost_a_hit = keys.into_iter().any(|RankKey { id, .. }| purged.contains(&id));
         let outcome = insist(|| serve.client.rerun(&reply.receipt)).await;
@@ -145,7 +147,11 @@ async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
             Ok(again) => assert!(json!(again) == json!(reply) && !has_lost_a_hit),
             Err(refusal) => {
                 assert_eq!(refusal.code(), Some(ErrorCode::SnapshotPurged));
-                assert!(has_lost_a_hit || count || matches!(query, Query::Rrf(_)), "{:?}", reply.receipt);
+                assert!(
+                    has_lost_a_hit || reads_other_documents || matches!(query, Query::Rrf(_)),
+                    "{:?}",
+                    reply.receipt
+                );
             }
         }
     }

@@ -70,6 +70,7 @@ impl Record {
         let keys: Vec<_> = answer.hits.iter().map(|hit| hit.key.clone()).collect();
         assert_eq!(keys, expected.hits, "{} at {}: {search:?}", self.name, answer.snapshot);
         assert_eq!(answer.count, search.count.then_some(expected.count), "{search:?}");
+        assert_eq!(answer.details, expected.details, "{search:?}");
         for hit in &answer.hits {
             check_content(hit, self.document(hit.key.id.as_str(), answer.snapshot).unwrap(), &search);
         }
@@ -124,7 +125,7 @@ impl Workload<'_> {
         let searcher = async {
             let mut served = Vec::new();
             while served.len() < Self::MIN_SEARCHES || !events_over.load(Ordering::Relaxed) {
-                let (search, owed) = (asker.search(), *acknowledged.lock().unwrap());
+                let (search, owed) = (asker.any_search(), *acknowledged.lock().unwrap());
                 let answer = ask(&clients[served.len() % clients.len()], &name, &search).await.unwrap();
                 served.push((search, answer, owed));
             }

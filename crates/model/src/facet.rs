@@ -1,0 +1,119 @@
+//! Facets, and all else that an answer says beside its hits' ids and scores and its count.
+
+use std::collections::BTreeMap;
+
+use chrono::{Datelike, Days, Months};
+use serde::{Deserialize, Serialize};
+
+use crate::admit::within_limits;
+use crate::admit_filter::unfit;
+use crate::{AttributeKind, Date, Digest, Result, Schema, Value};
+
+/// How the documents that match are counted by one attribute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Facet {
+    /// So many of the commonest values, by falling count and then rising value.
+    Top(u32),
+    /// Every period that has a document, in order.
+    Per(Period),
+}
+
+/// Of the calendar, in UTC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Period {
+    Year,
+    Month,
+    Day,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bucket {
+    /// A period is the keyword of its [`Period::name`].
+    pub value: Value,
+    pub count: u64,
+}
+
+/// The parts of an answer that only `sort` and `facets` give. Values are as they are returned.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Details {
+    /// What each hit was sorted by. Empty unless the search has a sort.
+    pub sorts: Vec<Option<Value>>,
+    pub facets: BTreeMap<String, Vec<Bucket>>,
+}
+
+impl Facet {
+    pub const MAX_TOP: u32 = 10_000;
+}
+
+impl Period {
+    /// Such as `2001`, `2001-12` or `2001-12-07`. Names sort as their periods do.
+    pub fn name(self, date: Date) -> String {
+        let mut name = date.to_string();
+        name.truncate(match self {
+            Period::Year => "2001".len(),
+            Period::Month => "2001-12".len(),
+            Period::Day => "2001-12-07".len(),
+        });
+        name
+    }
+
+    /// The first millisecond after the period of `date`. `None` beyond the year 9999.
+    pub fn end(self, date: Date) -> Option<Date> {
+        let day = date.day();
+        Date::start_of(match self {
+            Period::Year => day.with_ordinal(1)? + Months::new(12),
+            Period::Month => day.with_day(1)? + Months::new(1),
+            Period::Day => day + Days::new(1),
+        })
+    }
+}
+
+impl Details {
+    /// Frozen: a receipt's digest, given that of the hits alone. Without details it is that one.
+    pub fn digest_with(&self, hits: Digest) -> Digest {
+        if self.sorts.is_empty() && self.facets.is_empty() {
+            return hits;
+        }
+        let sorts = self.sorts.iter().map(|sort| sort.as_ref().map_or(Vec::new(), Value::tagged));
+        let mut fields = vec![b"details".to_vec(), hits.0.to_vec(), digest_of(sorts)];
+        for (name, buckets) in &self.facets {
+            let counted = buckets.iter().flat_map(|it| [it.value.tagged(), it.count.to_le_bytes().to_vec()]);
+            fields.extend([name.as_bytes().to_vec(), digest_of(counted)]);
+        }
+        Digest::of_fields(fields.iter().map(Vec::as_slice))
+    }
+}
+
+fn digest_of(fields: impl Iterator<Item = Vec<u8>>) -> Vec<u8> {
+    let fields: Vec<Vec<u8>> = fields.collect();
+    Digest::of_fields(fields.iter().map(Vec::as_slice)).0.to_vec()
+}
+
+impl Schema {
+    pub(crate) fn check_facet(&self, name: &str, facet: Facet) -> Result<()> {
+        match (facet, self.kind_of(name)?) {
+            (Facet::Per(_), AttributeKind::Date) => Ok(()),
+            (_, kind @ AttributeKind::Text) => Err(unfit(name, kind, "have no facets")),
+            (Facet::Per(_), kind) => Err(unfit(name, kind, "are counted with `top`, not `per`")),
+            (Facet::Top(_), kind @ AttributeKind::Date) => {
+                Err(unfit(name, kind, "are counted with `per`, not `top`"))
+            }
+            (Facet::Top(top), _) => within_limits(&format!("`top` of {name:?}"), top, 1, Facet::MAX_TOP),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_ends_where_the_next_begins() {
+        let end = |period: Period, date| period.end(Date::parse(date).unwrap());
+        assert_eq!(end(Period::Day, "1969-12-31T23:59:59.999Z"), Date::parse("1970-01-01").ok());
+        assert_eq!(end(Period::Month, "2000-01-31"), Date::parse("2000-02-01").ok());
+        assert_eq!(end(Period::Year, "2000-02-29"), Date::parse("2001-01-01").ok());
+        assert_eq!(end(Period::Day, "9999-12-31"), None);
+    }
+}

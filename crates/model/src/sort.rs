@@ -1,0 +1,170 @@
+//! The order of a listing by an attribute or as a sample, and how that order is spelled as rank keys.
+//!
+//! Quotas, floors and the proof know one order, that of [`RankKey`]. So a sorted search gives each
+//! document a key with a score of 0 and, where the id would be, a string that sorts as wanted:
+//!
+//! ```text
+//! ascending    the value's bytes in hex                  a space   the id
+//! descending   the same with every bit inverted          `g`       the id
+//! no value                                               `z`       the id
+//! ```
+//!
+//! A space sorts before every hex digit and `g` after, so a value that begins another one comes first
+//! when ascending and last when descending. These keys exist only between nodes. Clients, receipts and
+//! the reference see the value and the id apart.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+use crate::admit::within_limits;
+use crate::admit_filter::unfit;
+use crate::{AttributeKind, DocId, Error, RankKey, Result, Schema, Score, Value};
+
+const SAMPLE_BYTES: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sort {
+    /// Documents without a value come last either way, and ties go by id, ascending.
+    By { attribute: String, descending: bool },
+    /// By [`Sort::sample_digest`] with this seed, ascending.
+    Sample(String),
+}
+
+/// What decides a document's place: its id, and a [`Value::key`] or a sample's digest if it has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SortKey<'a> {
+    pub value: Option<&'a [u8]>,
+    pub id: &'a str,
+}
+
+impl Sort {
+    /// The seed is hashed once for each document.
+    pub const MAX_SEED_BYTES: usize = 1024;
+
+    /// Frozen: anyone must be able to draw a sample again.
+    pub fn sample_digest(seed: &str, id: &str) -> [u8; SAMPLE_BYTES] {
+        Sha256::new().chain_update(seed).chain_update([0]).chain_update(id).finalize().into()
+    }
+
+    /// `Less` if `a` comes first. It is the order of their [`Self::rank_key`]s.
+    #[inline]
+    pub fn compare(&self, a: SortKey, b: SortKey) -> Ordering {
+        let by_value = match (a.value, b.value) {
+            (Some(a), Some(b)) if self.is_descending() => b.cmp(a),
+            (Some(a), Some(b)) => a.cmp(b),
+            (a, b) => a.is_none().cmp(&b.is_none()),
+        };
+        by_value.then_with(|| a.id.cmp(b.id))
+    }
+
+    pub fn rank_key(&self, key: SortKey) -> RankKey {
+        let mut spelled = hex::encode(self.directed(key.value.unwrap_or_default()));
+        spelled.push(match key.value {
+            None => 'z',
+            Some(_) if self.is_descending() => 'g',
+            Some(_) => ' ',
+        });
+        spelled.push_str(key.id);
+        RankKey { score: Score::ZERO, id: spelled.into() }
+    }
+
+    /// The value's bytes and the id that a [`Self::rank_key`] was made of.
+    pub fn parse(&self, key: &RankKey) -> Result<(Option<Vec<u8>>, DocId)> {
+        let spelled = key.id.as_str();
+        let end = spelled.find([' ', 'g', 'z']).ok_or_else(malformed)?;
+        let bytes = hex::decode(&spelled[..end]).map_err(|_| malformed())?;
+        let has_value = !spelled[end..].starts_with('z');
+        Ok((has_value.then(|| self.directed(&bytes)), spelled[end + 1..].into()))
+    }
+
+    /// The rank key of the hit that has this admitted `sort` and this id.
+    pub fn rank_key_of_hit(&self, value: Option<&Value>, id: &DocId) -> RankKey {
+        let bytes = value.map(|value| match (self, value) {
+            (Sort::Sample(_), Value::Keyword(digest)) => hex::decode(digest).unwrap_or_default(),
+            _ => value.key(),
+        });
+        self.rank_key(SortKey { value: bytes.as_deref(), id: id.as_str() })
+    }
+
+    /// The hit that a [`Self::rank_key`] stands for, and its `sort` as it is returned.
+    pub fn hit_of(&self, key: &RankKey) -> Result<(RankKey, Option<Value>)> {
+        let (bytes, id) = self.parse(key)?;
+        let value = bytes.map(|bytes| match self {
+            Sort::Sample(_) => Ok(Value::Keyword(hex::encode(bytes))),
+            Sort::By { .. } => Value::of_key(&bytes).map(|value| value.as_returned()).ok_or_else(malformed),
+        });
+        Ok((RankKey { score: Score::ZERO, id }, value.transpose()?))
+    }
+
+    fn is_descending(&self) -> bool {
+        matches!(self, Sort::By { descending: true, .. })
+    }
+
+    fn directed(&self, bytes: &[u8]) -> Vec<u8> {
+        let mask = if self.is_descending() { u8::MAX } else { 0 };
+        bytes.iter().map(|byte| byte ^ mask).collect()
+    }
+}
+
+fn malformed() -> Error {
+    Error::new(crate::ErrorCode::Incomplete, "a node sent a malformed key of a sorted search")
+}
+
+impl Schema {
+    /// Checks a sort, and returns the `sort` of the search's `after` with its type.
+    pub(crate) fn admit_sort(&self, sort: &Sort, after: Option<Value>) -> Result<Option<Value>> {
+        let attribute = match sort {
+            Sort::By { attribute, .. } => attribute,
+            Sort::Sample(seed) => return admit_sample(seed, after),
+        };
+        let kind = self.kind_of(attribute).map_err(|error| error.within("sort.by"))?;
+        if matches!(kind, AttributeKind::Keywords | AttributeKind::Text) {
+            return Err(unfit(attribute, kind, "have no order").within("sort.by"));
+        }
+        let Some(after) = after else { return Ok(None) };
+        self.admit_value(attribute, after).map_err(|error| error.within("after.sort"))
+    }
+}
+
+fn admit_sample(seed: &str, after: Option<Value>) -> Result<Option<Value>> {
+    within_limits("sort.sample: its length in bytes", seed.len(), 0, Sort::MAX_SEED_BYTES)?;
+    let is_digit = |byte: u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+    match &after {
+        Some(Value::Keyword(hex)) if hex.len() == 2 * SAMPLE_BYTES && hex.bytes().all(is_digit) => Ok(after),
+        Some(_) => Err(Error::invalid("after.sort: in a sample it is a hit's 64 lower-case hex digits")),
+        None => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn key() -> impl Strategy<Value = (Option<Vec<u8>>, String)> {
+        let byte = prop_oneof![Just(0u8), Just(1), Just(0xf0), Just(u8::MAX)];
+        (proptest::option::of(proptest::collection::vec(byte, 0..3)), "[ gz0é]{1,2}")
+    }
+
+    proptest! {
+        #[test]
+        fn rank_keys_sort_as_their_documents_do_and_lose_nothing(a in key(), b in key(), descending: bool) {
+            let sort = Sort::By { attribute: "any".into(), descending };
+            let [first, second] = [&a, &b].map(|(value, id)| SortKey { value: value.as_deref(), id });
+            prop_assert_eq!(sort.rank_key(first).cmp(&sort.rank_key(second)), sort.compare(first, second));
+            prop_assert_eq!(sort.parse(&sort.rank_key(first)), Ok((a.0.clone(), a.1.as_str().into())));
+        }
+    }
+
+    /// As `printf 'any seed\0ABC-001' | sha256sum` gives it.
+    #[test]
+    fn a_sample_can_be_drawn_with_any_sha_256() {
+        assert_eq!(
+            hex::encode(Sort::sample_digest("any seed", "ABC-001")),
+            "6bae02b1d35f2be97adb77c51654db1a3ed0d3f02bef52b29a57eb62baaeadcf"
+        );
+    }
+}

@@ -1,0 +1,34 @@
+//! Collects the values that a `related` filter needs, in one pass over the snapshot.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tideline_model::{Related, Search};
+
+use crate::{Analyzed, passes};
+
+pub struct Relatives<'a> {
+    related: &'a mut Related,
+    holders: BTreeMap<Vec<u8>, u64>,
+}
+
+impl<'a> Relatives<'a> {
+    /// For the next `related` in the search that needs a pass, the innermost first.
+    pub fn next_in(search: &'a mut Search) -> Option<Self> {
+        let related = search.filter.as_mut()?.next_uncollected()?;
+        Some(Self { related, holders: BTreeMap::new() })
+    }
+
+    pub fn add(&mut self, document: &Analyzed) {
+        if let Some(value) = document.document.attributes.get(&self.related.by)
+            && passes(&self.related.to, document)
+        {
+            *self.holders.entry(value.key()).or_default() += 1;
+        }
+    }
+
+    /// Puts the values into the search.
+    pub fn finish(self) {
+        self.related.values = Some(Arc::new(self.holders.into_iter().collect()));
+    }
+}

@@ -1,0 +1,50 @@
+//! A document's place in a sorted listing.
+
+use std::cmp::Reverse;
+
+use tideline_model::{DocId, Document, Sort, Value};
+
+/// Ordered field by field, as the listing is.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    value: Ordered,
+    pub id: DocId,
+}
+
+/// A listing has only one of the first two, and a missing value comes after either.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Ordered {
+    Ascending(Value),
+    Descending(Reverse<Value>),
+    Missing,
+}
+
+impl Place {
+    pub fn new(sort: &Sort, value: Option<Value>, id: DocId) -> Self {
+        let value = match (value, sort) {
+            (None, _) => Ordered::Missing,
+            (Some(value), Sort::By { descending: true, .. }) => Ordered::Descending(Reverse(value)),
+            (Some(value), _) => Ordered::Ascending(value),
+        };
+        Self { value, id }
+    }
+
+    pub fn of(sort: &Sort, document: &Document) -> Self {
+        let value = match sort {
+            Sort::By { attribute, .. } => document.attributes.get(attribute).cloned(),
+            Sort::Sample(seed) => {
+                let digest = Sort::sample_digest(seed, document.id.as_str());
+                Some(Value::Keyword(digest.iter().map(|byte| format!("{byte:02x}")).collect()))
+            }
+        };
+        Self::new(sort, value, document.id.clone())
+    }
+
+    /// The hit's `sort`.
+    pub fn returned(&self) -> Option<Value> {
+        match &self.value {
+            Ordered::Ascending(value) | Ordered::Descending(Reverse(value)) => Some(value.as_returned()),
+            Ordered::Missing => None,
+        }
+    }
+}

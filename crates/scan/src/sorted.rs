@@ -1,0 +1,90 @@
+//! Scans a slice for a listing that is sorted by an attribute, or drawn as a sample.
+//!
+//! Every score is 0, so no cutoff arises from the scores that nodes report. The scan withholds only
+//! what its limit leaves no room for, and its floor is the last document that it kept.
+
+use parking_lot::Mutex;
+use tideline_index::SortedPage;
+use tideline_model::{DocId, RankKey, Result, Sort, SortKey};
+
+use crate::job::Job;
+use crate::plan::Slice;
+
+/// The first documents that a job has found so far.
+#[derive(Default)]
+pub struct SortedTop {
+    /// Trimmed to the limit whenever it has doubled.
+    found: Vec<Candidate>,
+    /// The first document that a trim dropped. Nothing that comes after it can be among the first.
+    first_dropped: Option<Candidate>,
+}
+
+struct Candidate {
+    value: Option<Vec<u8>>,
+    id: DocId,
+    /// The place of its shard among the job's.
+    shard: usize,
+}
+
+impl Candidate {
+    fn key(&self) -> SortKey<'_> {
+        SortKey { value: self.value.as_deref(), id: self.id.as_str() }
+    }
+}
+
+/// Returns the number of matches.
+pub fn scan(job: &Job, sort: &Sort, slice: &Slice, top: &Mutex<SortedTop>) -> Result<u64> {
+    let segment = &job.segments()[slice.segment as usize];
+    let shard = job.shards.owner(slice.segment);
+    let limit = job.query.limit as usize;
+    let after = job.query.after.as_ref().map(|after| sort.parse(after)).transpose()?;
+    let after = after.as_ref().map(|(value, id)| SortKey { value: value.as_deref(), id: id.as_str() });
+    match sort {
+        &Sort::By { ref attribute, descending } => {
+            // One more than the limit, so that a trim shows whether anything was withheld.
+            let page = SortedPage { attribute, descending, after, limit: limit + 1 };
+            segment.first_sorted(page, &slice.passing, |key| top.lock().offer(sort, limit, key, shard))?;
+        }
+        Sort::Sample(seed) => {
+            let ids = slice.passing.iter().map(|ordinal| segment.id(ordinal));
+            let drawn: Vec<_> = ids.map(|id| (Sort::sample_digest(seed, id), id)).collect();
+            let keys = drawn.iter().map(|(digest, id)| SortKey { value: Some(digest), id });
+            let mut top = top.lock();
+            for key in keys.filter(|&key| after.is_none_or(|after| sort.compare(key, after).is_gt())) {
+                top.offer(sort, limit, key, shard);
+            }
+        }
+    }
+    Ok(slice.documents.into())
+}
+
+impl SortedTop {
+    /// The hits of each of so many `shards`, in order, and the floor.
+    pub fn finish(mut self, sort: &Sort, limit: u32, shards: usize) -> (Vec<Vec<RankKey>>, Option<RankKey>) {
+        self.trim(sort, limit as usize);
+        self.found.sort_unstable_by(|a, b| sort.compare(a.key(), b.key()));
+        let mut hits = vec![Vec::new(); shards];
+        self.found.iter().for_each(|found| hits[found.shard].push(sort.rank_key(found.key())));
+        // With a limit of 0 nothing is kept, and the empty id comes before every key.
+        let before_all = || RankKey { score: Default::default(), id: DocId::default() };
+        let last_kept = self.found.last().map_or_else(before_all, |last| sort.rank_key(last.key()));
+        (hits, self.first_dropped.map(|_| last_kept))
+    }
+
+    fn offer(&mut self, sort: &Sort, limit: usize, key: SortKey, shard: usize) {
+        if self.first_dropped.as_ref().is_some_and(|dropped| sort.compare(key, dropped.key()).is_gt()) {
+            return;
+        }
+        self.found.push(Candidate { value: key.value.map(<[u8]>::to_vec), id: key.id.into(), shard });
+        if self.found.len() > 2 * limit {
+            self.trim(sort, limit);
+        }
+    }
+
+    fn trim(&mut self, sort: &Sort, limit: usize) {
+        if self.found.len() > limit {
+            self.found.select_nth_unstable_by(limit, |a, b| sort.compare(a.key(), b.key()));
+            self.first_dropped = self.found.drain(limit..).next();
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The rounds in which shards count documents by value, at both ends: facets, and the values of `related`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tideline_cutoff::{FacetCount, TallySizes, Task, add_page, first_page};
+use tideline_host::Host;
+use tideline_index::View;
+use tideline_model::{
+    Bucket, Counts, Error, ErrorCode, Facet, Filter, Query, Related, Result, Search, Tally, TallyColumn,
+    TallyQuery,
+};
+
+use crate::coordinator::Coordinator;
+use crate::line::Line;
+
+/// Adding up no more values than this takes less time than a change of threads.
+const QUICK_VALUES: usize = 2048;
+
+impl Coordinator<'_> {
+    /// Puts its values into each `related` of the filter, the innermost first.
+    ///
+    /// Nothing is proven here. Each shard that later scans with the filter works out its own share of
+    /// the values again, and the ranking is served only if those shares add up to what was collected.
+    pub async fn collect_related(&self, filter: &mut Filter) -> Result<()> {
+        let mut room = Room { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
+        while let Some(related) = filter.next_uncollected() {
+            let values = self.values_of(related, room).await?;
+            room = room.after(&values)?;
+            related.values = Some(Arc::new(values));
+        }
+        Ok(())
+    }
+
+    async fn values_of(&self, related: &Related, room: Room) -> Result<Counts> {
+        let mut values = Counts::default();
+        let mut next = Some(first_page(self.tally_sizes().page));
+        while let Some(selection) = next {
+            let column =
+                TallyColumn { attribute: related.by.clone(), period: None, selection: selection.clone() };
+            let query = TallyQuery {
+                filter: Some(related.to.clone()),
+                columns: vec![column],
+                ..TallyQuery::default()
+            };
+            let tallies = self.tallies(query).await?.swap_remove(0);
+            let add = move |tallies: &[Tally]| {
+                let next = add_page(&mut values, tallies, Some(selection));
+                (values, next)
+            };
+            (values, next) = self.add_up(tallies, add).await;
+            room.after(&values)?;
+        }
+        Ok(values)
+    }
+
+    /// All facets share each round, and most need only one.
+    pub async fn facets(&self, search: &Search) -> Result<BTreeMap<String, Vec<Bucket>>> {
+        let mut finished = BTreeMap::new();
+        let Query::Ranked(ranking) = &search.query else { return Ok(finished) };
+        let begin = |(name, &facet)| (name, FacetCount::new(facet, self.tally_sizes()));
+        let mut open: Vec<(&String, FacetCount)> = search.facets.iter().map(begin).collect();
+        while !open.is_empty() {
+            let columns =
+                open.iter().map(|(name, count)| column(name, search.facets[*name], count)).collect();
+            let query = TallyQuery {
+                filter: search.filter.clone(),
+                matching: ranking.into(),
+                columns,
+                is_salvage: false,
+            };
+            for ((name, mut count), tallies) in
+                std::mem::take(&mut open).into_iter().zip(self.tallies(query).await?)
+            {
+                let take = move |tallies: &[Tally]| {
+                    count.take(tallies);
+                    count
+                };
+                let count = self.add_up(tallies, take).await;
+                match count.next() {
+                    Some(_) => open.push((name, count)),
+                    None => _ = finished.insert(name.clone(), count.buckets().ok_or_else(unreadable)?),
+                }
+            }
+        }
+        Ok(finished)
+    }
+
+    /// For each of the query's columns, the tally of every shard.
+    async fn tallies(&self, query: TallyQuery) -> Result<Vec<Vec<Tally>>> {
+        let mut columns = vec![Vec::new(); query.columns.len()];
+        let task = Task::Tally(TallyQuery { is_salvage: self.salvage.is_some(), ..query });
+        for tallies in self.gather::<Vec<Tally>>(&task, self.every_shard()).await?.into_values() {
+            if tallies.len() != columns.len() {
+                return Err(unreadable());
+            }
+            columns.iter_mut().zip(tallies).for_each(|(column, tally)| column.push(tally));
+        }
+        Ok(columns)
+    }
+
+    async fn add_up<T: Send + 'static>(
+        &self,
+        tallies: Vec<Tally>,
+        add: impl FnOnce(&[Tally]) -> T + Send + 'static,
+    ) -> T {
+        match tallies.iter().map(|tally| tally.counts.len()).sum::<usize>() <= QUICK_VALUES {
+            true => add(&tallies),
+            false => self.searcher.host.blocking(move || add(&tallies)).await,
+        }
+    }
+
+    /// The shards share the room of a page, so that a round's answers have a bound however many they are.
+    fn tally_sizes(&self) -> TallySizes {
+        let TallySizes { commonest, page } = self.searcher.tally_sizes;
+        TallySizes { commonest, page: commonest.max(page / self.collection.shard_count()) }
+    }
+}
+
+/// What is left for the values of a filter's `related`.
+#[derive(Clone, Copy)]
+struct Room {
+    values: usize,
+    bytes: usize,
+}
+
+impl Room {
+    fn after(self, values: &Counts) -> Result<Self> {
+        match (self.values.checked_sub(values.len()), self.bytes.checked_sub(values.key_bytes())) {
+            (Some(values), Some(bytes)) => Ok(Self { values, bytes }),
+            _ => {
+                let (values, mib) = (Related::MAX_VALUES, Related::MAX_BYTES >> 20);
+                let message = format!(
+                    "filter: `related` finds more than {values} distinct values, or {mib} MiB of them; narrow its `to`"
+                );
+                Err(Error::new(ErrorCode::TooLarge, message))
+            }
+        }
+    }
+}
+
+fn column(name: &str, facet: Facet, count: &FacetCount) -> TallyColumn {
+    let period = if let Facet::Per(period) = facet { Some(period) } else { None };
+    let selection = count.next().expect("only open facets are asked for").clone();
+    TallyColumn { attribute: name.to_owned(), period, selection }
+}
+
+fn unreadable() -> Error {
+    Error::new(ErrorCode::ShardUnavailable, "a shard gave an unreadable tally")
+}
+
+/// A shard's end of a tally.
+pub(crate) async fn tally(
+    host: &Host,
+    line: &Arc<Line>,
+    view: View,
+    query: TallyQuery,
+) -> Result<Vec<Tally>> {
+    let line = line.clone();
+    let count = move || {
+        let view = if query.is_salvage { view.remains().0 } else { view };
+        view.tally(&query, &|| line.is_cancelled())
+    };
+    host.blocking(count).await
+}
+
+/// A shard's share of the fingerprint of the filter's `related` values. It is 0 if there are none.
+pub(crate) async fn related_share(
+    host: &Host,
+    line: &Arc<Line>,
+    view: &View,
+    filter: Option<&Filter>,
+) -> Result<u64> {
+    let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
+    let (line, view, filter) = (line.clone(), view.clone(), filter.clone());
+    host.blocking(move || view.related_share(&filter, &|| line.is_cancelled())).await
+}
