@@ -6,8 +6,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tideline_model::{Change, DocId, Document, Snapshot, Value, Write};
 use utoipa::ToSchema;
 
-use crate::Vector;
 use crate::json::{UniqueMap, check_label, object};
+use crate::{PatchBody, Vector};
 
 /// Changes that take effect together. No id may appear twice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -15,6 +15,9 @@ use crate::json::{UniqueMap, check_label, object};
 pub struct WriteRequest {
     /// Each replaces the whole document of its id.
     pub upsert: Vec<DocumentBody>,
+    /// If one of their documents doesn't exist, the whole write is `not_found`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub patch: Vec<PatchBody>,
     #[schema(value_type = Vec<String>)]
     pub delete: Vec<DocId>,
     /// A write sent again with its key takes effect once and returns the same number.
@@ -60,7 +63,10 @@ impl WriteRequest {
             match change {
                 Change::Upsert(document) => request.upsert.push(DocumentBody::new(document, Vector::Packed)),
                 Change::Delete(id) => request.delete.push(id),
-                Change::Purge(_) | Change::Erased { .. } => panic!("a purge has a route of its own"),
+                Change::Patch(patch) => request.patch.push(PatchBody::new(patch)),
+                Change::Purge(_) | Change::Erased { .. } | Change::ErasedPatch { .. } => {
+                    panic!("a purge has a route of its own")
+                }
             }
         }
         request
@@ -70,7 +76,11 @@ impl WriteRequest {
     pub fn into_parts(self) -> tideline_model::Result<(Write, Option<String>)> {
         check_label("idempotency_key", self.idempotency_key.as_deref())?;
         let upserts = self.upsert.into_iter().map(|document| Change::Upsert(document.into()));
-        let changes = upserts.chain(self.delete.into_iter().map(Change::Delete)).collect();
+        let mut changes: Vec<Change> = upserts.chain(self.delete.into_iter().map(Change::Delete)).collect();
+        for (place, patch) in self.patch.into_iter().enumerate() {
+            let located = |error| tideline_model::Error::invalid(format!("patch[{place}].{error}"));
+            changes.push(Change::Patch(patch.into_patch().map_err(located)?));
+        }
         Ok((Write { changes }, self.idempotency_key))
     }
 }

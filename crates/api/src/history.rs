@@ -2,12 +2,12 @@
 //! shapes, so they are frozen.
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Change, Digest, DocId, Result, Snapshot, Write};
+use tideline_model::{Change, Digest, DocId, PatchGroup, Result, Snapshot, Write};
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
 use crate::json::object;
-use crate::{CollectionSettings, DocumentBody, Vector};
+use crate::{ArchivedPatches, CollectionSettings, DocumentBody, Vector};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
@@ -79,10 +79,14 @@ pub struct ArchivedWrite {
     pub purge: Vec<DocId>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub erased: Vec<Erased>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub patch: Vec<ArchivedPatches>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub erased_patch: Vec<Erased>,
 }
 object!(ArchivedWrite);
 
-/// An upsert that a later write purged.
+/// An upsert or a patch that a later write purged.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Erased {
@@ -150,8 +154,10 @@ impl Seal {
 }
 
 impl From<(Snapshot, Write)> for ArchivedWrite {
-    fn from((number, write): (Snapshot, Write)) -> Self {
+    fn from((number, mut write): (Snapshot, Write)) -> Self {
         let mut archived = Self { number, ..Self::default() };
+        archived.patch =
+            PatchGroup::extract(&mut write.changes).into_iter().map(ArchivedPatches::new).collect();
         for change in write.changes {
             match change {
                 Change::Upsert(document) => archived.upsert.push(DocumentBody::new(document, Vector::Packed)),
@@ -159,6 +165,10 @@ impl From<(Snapshot, Write)> for ArchivedWrite {
                 Change::Purge(id) => archived.purge.push(id),
                 Change::Erased { id, content } => {
                     archived.erased.push(Erased { id, content: content.to_string() })
+                }
+                Change::Patch(_) => unreachable!("the patches were taken out"),
+                Change::ErasedPatch { id, content } => {
+                    archived.erased_patch.push(Erased { id, content: content.to_string() })
                 }
             }
         }
@@ -173,6 +183,12 @@ impl ArchivedWrite {
         changes.extend(self.purge.into_iter().map(Change::Purge));
         for Erased { id, content } in self.erased {
             changes.push(Change::Erased { id, content: content.parse()? });
+        }
+        for alike in self.patch {
+            changes.extend(alike.into_group()?.into_changes());
+        }
+        for Erased { id, content } in self.erased_patch {
+            changes.push(Change::ErasedPatch { id, content: content.parse()? });
         }
         Ok((self.number, Write { changes }))
     }

@@ -13,6 +13,7 @@ mod filter;
 mod history;
 mod json;
 mod key;
+mod patch;
 mod receipt;
 mod search;
 mod secret;
@@ -35,6 +36,7 @@ pub use history::{
 };
 pub use json::{UniqueMap, check_label, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
+pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use secret::Secret;

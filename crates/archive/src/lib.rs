@@ -5,6 +5,7 @@
 
 mod backup;
 mod format;
+mod replay;
 mod restore;
 mod store;
 mod verdict;

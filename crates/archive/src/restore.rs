@@ -46,9 +46,9 @@ pub async fn restore(
 fn note_erasures(write: &Write, unexplained: &mut BTreeSet<DocId>) {
     for change in &write.changes {
         match change {
-            Change::Erased { id, .. } => _ = unexplained.insert(id.clone()),
+            Change::Erased { id, .. } | Change::ErasedPatch { id, .. } => _ = unexplained.insert(id.clone()),
             Change::Purge(id) => _ = unexplained.remove(id),
-            Change::Upsert(_) | Change::Delete(_) => {}
+            Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => {}
         }
     }
 }

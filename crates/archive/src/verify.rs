@@ -1,8 +1,7 @@
 //! Checks a receipt against an archive, with the single-machine reference and no cluster.
 //!
-//! The archive is read newest first, so the first change met for an id is the one that the snapshot
-//! shows. Only the hashes of the ids met so far are kept; if they are too many, the ids are divided
-//! among several readings.
+//! The archive is read newest first, as `replay` describes. If its changes are too many to keep track
+//! of, the ids are divided among several readings.
 
 use std::collections::HashSet;
 use std::num::NonZero;
@@ -11,10 +10,11 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tideline_api::Receipt;
-use tideline_model::{Change, Digest, DocId, Scope, Search, StatedStatistics, Statistics};
+use tideline_model::{Change, DocId, Scope, Search, StatedStatistics, Statistics};
 use tideline_reference::{Analyzed, Census, Contest, Relatives};
 
 use crate::format::Manifest;
+use crate::replay::{Replay, Version};
 use crate::{Archive, Verdict};
 
 /// The documents of a receipt's snapshot and scope.
@@ -95,21 +95,20 @@ impl Corpus<'_> {
     async fn read(&self, mut visit: impl FnMut(&Analyzed)) -> Result<Tally> {
         let mut tally = Tally::default();
         for reading in 0..self.readings {
-            let mut met = HashSet::<[u8; 16]>::new();
+            let mut replay = Replay::default();
             let sort = |change: Change| {
-                let hash = Digest::of(change.id().as_str().as_bytes()).0;
-                if change.id().shard(self.readings).0 != reading || !met.insert(hash.as_chunks().0[0]) {
+                if change.id().shard(self.readings).0 != reading {
                     return;
                 }
-                match change {
-                    Change::Upsert(document)
+                match replay.take(change) {
+                    Some(Version::Present(document))
                         if self.scope.is_some_and(|scope| !scope.contains(&document)) => {}
-                    Change::Upsert(document) => {
+                    Some(Version::Present(document)) => {
                         visit(&document.into());
                         tally.present += 1;
                     }
-                    Change::Erased { .. } => tally.purged += 1,
-                    Change::Delete(_) | Change::Purge(_) => {}
+                    Some(Version::Purged) => tally.purged += 1,
+                    None => {}
                 }
             };
             self.read_changes(sort).await?;
@@ -145,13 +144,13 @@ impl Corpus<'_> {
 fn explain(change: &Change, purges: &mut HashSet<DocId>) -> Result<()> {
     match change {
         Change::Purge(id) => _ = purges.insert(id.clone()),
-        Change::Erased { id, .. } => {
+        Change::Erased { id, .. } | Change::ErasedPatch { id, .. } => {
             ensure!(
                 purges.contains(id),
                 "the content of {id} is missing from the archive, and no purge explains it"
             )
         }
-        Change::Upsert(_) | Change::Delete(_) => {}
+        Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => {}
     }
     Ok(())
 }

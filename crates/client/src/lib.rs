@@ -16,7 +16,8 @@ use tideline_api::{
     SearchRequest, SearchResponse, USER_HEADER, UniqueMap, WriteRequest, WriteResponse,
 };
 pub use tideline_api::{
-    ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, Receipt, SearchOptions, Secret,
+    ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, PatchRequest, PatchResponse,
+    Receipt, SearchOptions, Secret,
 };
 use tideline_model::{Answer, AttributeKind, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
@@ -150,6 +151,11 @@ impl Client {
         let body = WriteRequest::new(write.clone(), key.map(str::to_owned));
         let request = self.request(Method::POST, &["v1", "collections", collection, "write"]).json(&body);
         Ok(read::<WriteResponse>(request).await?.snapshot)
+    }
+
+    /// Patches every document that passes a filter. With a key in it, it is safe to send again after any failure.
+    pub async fn patch(&self, collection: &str, request: &PatchRequest) -> Result<PatchResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "patch"]).json(request)).await
     }
 
     /// Dropping the future hangs up, which cancels the search.

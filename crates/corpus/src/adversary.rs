@@ -2,6 +2,7 @@
 //! ties the rule rather than the exception.
 
 mod attributes;
+mod patches;
 mod review;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -109,6 +109,10 @@ pub enum Task {
     Lifetimes,
     /// Answered with a [`Tally`](tideline_model::Tally) for each of the query's columns.
     Tally(TallyQuery),
+    /// Answered with a `Presence` for each of the part's ids, as judged by the filter if there is one.
+    Presence(Option<Filter>),
+    /// Answered with how many changes to the shard the write that has the snapshot's number made.
+    WriteSize,
 }
 
 /// One shard's part in a round.

@@ -1,14 +1,14 @@
 use tideline_api::{
-    BeginRestore, CollectionSettings, KeySettings, PurgeRequest, Receipt, RerunRequest, RestoreRequest,
-    SearchRequest, SearchResponse, WriteRequest, parse,
+    BeginRestore, CollectionSettings, KeySettings, PatchRequest, PurgeRequest, Receipt, RerunRequest,
+    RestoreRequest, SearchRequest, SearchResponse, WriteRequest, parse,
 };
 use tideline_model::Result;
-use tideline_node::Node;
+use tideline_node::{Node, Writer};
 use tideline_search::Options;
 
 use crate::live::{COLLECTION, with_node};
 
-/// Reads the bytes as the body of each route. A search or a write that is well formed is run.
+/// Reads the bytes as the body of each route. A search, a write or a patch that is well formed is run.
 pub fn http(body: &[u8]) {
     _ = parse::<CollectionSettings>(body).and_then(|settings| settings.into_schema().check());
     _ = parse::<KeySettings>(body).and_then(KeySettings::into_grant);
@@ -18,11 +18,18 @@ pub fn http(body: &[u8]) {
     _ = parse::<RestoreRequest>(body)
         .map(|restore| restore.writes.into_iter().try_for_each(|it| it.into_parts().map(drop)));
     if let Ok((write, key)) = parse::<WriteRequest>(body).and_then(WriteRequest::into_parts) {
-        with_node(async |live| _ = live.node.replication.write(COLLECTION, write, key.as_deref()).await);
+        with_node(async |live| _ = live.node.write(writer(key.as_deref()), write).await);
+    }
+    if let Ok((patch, key)) = parse::<PatchRequest>(body).and_then(|request| request.into_parts(None)) {
+        with_node(async |live| _ = live.node.patch_by_filter(writer(key.as_deref()), patch).await);
     }
     if let Ok(request) = parse(body) {
         with_node(async |live| _ = search(&live.node, request).await);
     }
+}
+
+fn writer(idempotency_key: Option<&str>) -> Writer<'_> {
+    Writer { collection: COLLECTION, idempotency_key, wall: None }
 }
 
 async fn search(node: &Node, request: SearchRequest) -> Result<()> {

@@ -8,7 +8,7 @@ use tideline_model::{Change, Schema, Search, Write};
 const DOCUMENTS: usize = 140;
 
 pub fn schema() -> Schema {
-    let attributes = json!({"matter": "keyword", "date": "integer", "hot": "boolean"});
+    let attributes = json!({"matter": "keyword", "date": "integer", "hot": "boolean", "tags": "keywords"});
     let settings = json!({"dimensions": 3, "attributes": attributes, "cluster_by": "matter"});
     serde_json::from_value::<CollectionSettings>(settings).expect("valid").into_schema()
 }
@@ -18,7 +18,7 @@ pub fn text(number: usize) -> String {
     (0..=number % 9).map(|place| words[number * place % words.len()]).collect::<Vec<_>>().join(" ")
 }
 
-pub fn writes() -> [Write; 3] {
+pub fn writes() -> [Write; 4] {
     let document = |number: usize| {
         let attributes = json!({"matter": format!("m{}", number % 3), "date": number % 5, "hot": number < 4});
         let vector = (!number.is_multiple_of(7)).then_some([number % 4, 1, number % 11]);
@@ -28,6 +28,10 @@ pub fn writes() -> [Write; 3] {
         |body| serde_json::from_value::<WriteRequest>(body).expect("valid").into_parts().expect("valid").0;
     [
         write(json!({"upsert": (0..DOCUMENTS).map(document).collect::<Value>()})),
+        write(json!({"patch": [
+            {"id": "2", "add": {"tags": ["a"]}},
+            {"id": "3", "set": {"hot": false}, "unset": ["date"], "remove": {"tags": ["a"]}, "add": {"tags": ["b"]}},
+        ]})),
         write(json!({"upsert": [document(1)], "delete": ["2", "absent"]})),
         Write { changes: vec![Change::Purge("2".into())] },
     ]
@@ -37,6 +41,7 @@ pub fn searches() -> Vec<Search> {
     let filter = json!({"or": [{"eq": {"matter": "m1"}}, {"range": {"date": {"lt": 2}}}, {"not": {"eq": {"hot": false}}}]});
     let bodies = [
         json!({"filter": filter, "count": true}),
+        json!({"filter": {"eq": {"tags": "b"}}}),
         json!({"text": "a bid 東京", "k": 3}),
         json!({"text": "rig b", "count": true, "filter": {"match": "\"a a\" OR (b* W/3 rig* AND NOT bid)"}}),
         json!({"vector": [1, -2, 3], "k": 200}),

@@ -19,7 +19,7 @@ use crate::{live, sample};
 const SECTIONS: usize = 5;
 const FOOTER_BYTES: usize = SECTIONS * 12 + 12;
 const ALIGNMENT: usize = 64;
-const LAST_WRITE: Snapshot = Snapshot(3);
+const LAST_WRITE: Snapshot = Snapshot(4);
 
 static TRUE_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let shard = Shard::open(Arc::new(MemoryDisk::default()), "shard", sample::schema(), Settings::default());
@@ -41,7 +41,9 @@ pub fn segment(edits: &[u8]) {
         for snapshot in [Snapshot(1), LAST_WRITE] {
             _ = live::runtime().block_on(read(shard.view(snapshot)));
         }
-        shard.apply(Snapshot(LAST_WRITE.0 + 1), prepare(&sample::schema(), &sample::writes()[1].changes))?;
+        for (number, write) in (LAST_WRITE.0 + 1..).zip(&sample::writes()[1..3]) {
+            shard.apply(Snapshot(number), prepare(&sample::schema(), &write.changes))?;
+        }
         shard.checkpoint()?;
         shard.erase_once()?;
         shard.merge_once()?;

@@ -58,7 +58,7 @@ impl Sieve<'_> {
     ) -> Result<DocSet> {
         let mut all = DocSet::default();
         for layer in self.view.layers(attribute, within)? {
-            all = all.or(&holders(&layer, choose(layer.column)?));
+            all = all.or(&holders(&layer, choose(&layer.column)?));
         }
         Ok(all)
     }

@@ -237,33 +237,47 @@ pub(crate) fn link(segments: &[Arc<Segment>]) {
     };
     let mut heads: BinaryHeap<_> = (0..segments.len()).filter_map(|segment| head(segment, 0)).collect();
     let mut removals = vec![Vec::new(); segments.len()];
-    while let Some(Reverse((id, _, segment, place, ordinal))) = heads.pop() {
+    let mut patches = vec![Vec::new(); segments.len()];
+    // The last upsert that was passed, until a change ends it: its id, its segment and its ordinal.
+    let mut current: Option<(&str, usize, u32)> = None;
+    while let Some(Reverse((id, number, segment, place, ordinal))) = heads.pop() {
         heads.extend(head(segment, place + 1));
-        if let Some(&Reverse((next_id, next_number, ..))) = heads.peek()
-            && next_id == id
-            && segments[segment].rows.is_upsert(ordinal)
-        {
-            removals[segment].push((next_number, ordinal));
+        let rows = &segments[segment].rows;
+        let changed = current.filter(|version| version.0 == id);
+        if rows.supersedes(ordinal) {
+            changed.into_iter().for_each(|(_, holder, version)| removals[holder].push((number, version)));
+            current = rows.is_upsert(ordinal).then_some((id, segment, ordinal));
+        } else if let Some(((_, holder, version), (edit, _))) = changed.zip(rows.patch(ordinal)) {
+            patches[holder].push((number, version, &**edit));
         }
     }
-    for (segment, removals) in segments.iter().zip(removals) {
+    for ((segment, removals), patches) in segments.iter().zip(removals).zip(patches) {
         segment.removals.extend(&segment.rows, removals);
+        segment.patch_log.extend(patches);
     }
 }
 
-/// Logs the removal of each live version that a change in `new` replaces or deletes. No id is in `new` twice.
+/// Logs the removal of each live version that the changes in `new` replace or delete, and the patch
+/// of each that they patch. No id is in `new` twice.
 pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Rows) {
     for segment in segments.iter().filter(|segment| !segment.removals.is_history()) {
-        let latest = |change| Some((new.number(change), segment.versions_of(new.id(change)).last()?));
-        let mut replaced: Vec<Removal> = (0..new.changes()).filter_map(latest).collect();
-        if replaced.is_empty() {
-            continue;
-        }
+        let mut removals: Vec<Removal> = Vec::new();
+        let mut patches = Vec::new();
         let live = segment.removals.live();
-        replaced.retain(|&(_, ordinal)| live.contains(ordinal));
-        // While this copy is held, the first removal would have to copy the whole set.
+        for change in 0..new.changes() {
+            let Some(ordinal) = segment.versions_of(new.id(change)).find(|&it| live.contains(it)) else {
+                continue;
+            };
+            if new.supersedes(change) {
+                removals.push((new.number(change), ordinal));
+            } else if let Some((edit, _)) = new.patch(change) {
+                patches.push((new.number(change), ordinal, &**edit));
+            }
+        }
+        // While it is held, a removal would have to copy the set.
         drop(live);
-        segment.removals.extend(&segment.rows, replaced);
+        segment.removals.extend(&segment.rows, removals);
+        segment.patch_log.extend(patches);
         segment.release_if_history();
     }
 }

@@ -6,13 +6,14 @@
 //! [`Shard::durable`]. Everything is synchronous, and nothing here starts a thread.
 //!
 //! Segments hold only changes and their numbers. That a version was removed follows from the next
-//! change to its id, so it is worked out when the shard opens and no file is ever amended.
+//! change to its id, so it is worked out when the shard opens and no file is ever amended. The same goes
+//! for what patches have made of a version's attributes.
 //!
 //! # What a checksum covers, and when
 //!
 //! | data | held | checked |
 //! |---|---|---|
-//! | manifest, ids, numbers, attribute columns | on the heap | as it is read, at open |
+//! | manifest, ids, numbers, attribute columns, patches | on the heap | as it is read, at open |
 //! | codes, terms and long lists of a segment with live documents | on the heap | as it is read, at open |
 //! | those of a segment with none | on the heap while old snapshots use them | as it is read |
 //! | f32 vectors, stored text, short lists, positions | mapped | each row or page, on each read |
@@ -28,6 +29,7 @@ mod filter;
 mod folder;
 mod history;
 mod needs;
+mod patched;
 mod policy;
 mod purge;
 mod rewrite;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tideline_model::{Change, Schema};
 
+use crate::patched::logged_bytes;
 use crate::segment::Segment;
 
 /// A change's id, digest and places in the rows, while they are being sorted and built.
@@ -35,5 +36,7 @@ pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
     let code_bytes = 2 * schema.dimensions.unwrap_or(0) as usize;
     let documents = changes.iter().filter_map(Change::document);
     let content_bytes: usize = documents.map(|it| COPIES_OF_CONTENT * it.content_bytes() + code_bytes).sum();
-    (content_bytes + BYTES_PER_CHANGE * changes.len()) as u64
+    let operations = changes.iter().filter_map(Change::patch).flat_map(|patch| patch.edit.operations());
+    let patched_bytes: usize = operations.map(|(_, operation)| logged_bytes(operation)).sum();
+    (content_bytes + patched_bytes + BYTES_PER_CHANGE * changes.len()) as u64
 }

@@ -1,5 +1,5 @@
 //! Purges. Views withhold a purged version from the moment that the purge is applied; its bytes
-//! leave the files later, by a rewrite that keeps only its id, number and digest.
+//! leave the files later, by a rewrite that keeps only its id, number and digest. So do its patches.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,9 +20,14 @@ pub(crate) fn changes_to(segments: &[Arc<Segment>], id: &str) -> impl Iterator<I
     })
 }
 
+/// Those that begin or end a version, which is all but patches.
+pub(crate) fn supersessions(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = Numbered> {
+    changes_to(segments, id).filter(|&(_, place, ordinal)| segments[place as usize].rows.supersedes(ordinal))
+}
+
 /// The version of `id` that `snapshot` shows, or did until a purge.
 pub(crate) fn version_at(segments: &[Arc<Segment>], id: &str, snapshot: Snapshot) -> Option<Numbered> {
-    let latest = changes_to(segments, id).filter(|change| change.0 <= snapshot).max();
+    let latest = supersessions(segments, id).filter(|change| change.0 <= snapshot).max();
     latest.filter(|&(_, place, ordinal)| segments[place as usize].rows.is_version(ordinal))
 }
 
@@ -77,7 +82,7 @@ impl Shard {
         let mut purged = BTreeMap::<u32, Vec<u32>>::new();
         for (id, purge) in purges_after(&state.segments, erased).filter(|purge| purge.1 <= state.durable) {
             for (_, place, ordinal) in changes_to(&state.segments, id).filter(|change| change.0 < purge) {
-                if state.segments[place as usize].rows.is_upsert(ordinal) {
+                if state.segments[place as usize].rows.has_content(ordinal) {
                     purged.entry(place).or_default().push(ordinal);
                 }
             }

@@ -1,6 +1,6 @@
 //! Replacing some segments with others that hold the same changes: checkpoints and merges.
 //!
-//! The inputs go on taking removals while the outputs are written. Those are carried over in two
+//! The inputs go on taking removals and patches while the outputs are written. Those are carried over in two
 //! steps: most before any lock is taken, and the last few under the lock that swaps the segments.
 
 use std::sync::Arc;
@@ -52,6 +52,7 @@ impl Shard {
         claim.commit(outputs, state.applied)?;
         self.folder.sweep(|name| name.ends_with(PART));
         self.release_idle_history();
+        self.fold_patches()?;
         Ok(state.applied)
     }
 
@@ -81,7 +82,7 @@ impl Shard {
         claim.commit(outputs, Snapshot::default()).map(|()| true)
     }
 
-    /// Writes a file again without the content of some upserts. It does nothing if a merge has the
+    /// Writes a file again without the content of some upserts and patches. It does nothing if a merge has the
     /// file, or has replaced it.
     pub(crate) fn rewrite_without(&self, segment: &Arc<Segment>, purged: &[u32]) -> Result<()> {
         let _writing = self.writing.read();
@@ -137,7 +138,7 @@ impl Shard {
     /// The caller holds `changing`.
     fn swap(&self, inputs: &[Arc<Segment>], mut outputs: Vec<Output>, durable: Snapshot) {
         let state = self.state();
-        outputs.iter_mut().for_each(|output| output.carry_removals(state.applied));
+        outputs.iter_mut().for_each(|output| output.carry_logs(state.applied));
         *self.state.lock() = state.rewritten(inputs, &outputs, durable);
     }
 }
@@ -158,7 +159,8 @@ impl Claim<'_> {
         self.drafts.push(path.clone());
         let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed).erasing(purged)?;
         let mut output = Output::new(merge.write(Draft::create(&shard.folder, &path)?)?, inputs, &merge);
-        output.carry_removals(shard.applied());
+        output.carry_logs(shard.applied());
+        output.segment.fold_patches(output.carried_through)?;
         output.segment.make_resident(&*shard.folder.disk, &path)?;
         Ok(output)
     }
@@ -190,7 +192,7 @@ impl Output {
     }
 
     /// `through` is a write that is wholly applied.
-    fn carry_removals(&mut self, through: Snapshot) {
+    fn carry_logs(&mut self, through: Snapshot) {
         let mut carried = Vec::new();
         for (input, new_ordinals) in self.inputs.iter().zip(&self.new_ordinals) {
             let removals = input.removals.between(self.carried_through, through).into_iter();
@@ -198,6 +200,9 @@ impl Output {
             carried.extend(moved.filter(|removal| removal.1 != DROPPED));
         }
         self.segment.removals.extend(&self.segment.rows, carried);
+        let logs =
+            self.inputs.iter().zip(&self.new_ordinals).map(|(input, new)| (&input.patch_log, &new[..]));
+        self.segment.patch_log.carry(logs, self.carried_through, through);
         self.segment.release_if_history();
         self.carried_through = through;
     }

@@ -13,6 +13,8 @@ pub struct Settings {
     pub min_dead_versions: u32,
     /// For a term that this many of a segment's documents hold, the live count is remembered.
     pub common_term_documents: u32,
+    /// A search folds a segment's patches of one attribute into a whole column once there are more new ones.
+    pub max_unfolded_patches: usize,
 }
 
 impl Default for Settings {
@@ -24,6 +26,7 @@ impl Default for Settings {
             max_memory_merge_bytes: 4 << 20,
             min_dead_versions: 256,
             common_term_documents: 256,
+            max_unfolded_patches: 256,
         }
     }
 }
@@ -38,6 +41,7 @@ impl Settings {
             max_memory_merge_bytes: 8 << 10,
             min_dead_versions: 2,
             common_term_documents: 3,
+            max_unfolded_patches: 2,
         }
     }
 }

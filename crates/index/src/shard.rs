@@ -166,6 +166,12 @@ impl Shard {
         self.state().segments.iter().for_each(|segment| segment.release_if_idle());
     }
 
+    /// Does now what the next search of each patched attribute would otherwise have to do.
+    pub(crate) fn fold_patches(&self) -> Result<()> {
+        let state = self.state();
+        state.segments.iter().try_for_each(|segment| segment.fold_patches(state.applied))
+    }
+
     pub(crate) fn state(&self) -> State {
         self.state.lock().clone()
     }
@@ -191,6 +197,7 @@ fn load(folder: &Folder, listing: &Listing, schema: &Schema) -> Result<Arc<[Arc<
     history::link(&segments);
     for (segment, path) in segments.iter().zip(&paths) {
         segment.make_resident(&*folder.disk, path)?;
+        segment.fold_patches(listing.durable)?;
     }
     Ok(segments)
 }

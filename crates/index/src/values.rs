@@ -1,23 +1,53 @@
 //! The one way to read an attribute's values in a segment. Filters, sorts and facets all use it.
 
+use std::ops::Deref;
+use std::sync::Arc;
+
 use tideline_model::Result;
 use tideline_postings::DocSet;
 
 use crate::SegmentView;
+use crate::patched::Columns;
 use crate::segment::Column;
 
 /// Some of a segment's documents, and the column that has their values at the view's snapshot.
 /// What the column says of any other document means nothing.
 pub(crate) struct Layer<'a> {
-    pub column: &'a Column,
+    pub column: LayerColumn<'a>,
     pub documents: DocSet,
+}
+
+pub(crate) enum LayerColumn<'a> {
+    Upserted(&'a Column),
+    Patched(Arc<Column>),
+}
+
+impl Deref for LayerColumn<'_> {
+    type Target = Column;
+
+    fn deref(&self) -> &Column {
+        match self {
+            LayerColumn::Upserted(column) => column,
+            LayerColumn::Patched(column) => column,
+        }
+    }
 }
 
 impl SegmentView {
     /// Disjoint parts of `within`. A document that is in none of them has no value.
     pub(crate) fn layers(&self, attribute: &str, within: &DocSet) -> Result<Vec<Layer<'_>>> {
-        let column = self.segment.rows.columns.get(attribute);
-        Ok(column.map(|column| Layer { column, documents: within.clone() }).into_iter().collect())
+        let upserted = self.segment.rows.columns.get(attribute).map(LayerColumn::Upserted);
+        let patched = self.segment.patched_columns(attribute, self.snapshot, self.max_unfolded_patches)?;
+        let Some(Columns { fold, overlaid, overlay }) = patched else {
+            return Ok(upserted
+                .map(|column| Layer { column, documents: within.clone() })
+                .into_iter()
+                .collect());
+        };
+        let below = fold.map(LayerColumn::Patched).or(upserted);
+        let below = below.map(|column| Layer { column, documents: within.and_not(&overlaid) });
+        let above = Layer { column: LayerColumn::Patched(overlay), documents: within.and(&overlaid) };
+        Ok(below.into_iter().chain(Some(above).filter(|above| !above.documents.is_empty())).collect())
     }
 
     /// The members of `within` that have no value of an attribute that is not a list.

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use tideline_kernels::Isa;
 use tideline_model::{
-    Change, Digest, DocId, Document, Filter, HistoryPage, Result, Schema, Scope, Snapshot, Statistics,
-    TextQuery, Write,
+    Change, Digest, DocId, Document, Filter, HistoryPage, Presence, Result, Schema, Scope, Snapshot,
+    Statistics, TextQuery, Write,
 };
 use tideline_postings::{DocSet, Postings, look_up};
 use tideline_vectors::Codes;
@@ -24,7 +24,7 @@ pub struct View(Arc<Pinned>);
 #[derive(Clone)]
 struct Pinned {
     schema: Arc<Schema>,
-    common_term_documents: u32,
+    settings: Settings,
     snapshot: Snapshot,
     scope: Option<Scope>,
     segments: Arc<[Arc<Segment>]>,
@@ -41,6 +41,8 @@ pub struct SegmentView {
     pub(crate) segment: Arc<Segment>,
     readers: Arc<Readers>,
     visible: Visible,
+    pub(crate) snapshot: Snapshot,
+    pub(crate) max_unfolded_patches: usize,
 }
 
 impl View {
@@ -51,8 +53,7 @@ impl View {
         segments: Arc<[Arc<Segment>]>,
         searchable: Arc<Searchable>,
     ) -> Self {
-        let common_term_documents = settings.common_term_documents;
-        Self(Arc::new(Pinned { schema, common_term_documents, snapshot, scope: None, segments, searchable }))
+        Self(Arc::new(Pinned { schema, settings: *settings, snapshot, scope: None, segments, searchable }))
     }
 
     /// The shard as if it had only ever held the versions in an admitted scope. That goes for its segments
@@ -96,7 +97,7 @@ impl View {
     }
 
     fn searchable(&self, withheld: &[Numbered]) -> Result<Vec<SegmentView>> {
-        let Pinned { segments, snapshot, scope, common_term_documents, .. } = &*self.0;
+        let Pinned { segments, snapshot, scope, settings, .. } = &*self.0;
         if purge::missing_at(segments, *snapshot) != withheld {
             return Err(purge::refusal(*snapshot));
         }
@@ -111,9 +112,15 @@ impl View {
             let Some(mut visible) = removals.visible(rows, *snapshot) else { continue };
             let unerased = withheld.iter().filter(|it| it.1 == place && rows.is_upsert(it.2));
             unerased.for_each(|it| visible.withhold(rows, it.2));
-            let visible = removals.narrowed(rows, visible, run, *common_term_documents)?;
+            let visible = removals.narrowed(rows, visible, run, settings.common_term_documents)?;
             if visible.documents > 0 {
-                views.push(SegmentView { segment: segment.clone(), readers: segment.readers()?, visible });
+                views.push(SegmentView {
+                    segment: segment.clone(),
+                    readers: segment.readers()?,
+                    visible,
+                    snapshot: *snapshot,
+                    max_unfolded_patches: settings.max_unfolded_patches,
+                });
             }
         }
         Ok(views)
@@ -134,7 +141,7 @@ impl View {
     /// This shard's share of the corpus statistics.
     pub fn statistics(&self, query: &TextQuery) -> Result<Statistics> {
         let mut sum = Statistics { holding: vec![0; query.terms.len()], ..Statistics::default() };
-        let (segments, common) = (self.segments()?, self.0.common_term_documents);
+        let (segments, common) = (self.segments()?, self.0.settings.common_term_documents);
         let wanted =
             segments.iter().flat_map(|it| query.terms.iter().map(|term| (it.postings(), &*term.term)));
         let mut terms = look_up(wanted);
@@ -172,7 +179,7 @@ impl View {
     pub fn lifetimes(&self, id: &DocId) -> Vec<(Snapshot, Option<Snapshot>)> {
         let Pinned { segments, snapshot, .. } = &*self.0;
         let mut changes: Vec<Numbered> =
-            purge::changes_to(segments, id.as_str()).filter(|change| change.0 <= *snapshot).collect();
+            purge::supersessions(segments, id.as_str()).filter(|change| change.0 <= *snapshot).collect();
         changes.sort_unstable();
         let ends = changes.iter().skip(1).map(|next| Some(next.0)).chain([None]);
         let is_version = |&(_, place, ordinal): &Numbered| segments[place as usize].rows.is_version(ordinal);
@@ -186,10 +193,44 @@ impl View {
         let Some((_, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot) else {
             return Ok(None);
         };
-        match purge::is_purged_after(segments, id.as_str(), *snapshot) {
-            true => Err(purge::refusal(*snapshot)),
-            false => segments[place as usize].document(ordinal).map(Some),
+        if purge::is_purged_after(segments, id.as_str(), *snapshot) {
+            return Err(purge::refusal(*snapshot));
         }
+        let segment = &segments[place as usize];
+        let mut document = segment.document(ordinal)?;
+        segment.patch_log.apply(ordinal, *snapshot, &mut document.attributes);
+        Ok(Some(document))
+    }
+
+    /// Whether each id has a document, and if so whether that passes `filter`. It reads no text or vector.
+    pub fn presence(&self, ids: &[DocId], filter: Option<&Filter>) -> Result<Vec<Presence>> {
+        let Pinned { segments, snapshot, .. } = &*self.0;
+        let Some(filter) = filter else {
+            let exists = |id: &DocId| purge::version_at(segments, id.as_str(), *snapshot).is_some();
+            return Ok(ids
+                .iter()
+                .map(|id| if exists(id) { Presence::Passes } else { Presence::Absent })
+                .collect());
+        };
+        let mut presence = vec![Presence::Absent; ids.len()];
+        for view in self.segments()? {
+            let locate =
+                |id: &DocId| view.segment.versions_of(id.as_str()).find(|&it| view.visible.set.contains(it));
+            let ordinals: Vec<Option<u32>> = ids.iter().map(locate).collect();
+            let here: DocSet = ordinals.iter().flatten().copied().collect();
+            let passing = view.narrowed_to(here).passing(Some(filter), &|| false)?;
+            for (presence, ordinal) in presence.iter_mut().zip(ordinals) {
+                if let Some(ordinal) = ordinal {
+                    *presence = if passing.contains(ordinal) { Presence::Passes } else { Presence::Fails };
+                }
+            }
+        }
+        Ok(presence)
+    }
+
+    /// How many changes to this shard the write that has the snapshot's number made.
+    pub fn changes_in_last_write(&self) -> u64 {
+        self.numbered_after(Snapshot(self.0.snapshot.0.saturating_sub(1))).len() as u64
     }
 
     /// The last write to this shard up to the snapshot, and the collection's hash chain after it.
@@ -242,14 +283,9 @@ impl View {
     }
 
     fn change(&self, (number, place, ordinal): Numbered) -> Result<Change> {
-        Ok(match self.0.segments[place as usize].change(ordinal)? {
-            Change::Upsert(document)
-                if purge::is_purged_after(&self.0.segments, document.id.as_str(), number) =>
-            {
-                Change::Erased { content: document.content_digest(), id: document.id }
-            }
-            change => change,
-        })
+        let change = self.0.segments[place as usize].change(ordinal)?;
+        let is_purged = purge::is_purged_after(&self.0.segments, change.id().as_str(), number);
+        Ok(if is_purged { change.erased() } else { change })
     }
 
     fn numbered_after(&self, after: Snapshot) -> Vec<Numbered> {
@@ -265,10 +301,18 @@ impl View {
 fn rough_bytes(change: &Change) -> usize {
     const PER_FIELD: usize = 64;
     let content = |document: &Document| document.total_bytes() + PER_FIELD * document.attributes.len();
-    PER_FIELD + change.document().map_or(change.id().as_str().len(), content)
+    let edit = change.patch().map_or(0, |patch| patch.edit.bytes());
+    PER_FIELD + edit + change.document().map_or(change.id().as_str().len(), content)
 }
 
 impl SegmentView {
+    /// For filtering only: the counts behind the statistics stay those of the whole view.
+    fn narrowed_to(&self, documents: DocSet) -> Self {
+        let mut narrowed = self.clone();
+        narrowed.visible.set = documents;
+        narrowed
+    }
+
     /// Ordinals are below this. Invisible documents count too.
     pub fn rows(&self) -> u32 {
         self.segment.rows.documents()

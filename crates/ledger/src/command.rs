@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -133,6 +133,12 @@ pub struct Commit {
     pub purges: bool,
     /// The snapshot at which its ids were found fit to change. Refused if one may have changed since.
     pub checked_at: Option<Snapshot>,
+    /// The only attributes that that finding rests on, if they are known. Patches of others don't refuse it.
+    pub checked_attributes: Option<BTreeSet<String>>,
+    /// For a write that has nothing but patches: the attributes that they name.
+    pub patched: Option<AttributeBits>,
+    /// What its key remembers in place of `digest`. A write with patches needs one, since each try has new salts.
+    pub fingerprint: Option<Digest>,
 }
 
 /// One shard's share of a write, and who has it on disk.
@@ -160,6 +166,28 @@ impl IdBits {
 
     pub(crate) fn overlaps(self, other: Self) -> bool {
         u128::from_le_bytes(self.0) & u128::from_le_bytes(other.0) != 0
+    }
+}
+
+/// A set of attributes' names, as a Bloom filter: it may seem to hold a name that it doesn't.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttributeBits([u64; 2]);
+
+impl AttributeBits {
+    const BITS_A_NAME: usize = 4;
+
+    pub fn of<'a>(names: impl IntoIterator<Item = &'a str>) -> Self {
+        let mut words = [0; 2];
+        for name in names {
+            for byte in &Digest::of(name.as_bytes()).0[..Self::BITS_A_NAME] {
+                words[usize::from(byte / 64 % 2)] |= 1 << (byte % 64);
+            }
+        }
+        Self(words)
+    }
+
+    pub(crate) fn may_hold(self, name: &str) -> bool {
+        Self::of([name]).0.into_iter().zip(self.0).all(|(wanted, held)| wanted & held == wanted)
     }
 }
 

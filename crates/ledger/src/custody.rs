@@ -151,7 +151,7 @@ impl Ledger {
         (collection.last_write, collection.chain) = (head.number, head.chain);
         for (part, &link) in commit.parts.iter().zip(shard_heads) {
             let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
-            shard.append(link, head.chain, part, commit.purges);
+            shard.append(link, head.chain, part, commit);
         }
         collection.end_restore_if_whole();
         Ok(at)

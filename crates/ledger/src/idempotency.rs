@@ -28,7 +28,7 @@ struct Generation {
     ends_at_tick: u64,
     /// Until this position, only the keys stop a duplicate of one of its commits.
     expires: Snapshot,
-    /// Half of the write's digest, and its number.
+    /// Half of the write's fingerprint or digest, and its number.
     writes: BTreeMap<Key, (ByteArray<16>, Snapshot)>,
 }
 
@@ -53,7 +53,7 @@ impl Keys {
 
     fn recall(&self, commit: &Commit) -> Option<Outcome> {
         let &(digest, number) = self.generations.iter().find_map(|each| each.writes.get(&commit.key))?;
-        if *digest != shorten(commit.digest) {
+        if *digest != shorten(commit.fingerprint.unwrap_or(commit.digest)) {
             let message = format!("write {number} had this idempotency key and another body");
             return Some(Err(Error::new(ErrorCode::Conflict, message).into()));
         }
@@ -67,6 +67,8 @@ impl Keys {
         }
         let newest = Arc::make_mut(self.generations.back_mut().expect("there is a generation"));
         newest.expires = newest.expires.max(commit.expires);
-        newest.writes.insert(commit.key, (shorten(commit.digest).into(), number));
+        newest
+            .writes
+            .insert(commit.key, (shorten(commit.fingerprint.unwrap_or(commit.digest)).into(), number));
     }
 }

@@ -22,7 +22,7 @@ mod version;
 
 pub use access::ApiKey;
 pub use collection::{Collection, CollectionSpec};
-pub use command::{Command, Commit, IdBits, Key, Outcome, PartCopies, Progress, Refusal};
+pub use command::{AttributeBits, Command, Commit, IdBits, Key, Outcome, PartCopies, Progress, Refusal};
 pub use custody::{Origin, Restore, Signer};
 pub use idempotency::{Keys, TICK_INTERVAL};
 pub use ledger::Ledger;

@@ -266,7 +266,7 @@ impl Ledger {
         for part in &commit.parts {
             let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
             let link = Link { number: at, chain: shard.head().chain.then(at, part.changes) };
-            shard.append(link, collection.chain, part, commit.purges);
+            shard.append(link, collection.chain, part, commit);
         }
         Ok(at)
     }
@@ -279,15 +279,10 @@ impl Ledger {
         if !commit.parts.is_sorted_by(|a, b| a.shard < b.shard) {
             return Err(Error::invalid("a commit's parts must be in the order of their shards").into());
         }
-        commit.parts.iter().try_for_each(|part| self.check_part(collection, part, commit.checked_at))
+        commit.parts.iter().try_for_each(|part| self.check_part(collection, part, commit))
     }
 
-    fn check_part(
-        &self,
-        collection: &Collection,
-        part: &PartCopies,
-        checked_at: Option<Snapshot>,
-    ) -> Result<(), Refusal> {
+    fn check_part(&self, collection: &Collection, part: &PartCopies, commit: &Commit) -> Result<(), Refusal> {
         let shard = collection.shard(part.shard).ok_or_else(|| Error::invalid("no such shard"))?;
         let has_copy = |replica: &Replica| {
             self.incarnation(replica.node).is_some_and(|now| part.holders.contains(&(replica.node, now)))
@@ -299,7 +294,8 @@ impl Ledger {
             let message = format!("the replicas of shard {} of {} lag", part.shard, collection.name);
             return Err(Error::new(ErrorCode::Overloaded, message).at([part.shard]).into());
         }
-        if checked_at.is_some_and(|since| shard.may_have_changed(part.ids, since)) {
+        let attributes = commit.checked_attributes.as_ref();
+        if commit.checked_at.is_some_and(|since| shard.may_have_changed(part.ids, attributes, since)) {
             return Err(Refusal::Overtaken(part.shard));
         }
         Ok(())

@@ -1,10 +1,10 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
 
-use crate::{IdBits, PartCopies};
+use crate::{AttributeBits, Commit, IdBits, PartCopies};
 
 /// A shard of a particular collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +69,8 @@ pub struct Pending {
     pub part: Digest,
     pub bytes: u64,
     pub ids: IdBits,
+    /// See [`Commit::patched`].
+    pub patched: Option<AttributeBits>,
 }
 
 /// The size of a run of parts.
@@ -122,8 +124,18 @@ impl Shard {
     }
 
     /// Writes that have left the queue are forgotten, so they may have touched anything.
-    pub(crate) fn may_have_changed(&self, ids: IdBits, since: Snapshot) -> bool {
-        self.trimmed.number > since || self.pending_after(since).any(|pending| pending.ids.overlaps(ids))
+    pub(crate) fn may_have_changed(
+        &self,
+        ids: IdBits,
+        attributes: Option<&BTreeSet<String>>,
+        since: Snapshot,
+    ) -> bool {
+        let matters = |pending: &Pending| match pending.patched.zip(attributes) {
+            Some((patched, attributes)) => attributes.iter().any(|name| patched.may_hold(name)),
+            None => true,
+        };
+        self.trimmed.number > since
+            || self.pending_after(since).any(|pending| pending.ids.overlaps(ids) && matters(pending))
     }
 
     pub fn backlog_after(&self, number: Snapshot) -> Backlog {
@@ -151,15 +163,22 @@ impl Shard {
         self.replicas.iter_mut().chain(newcomer).find(|replica| replica.node == node)
     }
 
-    pub(crate) fn append(&mut self, link: Link, collection_chain: Digest, part: &PartCopies, purges: bool) {
+    pub(crate) fn append(
+        &mut self,
+        link: Link,
+        collection_chain: Digest,
+        part: &PartCopies,
+        commit: &Commit,
+    ) {
         self.pending.push_back(Pending {
             link,
             collection_chain,
             part: part.name,
             bytes: part.bytes,
             ids: part.ids,
+            patched: commit.patched,
         });
-        if purges {
+        if commit.purges {
             self.last_purge = link.number;
         }
     }

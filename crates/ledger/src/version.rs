@@ -14,6 +14,9 @@ impl Command {
     /// The cluster version that this command needs. A field that changes what an older command does counts too.
     pub fn since(&self) -> Version {
         match self {
+            Command::Commit(commit) if commit.patched.is_some() || commit.fingerprint.is_some() => {
+                Version::V2
+            }
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use crate::admit_filter::unfit;
+use crate::patch::EditAdmission;
 use crate::{
     AttributeKind, Change, DocId, Document, Error, Metric, Query, Ranking, Result, Rrf, Schema, Search,
     TextQuery, Weights, Write, score,
@@ -34,10 +35,11 @@ impl Schema {
         Ok(())
     }
 
-    /// Errors count upserts and deletes apart, as a client sent them: `upsert[3].vector[7]`.
+    /// Errors count upserts, patches and deletes apart, as a client sent them: `upsert[3].vector[7]`.
     pub fn admit_write(&self, mut write: Write) -> Result<Write> {
         let mut ids = BTreeSet::new();
-        let (mut upserts, mut deletes) = (0, 0);
+        let mut edits = EditAdmission::new(self);
+        let [mut upserts, mut patches, mut deletes] = [0; 3];
         for change in &mut write.changes {
             match change {
                 Change::Upsert(document) => {
@@ -47,7 +49,17 @@ impl Schema {
                         .map_err(|error| Error::invalid(format!("upsert[{upserts}].{error}")))?;
                     upserts += 1;
                 }
-                Change::Delete(id) | Change::Purge(id) | Change::Erased { id, .. } => {
+                Change::Patch(patch) => {
+                    let admitted = edits.admit(&mut patch.edit);
+                    admitted
+                        .and_then(|()| check_id(&patch.id, &mut ids).map_err(|e| e.within("id")))
+                        .map_err(|error| Error::invalid(format!("patch[{patches}].{error}")))?;
+                    patches += 1;
+                }
+                Change::Delete(id)
+                | Change::Purge(id)
+                | Change::Erased { id, .. }
+                | Change::ErasedPatch { id, .. } => {
                     check_id(id, &mut ids)
                         .map_err(|error| error.within(format_args!("delete[{deletes}]")))?;
                     deletes += 1;

@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, DocId, Snapshot, Value};
+use crate::{Digest, DocId, Patch, PatchGroup, Salt, Snapshot, Value};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Document {
@@ -27,12 +27,39 @@ pub enum Change {
         id: DocId,
         content: Digest,
     },
+    Patch(Patch),
+    /// What a purge leaves of a patch, likewise with the patch's digest.
+    ErasedPatch {
+        id: DocId,
+        content: Digest,
+    },
 }
 
 /// Changes that take effect together. No id appears twice.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "PackedWrite", into = "PackedWrite")]
 pub struct Write {
     pub changes: Vec<Change>,
+}
+
+/// A write as it is sent, with each edit only once.
+#[derive(Serialize, Deserialize)]
+struct PackedWrite {
+    changes: Vec<Change>,
+    patches: Vec<PatchGroup>,
+}
+
+impl From<Write> for PackedWrite {
+    fn from(Write { mut changes }: Write) -> Self {
+        Self { patches: PatchGroup::extract(&mut changes), changes }
+    }
+}
+
+impl From<PackedWrite> for Write {
+    fn from(PackedWrite { mut changes, patches }: PackedWrite) -> Self {
+        changes.extend(patches.into_iter().flat_map(PatchGroup::into_changes));
+        Self { changes }
+    }
 }
 
 /// A stretch of a collection's or a shard's history.
@@ -44,6 +71,14 @@ pub struct HistoryPage {
     pub through: Snapshot,
     /// The numbers of the earlier writes that these writes' purges reach back into.
     pub purged: BTreeSet<Snapshot>,
+}
+
+/// What a snapshot has under an id, as judged by a filter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    Absent,
+    Fails,
+    Passes,
 }
 
 impl Document {
@@ -83,16 +118,36 @@ fn upsert_digest(id: &DocId, content: Digest) -> Digest {
     Digest::of_fields([b"upsert", id.as_str().as_bytes(), &content.0])
 }
 
+fn patch_digest(id: &DocId, content: Digest) -> Digest {
+    Digest::of_fields([b"patch", id.as_str().as_bytes(), &content.0])
+}
+
 impl Change {
     pub fn id(&self) -> &DocId {
         match self {
             Change::Upsert(document) => &document.id,
             Change::Delete(id) | Change::Purge(id) | Change::Erased { id, .. } => id,
+            Change::Patch(Patch { id, .. }) | Change::ErasedPatch { id, .. } => id,
         }
     }
 
     pub fn document(&self) -> Option<&Document> {
         if let Change::Upsert(document) = self { Some(document) } else { None }
+    }
+
+    pub fn patch(&self) -> Option<&Patch> {
+        if let Change::Patch(patch) = self { Some(patch) } else { None }
+    }
+
+    /// What a purge leaves of it. The digest stays the same.
+    pub fn erased(self) -> Self {
+        match self {
+            Change::Upsert(document) => {
+                Change::Erased { content: document.content_digest(), id: document.id }
+            }
+            Change::Patch(patch) => Change::ErasedPatch { content: patch.content_digest(), id: patch.id },
+            without_content => without_content,
+        }
     }
 
     pub fn digest(&self) -> Digest {
@@ -101,6 +156,8 @@ impl Change {
             Change::Delete(id) => Digest::of_fields([b"delete", id.as_str().as_bytes()]),
             Change::Purge(id) => Digest::of_fields([b"purge", id.as_str().as_bytes()]),
             Change::Erased { id, content } => upsert_digest(id, *content),
+            Change::Patch(patch) => patch_digest(&patch.id, patch.content_digest()),
+            Change::ErasedPatch { id, content } => patch_digest(id, *content),
         }
     }
 }
@@ -108,13 +165,29 @@ impl Change {
 impl Write {
     /// About how much a message with all its changes takes.
     pub fn total_bytes(&self) -> usize {
-        let bytes =
-            |change: &Change| change.document().map_or(change.id().as_str().len(), Document::total_bytes);
+        let bytes = |change: &Change| match change {
+            Change::Upsert(document) => document.total_bytes(),
+            Change::Patch(patch) => patch.id.as_str().len() + size_of::<Salt>() + patch.edit.bytes(),
+            _ => change.id().as_str().len(),
+        };
         self.changes.iter().map(bytes).sum()
     }
 
     pub fn purges(&self) -> bool {
         self.changes.iter().any(|change| matches!(change, Change::Purge(_)))
+    }
+
+    pub fn patches(&self) -> impl Iterator<Item = &Patch> {
+        self.changes.iter().filter_map(Change::patch)
+    }
+
+    /// Gives each patch a salt of its own, from a random `seed`.
+    pub fn salt(&mut self, seed: u128) {
+        for change in &mut self.changes {
+            if let Change::Patch(patch) = change {
+                patch.salt = Salt::derive(seed, &patch.id);
+            }
+        }
     }
 
     /// The same for any order of the changes and any number of shards.

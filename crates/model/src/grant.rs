@@ -148,6 +148,29 @@ pub struct AdmittedWall<'a> {
 }
 
 impl AdmittedWall<'_> {
+    pub fn filter(&self) -> &Filter {
+        &self.filter
+    }
+
+    /// Those that it tests. A patch of any other attribute moves no document across it.
+    pub fn attributes(&self) -> BTreeSet<String> {
+        let mut attributes = BTreeSet::new();
+        let mut rest = vec![&self.filter];
+        while let Some(filter) = rest.pop() {
+            match filter {
+                Filter::In { attribute, .. }
+                | Filter::Range { attribute, .. }
+                | Filter::Between { attribute, .. }
+                | Filter::Like { attribute, .. }
+                | Filter::Exists(attribute) => _ = attributes.insert(attribute.clone()),
+                Filter::And(parts) | Filter::Or(parts) => rest.extend(parts),
+                Filter::Not(part) => rest.push(part),
+                _ => unreachable!("a wall tests only a document's own attributes"),
+            }
+        }
+        attributes
+    }
+
     /// The document need not have been admitted yet.
     pub fn admits(&self, document: &Document) -> bool {
         self.passes(&self.filter, document)

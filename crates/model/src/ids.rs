@@ -53,6 +53,16 @@ impl DocId {
         &self.0
     }
 
+    /// The most that it takes as a string of JSON, without the quotes.
+    pub fn json_bytes(&self) -> usize {
+        let escaped = |byte| match byte {
+            0..b' ' => r"\u0000".len(),
+            b'"' | b'\\' => 2,
+            _ => 1,
+        };
+        self.0.bytes().map(escaped).sum()
+    }
+
     /// The shard that holds every version of this document. Frozen: stored data depends on it.
     pub fn shard(&self, shards: u32) -> ShardId {
         let hash = blake3::hash(self.0.as_bytes());

@@ -19,6 +19,7 @@ mod highlight;
 mod ids;
 mod like;
 mod nesting;
+mod patch;
 mod query;
 mod rank;
 mod related;
@@ -36,7 +37,7 @@ mod version;
 pub use counts::{Counts, partition_point};
 pub use date::Date;
 pub use digest::Digest;
-pub use document::{Change, Document, HistoryPage, Write};
+pub use document::{Change, Document, HistoryPage, Presence, Write};
 pub use error::{Error, ErrorCode, Result};
 pub use expression::{Match, Pattern, Position, Syntax, TokenTest, looks_like_expression};
 pub use facet::{Bucket, Details, Facet, Period};
@@ -45,6 +46,7 @@ pub use grant::{AdmittedWall, Grant, Role, Wall};
 pub use highlight::highlights;
 pub use ids::{CollectionId, DocId, Lineage, NodeId, ShardId, Snapshot};
 pub use like::Like;
+pub use patch::{Edit, Operation, Patch, PatchByFilter, PatchGroup, Salt};
 pub use query::{
     Answer, Hit, Include, Profile, Query, QueryTerm, Ranking, Rise, Rrf, Search, Side, TextQuery, Weights,
 };

@@ -3,7 +3,7 @@
 
 mod custody;
 mod notary;
-mod walled;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
 use tideline_wire::{Handler, Network, Service};
+pub use writes::{MAX_PATCHED_DOCUMENTS, Writer};
 
 /// The first four fields are those of [`tideline_consensus::Config`].
 pub struct Config {

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tideline_model::{DocId, Document, Search, Snapshot, Statistics, Write};
+use tideline_model::{Change, DocId, Document, Edit, Search, Snapshot, Statistics, Write};
 
 use crate::{Analyzed, Census, Expected};
 
@@ -9,14 +10,26 @@ use crate::{Analyzed, Census, Expected};
 pub struct History {
     /// What each write left under each id: a document, or `None` after a delete.
     versions: BTreeMap<DocId, BTreeMap<Snapshot, Option<Analyzed>>>,
+    patches: BTreeMap<DocId, BTreeMap<Snapshot, Arc<Edit>>>,
 }
 
 impl History {
     /// Records an admitted write. Writes may be recorded in any order, and more than once.
     pub fn apply(&mut self, number: Snapshot, write: &Write) {
         for change in &write.changes {
-            let version = change.document().cloned().map(Analyzed::from);
-            self.versions.entry(change.id().clone()).or_default().insert(number, version);
+            let versions = self.versions.entry(change.id().clone()).or_default();
+            let patches = self.patches.entry(change.id().clone()).or_default();
+            match change {
+                Change::Patch(patch) => _ = patches.insert(number, patch.edit.clone()),
+                Change::ErasedPatch { .. } => {}
+                _ => _ = versions.insert(number, change.document().cloned().map(Analyzed::from)),
+            }
+            // Each patch from here on may now have another version before it.
+            for (&later, edit) in patches.range(number..) {
+                let mut version = version_at(versions, Snapshot(later.0 - 1)).cloned();
+                version.iter_mut().for_each(|version| edit.apply(&mut version.document.attributes));
+                versions.insert(later, version);
+            }
         }
     }
 

@@ -52,7 +52,7 @@ use replica::Replica;
 pub use replica::{EMPTY_REPLICA_BYTES, Phase, ReplicaStatus};
 use room::Room;
 pub use settings::Settings;
-pub use write::Check;
+pub use write::{Check, Checked, IdempotencyKey};
 
 /// One node's share of replication.
 pub struct Replication {

@@ -89,9 +89,9 @@ impl Run {
     /// heads in place of the digests that it would extend its chains with.
     fn split(self, collection: &Collection, salt: u128) -> (Split, Link, Vec<Link>) {
         let part = |(shard, (head, shares)): (ShardId, (Link, Vec<Share>))| {
-            ((Part::new(collection, shard, salt, &shares), Default::default()), head)
+            ((Part::new(collection, shard, salt, shares), Default::default()), head)
         };
         let (parts, shard_heads) = self.shards.into_iter().map(part).unzip();
-        (Split { digest: Digest::default(), purges: self.purges, parts }, self.head, shard_heads)
+        (Split { purges: self.purges, parts, ..Split::default() }, self.head, shard_heads)
     }
 }

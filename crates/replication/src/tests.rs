@@ -51,7 +51,7 @@ fn ledger_after_purge() -> Ledger {
         expires: Snapshot(20),
         parts: vec![PartCopies { shard: KEY.shard, name: PART, bytes: 1, changes: PART, ids, holders }],
         purges: true,
-        checked_at: None,
+        ..Commit::default()
     };
     ledger.apply(Snapshot(20), &Command::Commit(commit)).unwrap();
     ledger

@@ -1,6 +1,6 @@
 //! The coordinator's side of a write: split, store, commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tideline_host::BULK_BYTES;
 use tideline_ledger::{Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Write};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Snapshot, Write};
 use tokio::sync::oneshot;
 
 use crate::Replication;
@@ -23,8 +23,35 @@ const MAX_ROUNDS: usize = 4;
 /// How often a checked write is checked afresh because another write came in between.
 const MAX_CHECKS: u64 = 16;
 
-/// Finds that a write may change what its ids hold now, and returns the snapshot that it looked at.
-pub type Check<'a> = dyn Fn() -> BoxFuture<'a, Result<Snapshot>> + Sync + 'a;
+/// Finds that a write may change what its ids hold now.
+pub type Check<'a> = dyn Fn() -> BoxFuture<'a, Result<Checked>> + Sync + 'a;
+
+/// What a passed [`Check`] looked at.
+pub struct Checked {
+    pub at: Snapshot,
+    pub attributes: BTreeSet<String>,
+}
+
+/// The name under which a client may send a write again.
+#[derive(Clone, Copy)]
+pub struct IdempotencyKey<'a> {
+    name: &'a str,
+    /// See [`Commit::fingerprint`].
+    fingerprint: Option<Digest>,
+}
+
+impl<'a> IdempotencyKey<'a> {
+    /// For a write that is the same on every try.
+    pub fn new(name: &'a str) -> Self {
+        Self { name, fingerprint: None }
+    }
+
+    /// For a write that differs from try to try, although the `request` that it is made from doesn't.
+    /// The name is hashed in, so that the log can't confirm a guess at a tag without it.
+    pub fn for_request(name: &'a str, request: Digest) -> Self {
+        Self { name, fingerprint: Some(Digest::of_fields([name.as_bytes(), &request.0])) }
+    }
+}
 
 impl Replication {
     /// Admits a client's write against the collection's schema, commits it and returns its number.
@@ -34,7 +61,7 @@ impl Replication {
         write: Write,
         key: Option<&str>,
     ) -> Result<Snapshot> {
-        self.write_if(collection, write, key, None).await
+        self.write_if(collection, write, key.map(IdempotencyKey::new), None).await
     }
 
     /// As [`Self::write`], but no write to the same ids comes between a passed `check` and the commit.
@@ -42,7 +69,7 @@ impl Replication {
         self: &Arc<Self>,
         collection: &str,
         write: Write,
-        key: Option<&str>,
+        key: Option<IdempotencyKey<'_>>,
         check: Option<&Check<'_>>,
     ) -> Result<Snapshot> {
         let bytes = write.total_bytes() as u64;
@@ -58,8 +85,9 @@ impl Replication {
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
         let split = if is_small { split() } else { self.host.blocking_on(bytes, split).await }?;
+        let split = Split { fingerprint: key.and_then(|key| key.fingerprint), ..split };
         let _loan = self.coordinating.lend(split.bytes())?;
-        let Some(key) = key.map(|key| Key::chosen(id, key)) else {
+        let Some(key) = key.map(|key| Key::chosen(id, key.name)) else {
             return self.store_and_commit(id, &split, Key::drawn(salt), Command::commit, check, group).await;
         };
         // One more entry in the log costs far less than storing and indexing a large write a second time.
@@ -84,7 +112,14 @@ impl Replication {
         }
     }
 
-    pub(crate) fn salt(&self) -> u128 {
+    /// What the write with this key and fingerprint was answered, if one has been committed.
+    pub async fn first_answer(&self, collection: &str, key: IdempotencyKey<'_>) -> Option<Result<Snapshot>> {
+        let id = self.log.ledger().collection(collection).ok()?.id;
+        let nothing = Split { fingerprint: key.fingerprint, ..Split::default() };
+        self.recall(id, &nothing, Key::chosen(id, key.name)).await
+    }
+
+    pub fn salt(&self) -> u128 {
         u128::from(self.host.random()) << 64 | u128::from(self.host.random())
     }
 
@@ -118,7 +153,9 @@ impl Replication {
         let Some(check) = check else { return group.commit(&self.log, command(commit)).await };
         let mut checks = 1;
         loop {
-            let checked = Commit { checked_at: Some(check().await?), ..commit.clone() };
+            let Checked { at, attributes } = check().await?;
+            let checked =
+                Commit { checked_at: Some(at), checked_attributes: Some(attributes), ..commit.clone() };
             match group.commit(&self.log, command(checked)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),
@@ -129,8 +166,8 @@ impl Replication {
 
     /// What the log says of a key that it knows. The commit that asks has expired, so it can't take effect.
     async fn recall(&self, collection: CollectionId, split: &Split, key: Key) -> Option<Result<Snapshot>> {
-        let Split { digest, purges, .. } = *split;
-        let commit = Commit { collection, key, digest, purges, ..Commit::default() };
+        let Split { digest, purges, fingerprint, .. } = *split;
+        let commit = Commit { collection, key, digest, purges, fingerprint, ..Commit::default() };
         match self.log.commit(Command::commit(commit)).await {
             Ok(Err(Refusal::Expired)) => None,
             Ok(outcome) => Some(outcome.map_err(Error::from)),
@@ -179,7 +216,9 @@ impl Replication {
             expires,
             parts: parts.collect(),
             purges: split.purges,
-            checked_at: None,
+            patched: split.patched,
+            fingerprint: split.fingerprint,
+            ..Commit::default()
         })
     }
 

@@ -13,6 +13,7 @@ mod coordinator;
 mod counters;
 mod fetch;
 mod line;
+mod lookups;
 mod outbox;
 mod past;
 mod peers;

@@ -1,6 +1,5 @@
 //! What only old snapshots need: their hash chain, and a way around purged documents.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,8 +7,8 @@ use tideline_cutoff::Task;
 use tideline_host::Host;
 use tideline_index::View;
 use tideline_model::{
-    Digest, DocId, Error, ErrorCode, NoAdvice, Result, ShardHits, ShardId, ShardQuery, Snapshot,
-    StatedStatistics, Statistics, TextQuery,
+    Digest, DocId, Error, ErrorCode, NoAdvice, Result, ShardHits, ShardQuery, Snapshot, StatedStatistics,
+    Statistics, TextQuery,
 };
 use tideline_scan::Engine;
 
@@ -18,8 +17,6 @@ use crate::coordinator::{Coordinator, Winners};
 /// A salvage first asks each shard for this many times its even share of the hits, and some more.
 const SHARE_FACTOR: u32 = 2;
 const SPARE_HITS: u32 = 64;
-/// Keeps a long list of ids from filling the streams that searches share.
-const IDS_A_ROUND: usize = 4096;
 
 /// What a receipt remembers of a snapshot, and its shards no longer know.
 pub struct Salvage {
@@ -84,19 +81,9 @@ impl Coordinator<'_> {
     }
 
     pub async fn lifetimes(&self, ids: &[DocId]) -> Result<Lifetimes> {
-        let mut all = Lifetimes { snapshot: self.snapshot, ..Lifetimes::default() };
-        for ids in ids.chunks(IDS_A_ROUND) {
-            let mut by_shard = BTreeMap::<ShardId, Vec<DocId>>::new();
-            for id in ids {
-                by_shard.entry(id.shard(self.collection.shard_count())).or_default().push(id.clone());
-            }
-            let answers = self.gather::<Vec<Vec<Stretch>>>(&Task::Lifetimes, by_shard.into_iter()).await?;
-            for stretches in answers.into_values().flatten() {
-                all.documents += u64::from(!stretches.is_empty());
-                all.stretches.extend(stretches);
-            }
-        }
-        Ok(Lifetimes { stretches: united(all.stretches), ..all })
+        let each = self.ask_about::<Vec<Stretch>>(&Task::Lifetimes, ids).await?;
+        let documents = each.iter().filter(|stretches| !stretches.is_empty()).count() as u64;
+        Ok(Lifetimes { snapshot: self.snapshot, documents, stretches: united(each.concat()) })
     }
 }
 

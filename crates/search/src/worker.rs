@@ -32,6 +32,8 @@ use crate::{Settings, fetch, past, tally};
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
 const QUICK_TERMS: usize = 32;
+/// Likewise, looking up no more ids than this.
+const QUICK_IDS: usize = 32;
 
 pub(crate) struct Worker {
     host: Host,
@@ -214,6 +216,12 @@ impl Shift {
                 encode(&worker.host.blocking(lifetimes).await)
             }
             Task::Tally(query) => encode(&tally::tally(&worker.host, &self.line, view, query.clone()).await?),
+            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids, None)?),
+            Task::Presence(filter) => {
+                let (ids, filter) = (part.ids.clone(), filter.clone());
+                encode(&worker.host.blocking(move || view.presence(&ids, filter.as_ref())).await?)
+            }
+            Task::WriteSize => encode(&worker.host.blocking(move || view.changes_in_last_write()).await),
             Task::Chain => encode(&view.chain()),
             Task::Salvage(query) => {
                 encode(&past::scan_remains(&worker.host, &worker.engine, view, query.clone()).await?)

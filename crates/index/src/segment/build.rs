@@ -10,6 +10,7 @@ use tideline_vectors::Builder;
 use super::column::{Column, keys_of};
 use super::content::encode_record;
 use super::file::aligned_copy;
+use super::patch_rows::PatchRows;
 use super::{Body, Mark, Rows, Segment};
 
 /// A write that is indexed and lacks only its number.
@@ -46,14 +47,16 @@ fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>) -> Option<Segme
     changes.sort_by_cached_key(|&(_, change)| {
         let key = |document: &Document| Some(document.attributes.get(schema.cluster_by.as_ref()?)?.key());
         let cluster = change.document().map(key);
-        (cluster.is_none(), cluster, change.id())
+        (cluster.is_none(), change.patch().is_some(), cluster, change.id())
     });
     let mut rows = Rows::new(schema.dimensions);
     for &(number, change) in &changes {
-        rows.marks.extend(mark(change).map(|mark| (rows.numbers.len() as u32, mark)));
+        rows.marks.extend(Mark::of(change).map(|mark| (rows.numbers.len() as u32, mark)));
         rows.push(change.id().as_str(), number, change.digest());
     }
     rows.finish();
+    let patches = changes.iter().filter_map(|(_, change)| change.patch());
+    rows.patches = PatchRows::new(patches.map(|patch| (&patch.edit, patch.salt)));
     let documents: Vec<&Document> = changes.into_iter().filter_map(|(_, change)| change.document()).collect();
     rows.columns = columns(&documents);
     let body = body(&documents, &mut rows);
@@ -74,14 +77,6 @@ impl Prepared {
         let mut segment = self.0?;
         segment.rows.number_all(number, self.1);
         Some(segment)
-    }
-}
-
-fn mark(change: &Change) -> Option<Mark> {
-    match change {
-        Change::Upsert(_) | Change::Delete(_) => None,
-        Change::Purge(_) => Some(Mark::Purge),
-        Change::Erased { content, .. } => Some(Mark::Erased(*content)),
     }
 }
 

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::{Bound, Range};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Counts, Value, partition_point};
 use tideline_postings::DocSet;
@@ -40,12 +41,46 @@ impl Column {
         pairs.dedup();
         let mut column = Self::default();
         for alike in pairs.chunk_by(|a, b| a.0 == b.0) {
-            column.keys.extend_from_slice(&alike[0].0);
-            column.key_ends.push(column.keys.len());
-            column.starts.push(column.holders.len() as u32);
-            column.holders.extend(alike.iter().map(|pair| pair.1));
+            column.push(&alike[0].0, alike.iter().map(|pair| pair.1));
         }
         column
+    }
+
+    /// From keys in ascending order, each with its holders in ascending order.
+    pub fn from_lists<'a>(lists: impl Iterator<Item = (&'a [u8], &'a [u32])>) -> Self {
+        let mut column = Self::default();
+        lists.for_each(|(key, holders)| column.push(key, holders.iter().copied()));
+        column
+    }
+
+    /// This column, except that the documents in `replaced` have their values from `other`, which
+    /// holds no other documents. It takes one pass over both.
+    pub fn overlaid(&self, replaced: &DocSet, other: &Column) -> Self {
+        let mut column = Self::default();
+        column.holders.reserve(self.holders.len() + other.holders.len());
+        for either in self.lists().merge_join_by(other.lists(), |old, new| old.0.cmp(new.0)) {
+            let (old, new) = either.left_and_right();
+            let key = old.or(new).expect("one of the two has the key").0;
+            let [old, new] = [old, new].map(|list| list.map_or(&[][..], |list| list.1).iter().copied());
+            column.push(key, old.filter(|&holder| !replaced.contains(holder)).merge(new));
+        }
+        column.holders.shrink_to_fit();
+        column
+    }
+
+    /// Adds a key above all the others, unless it has no holder.
+    fn push(&mut self, key: &[u8], holders: impl Iterator<Item = u32>) {
+        let start = self.holders.len();
+        self.holders.extend(holders);
+        if self.holders.len() > start {
+            self.keys.extend_from_slice(key);
+            self.key_ends.push(self.keys.len());
+            self.starts.push(start as u32);
+        }
+    }
+
+    fn lists(&self) -> impl Iterator<Item = (&[u8], &[u32])> {
+        self.places().map(|place| (self.key(place), self.holders(place..place + 1)))
     }
 
     pub fn is_well_formed(&self, documents: u32) -> bool {

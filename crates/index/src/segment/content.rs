@@ -62,7 +62,11 @@ impl Blobs {
     }
 
     pub fn has_bytes(&self, ordinal: u32) -> bool {
-        !span(&self.ends, ordinal as usize).is_empty()
+        self.bytes(ordinal) > 0
+    }
+
+    pub fn bytes(&self, ordinal: u32) -> usize {
+        span(&self.ends, ordinal as usize).len()
     }
 
     pub fn checksum(&self, ordinal: u32) -> &u32 {

@@ -15,7 +15,8 @@ const COPIES_OF_POSTINGS: u64 = 3;
 impl Segment {
     /// What it keeps on the heap now.
     pub fn heap_bytes(&self) -> u64 {
-        let Some(file) = &self.file else { return FIXED_BYTES + self.bytes };
+        let patched_bytes = self.patch_log.heap_bytes();
+        let Some(file) = &self.file else { return FIXED_BYTES + self.bytes + patched_bytes };
         // If it is locked, a view is loading the readers of an old snapshot, which don't stay for long.
         let readers = self.resident.try_lock().and_then(|resident| resident.readers.clone());
         let readers_bytes = match readers {
@@ -24,14 +25,17 @@ impl Segment {
             None => file.section_bytes(Section::Codes),
         };
         let read_bytes = if self.bytes <= SMALL_FILE_BYTES { self.bytes } else { 0 };
-        FIXED_BYTES + self.rows_bytes(file) + readers_bytes + read_bytes
+        FIXED_BYTES + self.rows_bytes(file) + readers_bytes + read_bytes + patched_bytes
     }
 
     /// What a rewrite adds for this input. The rows are there twice: as they are built, and as they are read back.
     pub fn memory_to_rewrite(&self) -> u64 {
         let Some(file) = &self.file else { return self.bytes };
         let postings_bytes = COPIES_OF_POSTINGS * file.section_bytes(Section::Postings);
-        2 * self.rows_bytes(file) + file.section_bytes(Section::Codes) + postings_bytes
+        2 * self.rows_bytes(file)
+            + file.section_bytes(Section::Codes)
+            + postings_bytes
+            + self.patch_log.heap_bytes()
     }
 
     fn rows_bytes(&self, file: &Mapped) -> u64 {

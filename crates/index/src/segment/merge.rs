@@ -16,6 +16,7 @@ use tideline_vectors::Builder;
 use super::column::Column;
 use super::content::Blobs;
 use super::file::{Section, Sink};
+use super::patch_rows::PatchRows;
 use super::{Mark, Rows, Segment};
 
 /// A change's place among the inputs.
@@ -31,7 +32,7 @@ pub(crate) struct Merge<'a> {
     /// By new ordinal.
     sources: Vec<Source>,
     documents: usize,
-    /// The upserts that lose their content.
+    /// The upserts and patches that lose their content.
     erased: BTreeMap<Source, Mark>,
     closed: &'a AtomicBool,
 }
@@ -48,21 +49,22 @@ impl<'a> Merge<'a> {
         sources.sort_by_key(|&Source { input, ordinal }| {
             let rows = &inputs[input].rows;
             let cluster = clusters.as_ref().and_then(|keys| *keys[input].get(ordinal as usize)?);
-            (!rows.is_upsert(ordinal), cluster, rows.id(ordinal), rows.number(ordinal))
+            let is_patch = rows.patch_ordinals().contains(&ordinal);
+            (!rows.is_upsert(ordinal), is_patch, cluster, rows.id(ordinal), rows.number(ordinal))
         });
         let documents = sources.partition_point(|source| inputs[source.input].rows.is_upsert(source.ordinal));
         Self { schema, inputs, sources, documents, erased: BTreeMap::new(), closed }
     }
 
-    /// Leaves only a mark of these upserts.
+    /// Leaves only a mark of these upserts and patches.
     pub fn erasing(mut self, purged: &[Source]) -> Result<Self> {
         for &source in purged {
-            let content = self.inputs[source.input].document(source.ordinal)?.content_digest();
-            self.erased.insert(source, Mark::Erased(content));
+            let erased = self.inputs[source.input].change(source.ordinal)?.erased();
+            self.erased.insert(source, Mark::of(&erased).expect("only changes with content are erased"));
         }
+        self.documents -= self.upserts().iter().filter(|source| self.erased.contains_key(source)).count();
         self.sources.retain(|source| !self.erased.contains_key(source));
-        self.sources.extend(purged);
-        self.documents -= purged.len();
+        self.sources.splice(self.documents..self.documents, purged.iter().copied());
         Ok(self)
     }
 
@@ -106,6 +108,8 @@ impl<'a> Merge<'a> {
             }
         }
         rows.finish();
+        let kept = self.sources[self.documents..].iter().filter(|source| !self.erased.contains_key(source));
+        rows.patches = PatchRows::new(kept.filter_map(|it| self.inputs[it.input].rows.patch(it.ordinal)));
         rows.chains = self.chains(rows.numbers.clone());
         rows.columns = self.columns();
         rows

@@ -1,7 +1,7 @@
 //! A segment: an immutable batch of changes, in memory or in one file.
 //!
 //! Each change has an ordinal. Upserts come first, ordered by `cluster_by`, id and number, and only
-//! they have postings, codes and content. Deletes, purges and erased upserts follow.
+//! they have postings, codes and content. Deletes, purges and erased changes follow, and patches come last.
 
 mod build;
 mod column;
@@ -10,6 +10,7 @@ mod dots;
 mod file;
 mod memory;
 mod merge;
+mod patch_rows;
 mod rows;
 
 use std::sync::Arc;
@@ -18,19 +19,20 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_host::Disk;
 use tideline_kernels::Isa;
-use tideline_model::{Change, Document, Error, Result};
+use tideline_model::{Change, Document, Error, Patch, Result};
 use tideline_postings::Postings;
 use tideline_vectors::Codes;
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, Prepared, prepare};
-pub(crate) use column::Column;
+pub(crate) use column::{Column, keys_of};
 pub(crate) use file::{Draft, Mapped, Memory};
 pub(crate) use merge::{Merge, Source, check_open};
 pub(crate) use rows::{Mark, Rows};
 
 use crate::folder::{SegmentFile, decode};
 use crate::history::Removals;
+use crate::patched::PatchLog;
 use file::Section;
 use rows::IdTable;
 
@@ -40,6 +42,8 @@ const LEAST_TOKEN_BYTES: u64 = 2;
 pub(crate) struct Segment {
     pub rows: Rows,
     pub removals: Removals,
+    /// What later writes have patched in its documents.
+    pub patch_log: PatchLog,
     /// `None` until a checkpoint.
     pub file: Option<Mapped>,
     /// What it takes on disk, or about what it will.
@@ -94,7 +98,19 @@ impl Segment {
         let rows = rows.with_id_length();
         let (ids, removals) = (IdTable::new(&rows), Removals::new(&rows));
         let merge_bytes = bytes.max(LEAST_TOKEN_BYTES * rows.tokens());
-        Self { rows, removals, file, bytes, merge_bytes, ids, vectors, records, resident: Mutex::default() }
+        let patch_log = PatchLog::default();
+        Self {
+            rows,
+            removals,
+            patch_log,
+            file,
+            bytes,
+            merge_bytes,
+            ids,
+            vectors,
+            records,
+            resident: Mutex::default(),
+        }
     }
 
     fn in_memory(rows: Rows, body: Body) -> Self {
@@ -187,6 +203,7 @@ impl Segment {
         self.rows.vectors.dots(&self.vectors, isa, query, ordinals).map_err(|error| self.blame(error))
     }
 
+    /// As it was upserted, without any patch.
     pub fn document(&self, ordinal: u32) -> Result<Document> {
         let mut vector = Vec::new();
         self.rows.vectors.read_floats(&self.vectors, ordinal, &mut vector).map_err(|it| self.blame(it))?;
@@ -202,9 +219,13 @@ impl Segment {
         let id = self.rows.id(ordinal).into();
         let change = match self.rows.marks.get(&ordinal) {
             None if self.rows.is_upsert(ordinal) => Change::Upsert(self.document(ordinal)?),
-            None => Change::Delete(id),
+            None => match self.rows.patch(ordinal) {
+                Some((edit, salt)) => Change::Patch(Patch { id, salt, edit: edit.clone() }),
+                None => Change::Delete(id),
+            },
             Some(Mark::Purge) => Change::Purge(id),
             Some(&Mark::Erased(content)) => Change::Erased { id, content },
+            Some(&Mark::ErasedPatch(content)) => Change::ErasedPatch { id, content },
         };
         let is_intact = change.digest() == self.rows.digests[ordinal as usize];
         is_intact.then_some(change).ok_or_else(|| self.blame(Error::corrupt("digest mismatch")))

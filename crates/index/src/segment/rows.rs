@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -10,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{Stored, convert_by_name};
 use tideline_codec::{DecodeError, v1};
 use tideline_kernels::prefetch;
-use tideline_model::{Digest, Error, Result, Snapshot};
+use tideline_model::{Change, Digest, Edit, Error, Result, Salt, Snapshot};
 
 use super::column::Column;
 use super::content::Blobs;
+use super::patch_rows::PatchRows;
 
 /// Stored under the names of its fields. A new field needs a default that is right for older segments.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,6 +43,8 @@ pub(crate) struct Rows {
     pub marks: BTreeMap<u32, Mark>,
     /// Each number here, ascending, with the whole collection's hash chain after that write.
     pub chains: Vec<(Snapshot, Digest)>,
+    #[serde(default)]
+    pub patches: PatchRows,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -48,6 +52,19 @@ pub(crate) enum Mark {
     Purge,
     /// An upsert whose content had this digest.
     Erased(Digest),
+    /// A patch whose content had this digest.
+    ErasedPatch(Digest),
+}
+
+impl Mark {
+    pub fn of(change: &Change) -> Option<Self> {
+        match change {
+            Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => None,
+            Change::Purge(_) => Some(Mark::Purge),
+            Change::Erased { content, .. } => Some(Mark::Erased(*content)),
+            Change::ErasedPatch { content, .. } => Some(Mark::ErasedPatch(*content)),
+        }
+    }
 }
 
 impl Stored for Rows {
@@ -110,14 +127,18 @@ impl Rows {
         let vector_bytes = self.dimensions.unwrap_or(0) as usize * size_of::<f32>();
         let key = |&ordinal: &u32| (self.id(ordinal), self.number(ordinal));
         [self.id_ends.len(), self.digests.len(), self.by_id.len()] == [changes; 3]
-            && documents <= changes
+            && documents + self.patches.count() as usize <= changes
+            && self.patches.are_well_formed()
             && self.id_ends.is_sorted()
             && self.id_ends.iter().all(|&end| self.ids.is_char_boundary(end))
             && self.by_id.iter().all(|&ordinal| ordinal < self.changes())
             && self.by_id.iter().map(key).is_sorted_by(|a, b| a < b)
             && self.first_number > Snapshot(0)
             && self.numbers.iter().all(|number| (self.first_number..=self.last_number).contains(number))
-            && self.marks.keys().all(|ordinal| (self.documents()..self.changes()).contains(ordinal))
+            && self
+                .marks
+                .keys()
+                .all(|ordinal| (self.documents()..self.patch_ordinals().start).contains(ordinal))
             && self.columns.values().all(|column| column.is_well_formed(self.documents()))
             && self.vectors.are_well_formed(documents, |bytes| bytes == 0 || bytes == vector_bytes)
             && self.records.are_well_formed(documents, |_| true)
@@ -163,6 +184,27 @@ impl Rows {
         self.is_upsert(ordinal) || matches!(self.marks.get(&ordinal), Some(Mark::Erased(_)))
     }
 
+    /// Those of the patches that have not been erased.
+    pub fn patch_ordinals(&self) -> Range<u32> {
+        self.changes() - self.patches.count()..self.changes()
+    }
+
+    /// `None` for any other change, and for a patch that has been erased.
+    pub fn patch(&self, ordinal: u32) -> Option<(&Arc<Edit>, Salt)> {
+        Some(self.patches.get(ordinal.checked_sub(self.patch_ordinals().start)?))
+    }
+
+    /// Whether it ends the version before it, as every change does but a patch, erased or not.
+    pub fn supersedes(&self, ordinal: u32) -> bool {
+        ordinal < self.patch_ordinals().start
+            && !matches!(self.marks.get(&ordinal), Some(Mark::ErasedPatch(_)))
+    }
+
+    /// Whether a purge would have anything to erase.
+    pub fn has_content(&self, ordinal: u32) -> bool {
+        self.is_upsert(ordinal) || self.patch_ordinals().contains(&ordinal)
+    }
+
     #[inline]
     pub fn id(&self, ordinal: u32) -> &str {
         &self.ids[id_span(&self.id_ends, self.id_length, ordinal)]
@@ -189,7 +231,7 @@ impl Rows {
     }
 
     pub fn rough_bytes(&self) -> usize {
-        self.ids.len() + self.numbers.len() * BYTES_PER_ROW
+        self.ids.len() + self.numbers.len() * BYTES_PER_ROW + self.patches.rough_bytes()
     }
 }
 

@@ -4,6 +4,7 @@ mod copies;
 mod crashes;
 mod damage;
 mod overlaps;
+mod patches;
 mod purges;
 mod snapshots;
 mod world;

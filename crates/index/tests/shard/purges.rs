@@ -31,8 +31,9 @@ fn check(world: &mut World, shard: &Shard, purged: &BTreeSet<DocId>) {
     }
     let exported = shard.view(world.last()).history(Snapshot(0), usize::MAX).unwrap().writes;
     assert!(exported.iter().map(|it| it.1.digest()).eq(world.writes.iter().map(|it| it.1.digest())));
-    let documents = exported.iter().flat_map(|it| &it.1.changes).filter_map(Change::document);
-    assert!(documents.into_iter().all(|document| !purged.contains(&document.id)));
+    let has_content = |change: &&Change| change.document().is_some() || change.patch().is_some();
+    let mut kept = exported.iter().flat_map(|it| &it.1.changes).filter(has_content);
+    assert!(kept.all(|change| !purged.contains(change.id())));
 }
 
 #[test]

@@ -45,7 +45,9 @@ impl World {
     pub fn invent(&mut self, writes: usize) {
         for _ in 0..writes {
             let number = Snapshot(self.last().0 + 1 + self.adversary.dice().below(3));
-            let write = self.adversary.write();
+            let has_patches = self.adversary.dice().percent(50);
+            let write =
+                if has_patches { self.adversary.write_with_patches() } else { self.adversary.write() };
             self.history.apply(number, &write);
             self.writes.push((number, write));
         }
@@ -117,7 +119,7 @@ impl World {
         self.check_history(&shard.view(end), Snapshot(0))
     }
 
-    fn check_filter(&self, view: &View, filter: &Filter) -> Result<()> {
+    pub fn check_filter(&self, view: &View, filter: &Filter) -> Result<()> {
         let mut found = Vec::new();
         let query = Vec::from_iter((0..view.schema().dimensions.unwrap_or(0)).map(|i| 0.7 + i as f32));
         for segment in view.segments()? {

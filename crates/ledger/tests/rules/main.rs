@@ -350,6 +350,26 @@ fn a_checked_write_is_refused_once_its_ids_may_have_changed() {
 }
 
 #[test]
+fn a_patch_overtakes_a_checked_write_only_if_it_names_an_attribute_that_was_checked() {
+    let mut story = Story::new();
+    let mut write = |patched: Option<&str>, checked_at| {
+        let mut commit = Commit { checked_at, ..story.commit_on(&[1, 2]) };
+        commit.checked_attributes = Some(["matter".to_owned()].into());
+        commit.patched = patched.map(|name| AttributeBits::of([name]));
+        commit.parts[0].ids = IdBits::of([&"a".into()]);
+        story.commit(&commit)
+    };
+    let checked_at = write(None, None).ok();
+    write(Some("tags"), None).unwrap();
+    write(Some("tags"), checked_at).unwrap();
+    for rival in [Some("matter"), None] {
+        let checked_at = write(Some("tags"), None).ok();
+        write(rival, None).unwrap();
+        assert_eq!(write(Some("tags"), checked_at), Err(Refusal::Overtaken(ShardId(0))));
+    }
+}
+
+#[test]
 fn nine_nodes_are_linked_in_a_ring_but_an_old_log_replays_into_groups() {
     let placed = |creation: fn(Command) -> Command| {
         let mut story = Story::with_nodes((0..9).map(|machine| (machine, machine % 3)));

@@ -6,14 +6,14 @@ mod lease;
 mod prepared;
 mod store;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_ledger::{Collection, IdBits, Link, ShardKey};
-use tideline_model::{Change, Digest, Error, Result, ShardId, Write};
+use tideline_ledger::{AttributeBits, Collection, IdBits, Link, ShardKey};
+use tideline_model::{Change, Digest, Error, PatchGroup, Result, ShardId, Write};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
 pub use lease::Lease;
@@ -31,19 +31,40 @@ pub(crate) struct Part {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Content<Shares> {
+struct Content {
     /// Drawn for each request, so no two commits share a part, and one that has been committed and trimmed can be
     /// collected at once.
     salt: u128,
-    shares: Shares,
+    shares: Vec<StoredShare>,
 }
 
-impl Stored for Content<Vec<Share>> {
+/// A [`Share`] with each edit only once.
+#[derive(Serialize, Deserialize)]
+struct StoredShare {
+    restores: Option<Link>,
+    changes: Vec<Change>,
+    #[serde(default)]
+    patches: Vec<PatchGroup>,
+}
+
+impl From<Share> for StoredShare {
+    fn from(Share { restores, mut changes }: Share) -> Self {
+        Self { restores, patches: PatchGroup::extract(&mut changes), changes }
+    }
+}
+
+impl From<StoredShare> for Share {
+    fn from(StoredShare { restores, mut changes, patches }: StoredShare) -> Self {
+        changes.extend(patches.into_iter().flat_map(PatchGroup::into_changes));
+        Self { restores, changes }
+    }
+}
+
+impl Stored for Content {
     type V1 = v1::data::Part;
 }
 
 /// A shard's changes from one write. A part has one, unless it restores a run of old writes.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Share {
     /// An old write's number, and the collection's chain after it. The log gives a new one's.
     pub restores: Option<Link>,
@@ -51,9 +72,13 @@ pub(crate) struct Share {
 }
 
 /// A write, divided among the shards that it touches.
+#[derive(Default)]
 pub(crate) struct Split {
     pub digest: Digest,
     pub purges: bool,
+    /// These two are as in the write's [`tideline_ledger::Commit`].
+    pub patched: Option<AttributeBits>,
+    pub fingerprint: Option<Digest>,
     /// In the shards' order, each with the digest of its changes and their ids.
     pub parts: Vec<(Part, (Digest, IdBits))>,
 }
@@ -61,19 +86,29 @@ pub(crate) struct Split {
 impl Split {
     pub fn new(collection: &Collection, write: Write, salt: u128) -> Self {
         let (purges, mut parts, mut all_digests) = (write.purges(), Vec::new(), Vec::new());
+        let patched = patched_attributes(&write);
         for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
             all_digests.extend(&digests);
             let ids = IdBits::of(changes.iter().map(Change::id));
-            let part = Part::new(collection, shard, salt, &[Share { restores: None, changes }]);
+            let part = Part::new(collection, shard, salt, vec![Share { restores: None, changes }]);
             parts.push((part, (Digest::of_set(digests), ids)));
         }
-        Self { digest: Digest::of_set(all_digests), purges, parts }
+        Self { digest: Digest::of_set(all_digests), purges, patched, fingerprint: None, parts }
     }
 
     pub fn bytes(&self) -> u64 {
         self.parts.iter().map(|(part, _)| part.size()).sum()
     }
+}
+
+/// `None` if the write does anything but patch.
+fn patched_attributes(write: &Write) -> Option<AttributeBits> {
+    let mut names = BTreeSet::new();
+    for change in &write.changes {
+        names.extend(change.patch()?.edit.operations().map(|(name, _)| name));
+    }
+    Some(AttributeBits::of(names))
 }
 
 pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardId, Vec<Change>> {
@@ -85,7 +120,8 @@ pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardI
 }
 
 impl Part {
-    pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: &[Share]) -> Self {
+    pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: Vec<Share>) -> Self {
+        let shares = shares.into_iter().map(StoredShare::from).collect();
         let bytes = Bytes::from(stored::encode(&Content { salt, shares }));
         Self { shard: ShardKey { collection: collection.id, shard }, name: Digest::of(&bytes), bytes }
     }
@@ -102,8 +138,8 @@ impl Part {
         if !self.is_intact() {
             return Err(Error::corrupt(format!("part {} is damaged", self.name)));
         }
-        let content: Content<Vec<Share>> = stored::decode(&self.bytes)
+        let content: Content = stored::decode(&self.bytes)
             .map_err(|error| Error::corrupt(format!("part {} can't be decoded: {error}", self.name)))?;
-        Ok(content.shares)
+        Ok(content.shares.into_iter().map(Share::from).collect())
     }
 }

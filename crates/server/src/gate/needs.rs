@@ -30,7 +30,9 @@ pub fn need_of(method: &str, route: &str) -> Need {
         | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {
             Need::Collection(Role::Read)
         }
-        ("POST", "/v1/collections/{name}/write") => Need::Collection(Role::Write),
+        ("POST", "/v1/collections/{name}/write" | "/v1/collections/{name}/patch") => {
+            Need::Collection(Role::Write)
+        }
         ("PUT" | "DELETE", "/v1/collections/{name}" | "/v1/collections/{name}/holds/{label}")
         | ("PATCH", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")

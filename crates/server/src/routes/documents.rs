@@ -2,9 +2,10 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
-use tideline_api::{DocumentBody, Vector, WriteRequest, WriteResponse, parse};
+use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_host::joined;
-use tideline_model::{DocId, Error, ErrorCode, Snapshot};
+use tideline_model::{DocId, Error, ErrorCode, Ranking, Search, Snapshot};
+use tideline_node::Writer;
 use tideline_scheduler::{Phase, inherit, timed};
 use tracing::Instrument;
 use utoipa::IntoParams;
@@ -35,13 +36,40 @@ pub async fn write(
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
         let _held = (share, turn);
-        match &wall {
-            Some(wall) => node.write_within(wall, &name, write, key.as_deref()).await,
-            None => node.replication.write(&name, write, key.as_deref()).await,
-        }
+        let writer = Writer { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
+        node.write(writer, write).await
     };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(at(collection, snapshot, json(&WriteResponse { snapshot })))
+}
+
+/// Patch every document that passes a filter
+///
+/// One atomic write, of up to 1,048,576 documents. History records the ids that it chose.
+#[utoipa::path(post, path = "/v1/collections/{name}/patch", params(("name" = String, Path)),
+    request_body = PatchRequest, responses((status = 200, body = PatchResponse)))]
+pub async fn patch(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let search_wall = caller.search_wall().cloned();
+    let read = move |json: &[u8]| parse::<PatchRequest>(json)?.into_parts(search_wall.as_ref());
+    let ((patch, key), share) = app.write_bodies.read(body, read).await?;
+    caller.grant().check_scope(patch.listing.scope.as_ref())?;
+    let candidates = app.answers.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
+    caller.confirm(&app).await?;
+    let wall = caller.wall_in(&name, &app.node.log.ledger())?;
+    let (node, collection) = (app.node.clone(), name.clone());
+    let task = async move {
+        let _held = (share, candidates);
+        let writer = Writer { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
+        node.patch_by_filter(writer, patch).await
+    };
+    let (snapshot, count) =
+        joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
+    Ok(at(collection, snapshot, json(&PatchResponse { snapshot, count })))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -46,6 +46,7 @@ pub fn router(app: Arc<App>) -> Router {
             collections::remove
         ))
         .routes(routes!(documents::write))
+        .routes(routes!(documents::patch))
         .routes(routes!(documents::read))
         .routes(routes!(documents::read_by_query))
         .routes(routes!(search::search))

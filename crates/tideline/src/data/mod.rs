@@ -3,6 +3,7 @@
 mod collection;
 mod export;
 mod import;
+mod patch;
 mod query;
 mod search;
 mod terms;
@@ -21,6 +22,8 @@ pub enum Command {
     Collection(collection::Command),
     /// Load documents from JSONL or Parquet. Run it again to resume
     Import(import::Arguments),
+    /// Change some attributes of documents, chosen by id or by filter
+    Patch(patch::Arguments),
     /// Show the best matches
     Search(search::Arguments),
     /// Write every match to a CSV, JSONL or Parquet file, from one snapshot
@@ -33,6 +36,7 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Collection(command) => collection::run(command).await,
         Command::Import(arguments) => import::run(arguments).await,
+        Command::Patch(arguments) => patch::run(arguments).await,
         Command::Search(arguments) => search::run(arguments).await,
         Command::Export(arguments) => export::run(arguments).await,
         Command::Terms(arguments) => terms::run(arguments).await,

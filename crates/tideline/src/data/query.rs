@@ -150,7 +150,7 @@ fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
     Ok(FilterBody::Range(entry(name, bounds)))
 }
 
-fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attribute> {
+pub(super) fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attribute> {
     Ok(match schema.attributes.get(name) {
         Some(AttributeKind::Integer) => Attribute::Integer(value.parse().context("expected an integer")?),
         Some(AttributeKind::Boolean) => Attribute::Boolean(value.parse()?),

@@ -2,6 +2,7 @@
 
 mod audit;
 mod commands;
+mod patches;
 mod peers;
 mod revocation;
 mod scopes;

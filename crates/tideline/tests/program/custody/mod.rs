@@ -2,6 +2,7 @@
 
 mod backups;
 mod fixtures;
+mod patches;
 mod purges;
 mod reruns;
 mod tampering;

@@ -1,9 +1,12 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tideline_client::{Client, CollectionSettings, Failure, SearchOptions};
+use tideline_client::{Client, CollectionSettings, Failure, PatchRequest, SearchOptions};
 use tideline_corpus::Adversary;
-use tideline_model::{Answer, Document, Hit, Include, Schema, Search, Snapshot, Write, highlights};
+use tideline_model::{
+    Answer, Change, Document, Edit, Filter, Hit, Include, Patch, Ranking, Schema, Search, Snapshot, Write,
+    highlights,
+};
 use tideline_reference::History;
 
 use super::insist;
@@ -42,6 +45,29 @@ impl Record {
     pub async fn write(&mut self, client: &Client, write: &Write) {
         let key = self.next_key();
         self.acknowledge(insist(|| client.write(&self.name, write, Some(&key))).await.unwrap(), write);
+    }
+
+    /// A write whose patches are all of documents that exist.
+    pub fn write_with_patches(&self, adversary: &mut Adversary) -> Write {
+        let mut write = adversary.write_with_patches();
+        write
+            .changes
+            .retain(|it| it.patch().is_none() || self.history.document(it.id(), self.latest()).is_some());
+        write
+    }
+
+    /// Patches what passes `filter` at `at`, and requires the reference's count, also from a repeat.
+    pub async fn patch(&mut self, client: &Client, filter: Filter, at: Option<Snapshot>, edit: Edit) {
+        let mut request = PatchRequest::new((&filter).into(), &edit);
+        request.snapshot = at;
+        request.idempotency_key = Some(self.next_key());
+        let listing = Search { filter: Some(filter), ..Search::top(Search::MAX_K, Ranking::Listing) };
+        let chosen = self.history.search(&listing, at.unwrap_or(self.latest())).hits;
+        let reply = insist(|| client.patch(&self.name, &request)).await.unwrap();
+        assert_eq!(reply.count, chosen.len() as u64, "{request:?}");
+        assert_eq!(insist(|| client.patch(&self.name, &request)).await.unwrap(), reply);
+        let patches = chosen.into_iter().map(|key| Change::Patch(Patch::new(key.id, edit.clone())));
+        self.acknowledge(reply.snapshot, &Write { changes: patches.collect() });
     }
 
     fn next_key(&self) -> String {

@@ -1,0 +1,51 @@
+//! The adversary's patches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tideline_model::{Change, Edit, Operation, Patch, Value, Write};
+
+use super::Adversary;
+
+/// Lists come up most, since only what is done to them depends on what they held before.
+const PATCHED: [&str; 9] =
+    ["tags", "tags", "tags", "matter", "custodian", "date", "privileged", "family", "sent"];
+
+impl Adversary {
+    /// An admitted edit of up to three attributes.
+    pub fn edit(&mut self) -> Edit {
+        let mut operations = BTreeMap::new();
+        for _ in 0..1 + self.dice.below(3) {
+            let name = *self.dice.pick(&PATCHED);
+            if self.schema.cluster_by.as_deref() != Some(name) {
+                operations.insert(name.to_owned(), self.operation(name));
+            }
+        }
+        Edit::new(operations)
+    }
+
+    /// A write in which about half the changes are salted patches, of absent documents too.
+    pub fn write_with_patches(&mut self) -> Write {
+        let mut write = self.write();
+        let shared = Arc::new(self.edit());
+        for change in &mut write.changes {
+            if self.dice.percent(50) {
+                let edit = if self.dice.percent(50) { shared.clone() } else { Arc::new(self.edit()) };
+                *change = Change::Patch(Patch::new(change.id().clone(), edit));
+            }
+        }
+        write.salt(self.dice.roll().into());
+        write
+    }
+
+    fn operation(&mut self, name: &str) -> Operation {
+        if name == "tags" && self.dice.percent(75) {
+            return Operation::Amend { remove: self.keywords(name), add: self.keywords(name) };
+        }
+        self.value(name).filter(|_| self.dice.percent(80)).map_or(Operation::Unset, Operation::Set)
+    }
+
+    fn keywords(&mut self, name: &str) -> Vec<String> {
+        if let Some(Value::Keywords(words)) = self.value(name) { words } else { Vec::new() }
+    }
+}

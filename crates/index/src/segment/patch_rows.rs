@@ -1,0 +1,50 @@
+//! The content of the patches that a segment holds as changes. They are its last rows.
+//!
+//! These are the stored form, which history, digests and copies use. Searches read what the patches
+//! did to documents from `crate::patched`, beside the segments that hold those documents.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Edit, Salt};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct PatchRows {
+    /// The distinct edits. A review uses few, again and again.
+    edits: Vec<Arc<Edit>>,
+    /// For each patch, the place of its edit and its salt.
+    rows: Vec<(u32, Salt)>,
+}
+
+impl PatchRows {
+    pub fn new<'a>(patches: impl Iterator<Item = (&'a Arc<Edit>, Salt)>) -> Self {
+        let mut all = Self::default();
+        let mut places = BTreeMap::new();
+        for (edit, salt) in patches {
+            let place = *places.entry(edit.digest()).or_insert_with(|| {
+                all.edits.push(edit.clone());
+                all.edits.len() as u32 - 1
+            });
+            all.rows.push((place, salt));
+        }
+        all
+    }
+
+    pub fn count(&self) -> u32 {
+        self.rows.len() as u32
+    }
+
+    pub fn get(&self, place: u32) -> (&Arc<Edit>, Salt) {
+        let (edit, salt) = self.rows[place as usize];
+        (&self.edits[edit as usize], salt)
+    }
+
+    pub fn are_well_formed(&self) -> bool {
+        self.rows.iter().all(|&(edit, _)| (edit as usize) < self.edits.len())
+    }
+
+    pub fn rough_bytes(&self) -> usize {
+        size_of_val(&self.rows[..]) + self.edits.iter().map(|edit| edit.bytes()).sum::<usize>()
+    }
+}
