@@ -341,6 +341,12 @@ impl SegmentView {
         rows.by_id[start..].iter().copied().filter(|&ordinal| rows.is_upsert(ordinal))
     }
 
+    /// The first ordinal after this one whose id is less than the one before it, or else the end.
+    pub fn end_of_ascending_ids(&self, ordinal: u32) -> u32 {
+        let descents = &self.segment.id_descents;
+        descents.get(descents.partition_point(|&it| it <= ordinal)).copied().unwrap_or(self.rows())
+    }
+
     /// The documents that the snapshot holds.
     pub fn visible(&self) -> &DocSet {
         &self.visible.set

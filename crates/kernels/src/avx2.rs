@@ -30,7 +30,7 @@ const _: () = assert!(MAX_CODE_BYTES / RUN_BYTES * LANES * MAX_WEIGHT * 255 * MA
 
 pub struct Avx2;
 
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,popcnt,lzcnt,bmi1,bmi2")]
 pub fn vectorize<T>(work: impl FnOnce() -> T) -> T {
     work()
 }

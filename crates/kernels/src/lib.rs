@@ -44,6 +44,15 @@ fn prefetch_address<T>(address: *const T) {
     }
 }
 
+/// Every real processor with AVX2 has them, but a virtual machine may hide them.
+#[cfg(target_arch = "x86_64")]
+fn has_bit_instructions() -> bool {
+    is_x86_feature_detected!("popcnt")
+        && is_x86_feature_detected!("lzcnt")
+        && is_x86_feature_detected!("bmi1")
+        && is_x86_feature_detected!("bmi2")
+}
+
 /// An instruction set that this processor has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Isa(Kind);
@@ -68,9 +77,9 @@ impl Isa {
     pub fn available() -> impl Iterator<Item = Self> {
         let kinds = [
             #[cfg(target_arch = "x86_64")]
-            (Kind::Avx512Vnni, avx512::is_available()),
+            (Kind::Avx512Vnni, avx512::is_available() && has_bit_instructions()),
             #[cfg(target_arch = "x86_64")]
-            (Kind::Avx2, is_x86_feature_detected!("avx2")),
+            (Kind::Avx2, is_x86_feature_detected!("avx2") && has_bit_instructions()),
             #[cfg(target_arch = "aarch64")]
             (Kind::Neon, std::arch::is_aarch64_feature_detected!("dotprod")),
             (Kind::Portable, true),

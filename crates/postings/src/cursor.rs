@@ -148,7 +148,9 @@ impl<'a> Cursor<'a> {
                 batch.frequencies[..held].iter_mut().for_each(|rank| *rank = frequencies[*rank as usize]);
                 let units =
                     self.formula.units(&batch.ordinals[..held], &batch.frequencies[..held], &mut batch.units);
-                batch.owners.iter().zip(units).for_each(|(&owner, units)| candidates[owner].units += units);
+                for (&owner, units) in batch.owners.iter().zip(units) {
+                    candidates[owner].units = (candidates[owner].units & !Scored::UNMATCHED) + units;
+                }
             }
             candidates = &mut candidates[passed..];
         }

@@ -110,32 +110,44 @@ impl DocSet {
         self.next_from(0).is_none()
     }
 
-    /// The places of the members among at most 256 ordinals, which ascend.
-    #[inline]
-    pub(crate) fn find_members<'a>(&self, ordinals: &[u32], places: &'a mut [u8]) -> &'a [u8] {
+    /// Bit `i` says whether the `i`-th of at most 128 ordinals is a member. The ordinals ascend.
+    #[inline(always)]
+    pub(crate) fn members_among(&self, ordinals: &[u32]) -> u128 {
         let inside = part_within(ordinals, &self.bounds);
-        let mut found = 0;
-        for place in inside {
-            let ordinal = ordinals[place];
-            places[found] = place as u8;
-            found += (self.unmasked_word(ordinal / WORD_BITS) >> (ordinal % WORD_BITS) & 1) as usize;
+        let Some(Bits { first_word, words }) = &self.bits else {
+            return (!u128::MAX.unbounded_shl(inside.len() as u32)).unbounded_shl(inside.start as u32);
+        };
+        let bit =
+            |ordinal: u32| words[(ordinal / WORD_BITS - first_word) as usize] >> (ordinal % WORD_BITS) & 1;
+        let mut halves = [0; 2];
+        for (half, ordinals) in halves.iter_mut().zip(ordinals[inside.clone()].chunks(64)) {
+            *half = ordinals.iter().rev().fold(0, |half, &ordinal| 2 * half + bit(ordinal));
         }
-        &places[..found]
+        (u128::from(halves[1]) << 64 | u128::from(halves[0])).unbounded_shl(inside.start as u32)
     }
 
     /// The least member that is at least `ordinal`.
     pub fn next_from(&self, ordinal: u32) -> Option<u32> {
-        let from = Some(ordinal.max(self.bounds.start)).filter(|&from| from < self.bounds.end)?;
+        self.next_among(ordinal..u32::MAX)
+    }
+
+    /// The least member in the range.
+    #[inline]
+    pub(crate) fn next_among(&self, range: Range<u32>) -> Option<u32> {
+        let end = range.end.min(self.bounds.end);
+        let from = Some(range.start.max(self.bounds.start)).filter(|&from| from < end)?;
         let Some(bits) = &self.bits else { return Some(from) };
-        let words = bits.covering(&(from..self.bounds.end));
+        let words = bits.covering(&(from..end));
         let next = match words[0] >> (from % WORD_BITS) {
             0 => {
-                let passed = 1 + words[1..].iter().position(|&word| word != 0)?;
+                let is_empty = |group: &&[u64; 8]| group.iter().fold(0, |any, word| any | word) == 0;
+                let skipped = 1 + 8 * words[1..].as_chunks().0.iter().take_while(is_empty).count();
+                let passed = skipped + words[skipped..].iter().position(|&word| word != 0)?;
                 (from / WORD_BITS + passed as u32) * WORD_BITS + words[passed].trailing_zeros()
             }
             rest => from + rest.trailing_zeros(),
         };
-        Some(next).filter(|&next| next < self.bounds.end)
+        Some(next).filter(|&next| next < end)
     }
 
     /// Ascending.
@@ -161,10 +173,14 @@ impl DocSet {
 
     pub fn and(&self, other: &Self) -> Self {
         let (this, other) = (self.within(other.bounds()), other.within(self.bounds()));
-        match (this.is_range(), other.is_range()) {
-            (_, true) => this,
-            (true, _) => other,
-            _ => Marks::of(&this).into_subset_of(&other),
+        match (&this.bits, &other.bits) {
+            (_, None) => this,
+            (None, _) => other,
+            (Some(own), Some(others)) => {
+                let pairs = own.covering(&this.bounds).iter().zip(others.covering(&this.bounds));
+                Marks { words: pairs.map(|(own, other)| own & other).collect(), range: this.bounds }
+                    .into_set()
+            }
         }
     }
 
@@ -248,12 +264,6 @@ impl Marks {
         Self { words: vec![0; word_indexes(&range).len()], range }
     }
 
-    fn of(set: &DocSet) -> Self {
-        let mut marks = Self::new(set.bounds());
-        marks.add(set);
-        marks
-    }
-
     /// Ordinals outside the range are ignored.
     pub fn set_all(&mut self, ordinals: &[u32]) {
         let first_word = self.range.start / WORD_BITS;
@@ -265,10 +275,9 @@ impl Marks {
     /// Likewise, and quicker for ordinals that ascend.
     #[inline]
     pub fn set_ascending(&mut self, ordinals: &[u32]) {
-        let first_word = self.range.start / WORD_BITS;
-        for ordinal in &ordinals[part_within(ordinals, &self.range)] {
-            self.words[(ordinal / WORD_BITS - first_word) as usize] |= 1 << (ordinal % WORD_BITS);
-        }
+        let first = self.range.start - self.range.start % WORD_BITS;
+        let inside = &ordinals[part_within(ordinals, &self.range)];
+        set_bits(&mut self.words, inside, first);
     }
 
     /// Likewise, for the members of a set.
@@ -330,4 +339,21 @@ pub(crate) fn ones(mut word: u64, base: u32) -> impl Iterator<Item = u32> {
         word &= word.wrapping_sub(1);
         place
     })
+}
+
+/// Sets the bit of each place, counted from `first`.
+///
+/// It changes single bytes, since neighbours in a list often share a word, and each change to that would
+/// wait for the one before. It reads several places at once, since on many virtual machines no read can
+/// begin until the addresses of all earlier writes are known.
+#[inline(always)]
+pub(crate) fn set_bits(words: &mut [u64], places: &[u32], first: u32) {
+    let bytes: &mut [u8] = bytemuck::cast_slice_mut(words);
+    let byte_order = if cfg!(target_endian = "big") { 7 } else { 0 };
+    let mut set = |place: u32| bytes[((place - first) / 8) as usize ^ byte_order] |= 1 << (place % 8);
+    let (groups, rest) = places.as_chunks::<8>();
+    for &group in groups {
+        group.into_iter().for_each(&mut set);
+    }
+    rest.iter().copied().for_each(set);
 }

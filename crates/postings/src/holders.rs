@@ -10,7 +10,6 @@ use tideline_model::{Result, TextQuery};
 
 use crate::dictionary::Entry;
 use crate::doc_set::Marks;
-use crate::list::BLOCK;
 use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
 
@@ -26,6 +25,10 @@ impl CommonTerms {
     pub fn among(entries: &[Entry], documents: u32) -> Self {
         let common = entries.iter().filter(|entry| is_common(entry, documents));
         Self(common.map(|entry| (entry.list.start, OnceLock::new())).collect())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.values().filter_map(OnceLock::get).map(|holders| holders.bounds().len() / 8).sum()
     }
 }
 
@@ -69,13 +72,14 @@ impl Postings {
         if let Some(holders) = self.common_holders(entry)? {
             return Ok(holders.and(set).len());
         }
-        let (mut count, mut places) = (0, [0; BLOCK]);
+        let mut count = 0;
         let list = self.list_in(entry, buffer)?;
-        list.for_each_block(set, |ordinals| count += set.find_members(ordinals, &mut places).len() as u32);
+        list.for_each_block(set, |ordinals| count += set.members_among(ordinals).count_ones());
         Ok(count)
     }
 
-    fn common_holders(&self, entry: &Entry) -> Result<Option<&DocSet>> {
+    /// `None` if the term is not common.
+    pub(crate) fn common_holders(&self, entry: &Entry) -> Result<Option<&DocSet>> {
         let kept = is_common(entry, self.documents()).then(|| self.common.0.get(&entry.list.start));
         let Some(kept) = kept.flatten() else { return Ok(None) };
         let list = self.list_of(entry)?;

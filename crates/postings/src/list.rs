@@ -14,6 +14,8 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use tideline_kernels::{LINE_BYTES, prefetch};
+
 use crate::DocSet;
 use crate::dictionary::Entry;
 use crate::frontier::Frontier;
@@ -24,6 +26,8 @@ pub const BLOCK: usize = CHUNK;
 pub const BLOCKS_PER_GROUP: usize = 16;
 pub const BLOCK_ENTRY_BYTES: usize = 16;
 pub const GROUP_ENTRY_BYTES: usize = 4;
+/// Most blocks fit in these.
+const PREFETCHED_LINES: usize = 4;
 
 type BlockEntry = [u8; BLOCK_ENTRY_BYTES];
 
@@ -92,7 +96,11 @@ impl<'a> List<'a> {
     }
 
     /// The first block from `hint` on that may hold a member of `set`.
-    fn next_block_of(&self, set: &DocSet, hint: usize) -> Option<usize> {
+    #[inline]
+    pub fn next_block_of(&self, set: &DocSet, hint: usize) -> Option<usize> {
+        if hint >= self.blocks() {
+            return None;
+        }
         let from = hint.checked_sub(1).map_or(0, |before| self.last_ordinal(before) + 1);
         Some(self.find_block(set.next_from(from)?, hint)).filter(|&index| index < self.blocks())
     }
@@ -110,8 +118,15 @@ impl<'a> List<'a> {
         Frontier::take(&mut &self.bytes[offset as usize..])
     }
 
+    /// Starts to fetch the block's ordinals.
+    #[inline]
+    pub fn prefetch(&self, block: usize) {
+        let start = self.block_table().get(block).map_or(0, frontier_offset);
+        self.bytes[start..].iter().step_by(LINE_BYTES).take(PREFETCHED_LINES).for_each(prefetch);
+    }
+
     /// Where the block's positions are in their section.
-    fn positions_of(&self, block: usize) -> Range<usize> {
+    pub fn positions_of(&self, block: usize) -> Range<usize> {
         let start = |entry: &BlockEntry| self.positions.start + (u128::from_le_bytes(*entry) >> 64) as usize;
         let table = self.block_table();
         table.get(block).map_or(self.positions.start, start)
@@ -205,8 +220,7 @@ impl<'a> Block<'a> {
     /// Goes on to the next block that may hold a member of `set`, if there is one.
     pub fn load_next_of(&mut self, set: &DocSet) -> bool {
         let hint = self.index.map_or(0, |index| index + 1);
-        hint < self.list.blocks()
-            && self.list.next_block_of(set, hint).map(|index| self.load(index)).is_some()
+        self.list.next_block_of(set, hint).map(|index| self.load(index)).is_some()
     }
 
     fn decode_ordinals(&mut self, index: usize) {

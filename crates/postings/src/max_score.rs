@@ -27,6 +27,8 @@ const SHORTEST_WINDOW: u32 = 2_048;
 const POSTINGS_PER_WINDOW: u64 = 2_048;
 /// From here on, a pass over all of a window's sums costs less than noting each posting's.
 const ORDINALS_PER_DENSE_POSTING: usize = 16;
+/// To look one document up in a list costs about as much as to pass over this many postings.
+const POSTINGS_PER_PROBE: usize = 8;
 
 thread_local! {
     /// Zeroing them would cost a rare word more than its postings do. They keep nothing between uses.
@@ -38,6 +40,11 @@ pub struct Scored {
     pub ordinal: u32,
     /// The exact sum that [`score::text`] turns into the score.
     pub units: u64,
+}
+
+impl Scored {
+    /// In place of a candidate's units until it is found in a list, since a match may be worth 0 units.
+    pub(crate) const UNMATCHED: u64 = 1 << 63;
 }
 
 /// The fewest units that give at least this score. Many sums round to one score, and as a threshold
@@ -62,7 +69,7 @@ pub struct Scorer<'a> {
     documents: u32,
     isa: Isa,
     batch: Box<Batch>,
-    /// Only grows, so that filters can write first and decide after. A prefix is in use.
+    /// Has room to spare, so that filters can write first and decide after. A prefix is in use.
     candidates: Vec<Scored>,
 }
 
@@ -84,11 +91,13 @@ impl<'a> Scorer<'a> {
         })
     }
 
-    /// A length for the next window: the fewer postings it must score, the longer.
-    pub fn good_window(&self, least: u64) -> u32 {
+    /// A length for the next window: the fewer postings it must score, the longer. About `allowed_share`
+    /// of its documents will be allowed.
+    pub fn good_window(&self, least: u64, allowed_share: f64) -> u32 {
         let all: usize = self.cursors.iter().map(Cursor::postings).sum();
         let skipped = self.optional.iter().filter(|_| least > 0).map(|&term| self.cursors[term].postings());
-        let scored = (all - skipped.sum::<usize>()).max(1) as u64;
+        let probes = allowed_share * f64::from(self.documents) * self.cursors.len() as f64;
+        let scored = (all - skipped.sum::<usize>()).min(probes as usize * POSTINGS_PER_PROBE).max(1) as u64;
         (POSTINGS_PER_WINDOW * u64::from(self.documents) / scored)
             .clamp(SHORTEST_WINDOW.into(), WINDOW.into()) as u32
     }
@@ -114,7 +123,10 @@ impl<'a> Scorer<'a> {
         }
         let mut unscored = self.split_terms(allowed.bounds(), least);
         let must_ascend = must_ascend || !self.optional.is_empty();
-        let mut count = self.score_essential_terms(&allowed, least - unscored, must_ascend);
+        let mut count = match self.is_probing_quicker(&allowed) {
+            true => self.probe_essential_terms(&allowed, least - unscored),
+            false => self.score_essential_terms(&allowed, least - unscored, must_ascend),
+        };
         for &term in &self.optional {
             let (cursor, candidates) = (&mut self.cursors[term], &mut self.candidates[..count]);
             cursor.add_to(candidates, &mut self.batch);
@@ -148,6 +160,25 @@ impl<'a> Scorer<'a> {
         // Those that can add the most and cost the least rule candidates out first.
         self.optional.reverse();
         sum
+    }
+
+    fn is_probing_quicker(&self, allowed: &DocSet) -> bool {
+        let postings: usize = self.essential.iter().map(|&term| self.cursors[term].most_in_window()).sum();
+        // To count the allowed documents takes a pass over their words.
+        !allowed.is_range()
+            && postings > allowed.bounds().len() / 64
+            && allowed.len() as usize * self.essential.len() * POSTINGS_PER_PROBE < postings
+    }
+
+    /// Like [`Self::score_essential_terms`], but looks each allowed document up in the lists.
+    fn probe_essential_terms(&mut self, allowed: &DocSet, least: u64) -> usize {
+        self.candidates.clear();
+        self.candidates.extend(allowed.iter().map(|ordinal| Scored { ordinal, units: Scored::UNMATCHED }));
+        for &term in &self.essential {
+            self.cursors[term].add_to(&mut self.candidates, &mut self.batch);
+        }
+        self.candidates.retain(|candidate| (least..Scored::UNMATCHED).contains(&candidate.units));
+        self.candidates.len()
     }
 
     /// Makes candidates of the documents that get `least` from the essential terms; returns how many.

@@ -1,6 +1,8 @@
 //! Runs of integers, in chunks of 128. A chunk is a byte for the bit width, then the packed values: a
 //! full one as `BitPacker4x` lays them out, and a run's shorter last one end to end, low bits first.
 
+use std::ops::Range;
+
 use bitpacking::{BitPacker, BitPacker4x};
 
 pub const CHUNK: usize = BitPacker4x::BLOCK_LEN;
@@ -92,10 +94,11 @@ pub fn take_ascending(bytes: &mut &[u8], previous: Option<u32>, values: &mut [u3
         let (width, packed) = take_packed(bytes);
         BitPacker4x::new().decompress_strictly_sorted(previous, packed, values, width);
     } else {
-        let mut next = successor(previous);
+        // Wraps around, as the packer does.
+        let mut last = previous.unwrap_or(u32::MAX);
         take_short(bytes, values, |gap| {
-            next += gap + 1;
-            next - 1
+            last = last.wrapping_add(gap + 1);
+            last
         });
     }
 }
@@ -134,15 +137,23 @@ fn put_low_bytes(out: &mut Vec<u8>, word: u64, count: u32) {
 #[inline]
 fn take_short(bytes: &mut &[u8], values: &mut [u32], mut restore: impl FnMut(u32) -> u32) {
     let width = usize::from(take(bytes, 1)[0]);
-    for (index, value) in values.iter_mut().enumerate() {
-        let rest = &bytes[index * width / 8..];
-        let word = match rest.first_chunk() {
-            Some(word) => u64::from_le_bytes(*word),
-            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-        };
-        *value = restore((word >> (index * width % 8) & ((1 << width) - 1)) as u32);
-    }
+    let all = *bytes;
     take(bytes, (values.len() * width).div_ceil(8));
+    let (mask, mut bit) = ((1 << width) - 1, 0);
+    for value in values {
+        let word = match all.get(bit / 8..bit / 8 + 8) {
+            Some(word) => u64::from_le_bytes(word.try_into().expect("eight bytes")),
+            None => last_word(&all[bit / 8..]),
+        };
+        *value = restore((word >> (bit % 8) & mask) as u32);
+        bit += width;
+    }
+}
+
+/// Of fewer than eight bytes.
+#[cold]
+fn last_word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
 fn reserve_chunk(out: &mut Vec<u8>, width: u8) -> &mut [u8] {
@@ -157,38 +168,55 @@ fn take_packed<'a>(bytes: &mut &'a [u8]) -> (u8, &'a [u8]) {
     (width, take(bytes, BitPacker4x::compressed_block_size(width)))
 }
 
-/// Reads parts of a run, front to back, and steps over the chunks between them.
+/// Reads parts of a run of gaps, front to back, and steps over the chunks between them.
+///
+/// It gives running totals, in which each gap counts 1 more than is stored. They wrap around and leave
+/// out the chunks that were skipped, so only differences within one part mean anything.
 pub struct RunReader<'a> {
     bytes: &'a [u8],
     length: usize,
-    /// How many values lie before `bytes`. The last chunk of them is in `chunk` if it was needed.
+    /// How many values lie before `bytes`.
     passed: usize,
-    chunk: [u32; CHUNK],
+    /// The totals so far are the first `filled`. The first is the total of nothing.
+    totals: &'a mut Vec<u32>,
+    filled: usize,
 }
 
 impl<'a> RunReader<'a> {
-    pub fn new(bytes: &'a [u8], length: usize) -> Self {
-        Self { bytes, length, passed: 0, chunk: [0; CHUNK] }
+    /// The reader returns at least this many values more than it is asked for, which mean nothing.
+    pub const SPARE: usize = 16;
+
+    /// What `buffer` holds does not matter.
+    #[inline(always)]
+    pub fn new(bytes: &'a [u8], length: usize, buffer: &'a mut Vec<u32>) -> Self {
+        Self { bytes, length, passed: 0, totals: buffer, filled: 1 }
     }
 
-    /// `start` is never before the end of an earlier call's values.
+    /// The total before the part, and then the total with each of its `count` values. `start` is never
+    /// before the end of an earlier call's values.
     #[inline(always)]
-    pub fn read(&mut self, mut start: usize, count: usize, mut visit: impl FnMut(&[u32])) {
-        let end = start + count;
-        assert!(end <= self.length, "a read ends within its run");
-        while start < end {
-            while self.passed + CHUNK <= start {
-                take_packed(&mut self.bytes);
-                self.passed += CHUNK;
-            }
-            if self.passed <= start {
-                let size = CHUNK.min(self.length - self.passed);
-                take_chunk(&mut self.bytes, &mut self.chunk[..size]);
-                self.passed += size;
-            }
-            let size = end.min(self.passed) - start;
-            visit(&self.chunk[start % CHUNK..][..size]);
-            start += size;
+    pub fn read(&mut self, start: usize, count: usize) -> &[u32] {
+        if self.passed < start + count {
+            self.unpack(start..start + count);
+        }
+        &self.totals[self.filled - 1 - (self.passed - start)..]
+    }
+
+    fn unpack(&mut self, part: Range<usize>) {
+        assert!(part.end <= self.length, "a read ends within its run");
+        while self.passed + CHUNK <= part.start {
+            take_packed(&mut self.bytes);
+            self.passed += CHUNK;
+        }
+        let room = self.filled + part.end - self.passed + CHUNK + Self::SPARE;
+        if self.totals.len() < room {
+            self.totals.resize(room, 0);
+        }
+        while self.passed < part.end {
+            let (size, total) = (CHUNK.min(self.length - self.passed), self.totals[self.filled - 1]);
+            take_ascending(&mut self.bytes, Some(total), &mut self.totals[self.filled..][..size]);
+            self.passed += size;
+            self.filled += size;
         }
     }
 }

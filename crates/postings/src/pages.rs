@@ -77,14 +77,15 @@ impl Pages {
     }
 
     /// Like [`Self::read`], for one read after another. Neighbouring reads often share a page, which is
-    /// then checked only once.
+    /// then checked only once. Whatever follows the range at no cost comes with it, since unpacking is
+    /// quicker when it can read past the end of its values.
     #[inline]
     pub fn read_in<'a>(&'a self, range: Range<usize>, buffer: &'a mut PageBuffer) -> Result<&'a [u8]> {
-        let Some(checksums) = &self.checksums else { return Ok(&self.bytes[range]) };
+        let Some(checksums) = &self.checksums else { return Ok(&self.bytes[range.start..]) };
         if range.start < buffer.start || buffer.start + buffer.copy.len() < range.end || range.is_empty() {
             self.fill(&range, checksums, buffer)?;
         }
-        Ok(&buffer.copy[range.start - buffer.start..range.end - buffer.start])
+        Ok(&buffer.copy[range.start - buffer.start..])
     }
 
     fn fill(&self, range: &Range<usize>, checksums: &[u32], buffer: &mut PageBuffer) -> Result<()> {

@@ -83,6 +83,8 @@ pub struct Postings {
     lengths: Lengths,
     pub(crate) dictionary: Dictionary,
     pages: Arc<Pages>,
+    /// Where its header is in the pages.
+    start: usize,
     lists: Range<usize>,
     positions: Range<usize>,
     /// Copies of the long lists, if the pages are mapped, and where each starts, by its offset.
@@ -123,9 +125,10 @@ impl Postings {
         Ok(self)
     }
 
-    /// What [`Self::open_mapped`] has copied to the heap.
+    /// What [`Self::open_mapped`] has copied to the heap, and the bitsets that searches have added since.
     pub fn copied_bytes(&self) -> usize {
-        self.lists.start + self.resident.len()
+        let attributes: usize = self.attributes.iter().map(|(_, attribute)| attribute.copied_bytes()).sum();
+        self.lists.start - self.start + self.resident.len() + self.common.bytes() + attributes
     }
 
     fn with_long_lists(mut self) -> Result<Self> {
@@ -178,6 +181,7 @@ impl Postings {
             lengths: Lengths::new(pages.read(lengths)?.as_chunks().0),
             dictionary: Dictionary::open(pages.keep(dictionary)?)?,
             pages: pages.clone(),
+            start,
             lists,
             positions,
             resident: Vec::new(),
@@ -240,6 +244,13 @@ impl Postings {
     fn resident_list(&self, entry: &Entry) -> Option<&[u8]> {
         let is_resident = self.pages.is_mapped() && entry.list.len() >= RESIDENT_LIST_BYTES;
         is_resident.then(|| &self.resident[self.resident_starts[&entry.list.start]..])
+    }
+
+    /// Starts to fetch a block's ordinals and the beginning of its positions.
+    #[inline]
+    pub(crate) fn prefetch_block(&self, list: &List, block: usize) {
+        list.prefetch(block);
+        self.pages.prefetch(part_of(&self.positions, list.positions_of(block)));
     }
 
     /// The positions of the postings that `block` has loaded.

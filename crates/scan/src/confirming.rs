@@ -4,6 +4,7 @@
 //! only have the right words. They are scored first and confirmed best first, in batches. Each batch
 //! raises the cutoff, and the positions of a candidate that falls below it are never read.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,16 +17,13 @@ use tideline_postings::{DocSet, Matcher, Pace, Scorer, Steps, least_units};
 use crate::collector::Collector;
 use crate::filtering::{Passing, STEPS_PER_TURN};
 use crate::job::Job;
+use crate::listing;
 use crate::plan::Slice;
 
 /// A batch opens every term's list anew, so a smaller one would save nothing.
 const LEAST_BATCH: usize = 16;
 /// Candidates are scored until there are this many for each place in a batch.
 const CONTENDERS_PER_BATCH: usize = 16;
-/// With fewer candidates than one in this many rows, sorting them beats walking the ids.
-const SPARSE: u32 = 256;
-/// A walk of the ids looks at the cutoff after this many.
-const IDS_PER_CHECK: usize = 256;
 
 /// A candidate that would rank above the cutoff if it matched.
 type Contender = (u32, Score);
@@ -42,19 +40,11 @@ pub struct Confirming {
 /// The scan of one slice, which can stop between any two steps.
 struct SliceScan {
     slice: Slice,
-    rest: Rest,
+    /// The ordinals that have yet to be looked at.
+    rest: Range<u32>,
     contenders: Vec<Contender>,
     /// The batch that is being confirmed, and the work of doing so.
     batch: Option<(Vec<Contender>, Steps<Result<DocSet>>)>,
-}
-
-/// The candidates that have yet to be looked at.
-#[derive(Clone, Copy, PartialEq)]
-enum Rest {
-    All,
-    /// In a search by text, those with greater ordinals. In a listing, those with greater ids.
-    After(u32),
-    None,
 }
 
 impl Confirming {
@@ -106,7 +96,7 @@ impl Confirming {
 
 impl SliceScan {
     fn new(slice: &Slice) -> Self {
-        Self { slice: slice.clone(), rest: Rest::All, contenders: Vec::new(), batch: None }
+        Self { slice: slice.clone(), rest: slice.passing.bounds(), contenders: Vec::new(), batch: None }
     }
 
     /// Returns whether there is more to do.
@@ -129,14 +119,14 @@ impl SliceScan {
             job.tightest_cutoff();
             self.batch = None;
         }
-        Ok(self.batch.is_some() || !self.contenders.is_empty() || self.rest != Rest::None)
+        Ok(self.batch.is_some() || !self.contenders.is_empty() || !self.rest.is_empty())
     }
 
     /// Takes the best `size` of the contenders, or all if few would be left.
     fn next_batch(&mut self, job: &Job, collector: &Collector, size: usize) -> Result<Vec<Contender>> {
         let segment = &job.segments()[self.slice.segment as usize];
         self.contenders.retain(|&(ordinal, score)| collector.admits(ordinal, score));
-        if self.contenders.is_empty() && self.rest != Rest::None {
+        if self.contenders.is_empty() && !self.rest.is_empty() {
             match job.query.ranking.text() {
                 Some(text) => {
                     self.score_more(job, text, collector, size.saturating_mul(CONTENDERS_PER_BATCH))?
@@ -165,41 +155,23 @@ impl SliceScan {
     ) -> Result<()> {
         let postings = job.segments()[self.slice.segment as usize].postings();
         let mut scorer = Scorer::new(postings, text, &job.plan().bm25)?;
-        let (mut rest, least) = (self.slice.passing.bounds(), least_units(collector.least_score()));
-        if let Rest::After(ordinal) = self.rest {
-            rest.start = ordinal + 1;
-        }
-        while !rest.is_empty() && self.contenders.len() < enough {
-            let window = rest.start..rest.end.min(rest.start.saturating_add(scorer.good_window(least)));
-            rest.start = window.end;
-            let scored = scorer.reaching_in_any_order(&self.slice.passing, window, least);
+        let least = least_units(collector.least_score());
+        while !self.rest.is_empty() && self.contenders.len() < enough {
+            let length = scorer.good_window(least, self.slice.share_passing());
+            let end = self.rest.end.min(self.rest.start.saturating_add(length));
+            let scored = scorer.reaching_in_any_order(&self.slice.passing, self.rest.start..end, least);
             let scored = scored.iter().map(|found| (found.ordinal, score::text(found.units)));
             self.contenders.extend(scored.filter(|&(ordinal, score)| collector.wants(ordinal, score)));
+            self.rest.start = end;
         }
-        self.rest = if rest.is_empty() { Rest::None } else { Rest::After(rest.start - 1) };
         Ok(())
     }
 
     fn list_more(&mut self, segment: &SegmentView, collector: &Collector, enough: usize) {
-        let wanted = |ordinal: u32| collector.wants(ordinal, Score::ZERO).then_some((ordinal, Score::ZERO));
-        let last_id = match std::mem::replace(&mut self.rest, Rest::None) {
-            _ if self.slice.documents < segment.rows() / SPARSE => {
-                return self.contenders.extend(self.slice.passing.iter().filter_map(wanted));
-            }
-            Rest::After(ordinal) => segment.id(ordinal),
-            _ => collector.last_listed_id(),
-        };
-        for (walked, ordinal) in segment.by_id(last_id).enumerate() {
-            if walked % IDS_PER_CHECK == 0 && !collector.admits(ordinal, Score::ZERO) {
-                return;
-            }
-            if self.slice.passing.contains(ordinal) {
-                self.contenders.extend(wanted(ordinal));
-                if self.contenders.len() >= enough {
-                    self.rest = Rest::After(ordinal);
-                    return;
-                }
-            }
+        while !self.rest.is_empty() && self.contenders.len() < enough {
+            let next = listing::next_wanted(segment, &self.slice, self.rest.start, collector);
+            self.contenders.extend(next.map(|ordinal| (ordinal, Score::ZERO)));
+            self.rest.start = next.map_or(self.rest.end, |ordinal| ordinal + 1);
         }
     }
 }

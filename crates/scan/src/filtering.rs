@@ -1,8 +1,9 @@
 //! Finds the documents that pass a job's filter, in short turns that several threads can take at once.
 //!
 //! The work is a stack of tasks. A segment's task applies the attributes and looks the words up. It then
-//! becomes one task for each stretch of the segment in which to match them. A turn runs a worker, which
-//! takes tasks until the turn is over, and is then put aside in the middle of whatever it was doing.
+//! becomes a task for each long stretch of the segment, to find the candidates there. Each of those becomes
+//! a task for every few thousand candidates, to read their positions. A turn runs a worker, which takes
+//! tasks until the turn is over, and is then put aside in the middle of whatever it was doing.
 
 use std::sync::Arc;
 
@@ -16,8 +17,9 @@ use crate::shards::Shards;
 
 /// A step takes about 0.2 ms.
 pub const STEPS_PER_TURN: usize = 6;
-/// A stretch has the rows of this many slices of vectors. Each one opens every term's list anew.
-const SLICES_PER_STRETCH: u32 = 2;
+/// Each task opens every term's list anew, so they must not be too small. A stretch has the rows of this
+/// many slices of vectors, and a task that reads positions has about half a slice of candidates.
+const SLICES_PER_STRETCH: u32 = 16;
 
 /// One segment's documents that pass the filter.
 #[derive(Clone, Default)]
@@ -45,7 +47,7 @@ type Worker = Steps<Result<Option<Vec<Passing>>>>;
 struct Shared {
     shards: Arc<Shards>,
     query: Arc<ShardQuery>,
-    stretch_rows: u32,
+    slice_rows: u32,
     state: Mutex<State>,
 }
 
@@ -68,14 +70,15 @@ enum Task {
 
 struct Stretch {
     segment: usize,
-    within: DocSet,
+    documents: DocSet,
+    /// Whether the documents are known to have the words, so that only positions are left to read.
+    are_candidates: bool,
     matcher: Arc<Matcher>,
 }
 
 impl Filtering {
     pub fn new(shards: Arc<Shards>, query: Arc<ShardQuery>, settings: Settings) -> Self {
-        let stretch_rows = settings.slice_rows * SLICES_PER_STRETCH;
-        let shared = Shared { shards, query, stretch_rows, state: Mutex::default() };
+        let shared = Shared { shards, query, slice_rows: settings.slice_rows, state: Mutex::default() };
         Self { shared: Arc::new(shared), paused: Mutex::default() }
     }
 
@@ -112,14 +115,14 @@ impl Shared {
                     self.add_selection(&mut state, segment, selection);
                     state
                 }
-                Task::Stretch(Stretch { segment, within, matcher }) => {
-                    let postings = segments[segment].postings();
-                    let found = match self.may_defer_positions() {
-                        true => matcher.candidates(postings, within, pace).await?,
-                        false => matcher.matching(postings, within, pace).await?,
+                Task::Stretch(mut stretch) => {
+                    let (postings, documents) = (segments[stretch.segment].postings(), stretch.documents);
+                    stretch.documents = match stretch.are_candidates {
+                        true => stretch.matcher.confirm(postings, documents, pace).await?,
+                        false => stretch.matcher.candidates(postings, documents, pace).await?,
                     };
                     let mut state = self.state.lock();
-                    state.matched.push((segment, found));
+                    self.add_outcome(&mut state, stretch);
                     state
                 }
             };
@@ -155,13 +158,30 @@ impl Shared {
         if self.may_defer_positions() && matcher.needs_positions() {
             state.passing[segment].unconfirmed = Some(matcher.clone());
         }
-        let stretches = within.cut(self.stretch_rows);
-        state.stretches.extend(stretches.map(|within| Stretch { segment, within, matcher: matcher.clone() }));
+        let whole = Stretch { segment, documents: within, are_candidates: false, matcher };
+        state.stretches.extend(whole.cut(self.slice_rows * SLICES_PER_STRETCH));
+    }
+
+    /// The stretch now holds the documents that its task has left.
+    fn add_outcome(&self, state: &mut State, mut stretch: Stretch) {
+        if stretch.are_candidates || self.may_defer_positions() || !stretch.matcher.needs_positions() {
+            return state.matched.push((stretch.segment, stretch.documents));
+        }
+        stretch.are_candidates = true;
+        let tasks = (2 * stretch.documents.len()).div_ceil(self.slice_rows).next_power_of_two();
+        let span = (stretch.documents.bounds().len() as u32).next_power_of_two().div_ceil(tasks);
+        state.stretches.extend(stretch.cut(if tasks == 1 { u32::MAX } else { span }));
     }
 
     /// Whether the scan can tell which candidates could win before it knows which of them match.
     fn may_defer_positions(&self) -> bool {
         !self.query.count && matches!(self.query.ranking, Ranking::Text(_) | Ranking::Listing)
+    }
+}
+
+impl Stretch {
+    fn cut(&self, span: u32) -> impl Iterator<Item = Self> {
+        self.documents.cut(span).map(|documents| Self { documents, matcher: self.matcher.clone(), ..*self })
     }
 }
 

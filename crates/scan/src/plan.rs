@@ -34,6 +34,13 @@ pub struct Slice {
     pub stop: Stop,
 }
 
+impl Slice {
+    /// Of the ordinals within its bounds.
+    pub fn share_passing(&self) -> f64 {
+        f64::from(self.documents) / self.passing.bounds().len() as f64
+    }
+}
+
 /// A slice's place on a circle, the same for every search of these rows. Any arc of the circle is
 /// spread over all the shard, so the part of a scan that is done is a fair sample wherever it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

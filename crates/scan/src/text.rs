@@ -10,7 +10,7 @@ pub fn scan(mut scorer: Scorer, slice: &Slice, collector: &mut Collector) -> Res
     let mut rest = slice.passing.bounds();
     while !rest.is_empty() {
         let least = least_units(collector.least_score());
-        let length = scorer.good_window(least);
+        let length = scorer.good_window(least, slice.share_passing());
         let window = rest.start..rest.end.min(rest.start.saturating_add(length));
         rest.start = window.end;
         let scored = scorer.reaching_in_any_order(&slice.passing, window, least);

@@ -50,6 +50,7 @@ pub(crate) struct Segment {
     pub bytes: u64,
     /// The same, unless its text repeats itself. That takes next to nothing, but a merge unpacks every token.
     pub merge_bytes: u64,
+    pub id_descents: Box<[u32]>,
     ids: IdTable,
     vectors: Bytes,
     records: Bytes,
@@ -98,6 +99,7 @@ impl Segment {
         let rows = rows.with_id_length();
         let (ids, removals) = (IdTable::new(&rows), Removals::new(&rows));
         let merge_bytes = bytes.max(LEAST_TOKEN_BYTES * rows.tokens());
+        let id_descents = rows.id_descents();
         let patch_log = PatchLog::default();
         Self {
             rows,
@@ -106,6 +108,7 @@ impl Segment {
             file,
             bytes,
             merge_bytes,
+            id_descents,
             ids,
             vectors,
             records,

@@ -121,6 +121,11 @@ impl Rows {
         Self { id_length: self.id_ends.first().copied().filter(fits_all), ..self }
     }
 
+    /// The upserts whose id is less than the one before, ascending. Each begins a value of `cluster_by`.
+    pub fn id_descents(&self) -> Box<[u32]> {
+        (1..self.documents()).filter(|&ordinal| self.id(ordinal) < self.id(ordinal - 1)).collect()
+    }
+
     /// For rows that were read from a file: whether no use of them can panic.
     pub fn are_well_formed(&self) -> bool {
         let (changes, documents) = (self.numbers.len(), self.lengths.len());

@@ -18,6 +18,11 @@ use crate::{DocSet, Pace, Postings};
 /// Efforts, as [`Pace::spend`] counts them: to look into a block, and to read one posting's positions.
 const BLOCK_EFFORT: usize = 200;
 const POSTING_EFFORT: usize = 8;
+/// To look a document up in a block costs about as much as to test this many postings.
+const POSTINGS_PER_PROBE: f64 = 16.0;
+const DOCUMENTS_AT_ONCE: usize = 256;
+/// A posting's positions are handled in groups of this many, so that most postings take one.
+const LANES: usize = RunReader::SPARE;
 
 pub struct Batch<'a> {
     postings: &'a Postings,
@@ -30,33 +35,75 @@ pub struct Batch<'a> {
     ranks: Vec<(u64, u32)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy)]
+struct Wanted<'a> {
+    documents: &'a DocSet,
+    /// Of the ordinals within their bounds.
+    share: f64,
+}
+
+/// Room for reading one block after another.
 struct Buffers {
     lists: PageBuffer,
     positions: PageBuffer,
+    /// Which of the block's postings are wanted, and the place of each one's document.
+    hits: Vec<u32>,
+    first_places: [u32; BLOCK],
+    /// For each posting, how many positions precede its own.
+    starts: [usize; BLOCK + 1],
+    totals: Vec<u32>,
+    /// The places that the block has given.
+    found: Vec<u32>,
+}
+
+impl Default for Buffers {
+    fn default() -> Self {
+        Self {
+            lists: PageBuffer::default(),
+            positions: PageBuffer::default(),
+            hits: Vec::new(),
+            first_places: [0; _],
+            starts: [0; _],
+            totals: Vec::new(),
+            found: Vec::new(),
+        }
+    }
 }
 
 impl<'a> Batch<'a> {
     /// The first of the candidates: as many as fit in about `places`, and at least one if there is any.
     pub fn first_of(postings: &'a Postings, candidates: &DocSet, places: usize) -> Self {
+        Isa::best().vectorize(
+            #[inline(always)]
+            || Self::lay_out(postings, candidates, places),
+        )
+    }
+
+    #[inline(always)]
+    fn lay_out(postings: &'a Postings, candidates: &DocSet, places: usize) -> Self {
+        let bounds = candidates.bounds();
         let (mut ordinals, mut first_words, mut ranks) = (Vec::new(), vec![0], Vec::new());
-        let (bounds, mut words) = (candidates.bounds(), 0);
-        let mut end = bounds.start;
-        for index in bounds.start / 64..bounds.end.div_ceil(64) {
-            let members = candidates.word(index);
-            ranks.push((members, ordinals.len() as u32));
-            end = bounds.end.min((index + 1).saturating_mul(64));
-            for ordinal in ones(members, index * 64) {
-                words += postings.length(ordinal) / u64::BITS + 1;
-                ordinals.push(ordinal);
-                first_words.push(words);
-                if words as usize * WORD_BITS >= places {
-                    let documents = candidates.within(bounds.start..ordinal + 1);
-                    return Self { postings, documents, ordinals, first_words, ranks };
-                }
+        let (mut indexes, mut words) = (bounds.start / 64..bounds.end.div_ceil(64), 0);
+        let most_words = (places / WORD_BITS) as u32;
+        // Finding ordinals and reading their lengths are separate loops, so that the cache misses overlap.
+        while words < most_words && !indexes.is_empty() {
+            let known = ordinals.len();
+            while ordinals.len() < known + DOCUMENTS_AT_ONCE
+                && let Some(index) = indexes.next()
+            {
+                let members = candidates.word(index);
+                ranks.push((members, ordinals.len() as u32));
+                push_ones(&mut ordinals, members, index * 64);
             }
+            first_words.extend(ordinals[known..].iter().map(|&ordinal| {
+                words = words.saturating_add(postings.length(ordinal) / u64::BITS + 1);
+                words
+            }));
         }
-        Self { postings, documents: candidates.within(bounds.start..end), ordinals, first_words, ranks }
+        ordinals.truncate(first_words.partition_point(|&first| first < most_words));
+        first_words.truncate(ordinals.len() + 1);
+        let documents = candidates.within(0..ordinals.last().map_or(0, |last| last + 1));
+        Self { postings, documents, ordinals, first_words, ranks }
     }
 
     /// The length of a [`Places`] of this batch.
@@ -78,29 +125,24 @@ impl<'a> Batch<'a> {
     }
 
     /// As [`Places::followers`] takes it.
-    pub fn continuations(&self) -> Vec<u64> {
-        let mut continues = vec![u64::MAX; self.words()];
-        self.first_words[..self.ordinals.len()].iter().for_each(|&first| continues[first as usize] = 0);
+    pub fn continuations(&self) -> Vec<bool> {
+        let mut continues = vec![true; self.words()];
+        self.first_words[..self.ordinals.len()].iter().for_each(|&first| continues[first as usize] = false);
         continues
     }
 
     /// The documents that have one of the places.
     pub fn documents_with(&self, places: &Places) -> DocSet {
-        // A running count of the words in use spares each document a loop of its own length.
-        let mut used = 0;
-        let mut used_before = Vec::with_capacity(places.words.len() + 1);
-        used_before.push(0);
-        used_before.extend(places.words.iter().map(|&word| {
-            used += u32::from(word != 0);
-            used
-        }));
-        let (mut kept, mut count) = (vec![0; self.ordinals.len()], 0);
-        for (&ordinal, words) in self.ordinals.iter().zip(self.first_words.windows(2)) {
-            kept[count] = ordinal;
-            count += usize::from(used_before[words[0] as usize] != used_before[words[1] as usize]);
+        // A bit for each word that is in use spares most documents a loop of their own length.
+        let (used, mut kept) = (places.words_in_use(), Vec::new());
+        for (first, ordinals) in (0..).step_by(64).zip(self.ordinals.chunks(64)) {
+            let spans = self.first_words[first..=first + ordinals.len()].windows(2);
+            let has_any = spans.map(|words| used.has_any(words[0] as usize..words[1] as usize));
+            let mask = has_any.rev().fold(0, |mask, has_any| 2 * mask + u64::from(has_any));
+            kept.extend(ones(mask, 0).map(|place| ordinals[place as usize]));
         }
         let mut marks = Marks::new(self.documents.bounds());
-        marks.set_all(&kept[..count]);
+        marks.set_ascending(&kept);
         marks.into_set()
     }
 
@@ -117,7 +159,9 @@ impl<'a> Batch<'a> {
 
     /// Where the word is in the `wanted` documents, which are some of this batch's.
     pub async fn places_of(&self, word: &Word, wanted: &DocSet, pace: &mut Pace) -> Result<Places> {
-        let (mut places, mut buffers, isa) = (self.no_places(), Buffers::default(), Isa::best());
+        let (mut places, mut buffers, isa) = (self.no_places(), Box::<Buffers>::default(), Isa::best());
+        let wanted =
+            Wanted { documents: wanted, share: f64::from(wanted.len()) / wanted.bounds().len() as f64 };
         let insert = |entry: &Entry| {
             isa.vectorize(
                 #[inline(always)]
@@ -134,57 +178,102 @@ impl<'a> Batch<'a> {
     fn insert_term(
         &self,
         entry: &Entry,
-        wanted: &DocSet,
+        wanted: Wanted,
         places: &mut Places,
         buffers: &mut Buffers,
     ) -> Result<usize> {
-        let mut block = Block::new(self.postings.list_in(entry, &mut buffers.lists)?);
-        let (mut hits, mut effort) = ([0; BLOCK], LIST_EFFORT);
-        while block.load_next_of(wanted) {
-            let hits = wanted.find_members(block.ordinals(), &mut hits);
+        let Buffers { lists, positions, totals, found, hits, starts, first_places } = buffers;
+        let mut block = Block::new(self.postings.list_in(entry, lists)?);
+        let mut effort = LIST_EFFORT;
+        let is_sparse =
+            wanted.share * self.postings.documents() as f64 * POSTINGS_PER_PROBE < entry.postings as f64;
+        let wanted = wanted.documents;
+        let mut next = block.list.next_block_of(wanted, 0);
+        while let Some(index) = next {
+            next = block.list.next_block_of(wanted, index + 1);
+            next.into_iter().for_each(|next| self.postings.prefetch_block(&block.list, next));
+            block.load(index);
+            find_wanted(&block, wanted, is_sparse, hits);
             effort += BLOCK_EFFORT + POSTING_EFFORT * hits.len();
-            if !hits.is_empty() {
-                let positions = self.postings.positions_in(&block, &mut buffers.positions)?;
-                effort += positions.len();
-                let (ordinals, frequencies) = block.postings();
-                self.insert_postings(hits, ordinals, frequencies, positions, places);
+            if hits.is_empty() {
+                continue;
             }
+            let positions = self.postings.positions_in(&block, positions)?;
+            let (ordinals, frequencies) = block.postings();
+            let mut occurrences = 0;
+            for (end, &frequency) in starts[1..].iter_mut().zip(frequencies) {
+                occurrences += frequency as usize;
+                *end = occurrences;
+            }
+            for (first, &hit) in first_places.iter_mut().zip(&*hits) {
+                *first = self.first_place(ordinals[hit as usize]);
+            }
+            let (mut run, mut count) = (RunReader::new(positions, occurrences, totals), 0);
+            for (&first, &hit) in first_places.iter().zip(&*hits) {
+                let frequency = frequencies[hit as usize] as usize;
+                write_places(found, count, first, run.read(starts[hit as usize], frequency), frequency);
+                count += frequency;
+            }
+            places.insert_all(&found[..count]);
+            effort += count;
         }
         Ok(effort)
     }
 
-    /// `hits` says which of a block's postings to read.
     #[inline(always)]
-    fn insert_postings(
-        &self,
-        hits: &[u8],
-        ordinals: &[u32],
-        frequencies: &[u32],
-        positions: &[u8],
-        places: &mut Places,
-    ) {
-        let (mut starts, mut occurrences) = ([0; BLOCK], 0);
-        for (start, &frequency) in starts.iter_mut().zip(frequencies) {
-            *start = occurrences;
-            occurrences += frequency as usize;
-        }
-        let mut run = RunReader::new(positions, occurrences);
-        for hit in hits.iter().map(|&hit| usize::from(hit)) {
-            // The least place at which the next occurrence can be.
-            let mut next = self.first_place(ordinals[hit]);
-            run.read(starts[hit], frequencies[hit] as usize, |gaps| {
-                for &gap in gaps {
-                    places.insert(next + gap as usize);
-                    next += gap as usize + 1;
-                }
-            });
-        }
-    }
-
-    #[inline(always)]
-    fn first_place(&self, ordinal: u32) -> usize {
+    fn first_place(&self, ordinal: u32) -> u32 {
         let (members, before) = self.ranks[(ordinal / 64 - self.documents.bounds().start / 64) as usize];
         let rank = before + (members & ((1 << (ordinal % 64)) - 1)).count_ones();
-        self.first_words[rank as usize] as usize * WORD_BITS
+        self.first_words[rank as usize] * u64::BITS
     }
+}
+
+/// Lists the places in the block of the wanted documents' postings.
+#[inline(always)]
+fn find_wanted(block: &Block, wanted: &DocSet, is_sparse: bool, hits: &mut Vec<u32>) {
+    let ordinals = block.ordinals();
+    hits.clear();
+    if is_sparse {
+        let (mut from, last) = (ordinals[0], ordinals[ordinals.len() - 1]);
+        while let Some(ordinal) = wanted.next_among(from..last + 1) {
+            let rank = block.rank(ordinal);
+            hits.extend((ordinals[rank] == ordinal).then_some(rank as u32));
+            from = ordinal + 1;
+        }
+    } else {
+        let members = wanted.members_among(ordinals);
+        push_ones(hits, members as u64, 0);
+        push_ones(hits, (members >> 64) as u64, 64);
+    }
+}
+
+/// Writes a posting's places from `at` on, and junk after them. A loop as long as the frequency would end
+/// in a mispredicted branch for every posting, which costs more than the places do.
+#[inline(always)]
+fn write_places(found: &mut Vec<u32>, at: usize, first_place: u32, totals: &[u32], frequency: usize) {
+    if found.len() < at + frequency + LANES {
+        found.resize(2 * (at + frequency + LANES), 0);
+    }
+    let offset = first_place.wrapping_sub(totals[0]).wrapping_sub(1);
+    let mut written = 0;
+    while written < frequency {
+        let lanes: &[u32; LANES] =
+            totals[1 + written..].first_chunk().expect("the reader gives spare values");
+        found[at + written..][..LANES].copy_from_slice(&lanes.map(|total| total.wrapping_add(offset)));
+        written += LANES;
+    }
+}
+
+/// Appends the places of a word's set bits, counted from `base`. It goes four at a time for the same reason.
+#[inline(always)]
+fn push_ones(out: &mut Vec<u32>, mut word: u64, base: u32) {
+    let end = out.len() + word.count_ones() as usize;
+    while word != 0 {
+        out.extend([(); 4].map(|()| {
+            let place = base.wrapping_add(word.trailing_zeros());
+            word &= word.wrapping_sub(1);
+            place
+        }));
+    }
+    out.truncate(end);
 }

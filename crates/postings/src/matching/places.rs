@@ -3,9 +3,16 @@
 //! Phrases and proximity are then shifts, ANDs and ORs of whole words. Unlike a merge of sorted lists
 //! of positions, that has no branch to mispredict, and the terms of a wildcard need no sorting.
 
-use crate::doc_set::ones;
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use tideline_kernels::Isa;
+
+use crate::doc_set::{ones, set_bits};
 
 pub const WORD_BITS: usize = u64::BITS as usize;
+/// Several passes over this many words stay in the first-level cache.
+const CHUNK_WORDS: usize = 512;
 
 #[derive(Clone)]
 pub struct Places {
@@ -17,13 +24,45 @@ impl Places {
         Self { words: vec![0; words] }
     }
 
-    #[inline]
-    pub fn insert(&mut self, place: usize) {
-        self.words[place / WORD_BITS] |= 1 << (place % WORD_BITS);
+    #[inline(always)]
+    pub fn insert_all(&mut self, places: &[u32]) {
+        set_bits(&mut self.words, places, 0);
     }
 
     pub fn is_empty(&self) -> bool {
         self.words.iter().all(|&word| word == 0)
+    }
+
+    /// A place for each word of this set that has a member. One spare word follows them.
+    pub fn words_in_use(&self) -> Self {
+        let (chunks, rest) = self.words.as_chunks::<WORD_BITS>();
+        let mut used = Self::none(chunks.len() + 2);
+        Isa::best().vectorize(
+            #[inline(always)]
+            || {
+                for (used, chunk) in used.words.iter_mut().zip(chunks) {
+                    *used = (0..WORD_BITS).fold(0, |used, bit| used | u64::from(chunk[bit] != 0) << bit);
+                }
+            },
+        );
+        used.words[chunks.len()] = rest.iter().rev().fold(0, |used, &word| used << 1 | u64::from(word != 0));
+        used
+    }
+
+    /// Whether a member lies in a range that is not empty and ends before the last word.
+    #[inline]
+    pub fn has_any(&self, mut range: Range<usize>) -> bool {
+        loop {
+            let index = range.start / WORD_BITS;
+            let pair = u128::from(self.words[index]) | u128::from(self.words[index + 1]) << WORD_BITS;
+            let next = (pair >> (range.start % WORD_BITS)) as u64;
+            if range.len() <= WORD_BITS {
+                return next << (WORD_BITS - range.len()) != 0;
+            } else if next != 0 {
+                return true;
+            }
+            range.start += WORD_BITS;
+        }
     }
 
     /// Ascending.
@@ -47,37 +86,56 @@ impl Places {
         if steps == 0 {
             return self;
         }
-        let (whole_words, bits) = (steps / WORD_BITS, (steps % WORD_BITS) as u32);
-        let mut words = Vec::with_capacity(self.words.len() + 1);
-        words.resize(whole_words.min(self.words.len()), 0);
-        words.extend(self.words.first().map(|first| first << bits));
-        let pairs = self.words.iter().zip(self.words.iter().skip(1));
-        // Two shifts, since one by 64 is not defined.
-        words.extend(pairs.map(|(before, word)| word << bits | before >> 1 >> (63 - bits)));
-        words.truncate(self.words.len());
-        Self { words }
+        let (whole_words, bits) = (steps / WORD_BITS, steps % WORD_BITS);
+        let mut advanced = Self::none(self.words.len());
+        let Some([first, rest @ ..]) = advanced.words.get_mut(whole_words..) else { return advanced };
+        *first = self.words[0] << bits;
+        Isa::best().vectorize(
+            #[inline(always)]
+            || {
+                for ((out, before), word) in rest.iter_mut().zip(&self.words).zip(&self.words[1..]) {
+                    // Two shifts, since one by 64 is not defined.
+                    *out = word << bits | before >> 1 >> (63 - bits);
+                }
+            },
+        );
+        advanced
     }
 
-    /// The places that are 1 to `distance` past a member in the same document. `continues` has a word of
-    /// ones for each word that is not its document's first, and of zeros for the others.
-    pub fn followers(&self, distance: u32, continues: &[u64]) -> Self {
-        let mut words: Vec<u64> = self.words.iter().map(|word| word << 1).collect();
-        // Each pass doubles how far a member reaches within its own word.
-        let mut reached = 1;
-        while reached < distance.min(u64::BITS) {
-            let step = reached.min(distance - reached);
-            words.iter_mut().for_each(|word| *word |= *word << step);
-            reached += step;
-        }
+    /// The places that are 1 to `distance` past a member in the same document. `continues` says of each
+    /// word whether it is in the same document as the one before.
+    pub fn followers(&self, distance: u32, continues: &[bool]) -> Self {
+        let mut followers = Self::none(self.words.len());
+        let chunks = followers.words.chunks_mut(CHUNK_WORDS).zip(self.words.chunks(CHUNK_WORDS));
         // How many places of the next word the members before it reach.
         let mut carried: u32 = 0;
-        for ((word, &members), &continues) in words.iter_mut().zip(&self.words).zip(continues) {
-            carried &= continues as u32;
-            *word |= !u64::MAX.unbounded_shl(carried);
-            let from_here = if members == 0 { 0 } else { distance.saturating_sub(members.leading_zeros()) };
-            carried = from_here.max(carried.saturating_sub(u64::BITS));
-        }
-        Self { words }
+        Isa::best().vectorize(
+            #[inline(always)]
+            || {
+                for ((words, members), continues) in chunks.zip(continues.chunks(CHUNK_WORDS)) {
+                    follow_within_words(members, distance, words);
+                    for ((word, &members), &continues) in words.iter_mut().zip(members).zip(continues) {
+                        carried = select_unpredictable(continues, carried, 0);
+                        *word |= !u64::MAX.unbounded_shl(carried);
+                        let from_last = distance.saturating_sub(members.leading_zeros());
+                        carried = select_unpredictable(members == 0, carried.saturating_sub(64), from_last);
+                    }
+                }
+            },
+        );
+        followers
+    }
+}
+
+/// Each pass doubles how far a member reaches.
+#[inline(always)]
+fn follow_within_words(members: &[u64], distance: u32, followers: &mut [u64]) {
+    followers.iter_mut().zip(members).for_each(|(word, members)| *word = members << 1);
+    let mut reached = 1;
+    while reached < distance.min(u64::BITS) {
+        let step = reached.min(distance - reached);
+        followers.iter_mut().for_each(|word| *word |= *word << step);
+        reached += step;
     }
 }
 
@@ -96,7 +154,7 @@ mod tests {
             distance in 1..200u32,
         ) {
             let mut places = Places::none(6);
-            members.iter().for_each(|&place| places.insert(place));
+            places.insert_all(&Vec::from_iter(members.iter().map(|&place| place as u32)));
             let steps = distance as usize;
             let advanced = places.iter().map(|place| place + steps).filter(|&place| place < 6 * WORD_BITS);
             prop_assert!(places.clone().advanced(steps).iter().eq(advanced));
@@ -105,7 +163,7 @@ mod tests {
             let follows = |&place: &usize| {
                 members.iter().any(|&it| it < place && place - it <= steps && document(it) == document(place))
             };
-            let continues = Vec::from_iter(is_first.iter().map(|&it| if it { 0 } else { u64::MAX }));
+            let continues = Vec::from_iter(is_first.iter().map(|&it| !it));
             prop_assert!(places.followers(distance, &continues).iter().eq((0..6 * WORD_BITS).filter(follows)));
         }
     }

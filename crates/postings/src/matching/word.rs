@@ -87,6 +87,11 @@ impl Word {
         if self.terms == 0 {
             return Ok(DocSet::default());
         }
+        if let (1, [entry]) = (self.terms, &self.listed[..])
+            && let Some(holders) = postings.common_holders(entry)?
+        {
+            return Ok(within.and(holders));
+        }
         let (mut marks, mut buffer) = (Marks::new(within.bounds()), PageBuffer::default());
         let mark =
             |entry: &Entry| Ok(LIST_EFFORT + postings.mark_holders(entry, within, &mut marks, &mut buffer)?);

@@ -156,5 +156,6 @@ fn a_window_is_longer_the_fewer_postings_it_must_score() {
     let least = bm25.units(1, 1, 2);
     assert_eq!(scorer.reaching(&DocSet::range(0..8192), 0..64, least).len(), 16);
     // With no threshold both terms are scored, and with this one only the rarer.
-    assert_eq!([0, least].map(|least| scorer.good_window(least)), [2048, 8192]);
+    assert_eq!([0, least].map(|least| scorer.good_window(least, 1.0)), [2048, 8192]);
+    assert_eq!(scorer.good_window(0, 0.001), crate::WINDOW);
 }
