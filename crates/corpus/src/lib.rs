@@ -6,6 +6,7 @@
 
 mod adversary;
 mod dice;
+mod embedding;
 pub mod litigation;
 mod mix;
 mod synthetic;

@@ -4,6 +4,7 @@ use std::fmt;
 
 use tideline_model::{Filter, Query, Ranking, Rrf, Search, TextQuery, Weights};
 
+use crate::embedding::Role;
 use crate::synthetic::{Purpose, STOP_WORDS, WINNING_TOPIC, matter_name, spell};
 use crate::{Corpus, Dice, Shape};
 
@@ -62,11 +63,11 @@ impl Corpus {
 
     fn query(&self, class: Class, dice: &mut Dice) -> Query {
         let topic = match self.settings.shape {
-            Shape::Plain | Shape::Hard => self.topics.draw(dice),
+            Shape::Plain | Shape::Hard | Shape::Embedding => self.topics.draw(dice),
             Shape::WinnersLast | Shape::WinnersInOneMatter => WINNING_TOPIC,
         };
         let text = self.query_text(topic, dice);
-        let mut vector = || self.vector(topic, dice).expect("the corpus has vectors");
+        let mut vector = || self.vector(Role::Query, topic, dice).expect("the corpus has vectors");
         match class.kind {
             Kind::Text => Ranking::Text(text).into(),
             Kind::Vector => Ranking::Vector(vector()).into(),

@@ -9,6 +9,7 @@ use std::ops::Range;
 use tideline_model::{AttributeKind, Change, DocId, Document, Metric, Schema, Value, Write, score};
 
 use crate::dice::{Dice, Zipf};
+use crate::embedding::{Embeddings, Role};
 
 const VOCABULARY: u64 = 500_000;
 const TOPICS: u64 = 512;
@@ -34,6 +35,7 @@ pub(crate) enum Purpose {
     Family,
     Revision,
     Search,
+    Embeddings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +65,8 @@ pub enum Shape {
     WinnersLast,
     /// Every search is about a topic that only one matter has.
     WinnersInOneMatter,
+    /// Like `Plain`, but its vectors have the few strong directions of a real model's.
+    Embedding,
 }
 
 impl std::str::FromStr for Shape {
@@ -74,7 +78,8 @@ impl std::str::FromStr for Shape {
             "hard" => Ok(Self::Hard),
             "winners-last" => Ok(Self::WinnersLast),
             "winners-in-one-matter" => Ok(Self::WinnersInOneMatter),
-            _ => Err("expected plain, hard, winners-last or winners-in-one-matter"),
+            "embedding" => Ok(Self::Embedding),
+            _ => Err("expected plain, embedding, hard, winners-last or winners-in-one-matter"),
         }
     }
 }
@@ -91,6 +96,7 @@ pub struct Corpus {
     families: Zipf,
     /// For each topic, the common mean included.
     centres: Vec<Vec<f32>>,
+    embeddings: Option<Embeddings>,
 }
 
 impl Corpus {
@@ -111,7 +117,12 @@ impl Corpus {
                 if settings.shape == Shape::Hard { 1.0 } else { 30.0 },
             ),
             centres: Vec::new(),
+            embeddings: None,
         };
+        if settings.shape == Shape::Embedding {
+            corpus.embeddings =
+                Some(Embeddings::new(settings.dimensions, corpus.dice(Purpose::Embeddings, 0)));
+        }
         corpus.centres = (0..=TOPICS).map(|topic| corpus.centre(topic)).collect();
         corpus
     }
@@ -178,7 +189,7 @@ impl Corpus {
         let matter = self.matters.draw(&mut dice);
         let attributes = self.attributes(matter, &mut dice);
         let is_winner = match shape {
-            Shape::Plain | Shape::Hard => false,
+            Shape::Plain | Shape::Hard | Shape::Embedding => false,
             Shape::WinnersLast => number >= documents - documents / 50,
             Shape::WinnersInOneMatter => matter == WINNING_MATTER,
         };
@@ -187,7 +198,12 @@ impl Corpus {
         }
         let topic = if is_winner { WINNING_TOPIC } else { self.topics.draw(&mut dice) };
         let text = self.text(topic, &mut dice);
-        Document { id: Self::id(number), text, vector: self.vector(topic, &mut dice), attributes }
+        Document {
+            id: Self::id(number),
+            text,
+            vector: self.vector(Role::Document, topic, &mut dice),
+            attributes,
+        }
     }
 
     fn attributes(&self, matter: u64, dice: &mut Dice) -> BTreeMap<String, Value> {
@@ -216,7 +232,15 @@ impl Corpus {
         10 * STOP_WORDS + self.dice(Purpose::TopicWord, place).below(VOCABULARY / 10)
     }
 
-    pub(crate) fn vector(&self, topic: u64, dice: &mut Dice) -> Option<Vec<f32>> {
+    pub(crate) fn vector(&self, role: Role, topic: u64, dice: &mut Dice) -> Option<Vec<f32>> {
+        if let Some(embeddings) = &self.embeddings {
+            return score::to_unit_length(&embeddings.vector(
+                role,
+                topic,
+                &self.centres[topic as usize],
+                dice,
+            ));
+        }
         let vector: Vec<f32> =
             self.centres[topic as usize].iter().map(|centre| centre + dice.normal()).collect();
         if self.settings.shape == Shape::Hard && !vector.is_empty() {
@@ -233,6 +257,7 @@ impl Corpus {
             let (mean, spread) = match self.settings.shape {
                 Shape::Hard if dimension % 128 == 5 => (30.0, 4.0),
                 Shape::Hard => (2.0, 0.77),
+                Shape::Embedding => (0.0, 1.0),
                 _ => (0.63, 0.77),
             };
             mean * common.normal() + spread * own.normal()

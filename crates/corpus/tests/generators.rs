@@ -21,6 +21,7 @@ fn the_corpus_is_frozen() {
     let digests = [Shape::Plain, Shape::Hard, Shape::WinnersLast, Shape::WinnersInOneMatter]
         .map(|shape| corpus(shape).write(4_800..5_000).digest());
     assert_eq!(format!("{:?}", Digest::of_set(digests)), "252c3f441311");
+    assert_eq!(format!("{:?}", corpus(Shape::Embedding).write(4_800..5_000).digest()), "11e8dd82d388");
 }
 
 #[test]

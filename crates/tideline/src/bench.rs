@@ -62,7 +62,7 @@ struct CorpusArguments {
     /// The mean length of a text
     #[arg(long, default_value_t = Settings::default().words)]
     words: u32,
-    /// plain, hard, winners-last or winners-in-one-matter
+    /// plain, embedding, hard, winners-last or winners-in-one-matter
     #[arg(long, default_value = "plain")]
     shape: Shape,
     #[arg(long, default_value_t = Settings::default().seed)]
