@@ -1,4 +1,4 @@
-//! SIMD behind safe functions. Every instruction set gives the same bits.
+//! SIMD behind safe functions. Every instruction set gives a score the same bits.
 //!
 //! Holding an [`Isa`] proves that this processor has it, which is what makes the calls safe.
 
@@ -8,13 +8,21 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod lanes;
+mod matrix;
 #[cfg(target_arch = "aarch64")]
 mod neon;
+mod planes;
 mod portable;
 mod query;
 mod reading;
 mod tiles;
 
+pub use matrix::Matrix;
+pub use planes::{
+    MEASURES, PLANE_DIMENSIONS, PlaneQuery, PlaneRequest, PlaneRows, QueryPlane, STRIPE_ROWS, Scales,
+    StripeMeasures, StripePlane, Survivor,
+};
 pub use query::Query;
 pub use reading::{READ_ROWS, Reading};
 pub use tiles::Multiplier;
@@ -79,7 +87,10 @@ impl Isa {
             #[cfg(target_arch = "x86_64")]
             (Kind::Avx512Vnni, avx512::is_available() && has_bit_instructions()),
             #[cfg(target_arch = "x86_64")]
-            (Kind::Avx2, is_x86_feature_detected!("avx2") && has_bit_instructions()),
+            (
+                Kind::Avx2,
+                is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") && has_bit_instructions(),
+            ),
             #[cfg(target_arch = "aarch64")]
             (Kind::Neon, std::arch::is_aarch64_feature_detected!("dotprod")),
             (Kind::Portable, true),

@@ -60,7 +60,7 @@ impl Kernel for Neon {
 /// `vdotq_s32`, which stable Rust does not offer yet.
 #[inline]
 #[target_feature(enable = "dotprod")]
-fn add_products(mut sums: int32x4_t, a: int8x16_t, b: int8x16_t) -> int32x4_t {
+pub fn add_products(mut sums: int32x4_t, a: int8x16_t, b: int8x16_t) -> int32x4_t {
     // SAFETY: the instruction touches only these registers, and this function requires it.
     unsafe {
         asm!(

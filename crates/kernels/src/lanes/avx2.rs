@@ -1,0 +1,116 @@
+use std::arch::x86_64::*;
+
+use bytemuck::{cast, cast_ref};
+
+use super::{LANES, Lanes, Work};
+use crate::planes::QueryPlane;
+use crate::tiles::Line;
+
+/// Only [`run`] makes one.
+#[derive(Clone, Copy)]
+struct Avx2;
+
+#[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
+pub fn run(work: impl Work) {
+    work.run(Avx2);
+}
+
+impl Lanes for Avx2 {
+    type Floats = [__m256; 2];
+    /// Pair `i` has bytes `4i` to `4i + 3` of every row.
+    type Rows = [[__m256i; 2]; LANES];
+
+    #[inline(always)]
+    fn load(self, values: [f32; LANES]) -> Self::Floats {
+        cast(values)
+    }
+
+    #[inline(always)]
+    fn store(self, values: Self::Floats) -> [f32; LANES] {
+        cast(values)
+    }
+
+    #[inline(always)]
+    fn splat(self, value: f32) -> Self::Floats {
+        // SAFETY: `self` proves that the processor has these instructions.
+        unsafe { [_mm256_set1_ps(value); 2] }
+    }
+
+    #[inline(always)]
+    fn mul(self, a: Self::Floats, b: Self::Floats) -> Self::Floats {
+        // SAFETY: as above.
+        unsafe { [_mm256_mul_ps(a[0], b[0]), _mm256_mul_ps(a[1], b[1])] }
+    }
+
+    #[inline(always)]
+    fn mul_add(self, a: Self::Floats, b: Self::Floats, c: Self::Floats) -> Self::Floats {
+        // SAFETY: as above.
+        unsafe { [_mm256_fmadd_ps(a[0], b[0], c[0]), _mm256_fmadd_ps(a[1], b[1], c[1])] }
+    }
+
+    #[inline(always)]
+    fn at_least(self, values: Self::Floats, least: f32) -> u16 {
+        // SAFETY: as above.
+        unsafe {
+            let low = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(values[0], _mm256_set1_ps(least)));
+            let high = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(values[1], _mm256_set1_ps(least)));
+            (low | high << 8) as u16
+        }
+    }
+
+    /// A register is loaded with a quarter of each of two rows. That leaves 4 × 4 words to transpose in each half.
+    #[inline(always)]
+    fn load_rows(self, rows: [&Line; LANES]) -> Self::Rows {
+        // SAFETY: as above, and a line has four quarters.
+        unsafe {
+            let mut columns = [[_mm256_setzero_si256(); 2]; LANES];
+            for (half, rows) in rows.as_chunks::<8>().0.iter().enumerate() {
+                for quarter in 0..4 {
+                    let mut pairs = [_mm256_setzero_si256(); 4];
+                    for (row, pair) in pairs.iter_mut().enumerate() {
+                        let low = rows[row].as_ptr().cast::<__m128i>().add(quarter);
+                        let high = rows[row + 4].as_ptr().cast::<__m128i>().add(quarter);
+                        *pair = _mm256_loadu2_m128i(high, low);
+                    }
+                    let [a, b, c, d] = pairs;
+                    let low = [_mm256_unpacklo_epi32(a, b), _mm256_unpacklo_epi32(c, d)];
+                    let high = [_mm256_unpackhi_epi32(a, b), _mm256_unpackhi_epi32(c, d)];
+                    columns[4 * quarter][half] = _mm256_unpacklo_epi64(low[0], low[1]);
+                    columns[4 * quarter + 1][half] = _mm256_unpackhi_epi64(low[0], low[1]);
+                    columns[4 * quarter + 2][half] = _mm256_unpacklo_epi64(high[0], high[1]);
+                    columns[4 * quarter + 3][half] = _mm256_unpackhi_epi64(high[0], high[1]);
+                }
+            }
+            columns
+        }
+    }
+
+    /// The query's codes are at most 64 in size, so no sum of two products saturates.
+    #[inline(always)]
+    fn products(self, rows: &Self::Rows, query: &QueryPlane) -> Self::Floats {
+        let words: &[i32; LANES] = cast_ref(&query.codes);
+        // SAFETY: as above.
+        unsafe {
+            let mut sums = [_mm256_set1_epi32(query.start); 2];
+            for (halves, &word) in rows.iter().zip(words) {
+                for (sum, &half) in sums.iter_mut().zip(halves) {
+                    let pairs = _mm256_maddubs_epi16(half, _mm256_set1_epi32(word));
+                    *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+                }
+            }
+            [_mm256_cvtepi32_ps(sums[0]), _mm256_cvtepi32_ps(sums[1])]
+        }
+    }
+
+    #[inline(always)]
+    fn product(self, row: &Line, query: &QueryPlane) -> i32 {
+        let row: [__m256i; 2] = cast(*row);
+        let codes: [__m256i; 2] = cast(query.codes);
+        // SAFETY: as above.
+        unsafe {
+            let low = _mm256_madd_epi16(_mm256_maddubs_epi16(row[0], codes[0]), _mm256_set1_epi16(1));
+            let high = _mm256_madd_epi16(_mm256_maddubs_epi16(row[1], codes[1]), _mm256_set1_epi16(1));
+            cast::<_, [i32; 8]>(_mm256_add_epi32(low, high)).into_iter().fold(query.start, i32::wrapping_add)
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Bounds scores by prefixes of the codes, and stops reading a row once its bound is too low.
+//!
+//! A row's codes are cut into *planes* of 64 dimensions, which is one cache line. Sixteen neighbouring
+//! rows make a *stripe*. After plane `p`, the bound of a row for a query is, in `f32`,
+//!
+//! ```text
+//! constant + Σ factors[i] × measures[i]
+//!          + Σ (query's step × row's step) × (query's codes · row's codes)     over the planes up to p
+//!          + query's tail × row's tail                                         of plane p
+//! ```
+//!
+//! The caller chooses those numbers so that this is a bound. No term is rounded more than `planes + 7` times.
+
+mod pairs;
+mod scan;
+
+use bytemuck::{Pod, Zeroable};
+
+use scan::{MAX_REQUESTS, Scan};
+
+use crate::query::round;
+use crate::{CODE_BIAS, Isa, LINE_BYTES};
+
+pub const PLANE_DIMENSIONS: usize = LINE_BYTES;
+pub const STRIPE_ROWS: usize = 16;
+/// How many measures a row has, apart from its steps and tails.
+pub const MEASURES: usize = 4;
+
+/// Each measure, for each row of a stripe.
+pub type StripeMeasures = [[f32; STRIPE_ROWS]; MEASURES];
+
+/// One plane of one stripe.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct StripePlane {
+    pub scales: [Scales; STRIPE_ROWS],
+    /// Each is the code plus [`CODE_BIAS`].
+    pub codes: [[u8; PLANE_DIMENSIONS]; STRIPE_ROWS],
+}
+
+/// A row's step and tail in one plane. Each is the upper half of an `f32`, the step in the low bits.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct Scales(u32);
+
+impl Scales {
+    /// Rounds both up. They are finite and not negative.
+    #[inline(always)]
+    pub fn at_least(step: f32, tail: f32) -> Self {
+        let upper_half = |value: f32| value.to_bits().div_ceil(1 << 16);
+        Self(upper_half(step) | upper_half(tail) << 16)
+    }
+
+    #[inline(always)]
+    pub fn step(self) -> f32 {
+        f32::from_bits(self.0 << 16)
+    }
+
+    #[inline(always)]
+    pub fn tail(self) -> f32 {
+        f32::from_bits(self.0 & 0xffff_0000)
+    }
+}
+
+/// Rows by planes.
+#[derive(Clone, Copy)]
+pub struct PlaneRows<'a> {
+    pub measures: &'a [StripeMeasures],
+    /// The first plane of every stripe, then the second of every stripe, and so on.
+    pub planes: &'a [StripePlane],
+}
+
+/// One plane of a query.
+#[derive(Clone, Copy)]
+#[repr(C, align(16))]
+pub struct QueryPlane {
+    pub(crate) codes: [i8; PLANE_DIMENSIONS],
+    /// What a sum of products starts from, which takes the rows' bias out again.
+    pub(crate) start: i32,
+    step: f32,
+    pub tail: f32,
+}
+
+impl QueryPlane {
+    /// Codes `values` with as many levels as the instruction set can multiply exactly. The tail is left 0.
+    #[inline(always)]
+    pub fn near(isa: Isa, values: &[f64; PLANE_DIMENSIONS]) -> Self {
+        let max_code = isa.max_plane_code();
+        let largest = values.iter().fold(0, |largest, value| largest.max(value.abs().to_bits()));
+        let step = (f64::from_bits(largest) / max_code) as f32;
+        let per_step = if step > 0.0 { 1.0 / f64::from(step) } else { 0.0 };
+        let mut codes = [0; PLANE_DIMENSIONS];
+        for (code, value) in codes.iter_mut().zip(values) {
+            // A subnormal step can be well short of its aim, hence the clamp.
+            *code = round((value * per_step).clamp(-max_code, max_code) as f32).1;
+        }
+        let sum: i32 = codes.iter().map(|&code| i32::from(code)).sum();
+        Self { codes, start: -i32::from(CODE_BIAS) * sum, step, tail: 0.0 }
+    }
+
+    pub fn codes(&self) -> &[i8; PLANE_DIMENSIONS] {
+        &self.codes
+    }
+
+    pub fn step(&self) -> f32 {
+        self.step
+    }
+}
+
+pub struct PlaneQuery {
+    pub constant: f32,
+    pub factors: [f32; MEASURES],
+    /// Made for the instruction set that scans.
+    pub planes: Vec<QueryPlane>,
+}
+
+pub struct PlaneRequest<'a> {
+    pub query: &'a PlaneQuery,
+    /// A bit for each row of each stripe. Missing stripes are not wanted.
+    pub wanted: &'a [u16],
+    /// A row is dropped once its bound is below this.
+    pub least: f32,
+}
+
+/// A wanted row whose bound for one request reached that request's least after every plane.
+#[derive(Clone, Copy)]
+pub struct Survivor {
+    /// Its place among the requests.
+    pub request: usize,
+    pub row: u32,
+    /// After the last plane.
+    pub bound: f32,
+}
+
+impl Isa {
+    /// Calls `visit` with all survivors, in no order. It returns that request's least from then on.
+    /// Up to 64 requests share each fetch from memory.
+    pub fn scan_planes(
+        self,
+        rows: PlaneRows,
+        requests: &[PlaneRequest],
+        visit: &mut dyn FnMut(Survivor) -> f32,
+    ) {
+        if requests.is_empty() || rows.measures.is_empty() {
+            return;
+        }
+        let together = requests.len().div_ceil(requests.len().div_ceil(MAX_REQUESTS));
+        for (first, requests) in (0..).step_by(together).zip(requests.chunks(together)) {
+            let mut visit = |it: Survivor| visit(Survivor { request: first + it.request, ..it });
+            self.run(Scan::new(rows, requests, &mut visit));
+        }
+    }
+
+    fn max_plane_code(self) -> f64 {
+        match self.0 {
+            // AVX2 adds two products in 16 bits, and 2 × 255 × 64 is the most that fits.
+            #[cfg(target_arch = "x86_64")]
+            crate::Kind::Avx2 => 64.0,
+            _ => 127.0,
+        }
+    }
+}
