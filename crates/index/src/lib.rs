@@ -24,6 +24,7 @@
 //! unreadable while it is mapped kills the process, and is reported at the next open or read. Faults of
 //! the memory itself are left to the hardware.
 
+mod bases;
 mod copy;
 mod filter;
 mod folder;
@@ -43,6 +44,7 @@ mod tally;
 mod values;
 mod view;
 
+pub use bases::Bases;
 pub use copy::{Export, Import};
 pub use folder::{Listing, SegmentFile};
 pub use needs::{Needs, memory_to_prepare};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Change, Schema};
+use tideline_model::{Change, Document, Schema};
 
 use crate::patched::logged_bytes;
 use crate::segment::Segment;
@@ -32,10 +32,12 @@ impl Needs {
 
 /// About the most memory that [`prepare`](crate::prepare) will hold at once, with the changes themselves.
 pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
-    // Every document has a row of codes, even one without a vector, and the codes are copied once.
-    let code_bytes = 2 * schema.dimensions.unwrap_or(0) as usize;
+    // A vector's row of codes is copied once.
+    let row_bytes = 2 * schema.dimensions.unwrap_or(0) as usize;
+    let code_bytes = |document: &Document| if document.vector.is_some() { row_bytes } else { 0 };
     let documents = changes.iter().filter_map(Change::document);
-    let content_bytes: usize = documents.map(|it| COPIES_OF_CONTENT * it.content_bytes() + code_bytes).sum();
+    let content_bytes: usize =
+        documents.map(|it| COPIES_OF_CONTENT * it.content_bytes() + code_bytes(it)).sum();
     let operations = changes.iter().filter_map(Change::patch).flat_map(|patch| patch.edit.operations());
     let patched_bytes: usize = operations.map(|(_, operation)| logged_bytes(operation)).sum();
     (content_bytes + patched_bytes + BYTES_PER_CHANGE * changes.len()) as u64

@@ -57,7 +57,7 @@ impl Shard {
     }
 
     /// Does one merge of files, if any is due, and says whether it did. Versions that are dead by now
-    /// go to a segment of their own. Several calls may run at once.
+    /// go to a segment of their own. Giving a file a basis counts as a merge. Several calls may run at once.
     pub fn merge_once(&self) -> Result<bool> {
         self.merge_once_within(|_| Ok(()))
     }
@@ -68,7 +68,12 @@ impl Shard {
         check_open(&self.closed)?;
         let mut claim = self.claim(true, |sizes| policy::files_to_merge(sizes, &self.settings));
         if claim.segments.is_empty() {
-            return Ok(false);
+            let Some(segment) = self.file_to_rotate()? else { return Ok(false) };
+            // It may be in another merge by now, and then that one rotates it.
+            claim = self.claim_file(&segment);
+            if claim.segments.is_empty() {
+                return Ok(false);
+            }
         }
         let _reservation = reserve(Needs::to_rewrite(&claim.segments))?;
         let inputs = claim.segments.clone();
@@ -88,14 +93,10 @@ impl Shard {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let inputs = vec![segment.clone()];
-        let mut claim = {
-            let mut claimed = self.claimed.lock();
-            if is_among(segment, &claimed) || !is_among(segment, &self.state().segments) {
-                return Ok(());
-            }
-            claimed.push(segment.clone());
-            Claim { shard: self, segments: inputs.clone(), drafts: Vec::new() }
-        };
+        let mut claim = self.claim_file(segment);
+        if claim.segments.is_empty() {
+            return Ok(());
+        }
         let purged: Vec<Source> = purged.iter().map(|&ordinal| Source { input: 0, ordinal }).collect();
         let output = claim.write(&inputs, sources(&inputs).collect(), &purged)?;
         claim.commit(vec![output], Snapshot::default())
@@ -135,6 +136,15 @@ impl Shard {
         Claim { shard: self, segments, drafts: Vec::new() }
     }
 
+    /// The claim is empty if a merge has the file, or has replaced it.
+    fn claim_file(&self, segment: &Arc<Segment>) -> Claim<'_> {
+        let mut claimed = self.claimed.lock();
+        let is_free = !is_among(segment, &claimed) && is_among(segment, &self.state().segments);
+        let segments = Vec::from_iter(is_free.then(|| segment.clone()));
+        claimed.extend_from_slice(&segments);
+        Claim { shard: self, segments, drafts: Vec::new() }
+    }
+
     /// The caller holds `changing`.
     fn swap(&self, inputs: &[Arc<Segment>], mut outputs: Vec<Output>, durable: Snapshot) {
         let state = self.state();
@@ -158,6 +168,8 @@ impl Claim<'_> {
         let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));
         self.drafts.push(path.clone());
         let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed).erasing(purged)?;
+        let basis = shard.choose_basis(&merge.vectors())?;
+        let merge = merge.rotating(basis);
         let mut output = Output::new(merge.write(Draft::create(&shard.folder, &path)?)?, inputs, &merge);
         output.carry_logs(shard.applied());
         output.segment.fold_patches(output.carried_through)?;

@@ -15,6 +15,8 @@ pub struct Settings {
     pub common_term_documents: u32,
     /// A search folds a segment's patches of one attribute into a whole column once there are more new ones.
     pub max_unfolded_patches: usize,
+    /// A shard with fewer vectors has no basis fitted for it, since rotating a query would cost more than it saves.
+    pub min_vectors_for_basis: usize,
 }
 
 impl Default for Settings {
@@ -27,6 +29,7 @@ impl Default for Settings {
             min_dead_versions: 256,
             common_term_documents: 256,
             max_unfolded_patches: 256,
+            min_vectors_for_basis: 49_152,
         }
     }
 }
@@ -42,6 +45,7 @@ impl Settings {
             min_dead_versions: 2,
             common_term_documents: 3,
             max_unfolded_patches: 2,
+            min_vectors_for_basis: 32,
         }
     }
 }

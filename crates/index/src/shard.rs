@@ -12,13 +12,14 @@ use crate::folder::{Folder, Listing, SEGMENT};
 use crate::scrub::Pass;
 use crate::segment::{Rows, Segment, build_run};
 use crate::view::Searchable;
-use crate::{CommittedWrite, Export, Prepared, Settings, View, history};
+use crate::{Bases, CommittedWrite, Export, Prepared, Settings, View, history};
 
 /// Locks are taken in the order of the fields.
 pub struct Shard {
     pub(crate) folder: Folder,
     pub(crate) schema: Arc<Schema>,
     pub(crate) settings: Settings,
+    pub(crate) bases: Arc<Bases>,
     pub(crate) closed: AtomicBool,
     pub(crate) drafts: AtomicU64,
     /// The files hold nothing that a write up to this number purged.
@@ -70,6 +71,7 @@ impl Shard {
             folder,
             schema: Arc::new(schema),
             settings,
+            bases: Arc::default(),
             closed: AtomicBool::new(false),
             drafts: AtomicU64::new(0),
             erased_through: AtomicU64::new(0),

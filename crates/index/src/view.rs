@@ -357,8 +357,8 @@ impl SegmentView {
     }
 
     /// `None` in a collection without vectors.
-    pub fn codes(&self) -> Option<Codes<'_>> {
-        self.readers.codes(&self.segment.rows)
+    pub fn codes(&self) -> Option<&Codes> {
+        self.readers.codes.as_ref()
     }
 
     /// The exact dot product of `query` with each document's checked f32 vector, or 0 if it has none.

@@ -33,13 +33,14 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
+use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_host::Host;
-use tideline_index::View;
+use tideline_index::{Bases, View};
 use tideline_ledger::{Incarnation, ShardKey};
-use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_wire::Network;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::timeout;
@@ -78,6 +79,8 @@ pub struct Replication {
     sending: Shares,
     turns: Turns,
     room: Room,
+    /// What the open replicas of each collection share.
+    bases: Mutex<BTreeMap<CollectionId, Weak<Bases>>>,
     merges: AtomicU64,
 }
 
@@ -130,6 +133,7 @@ impl Replication {
             exports: Exports::new(settings.copy_bytes_per_second),
             joining,
             roster: watch::Sender::default(),
+            bases: Mutex::default(),
             retired: Notify::new(),
             progressed: Notify::new(),
             coordinating: Budget::new(settings.memory_bytes),
@@ -242,6 +246,14 @@ impl Replication {
 
     fn replicas(&self) -> Vec<Arc<Replica>> {
         self.roster.borrow().replicas.values().cloned().collect()
+    }
+
+    fn bases_of(&self, collection: CollectionId) -> Arc<Bases> {
+        let mut all = self.bases.lock();
+        all.retain(|_, bases| bases.strong_count() > 0);
+        let bases = all.get(&collection).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(collection, Arc::downgrade(&bases));
+        bases
     }
 
     fn parts(&self) -> &PartStore {

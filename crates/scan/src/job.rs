@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tideline_index::{SegmentView, View};
 use tideline_model::{Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, ShardHits, ShardQuery};
 use tideline_postings::Scorer;
+use tideline_vectors::RotatedQueries;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::collector::Collector;
@@ -43,6 +44,7 @@ pub struct Job {
     pub shards: Arc<Shards>,
     pub settings: Settings,
     pub backlog: Mutex<Backlog>,
+    pub rotated: RotatedQueries,
     advisor: Arc<dyn Advisor>,
     /// Held here and not by the caller, since a job that was given up still waits in the queue.
     place: OwnedSemaphorePermit,
@@ -73,6 +75,7 @@ impl Job {
         Self {
             filtering: Filtering::new(shards.clone(), query.clone(), settings),
             backlog: Mutex::new(Backlog::new(query.limit)),
+            rotated: RotatedQueries::default(),
             top: Mutex::new(Top::new(query.limit)),
             sorted: Mutex::default(),
             matches: shards.views.iter().map(|_| AtomicU64::new(0)).collect(),

@@ -42,13 +42,26 @@ pub struct Backlog {
     /// The share of the scan that the latest round was chosen from, and the latest that ended.
     share_taken: f64,
     share_rescored: f64,
+    /// In a weighted sum, a text score that few documents exceed. See [`crate::sum`].
+    ordinary_text: Score,
 }
 
 impl Backlog {
     pub fn new(limit: u32) -> Self {
         let (guesser, due, missed, readers, taken, share_taken, share_rescored) = Default::default();
         let (waiting, limit) = (Shortlist::new(limit, f32::NEG_INFINITY), limit as usize);
-        Self { limit, waiting, guesser, due, missed, readers, taken, share_taken, share_rescored }
+        Self {
+            limit,
+            waiting,
+            guesser,
+            due,
+            missed,
+            readers,
+            taken,
+            share_taken,
+            share_rescored,
+            ordinary_text: Score::ZERO,
+        }
     }
 
     pub fn share_rescored(&self) -> f64 {
@@ -102,6 +115,15 @@ impl Job {
     pub fn shortlist_for(&self, slice: &Slice, least: f32) -> Shortlist {
         let backlog = self.backlog.lock();
         backlog.guesser.shortlist(self.query.limit, least.max(backlog.waiting.least()), self.fair_hits(slice))
+    }
+
+    pub fn ordinary_text(&self) -> Score {
+        self.backlog.lock().ordinary_text
+    }
+
+    pub fn raise_ordinary_text(&self, text: Score) {
+        let mut backlog = self.backlog.lock();
+        backlog.ordinary_text = backlog.ordinary_text.max(text);
     }
 
     fn fair_hits(&self, slice: &Slice) -> f64 {

@@ -97,7 +97,8 @@ impl Shortlist {
         if other.guess().is_none() {
             self.least = self.least.max(other.least);
         }
-        if self.is_loose() {
+        // Once for a slice this is cheap, and a higher cutoff shortens the prefixes that later slices read.
+        if self.lowers.len() > self.limit + 1 + self.limit / 8 {
             self.tighten();
         }
         self.survivors.append(&mut other.survivors);

@@ -9,28 +9,28 @@ use tideline_vectors::{BLOCK_ROWS, Block, Probe, Request};
 use crate::job::Job;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
-use crate::sum;
+use crate::sum::{self, VectorBounds};
 use crate::top::reaches;
 
 /// One job's part in the sweep of one slice.
 pub struct Rider<'a> {
     pub isa: Isa,
     pub slice: &'a Slice,
-    job: &'a Job,
+    pub job: &'a Job,
     segment: &'a SegmentView,
-    block: Block<'a>,
+    pub block: Block<'a>,
     /// The ordinal of the block's row 0.
-    base: u32,
-    probe: Probe,
+    pub base: u32,
+    pub probe: Probe,
     /// A bit for each row of the block that passes the filter and has a vector.
-    wanted: Vec<u64>,
+    pub wanted: Vec<u64>,
 }
 
 /// What a rider gathers.
 pub struct Catch {
     shortlist: Shortlist,
-    /// For a weighted sum, as [`sum::scan`] takes them, but for the last minus infinities.
-    uppers: Option<Vec<f32>>,
+    /// For a weighted sum, whose text is scored after the sweep.
+    vector_bounds: Option<VectorBounds>,
 }
 
 /// All the slices are at one stop. Each rider has yet to [alight](Rider::alight) with its catch.
@@ -38,17 +38,27 @@ pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(Rider<'a>, Catch)> {
     let riders: Vec<Rider> = slices.iter().map(|&(job, slice)| Rider::new(job, slice)).collect();
     let Some(first) = riders.first() else { return Vec::new() };
     let mut catches: Vec<Catch> = riders.iter().map(Rider::empty_catch).collect();
-    let requests: Vec<_> = riders.iter().map(|it| Request { probe: &it.probe, wanted: &it.wanted }).collect();
-    first.block.sweep(first.isa, &requests, |place, bounds| {
-        let (rider, Catch { shortlist, uppers }) = (&riders[place], &mut catches[place]);
-        match uppers {
-            None => bounds.reaching(shortlist.least(), |row, upper| {
-                rider.consider(rider.base + row, Score::ZERO, upper, shortlist);
+    let requests = riders.iter().zip(&catches);
+    let requests =
+        requests.map(|(it, catch)| Request { probe: &it.probe, wanted: &it.wanted, least: catch.least() });
+    first.block.sweep(first.isa, &Vec::from_iter(requests), |place, uppers| {
+        let (rider, catch) = (&riders[place], &mut catches[place]);
+        match &mut catch.vector_bounds {
+            None => uppers.reaching(catch.shortlist.least(), |row, upper| {
+                rider.consider(rider.base + row, Score::ZERO, upper, &mut catch.shortlist);
             }),
-            Some(uppers) => bounds.copy_to(uppers, rider.slice.passing.bounds().start - rider.base),
+            Some(bounds) => bounds.take(&uppers, rider),
         }
+        catch.least()
     });
     riders.into_iter().zip(catches).collect()
+}
+
+impl Catch {
+    /// The sweep may leave out a vector that scores below this.
+    fn least(&self) -> f32 {
+        self.vector_bounds.as_ref().map_or(self.shortlist.least(), VectorBounds::least)
+    }
 }
 
 impl<'a> Rider<'a> {
@@ -59,7 +69,16 @@ impl<'a> Rider<'a> {
         let block = segment.codes().expect("the plan checked the dimensions").block(base / BLOCK_ROWS);
         let words = (base / 64..bounds.end.div_ceil(64)).zip(block.presence());
         let wanted = words.map(|(word, present)| slice.passing.word(word) & present).collect();
-        Self { isa, slice, job, segment, block, base, probe: block.probe(isa, job.vector()), wanted }
+        Self {
+            isa,
+            slice,
+            job,
+            segment,
+            block,
+            base,
+            probe: block.probe(isa, job.vector(), &job.rotated),
+            wanted,
+        }
     }
 
     fn empty_catch(&self) -> Catch {
@@ -67,8 +86,8 @@ impl<'a> Rider<'a> {
         let least = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
         let shortlist = self.job.shortlist_for(self.slice, least);
         let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
-        let uppers = is_sum.then(|| Vec::with_capacity(self.slice.passing.bounds().len()));
-        Catch { shortlist, uppers }
+        let vector_bounds = is_sum.then(|| VectorBounds::new(self, shortlist.least()));
+        Catch { shortlist, vector_bounds }
     }
 
     /// Takes a matching document, once, with its text score and the upper bound of its vector's.
@@ -95,11 +114,10 @@ impl<'a> Rider<'a> {
     }
 
     /// Takes in the text, if there is any.
-    pub fn finish(&self, Catch { mut shortlist, uppers }: Catch) -> Result<Shortlist> {
-        if let (Ranking::Sum { text, weights, .. }, Some(mut uppers)) = (&self.job.query.ranking, uppers) {
-            uppers.resize(self.slice.passing.bounds().len(), f32::NEG_INFINITY);
+    pub fn finish(&self, Catch { mut shortlist, vector_bounds }: Catch) -> Result<Shortlist> {
+        if let (Some(text), Some(bounds)) = (self.job.query.ranking.text(), vector_bounds) {
             let scorer = Scorer::new(self.segment.postings(), text, &self.job.plan().bm25)?;
-            sum::scan(scorer, *weights, &uppers, self, &mut shortlist);
+            sum::scan(scorer, bounds, self, &mut shortlist);
         }
         Ok(shortlist)
     }

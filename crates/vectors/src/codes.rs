@@ -1,107 +1,117 @@
-use tideline_kernels::{Isa, LINE_BYTES};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tideline_kernels::LINE_BYTES;
 use tideline_model::{Error, Result};
 
-use crate::bound::Probe;
-use crate::layout::{self, BLOCK_ROWS, Measures};
+use crate::block::Rows;
+use crate::layout::{BLOCK_ROWS, MAGIC, Parts};
+use crate::{Basis, Block, prefix, whole};
 
-/// Well above the length of the longest vector that can be admitted.
-const MAX_MEASURE: f32 = 1e16;
+/// What precedes the blocks. It is read apart from them, so that segments can share one copy of a basis.
+pub struct Head {
+    is_version_1: bool,
+    pub basis: Option<Arc<Basis>>,
+}
 
-/// A segment's codes, read in place. Making one costs nothing.
-#[derive(Clone, Copy)]
-pub struct Codes<'a> {
-    bytes: &'a [u8],
+/// A segment's codes, read in place.
+pub struct Codes {
+    head: Head,
+    blocks: Bytes,
+    /// Of each block.
+    starts: Vec<usize>,
     dimensions: usize,
-    rows: u32,
+    documents: u32,
 }
 
-/// Up to [`BLOCK_ROWS`] rows, numbered from 0.
-#[derive(Clone, Copy)]
-pub struct Block<'a> {
-    pub(crate) axis: &'a [f32],
-    pub(crate) codes: &'a [u8],
-    pub(crate) measures: &'a [Measures],
-    presence: &'a [u64],
-    firsts: &'a [u16],
-}
+impl Head {
+    /// So many of the first bytes tell its length.
+    pub const PEEK_BYTES: usize = 8;
 
-impl<'a> Codes<'a> {
-    /// `bytes` is all that a [`crate::Builder`] wrote for `rows` rows, already checked for damage.
-    /// It must start at a multiple of 8 in memory, and is scanned fastest at a multiple of 64.
-    pub fn new(bytes: &'a [u8], dimensions: u32, rows: u32) -> Result<Self> {
-        let dimensions = dimensions as usize;
-        let expected = (rows / BLOCK_ROWS) as usize * layout::block_bytes(dimensions, BLOCK_ROWS as usize)
-            + layout::block_bytes(dimensions, (rows % BLOCK_ROWS) as usize);
-        if bytes.len() != expected {
-            return Err(Error::corrupt(format!("codes: {} bytes, expected {expected}", bytes.len())));
+    /// `start` is the start of the codes. It may be damaged, so the result can be beyond their end.
+    pub fn length(start: &[u8]) -> usize {
+        match start.as_chunks().0 {
+            [magic, basis_bytes, ..] if u32::from_le_bytes(*magic) == MAGIC => {
+                LINE_BYTES + u32::from_le_bytes(*basis_bytes) as usize
+            }
+            _ => 0,
         }
-        assert!(bytes.is_empty() || bytes.as_ptr().cast::<u64>().is_aligned(), "codes are read in place");
-        Ok(Self { bytes, dimensions, rows })
+    }
+
+    pub fn read(bytes: &[u8], dimensions: u32) -> Result<Self> {
+        if bytes.len() != Self::length(bytes) {
+            return Err(Error::corrupt("codes: the head is cut short"));
+        }
+        let basis = bytes.get(LINE_BYTES..).filter(|basis| !basis.is_empty());
+        let basis = basis.map(|basis| Basis::read(basis, dimensions as usize)).transpose()?;
+        Ok(Self { is_version_1: bytes.is_empty(), basis: basis.map(Arc::new) })
+    }
+}
+
+impl Codes {
+    /// `bytes` is all that a [`crate::Builder`] wrote.
+    pub fn read(bytes: &Bytes, dimensions: u32, documents: u32) -> Result<Self> {
+        let head_bytes = Head::length(bytes).min(bytes.len());
+        let head = Head::read(&bytes[..head_bytes], dimensions)?;
+        Self::new(head, bytes.slice(head_bytes..), dimensions, documents)
+    }
+
+    /// `blocks` is all that follows the head, already checked for damage. It must start at a multiple of 8
+    /// in memory, and is scanned fastest at a multiple of 64.
+    pub fn new(head: Head, blocks: Bytes, dimensions: u32, documents: u32) -> Result<Self> {
+        assert!(blocks.is_empty() || blocks.as_ptr().cast::<u64>().is_aligned(), "codes are read in place");
+        let mut codes = Self { head, blocks, starts: Vec::new(), dimensions: dimensions as usize, documents };
+        let mut parts = Parts(&codes.blocks);
+        let mut starts = Vec::new();
+        for number in 0..documents.div_ceil(BLOCK_ROWS) {
+            starts.push(codes.blocks.len() - parts.0.len());
+            codes.read_block(number, &mut parts)?;
+        }
+        if !parts.0.is_empty() {
+            return Err(Error::corrupt(format!("codes: {} bytes too many", parts.0.len())));
+        }
+        codes.starts = starts;
+        Ok(codes)
+    }
+
+    pub fn basis(&self) -> Option<&Arc<Basis>> {
+        self.head.basis.as_ref()
+    }
+
+    /// Without the basis, which is shared.
+    pub fn heap_bytes(&self) -> usize {
+        self.blocks.len()
     }
 
     /// For bytes that this process did not write: whether no use of them can panic or give a NaN.
     pub fn is_well_formed(&self) -> bool {
-        (0..self.rows.div_ceil(BLOCK_ROWS)).map(|number| self.block(number)).all(|block| {
-            let is_sane = |&Measures { along, step, lost, kept, slack }| {
-                [along.abs(), step, lost, kept, slack].iter().all(|size| (0.0..=MAX_MEASURE).contains(size))
-            };
-            block.axis.iter().all(|x| x.abs() <= 1.0)
-                && block.measures.iter().all(is_sane)
-                && block.firsts.iter().enumerate().all(|(row, &first)| usize::from(first) <= row)
-        })
+        (0..self.starts.len() as u32).all(|number| self.block(number).is_well_formed())
     }
 
-    pub fn has_vector(&self, row: u32) -> bool {
-        self.block(row / BLOCK_ROWS).has_vector(row % BLOCK_ROWS)
+    pub fn has_vector(&self, document: u32) -> bool {
+        self.block(document / BLOCK_ROWS).has_vector(document % BLOCK_ROWS)
     }
 
-    /// The block that starts at row `number * BLOCK_ROWS`.
-    pub fn block(&self, number: u32) -> Block<'a> {
-        let rows = (self.rows - number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
-        let mut start = number as usize * layout::block_bytes(self.dimensions, BLOCK_ROWS as usize);
-        let [axis, codes, measures, presence, firsts] =
-            layout::part_bytes(self.dimensions, rows).map(|bytes| {
-                let part = &self.bytes[start..][..bytes];
-                start += bytes.next_multiple_of(LINE_BYTES);
-                part
-            });
-        use bytemuck::cast_slice;
-        Block {
-            axis: cast_slice(axis),
-            codes,
-            measures: cast_slice(measures),
-            presence: cast_slice(presence),
-            firsts: cast_slice(firsts),
+    /// The block that starts at document `number * BLOCK_ROWS`.
+    pub fn block(&self, number: u32) -> Block<'_> {
+        let mut parts = Parts(&self.blocks[self.starts[number as usize]..]);
+        self.read_block(number, &mut parts).expect("every block was read before")
+    }
+
+    fn read_block<'a>(&'a self, number: u32, parts: &mut Parts<'a>) -> Result<Block<'a>> {
+        let documents = (self.documents - number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
+        let count = if self.head.is_version_1 { documents } else { parts.take::<u32>(1)?[0] as usize };
+        if count > documents {
+            return Err(Error::corrupt("codes: more vectors than documents"));
         }
-    }
-}
-
-impl<'a> Block<'a> {
-    #[inline]
-    pub fn has_vector(&self, row: u32) -> bool {
-        self.presence[row as usize / 64] >> (row % 64) & 1 == 1
-    }
-
-    /// Bit `row % 64` of word `row / 64` is set if the row has a vector.
-    pub fn presence(&self) -> &'a [u64] {
-        self.presence
-    }
-
-    /// The first row whose vector has the same bits as this one's, and so the same scores.
-    #[inline]
-    pub fn first_alike(&self, row: u32) -> u32 {
-        self.firsts[row as usize].into()
-    }
-
-    pub fn probe(&self, isa: Isa, query: &[f32]) -> Probe {
-        Probe::new(isa, query, self.axis)
-    }
-
-    /// A lower and an upper bound on a row's score, closer than a sweep's. That costs as much as
-    /// sweeping a few rows, if this one is still in cache.
-    #[inline]
-    pub fn close_bounds(&self, probe: &Probe, row: u32) -> [f32; 2] {
-        let width = layout::width(self.axis.len());
-        probe.close_bounds(&self.measures[row as usize], &self.codes[row as usize * width..][..width])
+        let rows = match &self.head.basis {
+            _ if count == 0 => Rows::None,
+            Some(basis) => Rows::Prefix(prefix::Rows::read(parts, basis, count)?),
+            None => Rows::Whole(whole::Rows::read(parts, self.dimensions, count)?),
+        };
+        let presence = parts.take(documents.div_ceil(64))?;
+        let firsts = parts.take(documents)?;
+        let documents = (count < documents).then(|| parts.take(count)).transpose()?;
+        Ok(Block { rows, presence, firsts, documents })
     }
 }

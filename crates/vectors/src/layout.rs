@@ -1,61 +1,63 @@
-//! The bytes of a segment's codes. The file that embeds them supplies the version, the checksum,
-//! the dimensions and the number of rows.
+//! The bytes of a segment's codes. The file that embeds them supplies the checksum, the dimensions and
+//! the number of documents. Numbers are little-endian, and every part is padded with zeros to 64 bytes.
 //!
-//! Rows come in blocks of [`BLOCK_ROWS`], of which only the last may be short. With `width` the
-//! dimensions rounded up to 64, a block of `n` rows is five parts, each padded with zeros to 64 bytes:
+//! The *head* is a line of two `u32`, [`MAGIC`] and the length of the basis in bytes, and then the basis, if
+//! there is one (see [`crate::Basis`]). Blocks of [`BLOCK_ROWS`] documents follow, of which only the last may
+//! be short. A block of `n` documents, `v` of which have a vector, is:
 //!
-//! | part     | bytes               | content                                                   |
-//! |----------|---------------------|-----------------------------------------------------------|
-//! | axis     | 4 × dimensions      | `f32`: a unit vector that the rows lean along, or zero    |
-//! | codes    | n × width           | a row after another; a byte is the code plus 128          |
-//! | measures | n × 20              | five `f32` for each row: see [`Measures`]                 |
-//! | presence | 8 × ⌈n / 64⌉        | `u64`: bit `r % 64` of word `r / 64` if row `r` has a vector |
-//! | firsts   | n × 2               | `u16`: the block's first row with the same vector, bit for bit |
+//! | part      | bytes        | content                                                                    |
+//! |-----------|--------------|----------------------------------------------------------------------------|
+//! | count     | 4            | `u32`: `v`                                                                 |
+//! | rows      |              | one for each vector: see `prefix` if there is a basis, and `whole` if not  |
+//! | presence  | 8 × ⌈n / 64⌉ | `u64`: bit `d % 64` of word `d / 64` if document `d` has a vector          |
+//! | firsts    | 2 × n        | `u16`: the block's first document with the same vector, bit for bit        |
+//! | documents | 2 × v        | `u16`: each row's document. Left out if `v` is `n`.                        |
 //!
-//! Numbers are little-endian. A row without a vector is stored as the zero vector.
+//! Version 1 had no head and no counts, and gave a document without a vector the row of a zero vector. It
+//! begins with an `f32` that is never NaN, which is how it is told apart.
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Pod;
 use tideline_kernels::LINE_BYTES;
+use tideline_model::{Error, Result};
 
 const _: () = assert!(cfg!(target_endian = "little"), "codes are read in place");
 
-/// Rows that share an axis. A query is coded anew for each block, so blocks must not be small.
-pub const BLOCK_ROWS: u32 = 16_384;
-const _: () = assert!(BLOCK_ROWS <= 1 << u16::BITS, "a row's number is stored in 16 bits");
+/// The bits of a NaN, with the version in the lowest byte.
+pub const MAGIC: u32 = 0xffff_ff02;
 
-/// A row `x` is `along * axis + step * code + lost`. The last three fields are rounded up.
-#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
-#[repr(C)]
-pub struct Measures {
-    pub along: f32,
-    pub step: f32,
-    /// The length of `lost`.
-    pub lost: f32,
-    /// The length of `step * code`.
-    pub kept: f32,
-    /// What rounding can add to a score, for a query of length 1.
-    pub slack: f32,
-}
+/// Without a basis a query is coded anew for each block, so blocks must not be small.
+pub const BLOCK_ROWS: u32 = 16_384;
+const _: () = assert!(BLOCK_ROWS <= 1 << u16::BITS, "a document's number is stored in 16 bits");
+
+/// Well above the length of the longest vector that can be admitted.
+const MAX_MEASURE: f32 = 1e16;
 
 pub fn width(dimensions: usize) -> usize {
     dimensions.next_multiple_of(LINE_BYTES)
 }
 
-/// The bytes of each part of a block, without padding.
-pub fn part_bytes(dimensions: usize, rows: usize) -> [usize; 5] {
-    let presence = rows.div_ceil(64) * size_of::<u64>();
-    let (axis, firsts) = (dimensions * size_of::<f32>(), rows * size_of::<u16>());
-    [axis, rows * width(dimensions), rows * size_of::<Measures>(), presence, firsts]
+/// Whether a stored length is one that no bound can overflow with.
+pub fn is_sane(length: f32) -> bool {
+    (0.0..=MAX_MEASURE).contains(&length)
 }
 
-pub fn block_bytes(dimensions: usize, rows: usize) -> usize {
-    if rows == 0 {
-        return 0;
+pub fn write_part<T: Pod>(part: &[T], out: &mut Vec<u8>) {
+    let bytes = size_of_val(part);
+    out.extend_from_slice(bytemuck::cast_slice(part));
+    out.resize(out.len() + bytes.next_multiple_of(LINE_BYTES) - bytes, 0);
+}
+
+/// Reads parts in place, one after another.
+pub struct Parts<'a>(pub &'a [u8]);
+
+impl<'a> Parts<'a> {
+    #[inline]
+    pub fn take<T: Pod>(&mut self, count: usize) -> Result<&'a [T]> {
+        let bytes = count * size_of::<T>();
+        if bytes == 0 {
+            return Ok(&[]);
+        }
+        let padded = self.0.split_off(..bytes.next_multiple_of(LINE_BYTES));
+        Ok(bytemuck::cast_slice(&padded.ok_or_else(|| Error::corrupt("codes: cut short"))?[..bytes]))
     }
-    part_bytes(dimensions, rows).iter().map(|bytes| bytes.next_multiple_of(LINE_BYTES)).sum()
-}
-
-pub fn write_part(part: &[u8], out: &mut Vec<u8>) {
-    out.extend_from_slice(part);
-    out.resize(out.len() + part.len().next_multiple_of(LINE_BYTES) - part.len(), 0);
 }

@@ -1,19 +1,25 @@
 //! One segment's vectors as 8-bit codes, and provable bounds on their scores.
 //!
-//! A [`Builder`] turns vectors into bytes and [`Codes`] reads them in place. A search makes a
-//! [`Probe`] for each [`Block`] and asks for bounds on the rows that its filter passes, in one
-//! [sweep](Block::sweep) with all other searches that want the block. Only rows
-//! whose upper bound reaches the cutoff need their full vectors.
+//! A [`Builder`] turns vectors into bytes and [`Codes`] reads them in place. A search gets a [`Probe`]
+//! for each [`Block`] and asks for bounds on the documents that its filter passes, in one
+//! [sweep](Block::sweep) with all other searches that want the block. Only documents whose upper bound
+//! reaches the cutoff need their full vectors.
+//!
+//! There are two kinds of code. With a [`Basis`], vectors are rotated so that most of their length lies in
+//! their first dimensions, and a `prefix` of a code is usually enough to rule it out. Without one, each
+//! code is multiplied `whole`. Each of these modules has its proof in its `bound.rs`.
 
-mod bound;
+mod basis;
+mod block;
 mod builder;
 mod codes;
 mod layout;
+mod prefix;
 mod split;
-mod sweep;
+mod whole;
 
-pub use bound::Probe;
+pub use basis::Basis;
+pub use block::{Block, Probe, Request, RotatedQueries, Uppers};
 pub use builder::Builder;
-pub use codes::{Block, Codes};
+pub use codes::{Codes, Head};
 pub use layout::BLOCK_ROWS;
-pub use sweep::{Request, Uppers};

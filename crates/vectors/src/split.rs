@@ -6,7 +6,11 @@ use tideline_kernels::{Isa, MAX_CODE_BYTES, Query};
 
 use crate::layout::width;
 
-const MAX_CODE: f64 = 127.0;
+/// Covers all `f64` errors 16 times over, and is a thirtieth of an `f32`'s precision.
+pub const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
+/// Covers what a rough bound loses to underflow.
+pub const ROUGH_UNDERFLOW: f32 = 1.0 / (1u64 << 60) as f32;
+pub const MAX_CODE: f64 = 127.0;
 const MAX_CLOSE_CODE: usize = 2047;
 const _: () = assert!(MAX_CLOSE_CODE * 128 * MAX_CODE_BYTES < 1 << 31, "a sum fits");
 const LANES: usize = 16;
@@ -81,36 +85,60 @@ impl SplitQuery {
                 values.iter_mut().zip(&self.left).for_each(|(value, x)| *value = (x * per_size) as f32);
                 let (integers, unit) = Query::near(isa, &mut values);
                 let step = self.size * f64::from(unit);
-                QueryCode { integers, step, lost: self.lost(step, &values) }
+                QueryCode { integers, step, lost: squared_loss(&self.left, step, &values).sqrt() }
             },
         )
     }
 
     pub fn close_code(&self, isa: Isa) -> QueryCode<Vec<i16>> {
-        isa.vectorize(
-            #[inline(always)]
-            || {
-                let step = self.size / MAX_CLOSE_CODE as f64;
-                let (mut integers, per_step) = (vec![0; self.left.len()], inverse_or_zero(step));
-                for (integer, x) in integers.iter_mut().zip(&self.left) {
-                    *integer = (x * per_step + ROUNDER).to_bits() as i16;
-                }
-                QueryCode { step, lost: self.lost(step, &integers), integers }
-            },
-        )
+        close_code(isa, &self.left)
     }
+}
 
-    #[inline(always)]
-    fn lost<T: Copy + Into<f64>>(&self, step: f64, integers: &[T]) -> f64 {
-        let mut lanes = [0.0; LANES];
-        for (left, integers) in self.left.as_chunks::<LANES>().0.iter().zip(integers.as_chunks::<LANES>().0) {
-            for i in 0..LANES {
-                let lost = left[i] - step * integers[i].into();
-                lanes[i] += lost * lost;
+/// A query's values in 12 bits.
+pub fn close_code(isa: Isa, values: &[f64]) -> QueryCode<Vec<i16>> {
+    isa.vectorize(
+        #[inline(always)]
+        || {
+            let step = largest(values) / MAX_CLOSE_CODE as f64;
+            let per_step = inverse_or_zero(step);
+            let mut integers = vec![0; values.len()];
+            for (integer, x) in integers.iter_mut().zip(values) {
+                *integer = (x * per_step + ROUNDER).to_bits() as i16;
             }
+            QueryCode { step, lost: squared_loss(values, step, &integers).sqrt(), integers }
+        },
+    )
+}
+
+/// The squared length of `values - step * integers`.
+#[inline(always)]
+pub fn squared_loss<T: Copy + Into<f64>>(values: &[f64], step: f64, integers: &[T]) -> f64 {
+    let mut lanes = [0.0; LANES];
+    for (values, integers) in values.as_chunks::<LANES>().0.iter().zip(integers.as_chunks::<LANES>().0) {
+        for i in 0..LANES {
+            let lost = values[i] - step * integers[i].into();
+            lanes[i] += lost * lost;
         }
-        lanes.iter().sum::<f64>().sqrt()
     }
+    lanes.iter().sum()
+}
+
+/// Vectors count equally whatever their length, so that one huge vector cannot take the axis.
+pub fn mean_direction(isa: Isa, dimensions: usize, vectors: &[Vec<f32>]) -> Vec<f32> {
+    let mut sum = vec![0.0f64; dimensions];
+    for vector in vectors {
+        let scale = inverse_or_zero(isa.exact_dot(vector, vector).sqrt());
+        sum.iter_mut().zip(vector).for_each(|(sum, &x)| *sum += f64::from(x) * scale);
+    }
+    let scale = inverse_or_zero(sum.iter().map(|x| x * x).sum::<f64>().sqrt());
+    sum.iter().map(|x| (x * scale) as f32).collect()
+}
+
+#[inline(always)]
+pub fn round_up(value: f64) -> f32 {
+    let nearest = value as f32;
+    if f64::from(nearest) < value { nearest.next_up() } else { nearest }
 }
 
 #[inline(always)]
@@ -120,7 +148,7 @@ pub fn inverse_or_zero(size: f64) -> f64 {
 
 /// Moves what it can of `left` into `codes`. No component of `left` grows.
 #[inline(always)]
-fn take_codes(left: &mut [f64], step: f64, codes: &mut [i8]) {
+pub fn take_codes(left: &mut [f64], step: f64, codes: &mut [i8]) {
     let per_step = inverse_or_zero(step);
     for (x, code) in left.iter_mut().zip(codes) {
         // A subnormal step can be well short of its aim, hence the clamp.
@@ -132,7 +160,7 @@ fn take_codes(left: &mut [f64], step: f64, codes: &mut [i8]) {
 
 /// `vector - along * axis`, padded with zeros.
 #[inline(always)]
-fn take_axis(vector: &[f32], axis: &[f32], along: f64, length: usize) -> Vec<f64> {
+pub fn take_axis(vector: &[f32], axis: &[f32], along: f64, length: usize) -> Vec<f64> {
     let mut left = vec![0.0; length];
     for ((left, &x), &u) in left.iter_mut().zip(vector).zip(axis) {
         *left = f64::from(x) - along * f64::from(u);
@@ -141,7 +169,7 @@ fn take_axis(vector: &[f32], axis: &[f32], along: f64, length: usize) -> Vec<f64
 }
 
 #[inline(always)]
-fn dot(a: &[f64], b: &[f64]) -> f64 {
+pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     let mut lanes = [0.0; LANES];
     for (a, b) in a.as_chunks::<LANES>().0.iter().zip(b.as_chunks::<LANES>().0) {
         for i in 0..LANES {
@@ -152,7 +180,18 @@ fn dot(a: &[f64], b: &[f64]) -> f64 {
 }
 
 #[inline(always)]
-fn largest(vector: &[f64]) -> f64 {
+pub fn largest(vector: &[f64]) -> f64 {
     // Sizes order as their bits do, and integers can be compared in any order.
     f64::from_bits(vector.iter().fold(0, |largest, x| largest.max(x.abs().to_bits())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::round_up;
+
+    #[test]
+    fn only_what_an_f32_cannot_hold_is_rounded_up() {
+        let values = [0.0, 1e-300, 1.0f64.next_down(), 1.0, 1.0f64.next_up()];
+        assert_eq!(values.map(round_up), [0.0, 0.0f32.next_up(), 1.0, 1.0, 1.0f32.next_up()]);
+    }
 }

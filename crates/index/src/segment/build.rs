@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
+use tideline_kernels::Isa;
 use tideline_model::{Change, Digest, Document, Schema, Snapshot, Value};
 use tideline_postings::Postings;
 use tideline_vectors::Builder;
@@ -121,7 +122,8 @@ fn body(documents: &[&Document], rows: &mut Rows) -> Body {
     let reader = Postings::open(postings.clone()).expect("just built");
     rows.lengths = (0..reader.documents()).map(|ordinal| reader.length(ordinal)).collect();
     let mut codes = Vec::new();
-    if let Some(mut builder) = rows.dimensions.map(Builder::new) {
+    if let Some(dimensions) = rows.dimensions {
+        let mut builder = Builder::new(Isa::best(), dimensions, None, &mut codes);
         documents.iter().for_each(|document| builder.push(document.vector.as_deref(), &mut codes));
         builder.finish(&mut codes);
     }

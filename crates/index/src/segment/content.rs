@@ -69,6 +69,10 @@ impl Blobs {
         span(&self.ends, ordinal as usize).len()
     }
 
+    pub fn total_bytes(&self) -> usize {
+        self.ends.last().copied().unwrap_or(0)
+    }
+
     pub fn checksum(&self, ordinal: u32) -> &u32 {
         &self.checksums[ordinal as usize]
     }

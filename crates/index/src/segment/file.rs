@@ -18,9 +18,11 @@ use bytes::{Buf, Bytes};
 use tideline_host::{Disk, File, aligned_bytes};
 use tideline_model::{Digest, Error, Result};
 use tideline_postings::Postings;
+use tideline_vectors::{Codes, Head};
 
 use super::{Body, Rows, Segment};
-use crate::folder::{Folder, SegmentFile, unreadable, unwritable, verify};
+use crate::bases;
+use crate::folder::{Folder, SegmentFile, compare, unreadable, unwritable, verify};
 use crate::scrub::READ_BYTES;
 
 const MAGIC: &[u8] = b"TLSG";
@@ -189,10 +191,30 @@ impl Mapped {
         open(self.unchecked(Section::Postings), self.sections[Section::Postings as usize].1)
     }
 
-    /// A checked copy on the heap. It is read, not mapped, so that a bad sector is just an error.
+    /// A checked copy on the heap.
     pub(super) fn copy(&self, disk: &dyn Disk, path: &str, section: Section) -> Result<Bytes> {
-        let range = self.sections[section as usize].0.clone();
-        let fill = |copy: &mut [u8]| {
+        let copy = self.read(self.sections[section as usize].0.clone(), Some((disk, path)))?;
+        self.check(section, &[&copy]).map(|()| copy)
+    }
+
+    /// Checked, and on the heap. They are copied from the map if the file's `place` is not known.
+    pub(super) fn codes(&self, rows: &Rows, place: Option<(&dyn Disk, &str)>) -> Result<Option<Codes>> {
+        let Range { start, end } = self.sections[Section::Codes as usize].0;
+        let peeked = self.read(start..end.min(start + Head::PEEK_BYTES), place)?;
+        let head_end = end.min(start + Head::length(&peeked));
+        let head = self.read(start..head_end, place)?;
+        let blocks = self.read(head_end..end, place)?;
+        self.check(Section::Codes, &[&head, &blocks])?;
+        let Some(dimensions) = rows.dimensions else { return Ok(None) };
+        let mut head = Head::read(&head, dimensions)?;
+        head.basis = head.basis.map(bases::intern);
+        Codes::new(head, blocks, dimensions, rows.documents()).map(Some)
+    }
+
+    /// It is read from its `place` if there is one, and not from the map, so that a bad sector is just an error.
+    fn read(&self, range: Range<usize>, place: Option<(&dyn Disk, &str)>) -> Result<Bytes> {
+        let Some((disk, path)) = place else { return Ok(aligned_copy(&self.whole[range])) };
+        aligned_bytes(range.len(), |copy: &mut [u8]| {
             for (piece, offset) in
                 copy.chunks_mut(READ_BYTES as usize).zip((range.start as u64..).step_by(READ_BYTES as usize))
             {
@@ -200,17 +222,14 @@ impl Mapped {
                 piece[..read.len()].copy_from_slice(&read);
             }
             Ok(())
-        };
-        self.check(section, aligned_bytes(range.len(), fill)?)
+        })
     }
 
-    pub(super) fn copy_mapped(&self, section: Section) -> Result<Bytes> {
-        self.check(section, aligned_copy(&self.unchecked(section)))
-    }
-
-    fn check(&self, section: Section, bytes: Bytes) -> Result<Bytes> {
-        let checked = verify(&bytes, self.sections[section as usize].1);
-        checked.map(|()| bytes).map_err(|error| error.within(format_args!("section {section:?}")))
+    fn check(&self, section: Section, pieces: &[&[u8]]) -> Result<()> {
+        let mut checksum = crc32fast::Hasher::new();
+        pieces.iter().for_each(|piece| checksum.update(piece));
+        let checked = compare(checksum.finalize(), self.sections[section as usize].1);
+        checked.map_err(|error| error.within(format_args!("section {section:?}")))
     }
 }
 

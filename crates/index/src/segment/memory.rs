@@ -1,6 +1,7 @@
 //! Estimates of a segment's memory, for the node's account. What they miss is found by measuring the process.
 
 use tideline_host::SMALL_FILE_BYTES;
+use tideline_vectors::Codes;
 
 use super::Segment;
 use super::file::{Mapped, Section};
@@ -20,7 +21,9 @@ impl Segment {
         // If it is locked, a view is loading the readers of an old snapshot, which don't stay for long.
         let readers = self.resident.try_lock().and_then(|resident| resident.readers.clone());
         let readers_bytes = match readers {
-            Some(readers) => readers.postings.copied_bytes() as u64 + file.section_bytes(Section::Codes),
+            Some(readers) => {
+                (readers.postings.copied_bytes() + readers.codes.as_ref().map_or(0, Codes::heap_bytes)) as u64
+            }
             None if self.removals.is_history() => 0,
             None => file.section_bytes(Section::Codes),
         };

@@ -9,15 +9,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use tideline_kernels::Isa;
 use tideline_model::{Digest, Error, ErrorCode, Result, Schema, Snapshot};
 use tideline_postings::DROPPED;
-use tideline_vectors::Builder;
+use tideline_vectors::{Basis, Builder};
 
 use super::column::Column;
 use super::content::Blobs;
 use super::file::{Section, Sink};
 use super::patch_rows::PatchRows;
-use super::{Mark, Rows, Segment};
+use super::{Mark, Rows, Segment, Vectors};
 
 /// A change's place among the inputs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +35,7 @@ pub(crate) struct Merge<'a> {
     documents: usize,
     /// The upserts and patches that lose their content.
     erased: BTreeMap<Source, Mark>,
+    basis: Option<Arc<Basis>>,
     closed: &'a AtomicBool,
 }
 
@@ -53,7 +55,7 @@ impl<'a> Merge<'a> {
             (!rows.is_upsert(ordinal), is_patch, cluster, rows.id(ordinal), rows.number(ordinal))
         });
         let documents = sources.partition_point(|source| inputs[source.input].rows.is_upsert(source.ordinal));
-        Self { schema, inputs, sources, documents, erased: BTreeMap::new(), closed }
+        Self { schema, inputs, sources, documents, erased: BTreeMap::new(), basis: None, closed }
     }
 
     /// Leaves only a mark of these upserts and patches.
@@ -66,6 +68,15 @@ impl<'a> Merge<'a> {
         self.sources.retain(|source| !self.erased.contains_key(source));
         self.sources.splice(self.documents..self.documents, purged.iter().copied());
         Ok(self)
+    }
+
+    pub fn vectors(&self) -> Vectors<'a> {
+        Vectors::new(self.inputs, self.upserts().iter().copied())
+    }
+
+    /// Codes the vectors by this basis.
+    pub fn rotating(self, basis: Option<Arc<Basis>>) -> Self {
+        Self { basis, ..self }
     }
 
     /// For each input, the new ordinal of each of its documents, or [`DROPPED`].
@@ -157,10 +168,11 @@ impl<'a> Merge<'a> {
         tideline_postings::merge(&inputs.collect::<Vec<_>>())
     }
 
-    /// Codes depend on their neighbours, so they are made again from the f32 vectors.
+    /// Codes depend on their neighbours or on the basis, so they are made again from the f32 vectors.
     fn write_codes(&self, dimensions: u32, sink: &mut impl Sink) -> Result<()> {
-        let (sections, mut builder) = (self.sections(Section::Vectors), Builder::new(dimensions));
+        let sections = self.sections(Section::Vectors);
         let (mut vector, mut codes) = (Vec::new(), Vec::new());
+        let mut builder = Builder::new(Isa::best(), dimensions, self.basis.clone(), &mut codes);
         for &Source { input, ordinal } in self.upserts() {
             check_open(self.closed)?;
             let segment = &self.inputs[input];

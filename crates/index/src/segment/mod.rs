@@ -12,8 +12,10 @@ mod memory;
 mod merge;
 mod patch_rows;
 mod rows;
+mod vectors;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,7 +23,7 @@ use tideline_host::Disk;
 use tideline_kernels::Isa;
 use tideline_model::{Change, Document, Error, Patch, Result};
 use tideline_postings::Postings;
-use tideline_vectors::Codes;
+use tideline_vectors::{Basis, Codes};
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, Prepared, prepare};
@@ -29,6 +31,7 @@ pub(crate) use column::{Column, keys_of};
 pub(crate) use file::{Draft, Mapped, Memory};
 pub(crate) use merge::{Merge, Source, check_open};
 pub(crate) use rows::{Mark, Rows};
+pub(crate) use vectors::Vectors;
 
 use crate::folder::{SegmentFile, decode};
 use crate::history::Removals;
@@ -51,6 +54,8 @@ pub(crate) struct Segment {
     /// The same, unless its text repeats itself. That takes next to nothing, but a merge unpacks every token.
     pub merge_bytes: u64,
     pub id_descents: Box<[u32]>,
+    /// When a basis was last sought for it in vain: see [`crate::Shard::file_to_rotate`].
+    pub basis_round: AtomicU64,
     ids: IdTable,
     vectors: Bytes,
     records: Bytes,
@@ -69,7 +74,8 @@ struct Resident {
 /// What a scan reads, already checked.
 pub(crate) struct Readers {
     pub postings: Postings,
-    codes: Bytes,
+    /// `None` in a collection without vectors.
+    pub codes: Option<Codes>,
 }
 
 /// All of a segment that is only in memory, but for its rows.
@@ -81,16 +87,11 @@ struct Body {
 }
 
 impl Readers {
-    fn new(rows: &Rows, postings: Postings, codes: Bytes) -> Result<Arc<Self>> {
+    fn new(rows: &Rows, postings: Postings, codes: Option<Codes>) -> Result<Arc<Self>> {
         if postings.documents() != rows.documents() {
             return Err(Error::corrupt("the postings are of other documents"));
         }
-        rows.dimensions.map(|dimensions| Codes::new(&codes, dimensions, rows.documents())).transpose()?;
         Ok(Arc::new(Self { postings, codes }))
-    }
-
-    pub fn codes(&self, rows: &Rows) -> Option<Codes<'_>> {
-        Some(Codes::new(&self.codes, rows.dimensions?, rows.documents()).expect("checked when loaded"))
     }
 }
 
@@ -109,6 +110,7 @@ impl Segment {
             bytes,
             merge_bytes,
             id_descents,
+            basis_round: AtomicU64::new(0),
             ids,
             vectors,
             records,
@@ -119,8 +121,9 @@ impl Segment {
     fn in_memory(rows: Rows, body: Body) -> Self {
         let parts = [&body.vectors, &body.records, &body.postings, &body.codes];
         let bytes = parts.map(Bytes::len).iter().sum::<usize>() + rows.rough_bytes();
+        let codes = rows.dimensions.map(|dimensions| Codes::read(&body.codes, dimensions, rows.documents()));
         let readers = Postings::open(body.postings)
-            .and_then(|it| Readers::new(&rows, it, body.codes))
+            .and_then(|it| Readers::new(&rows, it, codes.transpose()?))
             .expect("just built");
         let segment = Self::new(rows, body.vectors, body.records, bytes as u64, None);
         segment.resident.lock().readers = Some(readers);
@@ -148,8 +151,9 @@ impl Segment {
     pub fn make_resident(&self, disk: &dyn Disk, path: &str) -> Result<()> {
         let Some(file) = self.file.as_ref().filter(|_| !self.removals.is_history()) else { return Ok(()) };
         let mut resident = self.resident.lock();
-        let readers =
-            file.copy(disk, path, Section::Codes).and_then(|codes| self.load(file, codes, &mut resident));
+        let readers = file
+            .codes(&self.rows, Some((disk, path)))
+            .and_then(|codes| self.load(file, codes, &mut resident));
         resident.readers = Some(readers.map_err(|error| error.within(path))?);
         Ok(())
     }
@@ -184,17 +188,27 @@ impl Segment {
     /// From the map, since a merge may have removed the file's name.
     fn copy_history(&self, resident: &mut Resident) -> Result<Arc<Readers>> {
         let file = self.file.as_ref().expect("a segment without a file stays resident");
-        let readers = file.copy_mapped(Section::Codes).and_then(|codes| self.load(file, codes, resident));
+        let readers = file.codes(&self.rows, None).and_then(|codes| self.load(file, codes, resident));
         readers.map_err(|error| self.blame(error))
     }
 
-    fn load(&self, file: &Mapped, codes: Bytes, resident: &mut Resident) -> Result<Arc<Readers>> {
+    fn load(&self, file: &Mapped, codes: Option<Codes>, resident: &mut Resident) -> Result<Arc<Readers>> {
         let readers = Readers::new(&self.rows, file.postings(resident.is_foreign)?, codes)?;
-        if resident.is_foreign && readers.codes(&self.rows).is_some_and(|codes| !codes.is_well_formed()) {
+        if resident.is_foreign && readers.codes.as_ref().is_some_and(|codes| !codes.is_well_formed()) {
             return Err(Error::corrupt("malformed codes"));
         }
         resident.is_foreign = false;
         Ok(readers)
+    }
+
+    /// That of its codes, if they are in memory.
+    pub fn basis(&self) -> Option<Arc<Basis>> {
+        self.resident.lock().readers.as_ref()?.codes.as_ref()?.basis().cloned()
+    }
+
+    pub fn vector_count(&self) -> usize {
+        let vector_bytes = |dimensions: u32| dimensions as usize * size_of::<f32>();
+        self.rows.dimensions.map_or(0, |it| self.rows.vectors.total_bytes() / vector_bytes(it))
     }
 
     /// Every change to `id` here, oldest first.

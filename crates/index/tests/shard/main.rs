@@ -1,5 +1,6 @@
 //! A shard against a list of its writes, through merges, crashes, damage and copies.
 
+mod bases;
 mod copies;
 mod crashes;
 mod damage;

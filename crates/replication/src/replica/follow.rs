@@ -140,8 +140,9 @@ impl Follower {
         }
         let (disk, folder) = (self.node.host.disk.clone(), self.replica.folder());
         let (schema, settings) = ((*goal.schema).clone(), self.node.settings.index);
+        let bases = self.node.bases_of(self.replica.key.collection);
         let open = move || {
-            let index = Index::open(disk, &folder, schema, settings)?;
+            let index = Index::open(disk, &folder, schema, settings)?.sharing(bases);
             while files == Files::Unchecked && !index.scrub(u64::MAX)? {}
             Ok::<_, Error>(Arc::new(index))
         };

@@ -1,5 +1,6 @@
 mod against_reference;
 mod matching;
+mod prefixes;
 mod running;
 mod sharing;
 mod twin;

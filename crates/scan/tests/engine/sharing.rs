@@ -18,7 +18,7 @@ fn engine(threads: usize, slice_rows: u32) -> Engine {
 }
 
 /// Each case is first cancelled part of the way, or dropped, or neither, and then checked.
-async fn run_together(engine: &Engine, cases: &[Case], seed: u64) {
+pub async fn run_together(engine: &Engine, cases: &[Case], seed: u64) {
     let run = async |(number, case): (u64, &Case)| {
         let (adversary, label) = (&mut Adversary::new(seed << 16 | number), format!("{seed}/{number}"));
         let last_report = adversary.dice().below(12) as u32;

@@ -33,13 +33,10 @@ use std::cell::OnceCell;
 
 use tideline_kernels::{CODE_BIAS, Isa, Query};
 
-use crate::layout::Measures;
-use crate::split::{QueryCode, SplitQuery, split_row};
+use super::Measures;
+use crate::split::{QueryCode, ROUGH_UNDERFLOW, ROUNDING, SplitQuery, round_up, split_row};
 
-/// Covers all `f64` errors 16 times over, and is a thirtieth of an `f32`'s precision.
-const ROUNDING: f64 = 1.0 / (1u64 << 28) as f64;
 const ROUGH_ROUNDING: f32 = 1.0 / (1u64 << 18) as f32;
-const ROUGH_UNDERFLOW: f32 = 1.0 / (1u64 << 60) as f32;
 
 /// A query, coded for one block.
 pub struct Probe {
@@ -80,11 +77,6 @@ pub fn encode_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [u8]) -> Meas
         kept: round_up(split.kept),
         slack: round_up(2.0 * split.skew + ROUNDING * split.whole),
     }
-}
-
-fn round_up(value: f64) -> f32 {
-    let nearest = value as f32;
-    if f64::from(nearest) < value { nearest.next_up() } else { nearest }
 }
 
 impl Probe {
@@ -159,16 +151,5 @@ impl<const N: usize> Columns<N> {
             // Sizes order as their bits do, and integers can be compared in any order.
             *largest = f32::from_bits(sizes[..count].iter().fold(0, |most, size| most.max(size.to_bits())));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::round_up;
-
-    #[test]
-    fn only_what_an_f32_cannot_hold_is_rounded_up() {
-        let values = [0.0, 1e-300, 1.0f64.next_down(), 1.0, 1.0f64.next_up()];
-        assert_eq!(values.map(round_up), [0.0, 0.0f32.next_up(), 1.0, 1.0, 1.0f32.next_up()]);
     }
 }

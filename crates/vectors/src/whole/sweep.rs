@@ -6,9 +6,8 @@
 
 use tideline_kernels::{Isa, LINE_BYTES, Multiplier, prefetch};
 
-use crate::bound::{Columns, Probe};
-use crate::codes::Block;
-use crate::layout::Measures;
+use super::bound::{Columns, Probe};
+use super::{Measures, Rows};
 
 const WORD_ROWS: usize = u64::BITS as usize;
 /// Rows bounded at a time: few enough that their sums and measures stay in cache.
@@ -43,9 +42,9 @@ struct Batch {
     requests: Vec<usize>,
 }
 
-impl Block<'_> {
+impl Rows<'_> {
     /// Calls `visit` with a request's place and bounds, until each has seen each row that it wants,
-    /// once. A row without a vector scores 0.
+    /// once.
     pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, Uppers)) {
         let batches = isa.vectorize(
             #[inline(always)]

@@ -1,0 +1,94 @@
+//! Searches of files whose vectors are rotated, against the reference.
+
+use tideline_corpus::{Adversary, Corpus, Dice, Kind, Mix, Shape};
+use tideline_model::{Change, Document, Filter, Metric, Query, Ranking, Schema, Search, Snapshot, Write};
+use tideline_scan::{Engine, Settings};
+
+use crate::against_reference::check_search;
+use crate::sharing::run_together;
+use crate::twin::{Twin, engines};
+
+const DIMENSIONS: u32 = 200;
+const FILE_DOCUMENTS: u64 = 2000;
+const WRITES: u64 = 5;
+
+/// Each seed is another model.
+fn corpus(seed: u64) -> Corpus {
+    let (documents, shape) = (4 * FILE_DOCUMENTS, Shape::Embedding);
+    Corpus::new(tideline_corpus::Settings { seed, documents, dimensions: DIMENSIONS, words: 30, shape })
+}
+
+fn schema() -> Schema {
+    Schema { metric: Metric::Dot, ..corpus(1).schema() }
+}
+
+/// Some vectors are missing, some are far longer than the rest, and some are noise that lies mostly in the last planes.
+fn spoil(mut write: Write, dice: &mut Dice) -> Write {
+    for change in &mut write.changes {
+        let Change::Upsert(Document { vector, .. }) = change else { continue };
+        match dice.below(1000) {
+            0..50 => *vector = None,
+            50 => vector.iter_mut().flatten().for_each(|x| *x *= 1e9),
+            51..70 => vector.iter_mut().flatten().for_each(|x| *x = 0.2 * dice.normal()),
+            _ => {}
+        }
+    }
+    schema().admit_write(write).unwrap()
+}
+
+/// The model changes with the third write. The fourth replaces documents, and the last stays in memory.
+fn twin() -> Twin {
+    let (mut twin, mut dice) = (Twin::new(&schema()), Dice::new(&[0]));
+    twin.write(&schema().admit_write(corpus(1).write(0..FILE_DOCUMENTS)).unwrap());
+    for (model, first) in [(1, FILE_DOCUMENTS), (2, 2 * FILE_DOCUMENTS), (2, FILE_DOCUMENTS / 2)] {
+        twin.shard.checkpoint().unwrap();
+        twin.write(&spoil(corpus(model).write(first..first + FILE_DOCUMENTS), &mut dice));
+    }
+    twin.reopen();
+    twin.write(&spoil(corpus(1).write(0..100), &mut dice));
+    let view = twin.shard.view(Snapshot(WRITES));
+    let bases = view.segments().unwrap().iter().filter_map(|it| Some(it.codes()?.basis()?.digest()));
+    assert_eq!((bases.clone().count(), std::collections::BTreeSet::from_iter(bases).len()), (4, 2));
+    twin
+}
+
+fn search(number: u64) -> Search {
+    let kinds = vec![(Kind::Vector, 1), (Kind::Sum, 1)];
+    let depths = vec![(1, 2), (10, 4), (100, 2), (2000, 1)];
+    let mix = Mix { kinds, depths, in_one_matter_percent: 15 };
+    let mut dice = Dice::new(&[number]);
+    let mut search = corpus(1 + dice.below(2)).search(&mix, number).1;
+    if let Query::Ranked(Ranking::Sum { weights, .. }) = &mut search.query {
+        weights.text *= dice.pick(&[1e-3, 1.0, 1.0, 5.0, 1e3]);
+    }
+    if dice.percent(25) {
+        let max = 14_610 + dice.pick(&[40, 400, 3000]);
+        search.filter = Some(Filter::Range { attribute: "date".into(), min: 0, max });
+    }
+    search.count = dice.percent(20);
+    schema().admit_search(search).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn outliers_and_a_change_of_model_lose_no_hit() {
+    let (mut twin, engines, adversary) = (twin(), engines(), &mut Adversary::new(0));
+    for number in 0..300 {
+        if number == 200 {
+            twin.reopen();
+            while twin.shard.merge_once().unwrap() {}
+        }
+        let at = Snapshot(1 + number % WRITES);
+        check_search(&engines, &twin, search(number), at, adversary, &format!("search {number}")).await;
+    }
+}
+
+#[tokio::test]
+async fn more_searches_than_fit_one_pass_lose_no_hit() {
+    let twin = twin();
+    let case = |number| twin.case(&search(1000 + number), Snapshot(1 + number % WRITES));
+    let cases: Vec<_> = (0..200).filter_map(case).collect();
+    for (threads, slice_rows) in [(1, 256), (3, 64), (2, 2048)] {
+        let engine = Engine::with_settings(Settings { threads, slice_rows, ..Settings::small() });
+        run_together(&engine, &cases, threads as u64).await;
+    }
+}

@@ -1,0 +1,225 @@
+//! What a search does with a block, whichever kind of code it has.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tideline_kernels::{Isa, Survivor};
+
+use crate::{prefix, whole};
+
+/// Up to [`crate::BLOCK_ROWS`] documents, numbered from 0.
+#[derive(Clone, Copy)]
+pub struct Block<'a> {
+    pub(crate) rows: Rows<'a>,
+    pub(crate) presence: &'a [u64],
+    pub(crate) firsts: &'a [u16],
+    /// Each row's document, unless every document has a row.
+    pub(crate) documents: Option<&'a [u16]>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Rows<'a> {
+    None,
+    Whole(whole::Rows<'a>),
+    Prefix(prefix::Rows<'a>),
+}
+
+/// A query, coded for one block.
+pub struct Probe(Coded);
+
+enum Coded {
+    None,
+    Whole(Box<whole::Probe>),
+    Prefix(Arc<prefix::Probe>),
+}
+
+/// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a block.
+#[derive(Default)]
+pub struct RotatedQueries(Mutex<Vec<Arc<prefix::Probe>>>);
+
+pub struct Request<'a> {
+    /// Made by the block that is swept.
+    pub probe: &'a Probe,
+    /// Document `d` is wanted if bit `d % 64` of word `d / 64` is set. Missing words are 0.
+    pub wanted: &'a [u64],
+    /// A document that scores below this may be left out.
+    pub least: f32,
+}
+
+/// Rough upper bounds on one request's scores for some of the documents that it wants.
+pub struct Uppers<'a> {
+    bounds: Bounds<'a>,
+    documents: Option<&'a [u16]>,
+}
+
+enum Bounds<'a> {
+    Whole(whole::Uppers<'a>),
+    Prefix(Survivor),
+}
+
+impl<'a> Block<'a> {
+    #[inline]
+    pub fn has_vector(&self, document: u32) -> bool {
+        has_bit(self.presence, document as usize)
+    }
+
+    /// Bit `d % 64` of word `d / 64` is set if document `d` has a vector.
+    pub fn presence(&self) -> &'a [u64] {
+        self.presence
+    }
+
+    /// The first document whose vector has the same bits as this one's, and so the same scores.
+    #[inline]
+    pub fn first_alike(&self, document: u32) -> u32 {
+        self.firsts[document as usize].into()
+    }
+
+    /// Whether a sweep makes use of a request's least. If not, it shows every wanted document.
+    pub fn is_pruned(&self) -> bool {
+        matches!(self.rows, Rows::Prefix(_))
+    }
+
+    /// `rotated` must always be used with the same query and instruction set.
+    pub fn probe(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> Probe {
+        Probe(match self.rows {
+            Rows::None => Coded::None,
+            Rows::Whole(rows) => Coded::Whole(Box::new(rows.probe(isa, query))),
+            Rows::Prefix(rows) => {
+                let mut known = rotated.0.lock();
+                if !known.iter().any(|probe| rows.suits(probe)) {
+                    known.push(Arc::new(rows.probe(isa, query)));
+                }
+                Coded::Prefix(known.iter().find(|probe| rows.suits(probe)).expect("it was added").clone())
+            }
+        })
+    }
+
+    /// Calls `visit` with a request's place and bounds. It returns that request's least from then on.
+    ///
+    /// Each request sees each document that it wants and that has a vector once, unless the document's
+    /// score is below a least that the request has had.
+    pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, Uppers) -> f32) {
+        let wanted: Vec<_> = requests.iter().map(|request| self.rows_of(request.wanted)).collect();
+        let requests = requests.iter().zip(&wanted);
+        let documents = self.documents;
+        match self.rows {
+            Rows::None => {}
+            Rows::Whole(rows) => {
+                let requests =
+                    requests.map(|(it, wanted)| whole::Request { probe: it.probe.whole(), wanted });
+                rows.sweep(isa, &Vec::from_iter(requests), |place, uppers| {
+                    visit(place, Uppers { bounds: Bounds::Whole(uppers), documents });
+                });
+            }
+            Rows::Prefix(rows) => {
+                let requests = requests.map(|(it, wanted)| it.probe.prefix().request(wanted, it.least));
+                isa.scan_planes(rows.planes, &Vec::from_iter(requests), &mut |survivor| {
+                    visit(survivor.request, Uppers { bounds: Bounds::Prefix(survivor), documents })
+                });
+            }
+        }
+    }
+
+    /// A lower and an upper bound on a document's score, closer than a sweep's. That costs as much as
+    /// sweeping a few rows whole, if this one is still in cache. Without a vector the score is 0.
+    #[inline]
+    pub fn close_bounds(&self, probe: &Probe, document: u32) -> [f32; 2] {
+        let row = match self.documents {
+            None => Some(document as usize),
+            Some(documents) => documents.binary_search(&(document as u16)).ok(),
+        };
+        match (self.rows, row) {
+            (Rows::Whole(rows), Some(row)) => rows.close_bounds(probe.whole(), row),
+            (Rows::Prefix(rows), Some(row)) => rows.close_bounds(probe.prefix(), row),
+            _ => [0.0; 2],
+        }
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let present = (0..self.firsts.len()).filter(|&document| has_bit(self.presence, document));
+        let are_rows_sane = match self.rows {
+            Rows::None => true,
+            Rows::Whole(rows) => rows.are_well_formed(),
+            Rows::Prefix(rows) => rows.are_well_formed(),
+        };
+        are_rows_sane
+            && self.documents.is_none_or(|documents| documents.iter().map(|&it| usize::from(it)).eq(present))
+            && self.firsts.iter().enumerate().all(|(document, &first)| usize::from(first) <= document)
+    }
+
+    /// A bit for each row, given one for each document.
+    fn rows_of<'b>(&self, wanted: &'b [u64]) -> Cow<'b, [u64]> {
+        if self.documents.is_none() {
+            return Cow::Borrowed(wanted);
+        }
+        let mut rows = vec![0; wanted.len() + 1];
+        let mut first = 0;
+        for (&wanted, &present) in wanted.iter().zip(self.presence) {
+            let bits = u128::from(extract_bits(wanted, present)) << (first % 64);
+            rows[first / 64] |= bits as u64;
+            rows[first / 64 + 1] |= (bits >> 64) as u64;
+            first += present.count_ones() as usize;
+        }
+        Cow::Owned(rows)
+    }
+}
+
+impl Probe {
+    fn whole(&self) -> &whole::Probe {
+        let Coded::Whole(probe) = &self.0 else { panic!("a probe is used with the block that made it") };
+        probe
+    }
+
+    fn prefix(&self) -> &prefix::Probe {
+        let Coded::Prefix(probe) = &self.0 else { panic!("a probe is used with the block that made it") };
+        probe
+    }
+}
+
+impl Uppers<'_> {
+    /// Calls `visit` with each document whose bound is at least `least`, and the bound.
+    #[inline]
+    pub fn reaching(&self, least: f32, mut visit: impl FnMut(u32, f32)) {
+        let mut visit =
+            |row: u32, upper| visit(self.documents.map_or(row, |it| it[row as usize].into()), upper);
+        match &self.bounds {
+            Bounds::Whole(uppers) => uppers.reaching(least, visit),
+            Bounds::Prefix(survivor) if survivor.bound >= least => visit(survivor.row, survivor.bound),
+            Bounds::Prefix(_) => {}
+        }
+    }
+
+    /// Puts each document's bound in `out[document - first]`. It makes room by adding minus infinities.
+    pub fn copy_to(&self, out: &mut Vec<f32>, first: u32) {
+        if let (Bounds::Whole(uppers), None) = (&self.bounds, self.documents) {
+            return uppers.copy_to(out, first);
+        }
+        self.reaching(f32::NEG_INFINITY, |document, upper| {
+            let place = (document - first) as usize;
+            out.resize(out.len().max(place + 1), f32::NEG_INFINITY);
+            out[place] = upper;
+        });
+    }
+}
+
+#[inline]
+fn has_bit(words: &[u64], place: usize) -> bool {
+    words[place / 64] >> (place % 64) & 1 == 1
+}
+
+/// The bits of `word` where `mask` has one, moved down so that they adjoin.
+fn extract_bits(word: u64, mask: u64) -> u64 {
+    if word & mask == mask {
+        return u64::MAX.unbounded_shr(mask.count_zeros());
+    }
+    let mut extracted = word & mask;
+    let mut gaps = !mask;
+    // From the top down, so that closing a gap moves none that is still open.
+    while gaps != 0 && extracted != 0 {
+        let below = (1 << gaps.ilog2()) - 1;
+        extracted = extracted & below | extracted >> 1 & !below;
+        gaps &= below;
+    }
+    extracted
+}

@@ -1,0 +1,173 @@
+//! The bound on a score from a prefix of a code, and why it holds for any basis.
+//!
+//! With `u` the basis's axis, a row is `x = βu + r` and a query is `q = αu + p`, where `α = q·u`. Then
+//!
+//! ```text
+//! q·x = αβ + p·r + α(u·r)
+//! ```
+//!
+//! and the last term, which only rounding keeps from being 0, is covered by `|q| × slack`, as in `whole`.
+//!
+//! **The rotation.** `y` and `z` are `r` and `p` as the basis rotated them, errors and all. What
+//! [`Basis::distortion`] promises is `|z·y − p·r| ≤ distortion × |p||r|`. That is measured from the matrix,
+//! so nothing below needs it to be orthogonal, or to have anything to do with the rows.
+//!
+//! **The codes.** `y = ŷ + e` and `z = ẑ + f`, where a hat is a step times integers, with a step for each
+//! plane, and `e` and `f` are what is left, in real numbers. Cut each vector after any plane, into a head
+//! `h` and a tail `t`:
+//!
+//! ```text
+//! z·y = ẑₕ·ŷₕ + fₕ·ŷₕ + zₜ·ŷₜ + z·e
+//! ```
+//!
+//! With `rest` the larger of `|p|` and `|z|`, `kept = |ŷ|` and `lost = |e| + distortion × |r|`, Cauchy-Schwarz gives
+//!
+//! ```text
+//! q·x ≤ αβ + ẑₕ·ŷₕ + |zₜ||ŷₜ| + rest × lost + |f| × kept + |q| × slack
+//! ```
+//!
+//! Every length of a row is that row's own, so an outlier loosens no other bound. After the last plane
+//! the tails are 0, and with its last three terms negated the same sum is a lower bound.
+//!
+//! **Rounding in `f64`.** `α`, `p`, `r`, all lengths and the score itself are computed in `f64`. As in `whole`,
+//! their errors come to less than `2^-32` of `|q||x|` and of `|z||y|`. The slack has `2^-28·|x|` for the first, and
+//! the distortion has more than that to spare for the second. A length is rounded up when it becomes an `f32`, or
+//! half of one. Steps are rounded before the codes are chosen, so their rounding is part of `e` and `f`. The *close*
+//! bounds are then computed in `f64`, enclose the `f64` that the score is rounded from, and are rounded as it is.
+//!
+//! **Rounding in `f32`.** A sweep computes the *rough* bound in `f32`, from exact integer products. There are at
+//! most 32 planes, so a term is rounded at most 40 times, `α`'s own rounding included, and the error is below
+//! `2^-18` of the sum of the terms' sizes. Taking the nearest code never lengthens what is left, so `|f| ≤ |z|` and
+//! `|ẑ| ≤ 2|z|`, and that sum is below `|q|(|β| + slack) + rest × (lost + 5 × kept)`. The factors and the slack
+//! are widened by `2^-18` of just that. An underflow loses `2^-150`, which is then multiplied by less than `2^60`:
+//! the constant covers those. No term comes near overflow. So the rough bound is an `f32` that is at least the
+//! score's `f64`, and as rounding is monotone, it is at least the score.
+
+use tideline_kernels::{
+    CODE_BIAS, Isa, PLANE_DIMENSIONS, PlaneQuery, PlaneRequest, QueryPlane, Scales, StripeMeasures,
+    StripePlane,
+};
+use tideline_model::Digest;
+
+use crate::Basis;
+use crate::basis::Rotated;
+use crate::split::{
+    MAX_CODE, QueryCode, ROUGH_UNDERFLOW, ROUNDING, close_code, dot, largest, round_up, squared_loss,
+    take_codes,
+};
+
+const ROUGH_ROUNDING: f64 = 1.0 / (1u64 << 18) as f64;
+const _: () = assert!(Basis::MAX_DIMENSIONS / PLANE_DIMENSIONS <= 32, "the rounding argument counts on it");
+
+/// A row's measures, in their stored order. All but the first are rounded up.
+pub enum Measure {
+    /// `β`.
+    Along,
+    Lost,
+    Kept,
+    Slack,
+}
+
+/// A query, coded for all blocks with one basis.
+pub struct Probe {
+    pub(super) basis: Digest,
+    isa: Isa,
+    along: f64,
+    whole: f64,
+    rest: f64,
+    rough: PlaneQuery,
+    close: QueryCode<Vec<i16>>,
+}
+
+/// Writes a row to one `lane` of a stripe.
+pub fn encode_row(
+    isa: Isa,
+    row: &Rotated,
+    distortion: f64,
+    lane: usize,
+    measures: &mut StripeMeasures,
+    planes: &mut [StripePlane],
+) {
+    // The squared lengths of `ŷ` and `e`, from the plane at hand on.
+    let mut kept = 0.0f64;
+    let mut lost = 0.0f64;
+    isa.vectorize(
+        #[inline(always)]
+        || {
+            for (plane, values) in planes.iter_mut().zip(row.values.as_chunks::<PLANE_DIMENSIONS>().0).rev() {
+                let scales = Scales::at_least(round_up(largest(values) / MAX_CODE), round_up(kept.sqrt()));
+                let step = f64::from(scales.step());
+                let mut left = *values;
+                let mut codes = [0; PLANE_DIMENSIONS];
+                take_codes(&mut left, step, &mut codes);
+                let squares = codes.iter().fold(0i32, |sum, &code| sum.wrapping_add(i32::from(code).pow(2)));
+                kept += step * step * f64::from(squares);
+                lost += dot(&left, &left);
+                plane.scales[lane] = scales;
+                plane.codes[lane] = codes.map(|code| (code as u8).wrapping_add(CODE_BIAS));
+            }
+        },
+    );
+    let slack = 2.0 * row.skew + ROUNDING * row.whole + ROUGH_ROUNDING * row.along.abs();
+    measures[Measure::Along as usize][lane] = row.along as f32;
+    measures[Measure::Lost as usize][lane] = round_up(lost.sqrt() + distortion * row.rest);
+    measures[Measure::Kept as usize][lane] = round_up(kept.sqrt());
+    measures[Measure::Slack as usize][lane] = round_up(slack);
+}
+
+impl Probe {
+    pub(super) fn new(isa: Isa, query: &[f32], basis: &Basis) -> Self {
+        let Rotated { along, whole, rest, values, .. } = basis.rotate_query(isa, query);
+        // The squared lengths of `z` and `f`, from the plane at hand on.
+        let mut tail = 0.0f64;
+        let mut lost = 0.0f64;
+        let mut planes = Vec::with_capacity(basis.planes());
+        isa.vectorize(
+            #[inline(always)]
+            || {
+                for values in values.as_chunks::<PLANE_DIMENSIONS>().0.iter().rev() {
+                    let mut plane = QueryPlane::near(isa, values);
+                    plane.tail = round_up(tail.sqrt());
+                    tail += dot(values, values);
+                    lost += squared_loss(values, plane.step().into(), plane.codes());
+                    planes.push(plane);
+                }
+            },
+        );
+        planes.reverse();
+        let rest = rest.max(tail.sqrt());
+        let mut factors = [0.0; tideline_kernels::MEASURES];
+        factors[Measure::Along as usize] = along as f32;
+        factors[Measure::Lost as usize] = round_up(rest * (1.0 + ROUGH_ROUNDING));
+        factors[Measure::Kept as usize] = round_up(lost.sqrt() + 5.0 * ROUGH_ROUNDING * rest);
+        factors[Measure::Slack as usize] = round_up(whole * (1.0 + ROUGH_ROUNDING));
+        let rough = PlaneQuery { constant: ROUGH_UNDERFLOW, factors, planes };
+        Self { basis: basis.digest(), isa, along, whole, rest, rough, close: close_code(isa, &values) }
+    }
+
+    /// `wanted` has a bit for each row.
+    pub fn request<'a>(&'a self, wanted: &'a [u64], least: f32) -> PlaneRequest<'a> {
+        PlaneRequest { query: &self.rough, wanted: bytemuck::cast_slice(wanted), least }
+    }
+
+    /// The lower and the upper one, of the row in this `lane` of a stripe.
+    #[inline]
+    pub(super) fn close_bounds<'a>(
+        &self,
+        measures: &StripeMeasures,
+        planes: impl Iterator<Item = &'a StripePlane>,
+        lane: usize,
+    ) -> [f32; 2] {
+        let mut product = 0.0;
+        for (plane, integers) in planes.zip(self.close.integers.as_chunks::<PLANE_DIMENSIONS>().0) {
+            let sum = self.isa.code_dot(&plane.codes[lane], integers);
+            product += f64::from(plane.scales[lane].step()) * f64::from(sum);
+        }
+        let measure = |measure: Measure| f64::from(measures[measure as usize][lane]);
+        let estimate = self.along * measure(Measure::Along) + self.close.step * product;
+        let radius = self.rest * measure(Measure::Lost)
+            + self.close.lost * measure(Measure::Kept)
+            + self.whole * measure(Measure::Slack);
+        [(estimate - radius) as f32, (estimate + radius) as f32]
+    }
+}

@@ -1,0 +1,118 @@
+//! Codes that are multiplied whole: those of small segments, and of vectors that no basis helps with.
+//!
+//! With `width` the dimensions rounded up to 64, a block's `v` rows are three parts:
+//!
+//! | part     | bytes          | content                                                |
+//! |----------|----------------|--------------------------------------------------------|
+//! | axis     | 4 × dimensions | `f32`: a unit vector that the rows lean along, or zero |
+//! | codes    | v × width      | a row after another; a byte is the code plus 128       |
+//! | measures | v × 20         | five `f32` for each row: see [`Measures`]              |
+
+mod bound;
+mod sweep;
+
+use std::mem::take;
+
+use bytemuck::{Pod, Zeroable};
+use tideline_kernels::Isa;
+use tideline_model::Result;
+
+pub use bound::Probe;
+pub use sweep::{Request, Uppers};
+
+use crate::layout::{Parts, is_sane, width, write_part};
+use crate::split::mean_direction;
+
+/// A block's axis is the mean direction of this many of its first rows.
+const AXIS_SAMPLE_ROWS: usize = 256;
+
+/// A row `x` is `along * axis + step * code + lost`. The last three fields are rounded up.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Measures {
+    pub along: f32,
+    pub step: f32,
+    /// The length of `lost`.
+    pub lost: f32,
+    /// The length of `step * code`.
+    pub kept: f32,
+    /// What rounding can add to a score, for a query of length 1.
+    pub slack: f32,
+}
+
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    axis: &'a [f32],
+    codes: &'a [u8],
+    measures: &'a [Measures],
+}
+
+impl<'a> Rows<'a> {
+    pub fn read(parts: &mut Parts<'a>, dimensions: usize, count: usize) -> Result<Self> {
+        let axis = parts.take(dimensions)?;
+        let codes = parts.take(count * width(dimensions))?;
+        Ok(Self { axis, codes, measures: parts.take(count)? })
+    }
+
+    pub fn are_well_formed(&self) -> bool {
+        let are_sane = |&Measures { along, step, lost, kept, slack }| {
+            [along.abs(), step, lost, kept, slack].into_iter().all(is_sane)
+        };
+        self.axis.iter().all(|x| x.abs() <= 1.0) && self.measures.iter().all(are_sane)
+    }
+
+    pub fn probe(&self, isa: Isa, query: &[f32]) -> Probe {
+        Probe::new(isa, query, self.axis)
+    }
+
+    #[inline]
+    pub fn close_bounds(&self, probe: &Probe, row: usize) -> [f32; 2] {
+        let width = width(self.axis.len());
+        probe.close_bounds(&self.measures[row], &self.codes[row * width..][..width])
+    }
+}
+
+pub struct Encoder {
+    isa: Isa,
+    dimensions: usize,
+    /// The block's first rows, held back until its axis is chosen.
+    sample: Vec<Vec<f32>>,
+    axis: Option<Vec<f32>>,
+    codes: Vec<u8>,
+    measures: Vec<Measures>,
+}
+
+impl Encoder {
+    pub fn new(isa: Isa, dimensions: usize) -> Self {
+        Self { isa, dimensions, sample: Vec::new(), axis: None, codes: Vec::new(), measures: Vec::new() }
+    }
+
+    pub fn push(&mut self, vector: &[f32]) {
+        let Some(axis) = &self.axis else {
+            self.sample.push(vector.to_vec());
+            if self.sample.len() == AXIS_SAMPLE_ROWS {
+                self.choose_axis();
+            }
+            return;
+        };
+        let start = self.codes.len();
+        self.codes.resize(start + width(self.dimensions), 0);
+        self.measures.push(bound::encode_row(self.isa, vector, axis, &mut self.codes[start..]));
+    }
+
+    /// There is at least one row.
+    pub fn end_block(&mut self, out: &mut Vec<u8>) {
+        if self.axis.is_none() {
+            self.choose_axis();
+        }
+        write_part(&self.axis.take().expect("it was chosen"), out);
+        write_part(&self.codes, out);
+        write_part(&take(&mut self.measures), out);
+        self.codes.clear();
+    }
+
+    fn choose_axis(&mut self) {
+        self.axis = Some(mean_direction(self.isa, self.dimensions, &self.sample));
+        take(&mut self.sample).iter().for_each(|vector| self.push(vector));
+    }
+}

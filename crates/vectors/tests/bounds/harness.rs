@@ -1,0 +1,122 @@
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+pub use rand_chacha::ChaCha8Rng as Chance;
+use tideline_kernels::Isa;
+use tideline_model::score;
+use tideline_vectors::{BLOCK_ROWS, Basis, Block, Builder, Codes, Probe, Request, RotatedQueries};
+
+pub type Row = Option<Vec<f32>>;
+
+pub fn encode(dimensions: usize, rows: &[Row], basis: Option<&Arc<Basis>>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut builder = Builder::new(Isa::best(), dimensions as u32, basis.cloned(), &mut bytes);
+    rows.iter().for_each(|row| builder.push(row.as_deref(), &mut bytes));
+    builder.finish(&mut bytes);
+    bytes
+}
+
+pub fn build(dimensions: usize, rows: &[Row], basis: Option<&Arc<Basis>>) -> Codes {
+    Codes::read(&encode(dimensions, rows, basis).into(), dimensions as u32, rows.len() as u32).unwrap()
+}
+
+pub fn fit(dimensions: usize, rows: &[Row]) -> Arc<Basis> {
+    Arc::new(Basis::fit(Isa::best(), dimensions, rows.iter().flatten().cloned().collect()))
+}
+
+/// It rotates nothing, so a test can choose what lies in each plane.
+pub fn identity(dimensions: usize) -> Arc<Basis> {
+    Arc::new(Basis::new(&vec![0.0; dimensions], |row, column| f32::from(row == column)))
+}
+
+pub fn probe(isa: Isa, block: Block, query: &[f32]) -> Probe {
+    block.probe(isa, query, &RotatedQueries::default())
+}
+
+/// The rough upper bounds of all rows, for each query. A row without a vector scores 0.
+pub fn rough_uppers(isa: Isa, block: Block, rows: usize, probes: &[Probe]) -> Vec<Vec<f32>> {
+    let wanted = bitset(rows, |row| block.has_vector(row as u32));
+    let least = f32::NEG_INFINITY;
+    let requests: Vec<_> = probes.iter().map(|probe| Request { probe, wanted: &wanted, least }).collect();
+    let mut uppers = vec![vec![0.0; rows]; probes.len()];
+    block.sweep(isa, &requests, |query, bounds| {
+        bounds.copy_to(&mut uppers[query], 0);
+        least
+    });
+    uppers
+}
+
+/// For each query, a row must be shown when its own score is the least, among all rows and when it is wanted alone.
+fn check_row_is_shown(isa: Isa, block: Block, probes: &[Probe], scores: &[Vec<f32>], row: usize, case: &str) {
+    for wanted in [bitset(scores[0].len(), |_| true), bitset(row + 1, |other| other == row)] {
+        let request =
+            |(probe, scores): (_, &Vec<f32>)| Request { probe, wanted: &wanted, least: scores[row] };
+        let requests: Vec<_> = probes.iter().zip(scores).map(request).collect();
+        let mut seen = vec![0; probes.len()];
+        block.sweep(isa, &requests, |query, bounds| {
+            bounds.reaching(scores[query][row], |shown, _| seen[query] += u32::from(shown as usize == row));
+            scores[query][row]
+        });
+        assert_eq!(seen, vec![1; probes.len()], "{case}, {isa:?}: row {row} was kept back");
+    }
+}
+
+pub fn bitset(rows: usize, mut holds: impl FnMut(usize) -> bool) -> Vec<u64> {
+    let mut words = vec![0; rows.div_ceil(64)];
+    (0..rows).for_each(|row| words[row / 64] |= u64::from(holds(row)) << (row % 64));
+    words
+}
+
+/// Returns the mean distance between the bounds, for each instruction set.
+pub fn check(codes: &Codes, rows: &[Row], queries: &[Vec<f32>], case: &str) -> Vec<f64> {
+    assert!((0..).zip(rows).all(|(number, row)| codes.has_vector(number) == row.is_some()), "{case}");
+    let gap = |isa| -> f64 {
+        let blocks = (0..).zip(rows.chunks(BLOCK_ROWS as usize));
+        blocks.map(|(number, rows)| check_block(isa, codes.block(number), rows, queries, case)).sum()
+    };
+    Isa::available().map(|isa| gap(isa) / (rows.len() * queries.len()) as f64).collect()
+}
+
+fn check_block(isa: Isa, block: Block, rows: &[Row], queries: &[Vec<f32>], case: &str) -> f64 {
+    let probes: Vec<_> = queries.iter().map(|query| probe(isa, block, query)).collect();
+    let score = |query: &[f32], row: &Row| row.as_ref().map_or(0.0, |row| score::vector(query, row).value());
+    let scores: Vec<Vec<f32>> =
+        queries.iter().map(|it| rows.iter().map(|row| score(it, row)).collect()).collect();
+    let mut gaps = 0.0;
+    for ((probe, scores), uppers) in
+        probes.iter().zip(&scores).zip(rough_uppers(isa, block, rows.len(), &probes))
+    {
+        for ((row, &score), upper) in (0..).zip(scores).zip(uppers) {
+            let [lower, close] = block.close_bounds(probe, row);
+            assert!(lower <= score && score <= upper, "{case}: {score:e} is outside {lower:e}..{upper:e}");
+            assert!(score <= close, "{case}: {score:e} is above {close:e}");
+            gaps += f64::from(upper - lower);
+        }
+    }
+    for row in (0..rows.len()).step_by(rows.len().div_ceil(24)).filter(|&row| rows[row].is_some()) {
+        check_row_is_shown(isa, block, &probes, &scores, row, case);
+    }
+    gaps
+}
+
+pub fn uniform(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
+    (0..dimensions).map(|_| chance.random_range(-1.0..1.0)).collect()
+}
+
+/// Many of these are coded with no loss at all, which leaves only rounding between bound and score.
+pub fn awkward(chance: &mut Chance, common: &[f32]) -> Vec<f32> {
+    const SIZES: [f32; 9] = [0.0, 1e-45, 3e-43, 1e-38, 1e-22, 1.0, 1.0, 3e5, 1e12];
+    let (size, kind) = (*SIZES.choose(chance).unwrap(), chance.random_range(0..8));
+    let component = |&common: &f32| match kind {
+        0 => size * common,
+        1 => size * (common + 1e-6 * chance.random_range(-1.0..1.0)),
+        2 => size * chance.random_range(-1..=1) as f32,
+        3 => size / 128.0 * chance.random_range(-127..=127) as f32,
+        4 => SIZES.choose(chance).unwrap() * chance.random_range(-1..=1) as f32,
+        5 => size * f32::from(chance.random_ratio(1, 20)),
+        6 => -size,
+        _ => size * chance.random_range(-1.0..1.0),
+    };
+    common.iter().map(component).map(|x| x.clamp(-1e12, 1e12)).collect()
+}

@@ -1,0 +1,6 @@
+//! Each bound against the score that it covers.
+
+mod any_code;
+mod format;
+mod harness;
+mod prefixes;
