@@ -26,9 +26,13 @@ pub struct Config {
 pub struct Settings {
     /// The least number of entries between two snapshots, and how many are kept behind the last.
     pub snapshot_entries: u64,
+    /// The most that one call carries of a snapshot, a ledger or a run of commands, unless one command is larger.
     pub snapshot_chunk_bytes: usize,
     /// How many commands a node keeps for followers. One further behind gets the whole ledger.
     pub feed_commands: usize,
+    pub feed_bytes: usize,
+    /// The most of those that the reply to a poll, a read or a commit carries.
+    pub feed_page_bytes: usize,
     /// How many nodes follow each node.
     pub fan_out: usize,
     /// In a cluster of more nodes than this, frames and small calls go through relays.
@@ -48,6 +52,8 @@ impl Default for Settings {
             snapshot_entries: 10_000,
             snapshot_chunk_bytes: 1 << 20,
             feed_commands: 4096,
+            feed_bytes: 64 << 20,
+            feed_page_bytes: 256 << 10,
             fan_out: 16,
             direct_nodes: 32,
             dead_after: Duration::from_secs(5 * 60),
@@ -65,6 +71,8 @@ impl Settings {
             snapshot_entries: 16,
             snapshot_chunk_bytes: 1024,
             feed_commands: 8,
+            feed_bytes: 1 << 20,
+            feed_page_bytes: 2400,
             fan_out: 1,
             direct_nodes: 3,
             dead_after: Duration::from_secs(10),

@@ -10,6 +10,7 @@ use tideline_wire::{Network, NoReply, Service, decode, encode};
 
 use crate::Config;
 use crate::advice::Hearsay;
+use crate::catch_up::CatchUp;
 use crate::feed::Feed;
 use crate::message::Request;
 use crate::parcel::Depot;
@@ -21,6 +22,7 @@ pub struct Context {
     pub host: Host,
     pub config: Config,
     pub feed: Arc<Feed>,
+    pub catch_up: CatchUp,
     pub hearsay: Hearsay,
     /// Held while commands are pulled, so that many who need them ask once.
     pub pulling: tokio::sync::Mutex<()>,
@@ -44,6 +46,7 @@ impl Context {
             host,
             config,
             feed,
+            catch_up: CatchUp::default(),
             hearsay: Hearsay::default(),
             pulling: Default::default(),
             pulling_through: Default::default(),

@@ -15,9 +15,9 @@ use tideline_wire::NoReply;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::Log;
 use crate::advice::{CUT_OFF_AFTER, Leader};
 use crate::message::{Errand, Request, Served, Unserved};
+use crate::{Log, catch_up};
 
 /// No attempt begins later than this, which is long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -192,8 +192,8 @@ impl Log {
             _ if way == leader => self.send(way, Request::Lead { errand, position }, limit).await?,
             _ => self.send(way, Request::Relay { errand, position }, limit).await?,
         };
-        self.context.feed.accept(update);
-        Ok(outcome)
+        let has_caught_up = catch_up::accept(&self.context, way, update, limit).await;
+        if has_caught_up { Ok(outcome) } else { Err(Unserved::Unsure) }
     }
 
     async fn send(&self, to: NodeId, request: Request, limit: Duration) -> Served {

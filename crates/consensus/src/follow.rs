@@ -9,6 +9,7 @@ use tideline_model::{NodeId, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::advice::{Advice, BEAT, CUT_OFF_AFTER};
+use crate::catch_up;
 use crate::context::Context;
 use crate::message::{Follow, Followed, Request};
 use crate::ways::DETOUR;
@@ -50,8 +51,10 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
 
 /// Returns whether `source` answered.
 pub async fn pull(context: &Context, source: NodeId) -> bool {
-    let update = context.ask(source, Request::Pull(context.feed.position()), PULL_TIMEOUT).await;
-    update.map(|update| context.feed.accept(update)).is_ok()
+    let request = Request::Pull(context.feed.position());
+    let Ok(update) = context.ask(source, request, PULL_TIMEOUT).await else { return false };
+    catch_up::accept(context, source, update, PULL_TIMEOUT).await;
+    true
 }
 
 pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, wanted: Snapshot) {
@@ -59,7 +62,7 @@ pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, want
         let _turn = context.pulling_through.lock().await;
         let request = Request::PullThrough { position: context.feed.position(), wanted, source };
         if let Ok(update) = context.ask(relay, request, PULL_TIMEOUT).await {
-            context.feed.accept(update);
+            catch_up::accept(context, relay, update, PULL_TIMEOUT).await;
         }
     };
     unless_reached(context, wanted, pull).await;
@@ -158,8 +161,9 @@ impl Follower {
             return false;
         };
         let had_commands = !update.is_empty();
-        feed.accept(update);
-        if let Some(advice) = advice {
+        // Advice is only for a node that has the ledger that it was issued with.
+        let has_caught_up = catch_up::accept(&self.context, source, update, HOLD).await;
+        if let Some(advice) = advice.filter(|_| has_caught_up) {
             self.context.meet(&advice.membership);
             hearsay.take_advice(advice);
             self.stand_in = Some(source);

@@ -2,12 +2,13 @@
 //!
 //! One, three or five *voters* run Raft (`voter`, `store`, `machine`), each after a [`recovery`]
 //! that makes up for an old or empty disk. Every node follows the committed commands through a tree
-//! (`follow`, `feed`), which also carries who leads and who is alive (`advice`). Any node takes
+//! (`follow`, `feed`, `catch_up`), which also carries who leads and who is alive (`advice`). Any node takes
 //! commits and reads to the leader (`errands`, `ways`), and the leader repairs the cluster (`repair`).
 //! Knowing who is there and who is alive, it also lays a large cluster out (`grid`) and takes any
 //! small call along that (`parcel`).
 
 mod advice;
+mod catch_up;
 mod config;
 mod context;
 mod errands;
@@ -82,6 +83,7 @@ impl Log {
         tokio::spawn(log.clone().keep_reading(waiting));
         tokio::spawn(log.clone().join());
         tokio::spawn(log.clone().keep_linking());
+        tokio::spawn(catch_up::keep_catching_up(context.clone()));
         tokio::spawn(follow::keep_following(context));
         log
     }
@@ -164,6 +166,7 @@ impl Log {
                 Request::Relay { errand, position } => {
                     Some(encode(&(self.relay(errand, position).await, self.context.hearsay.leader())))
                 }
+                Request::CatchUp(ask) => Some(encode(&catch_up::answer(&self.context, ask).await)),
                 Request::Forward(parcel) => self.context.take_parcel(parcel).await,
                 Request::Meet(membership) => {
                     self.context.meet(&membership);
@@ -203,7 +206,10 @@ impl Log {
     async fn join(self: Arc<Self>) {
         _ = self.context.hearsay.advice.subscribe().wait_for(Option::is_some).await;
         let command = Command::AddNodes(vec![self.context.config.me.clone()]);
-        while !self.has_joined() && self.commit(command.clone()).await.is_err() {
+        while !self.has_joined()
+            && let Err(error) = self.commit(command.clone()).await
+        {
+            self.context.host.failures.report("join", &error);
             sleep(BEAT).await;
         }
         // A new log begins at version 1, in which no node can work any more.

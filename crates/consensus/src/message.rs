@@ -12,6 +12,7 @@ use tideline_ledger::{Command, Outcome};
 use tideline_model::{Error, NodeId, Snapshot};
 
 use crate::advice::{Advice, Edition};
+use crate::catch_up;
 use crate::feed::Update;
 use crate::parcel::Parcel;
 use crate::recovery::{Ask, Report};
@@ -37,6 +38,8 @@ pub enum Request {
     Relay { errand: Errand, position: Snapshot },
     /// The sealed reply of the node that it is for.
     Forward(Parcel),
+    /// [`catch_up::Reply`].
+    CatchUp(catch_up::Ask),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
 use tideline_ledger::{Command, Health, Ledger, plan_moves, plan_voters};
-use tideline_model::{NodeId, Snapshot};
+use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use crate::advice::Advice;
@@ -46,12 +46,20 @@ impl Repair<'_> {
         let (tick, moves) = (self.tick(&ledger), self.moves(&ledger, advice));
         for command in tick.into_iter().chain(moves) {
             tracing::info!(?command, "upkeep");
-            _ = self.raft.client_write(Proposal(Arc::new(command))).await;
+            if let Err(error) = self.raft.client_write(Proposal(Arc::new(command))).await {
+                self.report(error);
+            }
         }
         if let Some(change) = self.next_change_of_members(&ledger, advice) {
             tracing::info!(?change, "changing the voters");
-            _ = self.raft.change_membership(change, false).await;
+            if let Err(error) = self.raft.change_membership(change, false).await {
+                self.report(error);
+            }
         }
+    }
+
+    fn report(&self, error: impl ToString) {
+        self.context.host.failures.report("repair", &Error::new(ErrorCode::NoQuorum, error.to_string()));
     }
 
     fn moves(&mut self, ledger: &Ledger, advice: &Advice) -> Vec<Command> {

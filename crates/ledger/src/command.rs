@@ -117,6 +117,22 @@ impl Command {
     pub fn commit(commit: Commit) -> Self {
         if commit.purges { Self::Purge(commit) } else { Self::Commit(commit) }
     }
+
+    /// About its size when encoded, for those who fill a message with commands.
+    pub fn rough_bytes(&self) -> usize {
+        const BYTES_PER_ITEM: usize = 200;
+        let items = match self {
+            Self::Commit(commit) | Self::Purge(commit) => commit.parts.len(),
+            Self::Restore(restore) => 2 * restore.commit.parts.len(),
+            Self::Report { progress, .. } => progress.len() / 3,
+            Self::AddNodes(nodes) => nodes.len(),
+            Self::CreateCollection { spec, .. } | Self::BeginRestore { spec, .. } => {
+                spec.schema.attributes.len()
+            }
+            _ => 1,
+        };
+        (1 + items) * BYTES_PER_ITEM
+    }
 }
 
 /// A write whose parts are stored. The default has none, and has expired.

@@ -15,6 +15,8 @@ use crate::{Replication, Settings};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// After a start every replica has news, and one entry of the log must stay small enough for any link.
+const REPLICAS_A_REPORT: usize = 2048;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Chores are done this often even if the ledger stands still.
 const IDLE_CHORE_INTERVAL: Duration = Duration::from_secs(10);
@@ -114,15 +116,18 @@ impl Replication {
                     known.since == progress.since && known.durable < Some(progress.durable)
                 })
             };
-            let (awaited, others): (Vec<_>, _) = (self.replicas().iter())
+            let (awaited, others): (Vec<_>, Vec<_>) = (self.replicas().iter())
                 .filter_map(|each| each.progress())
                 .filter(is_news)
                 .partition(|progress| ledger.shard(progress.shard).is_some_and(|it| self.awaits_copy(it)));
             let Settings { keep_for_copies, keep_for_stragglers, .. } = self.settings;
-            for (progress, keep) in [(awaited, keep_for_copies), (others, keep_for_stragglers)] {
-                if !progress.is_empty()
-                    && let Err(error) =
-                        self.log.commit(Command::Report { node, incarnation, progress, keep }).await
+            let awaited =
+                awaited.chunks(REPLICAS_A_REPORT).map(|progress| (progress.to_vec(), keep_for_copies));
+            let others =
+                others.chunks(REPLICAS_A_REPORT).map(|progress| (progress.to_vec(), keep_for_stragglers));
+            for (progress, keep) in awaited.chain(others) {
+                if let Err(error) =
+                    self.log.commit(Command::Report { node, incarnation, progress, keep }).await
                 {
                     self.host.failures.report("report_progress", &error);
                     self.progressed.notify_one();

@@ -142,7 +142,11 @@ impl Store {
             let (disk, bytes) = (self.0.host.disk.clone(), snapshot.snapshot.clone());
             match self.0.host.blocking(move || disk.replace(SNAPSHOT, &bytes)).await {
                 Ok(()) => break,
-                Err(error) => tracing::debug!(%error, "can't save the log's snapshot"),
+                Err(error) => self
+                    .0
+                    .host
+                    .failures
+                    .report("compact_log", &Error::disk("saving the log's snapshot", &error)),
             }
             sleep(DISK_RETRY).await;
         }

@@ -6,12 +6,13 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use tokio::time::Instant;
 
 use super::{Record, Store};
-use crate::types::{Entry, LogId, NOBODY, Types, Vote};
+use crate::types::{Entry, LogId, NOBODY, Proposal, Types, Vote};
 
+const APPEND_BYTES: usize = 512 << 10;
 /// After its own vote, a winning election still waits for the other voters' and the leader's syncs.
 const SYNCS_IN_ELECTION: u32 = 4;
 /// A disk that took longer was failing rather than slow.
@@ -23,6 +24,19 @@ impl RaftLogReader<Types> for Store {
         range: R,
     ) -> io::Result<Vec<Entry>> {
         Ok(self.read(|image| image.entries(range)))
+    }
+
+    /// What the leader sends in one call, which must arrive within seconds even on a slow link.
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut bytes_before = 0;
+        let fits = |entry: &Entry| {
+            let has_room = bytes_before < APPEND_BYTES;
+            if let EntryPayload::Normal(Proposal(command)) = &entry.payload {
+                bytes_before += command.rough_bytes();
+            }
+            has_room
+        };
+        Ok(self.read(|image| image.entries(start..end)).into_iter().take_while(fits).collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -114,8 +114,10 @@ impl Voter {
         let has_all =
             |node: &NodeId| now.replication.as_ref().is_some_and(|matched| matched.get(node) == Some(&last));
         let mut others = now.membership_config.voter_ids().filter(|&node| node != self.context.me);
-        if let Some(heir) = others.find(has_all).filter(|_| now.local_committed == last) {
-            _ = raft.trigger().transfer_leader(heir).await;
+        if let Some(heir) = others.find(has_all).filter(|_| now.local_committed == last)
+            && let Err(error) = raft.trigger().transfer_leader(heir).await
+        {
+            tracing::warn!(%error, "can't hand the lead over");
         }
     }
 }

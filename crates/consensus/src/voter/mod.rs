@@ -163,7 +163,9 @@ impl Voter {
             let mut state = self.state.lock();
             (state.raft, state.recovering) = (None, None);
         }
-        _ = raft.shutdown().await;
+        if let Err(error) = raft.shutdown().await {
+            tracing::warn!(%error, "Raft did not stop cleanly");
+        }
     }
 
     /// Passes on who leads, until Raft fails or this node is no longer a member.

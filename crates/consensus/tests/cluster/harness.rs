@@ -27,6 +27,8 @@ struct Wires {
     broken: BTreeSet<(NodeId, NodeId)>,
     /// How much later all that a node sends arrives.
     delays: BTreeMap<NodeId, Duration>,
+    /// The time that each byte takes to reach a node, in a request or in a reply.
+    slow_links: BTreeMap<NodeId, Duration>,
     /// Each call's sender and receiver.
     calls: Vec<(NodeId, NodeId)>,
 }
@@ -47,6 +49,13 @@ impl Plug {
         wires.running.get(&to).filter(|_| is_running && is_connected && is_heard).cloned()
     }
 
+    async fn carry(&self, to: NodeId, bytes: usize) {
+        let per_byte = self.wires.lock().slow_links.get(&to).copied();
+        if let Some(per_byte) = per_byte {
+            sleep(per_byte * bytes as u32).await;
+        }
+    }
+
     fn latency(&self, from: NodeId) -> Duration {
         LATENCY + self.wires.lock().delays.get(&from).copied().unwrap_or_default()
     }
@@ -64,10 +73,12 @@ impl Network for Plug {
         self.wires.lock().calls.push((self.me, to));
         let exchange = async {
             sleep(self.latency(self.me)).await;
+            self.carry(to, request.len()).await;
             let Some((start, log)) = self.reach(to) else { return std::future::pending().await };
             let from = self.me;
             let reply = tokio::spawn(async move { log.handle(from, request).await }).await.unwrap();
             sleep(self.latency(to)).await;
+            self.carry(self.me, reply.as_ref().map_or(0, Bytes::len)).await;
             reply.filter(|_| self.reach(to).is_some_and(|(now, _)| now == start))
         };
         timeout(limit, exchange).await.ok().flatten().ok_or(NoReply::Lost)
@@ -80,6 +91,7 @@ pub struct Cluster {
     wires: Arc<Mutex<Wires>>,
     founders: u32,
     pub voters: usize,
+    pub settings: Settings,
     /// What the nodes that start from now on support.
     pub versions: VersionRange,
     pub disks: BTreeMap<u32, MemoryDisk>,
@@ -95,6 +107,7 @@ impl Cluster {
             wires,
             founders,
             voters: founders as usize,
+            settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
             disks,
             marks,
@@ -117,7 +130,7 @@ impl Cluster {
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
             voters: self.voters,
             marks: Arc::new(self.marks.entry(node).or_default().clone()),
-            settings: Settings { versions: self.versions, ..Settings::small() },
+            settings: Settings { versions: self.versions, ..self.settings.clone() },
         };
         let host = Host::simulated(Arc::new(self.disks.entry(node).or_default().clone()), self.draw);
         let plug = Plug { me: id, start: self.draw, wires: self.wires.clone() };
@@ -154,6 +167,10 @@ impl Cluster {
 
     pub fn delay(&self, node: u32, by: Duration) {
         self.wires.lock().delays.insert(NodeId(node), by);
+    }
+
+    pub fn slow_down(&self, node: u32, bytes_per_second: u32) {
+        self.wires.lock().slow_links.insert(NodeId(node), Duration::from_secs(1) / bytes_per_second);
     }
 
     pub fn calls_by(&self, node: u32) -> Vec<u32> {

@@ -2,6 +2,7 @@
 
 mod delays;
 mod harness;
+mod slow_links;
 mod upgrades;
 
 use std::time::Duration;
