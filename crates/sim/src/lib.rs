@@ -11,6 +11,7 @@ mod faults;
 mod links;
 mod machine;
 mod network;
+mod shortages;
 
 use std::panic::catch_unwind;
 
@@ -22,6 +23,7 @@ use crate::cluster::Cluster;
 use crate::custodian::Custodian;
 use crate::faults::Faults;
 pub use crate::links::run_with_broken_links;
+use crate::shortages::Shortages;
 
 /// The share of runs that also restore and purge.
 const CUSTODIAN_PERCENT: u64 = 40;
@@ -42,20 +44,39 @@ pub struct Summary {
 
 /// The error says which promise was broken, and how to replay the run.
 pub fn run(seed: u64) -> Result<Summary, String> {
-    let outcome = catch_unwind(|| simulate(seed)).unwrap_or_else(|_| Err("a node panicked".to_owned()));
+    run_with(seed, Resources::Ample)
+}
+
+/// Likewise, but the nodes also run short of disk, memory, descriptors, maps and room in messages.
+pub fn run_with_shortages(seed: u64) -> Result<Summary, String> {
+    run_with(seed, Resources::Scarce)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Resources {
+    Ample,
+    Scarce,
+}
+
+fn run_with(seed: u64, resources: Resources) -> Result<Summary, String> {
+    let flag = if resources == Resources::Scarce { " --shortages" } else { "" };
+    let outcome =
+        catch_unwind(|| simulate(seed, resources)).unwrap_or_else(|_| Err("a node panicked".to_owned()));
     outcome.map_err(|why| {
-        format!("seed {seed}: {why}\n  replay: cargo run -p tideline-sim -- {seed} --log info")
+        format!("seed {seed}: {why}\n  replay: cargo run -p tideline-sim -- {seed}{flag} --log info")
     })
 }
 
-fn simulate(seed: u64) -> Result<Summary, String> {
-    let mut cluster = Cluster::new(Dice::new(&[seed, 0]));
+fn simulate(seed: u64, resources: Resources) -> Result<Summary, String> {
+    let mut cluster = Cluster::new(Dice::new(&[seed, 0]), resources);
+    let mut shortages = (resources == Resources::Scarce).then(|| Shortages::new(Dice::new(&[seed, 4])));
     let mut faults = Faults::new(Dice::new(&[seed, 1]));
     let mut clients = Clients::new(seed, &cluster);
     let mut dice = Dice::new(&[seed, 3]);
     let mut custodian = dice.percent(CUSTODIAN_PERCENT).then(|| Custodian::new(dice, &cluster));
     while cluster.now_ms < FAULTY_MS {
         faults.step(&mut cluster);
+        shortages.iter_mut().for_each(|shortages| shortages.step(&mut cluster));
         clients.step(&cluster)?;
         custodian
             .iter_mut()
@@ -64,6 +85,9 @@ fn simulate(seed: u64) -> Result<Summary, String> {
         cluster.step();
     }
     faults.heal(&mut cluster);
+    if shortages.is_some() {
+        Shortages::heal(&mut cluster);
+    }
     clients.wind_down();
     custodian.iter_mut().for_each(Custodian::wind_down);
     loop {
@@ -71,6 +95,7 @@ fn simulate(seed: u64) -> Result<Summary, String> {
         custodian.iter_mut().try_for_each(|custodian| custodian.step(&cluster))?;
         cluster.step();
         let unsettled = cluster.unsettled().or_else(|| clients.unsettled());
+        let unsettled = unsettled.or_else(|| shortages.as_ref().and_then(|_| Shortages::unsettled(&cluster)));
         match unsettled.or_else(|| custodian.as_ref()?.unsettled(&cluster)) {
             None => break,
             Some(why) if cluster.now_ms > FAULTY_MS + RECOVERY_MS => {

@@ -3,6 +3,7 @@
 use tideline_corpus::Dice;
 use tideline_host::MemoryDisk;
 
+use crate::Resources;
 use crate::clients::Clients;
 use crate::cluster::Cluster;
 
@@ -13,7 +14,8 @@ const BUSY_MS: u64 = 3_000;
 /// Each node has at most one broken link, so every shard has a majority within its reach. The cluster
 /// is founded, takes requests, and then has one node at a time come back with an empty disk.
 pub fn run_with_broken_links(seed: u64) -> Result<(), String> {
-    let (mut cluster, mut dice) = (Cluster::new(Dice::new(&[seed, 0])), Dice::new(&[seed, 1]));
+    let (mut cluster, mut dice) =
+        (Cluster::new(Dice::new(&[seed, 0]), Resources::Ample), Dice::new(&[seed, 1]));
     let mut ids = cluster.ids();
     ids.sort_by_cached_key(|_| dice.roll());
     for &[one, other] in ids.as_chunks().0 {

@@ -25,6 +25,8 @@ pub struct Machine {
     pub clock_rate: u64,
     /// Time that has passed but is less than the millisecond that timers count in.
     owed_us: u64,
+    settings: Settings,
+    memory_limit_bytes: u64,
 }
 
 pub struct Process {
@@ -34,13 +36,23 @@ pub struct Process {
 }
 
 impl Machine {
-    pub fn new(id: NodeId) -> Self {
+    pub fn new(id: NodeId, settings: Settings) -> Self {
         let name = format!("n{id}");
         let zone = format!("z{}", id.0 % 3);
         let spec =
             NodeSpec { id, address: name.clone(), url: name.clone(), machine: name.clone(), name, zone };
         let (disk, marks) = Default::default();
-        Self { spec, disk, marks, process: None, paused: false, clock_rate: 100, owed_us: 0 }
+        Self {
+            spec,
+            disk,
+            marks,
+            process: None,
+            paused: false,
+            clock_rate: 100,
+            owed_us: 0,
+            settings,
+            memory_limit_bytes: u64::MAX,
+        }
     }
 
     pub fn start(&mut self, port: Port, seeds: BTreeMap<NodeId, String>, seed: u64) {
@@ -51,7 +63,7 @@ impl Machine {
             .unhandled_panic(UnhandledPanic::ShutdownRuntime)
             .build()
             .expect("a runtime without IO needs nothing of the system");
-        let mut settings = Settings::small();
+        let mut settings = self.settings.clone();
         // Half the processes search and write through relays, and half directly, as a small cluster does.
         if seed.is_multiple_of(2) {
             settings.log.direct_nodes = usize::MAX;
@@ -65,6 +77,7 @@ impl Machine {
             settings,
         };
         let host = Host::simulated(Arc::new(self.disk.clone()), seed);
+        host.memory.set_limit(self.memory_limit_bytes);
         let port = Arc::new(port);
         let node = runtime.block_on(async { Node::start(host, port.clone(), config) });
         self.process = Some(Process { runtime, node, port });
@@ -75,6 +88,12 @@ impl Machine {
         (self.disk, self.marks) = (surviving(&self.disk), surviving(&self.marks));
         self.process.iter().for_each(|process| process.port.unplug());
         (self.process, self.paused) = (None, false);
+    }
+
+    /// It holds across restarts.
+    pub fn limit_memory(&mut self, bytes: u64) {
+        self.memory_limit_bytes = bytes;
+        self.process.iter().for_each(|process| process.node.host.memory.set_limit(bytes));
     }
 
     pub fn run_for(&mut self, ms: u64) {

@@ -9,17 +9,21 @@ struct Arguments {
     first_seed: u64,
     #[arg(default_value_t = 1)]
     seeds: u64,
+    /// Have the nodes also run short of disk, memory, descriptors, maps and room in messages.
+    #[arg(long)]
+    shortages: bool,
     /// What to log, such as `warn` for the faults or `info,tideline_consensus=debug`.
     #[arg(long)]
     log: Option<String>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seeds, log } = Arguments::parse();
+    let Arguments { first_seed, seeds, shortages, log } = Arguments::parse();
     if let Some(filter) = log {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }
-    let run = |seed| tideline_sim::run(seed).inspect_err(|failure| println!("{failure}")).ok();
+    let simulate = if shortages { tideline_sim::run_with_shortages } else { tideline_sim::run };
+    let run = |seed| simulate(seed).inspect_err(|failure| println!("{failure}")).ok();
     let passed: Vec<_> = (first_seed..first_seed + seeds).into_par_iter().filter_map(run).collect();
     let total = |of: fn(&tideline_sim::Summary) -> u64| passed.iter().map(of).sum::<u64>();
     println!(

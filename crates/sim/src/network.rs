@@ -50,6 +50,8 @@ pub struct SimulatedNetwork {
     pub weather: Weather,
     /// What the first sends the second never gets.
     pub cut: BTreeSet<(NodeId, NodeId)>,
+    /// A larger one never arrives, as on a link that is too slow for the call's timeout.
+    pub max_log_reply_bytes: usize,
     pub trace: Digest,
     dice: Dice,
     outbox: Outbox,
@@ -61,7 +63,7 @@ pub struct SimulatedNetwork {
 impl SimulatedNetwork {
     pub fn new(dice: Dice) -> Self {
         let (weather, cut, trace, outbox, in_flight) = Default::default();
-        Self { weather, cut, trace, dice, outbox, in_flight, sent: 0 }
+        Self { weather, cut, max_log_reply_bytes: usize::MAX, trace, dice, outbox, in_flight, sent: 0 }
     }
 
     pub fn port(&self, me: NodeId) -> Port {
@@ -134,10 +136,13 @@ impl SimulatedNetwork {
     fn deliver(&self, machine: &Machine, Packet { from, to, body }: Packet) {
         let Some(process) = &machine.process else { return };
         let (node, outbox) = (process.node.clone(), self.outbox.clone());
+        let max_log_reply_bytes = self.max_log_reply_bytes;
         process.runtime.spawn(async move {
             match body {
                 Body::Call(service, request, caller) => {
-                    let reply = node.call(from, service, request).await.ok_or(NoReply::Lost);
+                    let reply = node.call(from, service, request).await;
+                    let fits = |reply: &Bytes| service != Service::Log || reply.len() <= max_log_reply_bytes;
+                    let reply = reply.filter(fits).ok_or(NoReply::Lost);
                     outbox.lock().push(Packet { from: to, to: from, body: Body::Reply(reply, caller) });
                 }
                 Body::Reply(reply, caller) => _ = caller.send(reply),

@@ -1,9 +1,16 @@
 use rayon::prelude::*;
-use tideline_sim::{run, run_with_broken_links};
+use tideline_sim::{run, run_with_broken_links, run_with_shortages};
 
 #[test]
 fn every_promise_holds_on_300_seeds() {
     let failures: Vec<String> = (0..300).into_par_iter().filter_map(|seed| run(seed).err()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn nodes_that_run_out_of_things_keep_every_promise_and_recover() {
+    let failures: Vec<String> =
+        (0..150).into_par_iter().filter_map(|seed| run_with_shortages(seed).err()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
