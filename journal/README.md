@@ -68,6 +68,9 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [File formats](file-formats.md): Parquet without Arrow, .npy, and CSV that is safe to open.
 - [The console](console.md): one offline page that shows hostile text.
 - [First use](first-use.md): where we stumbled as newcomers, and a search term that silently found less.
+- [The syntax of `match`](match-syntax.md): refusing what could be misread, and keeping what old receipts meant.
+- [Scopes](scopes.md): a matter's own statistics, at the price of its filter.
+- [The term report and `explain`](term-report.md): families across shards, in one round.
 - [Local clusters](local-clusters.md): choosing ports, and a pause that is not immediate.
 - [Walking the runbook](runbook.md): what happened when each procedure was tried.
 

@@ -1,7 +1,6 @@
-"""`tideline search`, `export` and `terms`."""
+"""`tideline search` and `export`."""
 
 import csv
-import io
 import json
 from pathlib import Path
 
@@ -126,40 +125,6 @@ def test_search_flags_make_the_request_that_they_say(cluster, cases):
     assert answer["count"] == expected.count > 3
     assert json.loads(Path("receipt.json").read_text()) == answer["receipt"]
     assert "did you mean `custodian`" in cluster.refuse("search", "cases", "--where", "custodien=c1")
-
-
-def test_the_term_report_counts_as_one_would_by_hand_at_one_snapshot(cluster, empty):
-    records, _ = corpus(400)
-    empty.upload(records)
-    terms = {'"price fixing"': "price fixing", "rig*": "rigging", "audit": "audit", "absent": "absent"}
-    Path("terms.txt").write_text("# agreed on Monday\n\n" + "\n".join(terms))
-    scope = [record for record in records if record["custodian"] == "c1"]
-    hit = {term: {it["id"] for it in scope if words in it["text"]} for term, words in terms.items()}
-    unique = {term: hit[term].difference(*(hit[other] for other in hit if other != term)) for term in hit}
-
-    def add_a_hit(path, request, answer):
-        if "hits" in answer:
-            empty.write([{"id": "late", "text": "audit", "custodian": "c1"}])
-        return answer
-
-    command = ["terms", empty.name, "terms.txt", "--where=custodian=c1"]
-    with Proxy(cluster, add_a_hit) as proxy:
-        report = json.loads(cluster.run(*command, "--json", "--receipts=r.jsonl", "--url", proxy.url))
-    expected = [{"term": it, "hits": len(hit[it]), "unique_hits": len(unique[it])} for it in terms]
-    assert report["terms"] == expected
-    assert (report["documents"], report["hits"]) == (len(scope), len(set().union(*hit.values())))
-    assert [receipt["snapshot"] for receipt in lines("r.jsonl")] == [report["snapshot"]] * 10
-    table = list(csv.reader(io.StringIO(cluster.run(*command, "--csv", "--snapshot", report["snapshot"]))))
-    assert table[1:5] == [[str(cell) for cell in line.values()] for line in expected]
-
-
-def test_a_lone_term_is_all_unique_and_every_bad_one_is_named(cluster, cases):
-    Path("terms.txt").write_text("audit\n")
-    _, hits, unique = cluster.run("terms", "cases", "terms.txt").splitlines()[1].split()
-    assert hits == unique != "0"
-    Path("terms.txt").write_text("audit\n\nbid AND\n#smith\n# a comment\n-draft\nsubject:spam\nbid\n")
-    refusal = cluster.refuse("terms", "cases", "terms.txt")
-    assert [line for line in range(1, 9) if f"terms.txt: line {line}: at position" in refusal] == [3, 4, 6, 7]
 
 
 @pytest.mark.parametrize("text", ['"price fixing"', "audit AND NOT price", "rig*"])

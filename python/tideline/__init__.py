@@ -23,6 +23,7 @@ from .errors import (
     TooLarge,
     Unauthorized,
 )
+from .reports import Counts, Explanation, Group, Term, TermReport
 from .results import Answer, Document, Highlight, Hit, Ranking, Receipt
 
 __all__ = [
@@ -31,10 +32,13 @@ __all__ = [
     "Collection",
     "Conflict",
     "CorruptData",
+    "Counts",
     "DiskFull",
     "Document",
     "Error",
+    "Explanation",
     "Forbidden",
+    "Group",
     "Highlight",
     "Hit",
     "Incomplete",
@@ -52,6 +56,8 @@ __all__ = [
     "ShardRejoining",
     "ShardUnavailable",
     "SnapshotPurged",
+    "Term",
+    "TermReport",
     "TooLarge",
     "Unauthorized",
 ]

@@ -6,6 +6,7 @@ from typing import Any, Literal, Self
 
 from ._transport import Transport, given, path_of
 from .collection import Collection
+from .reports import Explanation, TermReport
 from .results import Answer, Receipt
 
 DEFAULT_URL = "http://127.0.0.1:7700"
@@ -70,8 +71,19 @@ class Client:
 
     def rerun(self, receipt: Receipt, *, timeout_ms: int | None = None) -> Answer:
         """The answer that came with `receipt`, computed again and checked against it."""
-        body = given(receipt=receipt, timeout_ms=timeout_ms)
-        return Answer.from_json(self._transport.read("POST", path_of("rerun"), body))
+        if "kind" in receipt:
+            raise TypeError("this is the receipt of a report, which `rerun_report` takes")
+        return Answer.from_json(self._rerun(receipt, timeout_ms))
+
+    def rerun_report(self, receipt: Receipt, *, timeout_ms: int | None = None) -> Explanation | TermReport:
+        """The same for the receipt of `Collection.explain` or `Collection.terms`."""
+        if "kind" not in receipt:
+            raise TypeError("this is the receipt of a search, which `rerun` takes")
+        body = self._rerun(receipt, timeout_ms)
+        return Explanation.from_json(body) if receipt["kind"] == "explain" else TermReport.from_json(body)
+
+    def _rerun(self, receipt: Receipt, timeout_ms: int | None) -> Any:
+        return self._transport.read("POST", path_of("rerun"), given(receipt=receipt, timeout_ms=timeout_ms))
 
     def cancel(self, request_id: str) -> None:
         """Ends the search of that name with `Incomplete`. Raises `NotFound` if none is running."""

@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike
 
 from ._documents import batches, document_body, packed, records
 from ._transport import Transport, given, path_of
+from .reports import Explanation, TermReport
 from .results import Answer, Document, Hit, Ranking
 
 if TYPE_CHECKING:
@@ -29,6 +30,16 @@ class Query(TypedDict, total=False):
     filter: Mapping[str, Any] | None
     scope: str | int | bool | None
     include: Sequence[Literal["text", "attributes", "vector", "highlights"]]
+    timeout_ms: int | None
+
+
+class ReportOptions(TypedDict, total=False):
+    """What `explain` and `terms` have in common. The fields are those of `docs/reports.md`."""
+
+    syntax: Literal["tideline", "dtsearch"] | None
+    within: Mapping[str, Any] | None
+    scope: str | int | bool | None
+    snapshot: int | None
     timeout_ms: int | None
 
 
@@ -98,6 +109,27 @@ class Collection:
             # `k` may not exceed the window, and a wider window would be another ranking.
             page_size = min(page_size, int(fusion["rrf"].get("window", DEFAULT_RRF_WINDOW)))
         return Ranking(partial(self.search, **query), page_size, snapshot)
+
+    def explain(self, match: str, **options: Unpack[ReportOptions]) -> Explanation:
+        """How an expression is read, and which tokens each of its patterns stands for."""
+        body = given(match=match, **options)
+        return Explanation.from_json(self._transport.read("POST", self._path("explain"), body))
+
+    def terms(
+        self,
+        terms: Iterable[str],
+        *,
+        filter: Mapping[str, Any] | None = None,
+        families: str | None = None,
+        split: str | Mapping[str, str] | None = None,
+        **options: Unpack[ReportOptions],
+    ) -> TermReport:
+        """The hits of each term. `split` is an attribute, or for a date `{"by": "sent", "per": "month"}`."""
+        if isinstance(terms, str):
+            raise TypeError("`terms` takes a list of expressions, not one")
+        by = {"by": split} if isinstance(split, str) else split
+        body = given(terms=list(terms), filter=filter, families=families, split=by, **options)
+        return TermReport.from_json(self._transport.read("POST", self._path("terms"), body))
 
     def document(self, id: str, *, snapshot: int | None = None) -> Document:
         path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")

@@ -10,11 +10,13 @@ mod collection;
 mod document;
 mod error;
 mod filter;
+mod findings;
 mod history;
 mod json;
 mod key;
 mod patch;
 mod receipt;
+mod report;
 mod search;
 mod secret;
 mod sort;
@@ -30,6 +32,10 @@ pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSe
 pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
 pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody, RelatedBody};
+pub use findings::{
+    CountsBody, ExplainResponse, Explanation, Findings, GroupBody, Reading, RerunResponse, TermBody,
+    TermFigures, TermsResponse, TokenBody,
+};
 pub use history::{
     ArchivedWrite, BeginRestore, Erased, HistoryBody, PurgePreview, PurgeRequest, RestoreRequest, Seal,
     SnapshotRange,
@@ -37,7 +43,8 @@ pub use history::{
 pub use json::{UniqueMap, check_label, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
-pub use receipt::{Receipt, RerunRequest, SignerBody, SignerList, StatisticsBody};
+pub use receipt::{Receipt, ReceiptKind, RerunRequest, SignerBody, SignerList, StatisticsBody};
+pub use report::{ExplainRequest, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
 pub use search::{After, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody};
 pub use secret::Secret;
 pub use sort::{BucketBody, FacetBody, SortBody};

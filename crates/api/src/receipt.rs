@@ -8,13 +8,14 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Answer, Details, Digest, Error, RankKey, Result, Search, Snapshot, StatedStatistics, Syntax, score,
+    Answer, Details, Digest, Error, RankKey, Report, Result, Search, Snapshot, StatedStatistics, Syntax,
+    score,
 };
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
 use crate::json::object;
-use crate::{SearchRequest, parse};
+use crate::{Findings, ReportRequest, SearchRequest, parse};
 
 const VERSION: u32 = 1;
 /// The version of the syntax of `match` in which new searches are read.
@@ -25,6 +26,9 @@ const SYNTAX: u32 = 2;
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Receipt {
     pub version: u32,
+    /// Absent for a search.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kind: Option<ReceiptKind>,
     pub collection: String,
     /// The search, as JSON. Its filter includes any that the asker's key forces.
     pub request: String,
@@ -56,6 +60,25 @@ pub struct Receipt {
     pub signature: String,
 }
 object!(Receipt);
+
+/// The route that a report's receipt is from. It has no hits, count or statistics, and its digest is that
+/// of its [`Findings`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReceiptKind {
+    Explain,
+    Terms,
+}
+
+impl ReceiptKind {
+    /// As JSON spells it, and as the last part of its route does.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Explain => "explain",
+            Self::Terms => "terms",
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
@@ -94,18 +117,45 @@ pub struct SignerBody {
 impl Receipt {
     /// Not yet signed, and without an asker.
     pub fn new(collection: &str, request: &SearchRequest, answer: &Answer, asked_at: SystemTime) -> Self {
+        let keys = answer.hits.iter().map(|hit| &hit.key);
+        Self {
+            statistics: answer.statistics.clone().map(Into::into),
+            hits: answer.hits.len() as u64,
+            count: answer.count,
+            digest: answer.details.digest_with(digest_of(keys)).to_string(),
+            ..Self::of_request(collection, request, answer.snapshot, answer.chain, asked_at)
+        }
+    }
+
+    /// Not yet signed, and without an asker or a digest.
+    pub fn for_report(
+        collection: &str,
+        request: &ReportRequest,
+        snapshot: Snapshot,
+        chain: Digest,
+        asked_at: SystemTime,
+    ) -> Self {
+        Self {
+            kind: Some(request.kind()),
+            ..Self::of_request(collection, request, snapshot, chain, asked_at)
+        }
+    }
+
+    fn of_request(
+        collection: &str,
+        request: &impl Serialize,
+        snapshot: Snapshot,
+        chain: Digest,
+        asked_at: SystemTime,
+    ) -> Self {
         Self {
             version: VERSION,
             collection: collection.to_owned(),
             request: serde_json::to_string(request).expect("a request has only strings for keys"),
-            snapshot: answer.snapshot,
-            chain: answer.chain.to_string(),
+            snapshot,
+            chain: chain.to_string(),
             scoring: score::VERSION,
             syntax: Some(SYNTAX),
-            statistics: answer.statistics.clone().map(Into::into),
-            hits: answer.hits.len() as u64,
-            count: answer.count,
-            digest: answer.details.digest_with(digest_of(answer.hits.iter().map(|hit| &hit.key))).to_string(),
             asked_at: humantime::format_rfc3339_millis(asked_at).to_string(),
             ..Self::default()
         }
@@ -129,10 +179,26 @@ impl Receipt {
 
     /// The search at the receipt's snapshot, not yet admitted.
     pub fn search(&self) -> Result<Search> {
+        if self.kind.is_some() {
+            return Err(Error::invalid("receipt: it is for a report, not a search"));
+        }
         let syntax = if self.syntax.is_some() { Syntax::Tideline } else { Syntax::Tideline1 };
         let request = parse::<SearchRequest>(self.request.as_bytes()).and_then(|it| it.into_parts_as(syntax));
         let (search, _) = request.map_err(|error| error.within("receipt.request"))?;
         Ok(Search { snapshot: Some(self.snapshot), ..search })
+    }
+
+    /// The request, and its report at the receipt's snapshot, not yet admitted.
+    pub fn report(&self) -> Result<(ReportRequest, Report)> {
+        let kind = self.kind.ok_or_else(|| Error::invalid("receipt: it is for a search, not a report"))?;
+        let in_request = |error: Error| error.within("receipt.request");
+        let request = ReportRequest::parse(kind, self.request.as_bytes()).map_err(in_request)?;
+        let report = request.report().map_err(in_request)?;
+        Ok((request, Report { snapshot: Some(self.snapshot), ..report }))
+    }
+
+    pub fn is_for_findings(&self, findings: &Findings) -> bool {
+        findings.digest().to_string() == self.digest
     }
 
     /// Whether these are the hits, the count and the details that it was issued for.
@@ -172,9 +238,12 @@ impl Receipt {
             &self.asked_at,
             &self.signer,
         ];
-        // It comes last, and only if present, so that older signatures stay good.
+        // These come last, and only if present, so that older signatures stay good.
         let syntax = self.syntax.map(|syntax| format!("syntax={syntax}"));
-        Digest::of_fields(fields.into_iter().chain(syntax.as_deref()).map(str::as_bytes))
+        let kind = self.kind.map(|kind| format!("kind={}", kind.name()));
+        Digest::of_fields(
+            fields.into_iter().chain(syntax.as_deref()).chain(kind.as_deref()).map(str::as_bytes),
+        )
     }
 }
 

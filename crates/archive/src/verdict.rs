@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use tideline_api::{Receipt, Seal};
+use tideline_api::{Findings, Receipt, Seal};
 use tideline_model::RankKey;
 
 use crate::verify::Tally;
@@ -12,8 +12,14 @@ pub struct Verdict {
     pub(crate) seal: Seal,
     pub(crate) location: String,
     pub(crate) tally: Tally,
-    pub(crate) hits: Vec<RankKey>,
+    pub(crate) outcome: Outcome,
     pub(crate) keys_are_trusted: bool,
+}
+
+/// The answer that the receipt was issued for, as the archive gave it again.
+pub(crate) enum Outcome {
+    Hits(Vec<RankKey>),
+    Findings(Findings),
 }
 
 impl Display for Verdict {
@@ -24,30 +30,50 @@ impl Display for Verdict {
         }
         self.facts(f)?;
         self.findings(f)?;
-        writeln!(f, "\nThe result\n  {:>6}  {:<8}  {:<14}  document", "rank", "bits", "score")?;
-        for (RankKey { score, id }, rank) in self.hits.iter().zip(1..) {
-            writeln!(
-                f,
-                "  {rank:>6}  {:08x}  {:<14}  {}",
-                score.bits(),
-                score.value(),
-                id.as_str().escape_debug()
-            )?;
+        writeln!(f, "\nThe result")?;
+        match &self.outcome {
+            Outcome::Hits(hits) => write_hits(f, hits)?,
+            Outcome::Findings(findings) => {
+                findings.lines().iter().try_for_each(|line| writeln!(f, "  {}", line.escape_debug()))?;
+            }
         }
         writeln!(f, "\nChecked by Tideline {}, with no access to the cluster.", env!("CARGO_PKG_VERSION"))
     }
+}
+
+fn write_hits(f: &mut Formatter<'_>, hits: &[RankKey]) -> fmt::Result {
+    writeln!(f, "  {:>6}  {:<8}  {:<14}  document", "rank", "bits", "score")?;
+    for (RankKey { score, id }, rank) in hits.iter().zip(1..) {
+        writeln!(
+            f,
+            "  {rank:>6}  {:08x}  {:<14}  {}",
+            score.bits(),
+            score.value(),
+            id.as_str().escape_debug()
+        )?;
+    }
+    Ok(())
 }
 
 impl Verdict {
     fn facts(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { receipt, seal, .. } = self;
         let matches = receipt.count.map(|count| format!(", of {count} that match")).unwrap_or_default();
+        let returned = match &self.outcome {
+            Outcome::Hits(hits) => format!("{} documents{matches}", hits.len()),
+            Outcome::Findings(Findings::Explain(_)) => {
+                "how an expression is read, and its patterns' tokens".to_owned()
+            }
+            Outcome::Findings(Findings::Terms(_)) => {
+                "a term report. Counts are hits, with families, and unique".to_owned()
+            }
+        };
         let facts = [
             ("Collection", receipt.collection.as_str()),
             ("Request", &receipt.request),
             ("Asked by", receipt.asked_by.as_deref().unwrap_or("(the cluster had no API keys)")),
             ("Asked at", &receipt.asked_at),
-            ("Returned", &format!("{} documents{matches}", self.hits.len())),
+            ("Returned", &returned),
             ("Result's digest", &receipt.digest),
             ("Snapshot", &receipt.snapshot.to_string()),
             ("Its hash chain", &receipt.chain),
@@ -61,6 +87,10 @@ impl Verdict {
 
     fn findings(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (Tally { present, purged }, scoring) = (self.tally, self.receipt.scoring);
+        let same = match self.outcome {
+            Outcome::Hits(_) => "documents, in the same order, with the same scores",
+            Outcome::Findings(_) => "figures",
+        };
         writeln!(
             f,
             "
@@ -69,7 +99,7 @@ What was checked
   2. Every write in the archive was hashed again. Up to the snapshot they give the hash chain in the
      receipt, so no document was changed, added or left out after the search.
   3. The search was done again over each of {present} documents in turn, with no index, by version {scoring} of
-     the scoring rules. It gave the same documents, in the same order, with the same scores."
+     the scoring rules. It gave the same {same}."
         )?;
         if purged > 0 {
             writeln!(

@@ -11,10 +11,11 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tideline_api::Receipt;
 use tideline_model::{Change, DocId, Scope, Search, StatedStatistics, Statistics};
-use tideline_reference::{Analyzed, Census, Contest, Relatives};
+use tideline_reference::{Analyzed, Census, Contest, Counter, HitFamilies, Relatives};
 
 use crate::format::Manifest;
 use crate::replay::{Replay, Version};
+use crate::verdict::Outcome;
 use crate::{Archive, Verdict};
 
 /// The documents of a receipt's snapshot and scope.
@@ -22,7 +23,7 @@ struct Corpus<'a> {
     archive: &'a Archive,
     manifest: &'a Manifest,
     receipt: &'a Receipt,
-    scope: Option<&'a Scope>,
+    scope: Option<Scope>,
     readings: u32,
 }
 
@@ -55,26 +56,53 @@ pub async fn verify(
     }
     let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
     let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
-    let mut search = manifest.schema().admit_search(receipt.search()?)?;
-    let scope = search.scope.clone();
-    let corpus = Corpus { archive, manifest: &manifest, receipt, scope: scope.as_ref(), readings };
-
-    while let Some(mut relatives) = Relatives::next_in(&mut search) {
-        corpus.read(|document| relatives.add(document)).await?;
-        relatives.finish();
-    }
-    let mut contest = Contest::new(&search, &corpus.statistics(&search).await?);
-    let tally = corpus.read(|document| contest.add(document)).await?;
-    let expected = contest.finish();
-    if !receipt.is_for(expected.hits.iter(), search.count.then_some(expected.count), &expected.details) {
+    let corpus = Corpus { archive, manifest: &manifest, receipt, scope: None, readings };
+    let (tally, outcome) = match receipt.kind {
+        None => corpus.search_again().await?,
+        Some(_) => corpus.report_again().await?,
+    };
+    let Some(outcome) = outcome else {
         ensure!(tally.purged == 0, purged(receipt, tally));
         anyhow::bail!("the archive gives another answer than the one that the receipt was issued for");
-    }
+    };
     let (receipt, seal, location) = (receipt.clone(), manifest.seal.clone(), archive.location.clone());
-    Ok(Verdict { receipt, seal, location, tally, hits: expected.hits, keys_are_trusted: trusted.is_some() })
+    Ok(Verdict { receipt, seal, location, tally, outcome, keys_are_trusted: trusted.is_some() })
 }
 
 impl Corpus<'_> {
+    /// The outcome is `None` unless it is the one that the receipt was issued for.
+    async fn search_again(mut self) -> Result<(Tally, Option<Outcome>)> {
+        let mut search = self.manifest.schema().admit_search(self.receipt.search()?)?;
+        self.scope.clone_from(&search.scope);
+        while let Some(mut relatives) = Relatives::next_in(&mut search) {
+            self.read(|document| relatives.add(document)).await?;
+            relatives.finish();
+        }
+        let mut contest = Contest::new(&search, &self.statistics(&search).await?);
+        let tally = self.read(|document| contest.add(document)).await?;
+        let expected = contest.finish();
+        let count = search.count.then_some(expected.count);
+        let is_same = self.receipt.is_for(expected.hits.iter(), count, &expected.details);
+        Ok((tally, is_same.then_some(Outcome::Hits(expected.hits))))
+    }
+
+    /// Likewise.
+    async fn report_again(mut self) -> Result<(Tally, Option<Outcome>)> {
+        let (request, report) = self.receipt.report()?;
+        let mut report = self.manifest.schema().admit_report(report)?;
+        self.scope.clone_from(&report.scope);
+        while let Some(mut relatives) = Relatives::next_in_report(&mut report) {
+            self.read(|document| relatives.add(document)).await?;
+            relatives.finish();
+        }
+        let mut families = HitFamilies::default();
+        self.read(|document| families.add(&report, document)).await?;
+        let mut counter = Counter::new(&report, families);
+        let tally = self.read(|document| counter.add(document)).await?;
+        let findings = request.findings(&report, counter.finish());
+        Ok((tally, self.receipt.is_for_findings(&findings).then_some(Outcome::Findings(findings))))
+    }
+
     /// Counted afresh. Only for what purged documents added to them is the receipt's word taken.
     async fn statistics(&self, search: &Search) -> Result<Statistics> {
         let mut census = Census::new(search);
@@ -102,7 +130,7 @@ impl Corpus<'_> {
                 }
                 match replay.take(change) {
                     Some(Version::Present(document))
-                        if self.scope.is_some_and(|scope| !scope.contains(&document)) => {}
+                        if self.scope.as_ref().is_some_and(|scope| !scope.contains(&document)) => {}
                     Some(Version::Present(document)) => {
                         visit(&document.into());
                         tally.present += 1;

@@ -113,7 +113,10 @@ impl Caller {
             Request::Fetch { collection, id, snapshot } => {
                 on(Method::GET, collection, &["documents", id.as_str()]).query(&[("snapshot", snapshot)])
             }
-            Request::Rerun { receipt, .. } => {
+            Request::Report { collection, body } => {
+                on(Method::POST, collection, &[body.kind().name()]).json(body)
+            }
+            Request::Rerun { receipt, .. } | Request::RerunReport { receipt } => {
                 to(Method::POST, &["v1", "rerun"]).json(&json!({"receipt": receipt}))
             }
             Request::Purge { collection, id } => {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tideline_api::{
-    CollectionBody, CollectionSettings, SearchOptions, SearchRequest, SearchResponse, WriteResponse,
+    CollectionBody, CollectionSettings, ReportRequest, RerunResponse, SearchOptions, SearchRequest,
+    SearchResponse, WriteResponse,
 };
 use tideline_corpus::Dice;
-use tideline_model::{Change, DocId, Document, ErrorCode, Query, Ranking, Search, Snapshot};
+use tideline_model::{Change, DocId, Document, ErrorCode, Query, Ranking, Report, Search, Snapshot};
 use tokio::time::sleep;
 
 use crate::caller::Caller;
@@ -159,6 +160,24 @@ impl Client<'_> {
             sleep(delay).await;
             self.caller.call(told, Request::Cancel { request_id }).await
         });
+    }
+
+    /// Asks for a report, of the present or the past, and now and then reruns it on another node.
+    pub async fn report(&mut self) {
+        let snapshot = self.dice.percent(30).then(|| self.old_snapshot());
+        let report = Report { snapshot, ..self.collection.adversary.lock().report() };
+        let body = Box::new(ReportRequest::new(&report));
+        let reply = self
+            .caller
+            .call(self.node(), Request::Report { collection: self.collection.name.clone(), body })
+            .await;
+        if self.dice.percent(20)
+            && let Some(answer) = reply.success::<RerunResponse>()
+        {
+            self.caller
+                .call(self.node(), Request::RerunReport { receipt: Box::new(answer.receipt().clone()) })
+                .await;
+        }
     }
 
     pub async fn fetch(&mut self) {

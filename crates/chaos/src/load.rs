@@ -48,6 +48,7 @@ enum Errand {
     SearchInHaste,
     SearchAndCancel,
     SearchTheFuture,
+    Report,
     Fetch,
     DropAndRemake,
     AskIfReady,
@@ -56,13 +57,14 @@ enum Errand {
     PurgeDuringReruns,
 }
 
-const ERRANDS: [(Errand, u32); 12] = [
+const ERRANDS: [(Errand, u32); 13] = [
     (Errand::Write, 100),
     (Errand::Search, 200),
     (Errand::SearchThePast, 80),
     (Errand::SearchInHaste, 30),
     (Errand::SearchAndCancel, 30),
     (Errand::SearchTheFuture, 4),
+    (Errand::Report, 20),
     (Errand::Fetch, 30),
     (Errand::DropAndRemake, 1),
     (Errand::AskIfReady, 25),
@@ -167,6 +169,7 @@ impl Load {
                 let request = listing_at(&collection.name, FAR_FUTURE);
                 self.caller.provoke(client.node(), request, ErrorCode::InvalidRequest).await;
             }
+            Errand::Report => client.report().await,
             Errand::Fetch => client.fetch().await,
             Errand::DropAndRemake => client.drop_and_remake().await,
             Errand::AskIfReady => drop(self.caller.call(client.node(), Request::Ready).await),

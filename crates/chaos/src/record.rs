@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_api::{CollectionSettings, ErrorBody, Receipt, SearchRequest, WriteRequest};
+use tideline_api::{CollectionSettings, ErrorBody, Receipt, ReportRequest, SearchRequest, WriteRequest};
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -118,6 +118,14 @@ pub enum Request {
         receipt: Box<Receipt>,
         original: SearchRequest,
     },
+    /// `explain`, or a term report.
+    Report {
+        collection: String,
+        body: Box<ReportRequest>,
+    },
+    RerunReport {
+        receipt: Box<Receipt>,
+    },
     Purge {
         collection: String,
         id: DocId,
@@ -152,6 +160,8 @@ impl Request {
             Request::Write { .. } => "write",
             Request::Search { .. } => "search",
             Request::Rerun { .. } => "rerun",
+            Request::Report { body, .. } => body.kind().name(),
+            Request::RerunReport { .. } => "rerun report",
             Request::Fetch { .. } => "fetch",
             Request::Purge { .. } => "purge",
             Request::Cancel { .. } => "cancel",

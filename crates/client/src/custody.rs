@@ -1,17 +1,27 @@
 //! Reruns, purges, holds, and the calls that backups and restores are made of.
 
 use reqwest::Method;
+use serde::de::DeserializeOwned;
 use tideline_api::{
     BeginRestore, CollectionBody, HistoryBody, PurgePreview, PurgeRequest, Receipt, RerunRequest,
-    RestoreRequest, Seal, SearchResponse, SignerList, WriteResponse,
+    RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, WriteResponse,
 };
 use tideline_model::{DocId, Snapshot};
 
 use crate::{Client, Result, perform, read};
 
 impl Client {
-    /// The node may take as long as this client will wait.
+    /// Reruns a search. The node may take as long as this client will wait.
     pub async fn rerun(&self, receipt: &Receipt) -> Result<SearchResponse> {
+        self.rerun_as(receipt).await
+    }
+
+    /// Reruns a search or a report.
+    pub async fn rerun_any(&self, receipt: &Receipt) -> Result<RerunResponse> {
+        self.rerun_as(receipt).await
+    }
+
+    async fn rerun_as<T: DeserializeOwned>(&self, receipt: &Receipt) -> Result<T> {
         let body =
             RerunRequest { receipt: receipt.clone(), timeout_ms: self.patience.as_millis().try_into().ok() };
         read(self.request(Method::POST, &["v1", "rerun"]).json(&body)).await

@@ -12,8 +12,9 @@ use std::time::Duration;
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, KeyList, NewKey, ReplicasBody,
-    SearchRequest, SearchResponse, USER_HEADER, UniqueMap, WriteRequest, WriteResponse,
+    AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, ExplainRequest, ExplainResponse, KeyList,
+    NewKey, ReplicasBody, SearchRequest, SearchResponse, TermsRequest, TermsResponse, USER_HEADER, UniqueMap,
+    WriteRequest, WriteResponse,
 };
 pub use tideline_api::{
     ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, PatchRequest, PatchResponse,
@@ -169,6 +170,20 @@ impl Client {
         request: &SearchRequest,
     ) -> Result<SearchResponse> {
         read(self.request(Method::POST, &["v1", "collections", collection, "search"]).json(request)).await
+    }
+
+    pub async fn explain(&self, collection: &str, request: &ExplainRequest) -> Result<ExplainResponse> {
+        read(self.report_request(collection, "explain", request.timeout_ms).json(request)).await
+    }
+
+    pub async fn terms(&self, collection: &str, request: &TermsRequest) -> Result<TermsResponse> {
+        read(self.report_request(collection, "terms", request.timeout_ms).json(request)).await
+    }
+
+    /// A report may rightly take minutes, so its own timeout is added to the client's.
+    fn report_request(&self, collection: &str, route: &str, timeout_ms: Option<u32>) -> RequestBuilder {
+        let timeout = self.patience + Duration::from_millis(timeout_ms.unwrap_or(0).into());
+        self.request(Method::POST, &["v1", "collections", collection, route]).timeout(timeout)
     }
 
     pub async fn cancel(&self, request_id: &str) -> Result<()> {

@@ -3,6 +3,7 @@
 
 mod attributes;
 mod patches;
+mod reports;
 mod review;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
     CollectionId, Digest, DocId, Error, Filter, Include, Lineage, NodeId, RankKey, Scope, Score, ShardId,
-    ShardQuery, Snapshot, Statistics, TallyQuery, TextQuery,
+    ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
 use crate::Spread;
@@ -107,6 +107,8 @@ pub enum Task {
     StatisticsWithin(TextQuery, Filter),
     /// Answered, for each of the part's ids, with the stretches of snapshots that showed a version of it.
     Lifetimes,
+    /// Answered with the shard's share of one partition of a term report, or a request for a finer one.
+    Terms(Box<ShardTerms>),
     /// Answered with a [`Tally`](tideline_model::Tally) for each of the query's columns.
     Tally(TallyQuery),
     /// Answered with a `Presence` for each of the part's ids, as judged by the filter if there is one.

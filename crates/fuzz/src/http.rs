@@ -1,18 +1,19 @@
 use tideline_api::{
-    BeginRestore, CollectionSettings, KeySettings, PatchRequest, PurgeRequest, Receipt, RerunRequest,
-    RestoreRequest, SearchRequest, SearchResponse, WriteRequest, parse,
+    BeginRestore, CollectionSettings, KeySettings, PatchRequest, PurgeRequest, Receipt, ReceiptKind,
+    ReportRequest, RerunRequest, RestoreRequest, SearchRequest, SearchResponse, WriteRequest, parse,
 };
-use tideline_model::Result;
+use tideline_model::{Report, Reported, Result};
 use tideline_node::{Node, Writer};
 use tideline_search::Options;
 
 use crate::live::{COLLECTION, with_node};
 
-/// Reads the bytes as the body of each route. A search, a write or a patch that is well formed is run.
+/// Reads the bytes as the body of each route. A search, a report, a write or a patch that is well formed is run.
 pub fn http(body: &[u8]) {
     _ = parse::<CollectionSettings>(body).and_then(|settings| settings.into_schema().check());
     _ = parse::<KeySettings>(body).and_then(KeySettings::into_grant);
-    _ = parse::<RerunRequest>(body).map(|rerun| (rerun.receipt.check(), rerun.receipt.search()));
+    _ = parse::<RerunRequest>(body)
+        .map(|rerun| (rerun.receipt.check(), rerun.receipt.search(), rerun.receipt.report()));
     _ = parse::<PurgeRequest>(body);
     _ = parse::<BeginRestore>(body).and_then(|begin| begin.seal.check());
     _ = parse::<RestoreRequest>(body)
@@ -23,6 +24,11 @@ pub fn http(body: &[u8]) {
     if let Ok((patch, key)) = parse::<PatchRequest>(body).and_then(|request| request.into_parts(None)) {
         with_node(async |live| _ = live.node.patch_by_filter(writer(key.as_deref()), patch).await);
     }
+    for kind in [ReceiptKind::Explain, ReceiptKind::Terms] {
+        if let Ok(request) = ReportRequest::parse(kind, body) {
+            with_node(async |live| _ = report(&live.node, request).await);
+        }
+    }
     if let Ok(request) = parse(body) {
         with_node(async |live| _ = search(&live.node, request).await);
     }
@@ -30,6 +36,17 @@ pub fn http(body: &[u8]) {
 
 fn writer(idempotency_key: Option<&str>) -> Writer<'_> {
     Writer { collection: COLLECTION, idempotency_key, wall: None }
+}
+
+async fn report(node: &Node, request: ReportRequest) -> Result<()> {
+    let report = request.report()?;
+    let Reported { snapshot, chain, figures } =
+        node.searcher.report(COLLECTION, report.clone(), Options::default()).await?;
+    let receipt = Receipt::for_report(COLLECTION, &request, snapshot, chain, std::time::UNIX_EPOCH);
+    let (_, again) = receipt.report().expect("a receipt's request can be read");
+    assert_eq!(again, Report { snapshot: Some(snapshot), ..report }, "a receipt keeps the report");
+    serde_json::to_vec(&request.findings(&again, figures).into_response(receipt)).expect("an answer is JSON");
+    Ok(())
 }
 
 async fn search(node: &Node, request: SearchRequest) -> Result<()> {

@@ -15,15 +15,19 @@ pub struct Selection {
 impl SegmentView {
     /// The visible documents that pass. It gives up with `incomplete` once `is_cancelled`.
     pub fn passing(&self, filter: Option<&Filter>, is_cancelled: &dyn Fn() -> bool) -> Result<DocSet> {
+        match filter {
+            None => Ok(self.visible().clone()),
+            Some(_) => run_steps(self.passing_in_steps(filter, &mut Pace::default()), is_cancelled),
+        }
+    }
+
+    /// The same, for a caller that takes the steps itself.
+    pub(crate) async fn passing_in_steps(&self, filter: Option<&Filter>, pace: &mut Pace) -> Result<DocSet> {
         let Some(filter) = filter else { return Ok(self.visible().clone()) };
-        let work = async {
-            let pace = &mut Pace::default();
-            match self.select(filter, pace).await? {
-                Selection { within, matcher: None } => Ok(within),
-                Selection { within, matcher: Some(it) } => it.matching(self.postings(), within, pace).await,
-            }
-        };
-        run_steps(work, is_cancelled)
+        match self.select(filter, pace).await? {
+            Selection { within, matcher: None } => Ok(within),
+            Selection { within, matcher: Some(it) } => it.matching(self.postings(), within, pace).await,
+        }
     }
 
     /// The first part of [`Self::passing`], for a caller that shares the matching among threads or needs

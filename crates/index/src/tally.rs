@@ -1,13 +1,15 @@
-//! Counts a shard's documents by the values of an attribute, for facets and `related`.
+//! Counts a shard's documents by the values of an attribute, for facets and `related`, or by their tokens,
+//! for `explain`.
 //!
 //! A column lists the holders of each value in the values' order. So a walk along it gives a segment's
 //! counts already sorted, and the segments' lists need only be merged.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use tideline_model::{
-    Counts, Error, ErrorCode, Filter, Matching, Period, Result, Selection, Tally, TallyColumn, TallyQuery,
-    Value,
+    Counts, Error, ErrorCode, Expandable, Filter, Matching, Period, Result, Selection, Tally, TallyColumn,
+    TallyQuery, TallySource, Value,
 };
 use tideline_postings::DocSet;
 
@@ -23,9 +25,12 @@ impl View {
     /// One tally for each of the query's columns. It gives up with `incomplete` once `is_cancelled`.
     pub fn tally(&self, query: &TallyQuery, is_cancelled: &dyn Fn() -> bool) -> Result<Vec<Tally>> {
         let counted = self.counted(query.filter.as_ref(), &query.matching, is_cancelled)?;
-        let tally = |column: &TallyColumn| match is_cancelled() {
-            true => Err(Error::new(ErrorCode::Incomplete, "the search was cancelled")),
-            false => Ok(tally(&layers(&counted, &column.attribute)?, column)),
+        let tally = |column: &TallyColumn| match &column.source {
+            _ if is_cancelled() => Err(Error::new(ErrorCode::Incomplete, "the search was cancelled")),
+            TallySource::Attribute(name) => Ok(tally(&layers(&counted, name)?, column)),
+            TallySource::Tokens(word) => {
+                Ok(select(tokens(&counted, word, is_cancelled)?.iter(), &column.selection))
+            }
         };
         query.columns.iter().map(tally).collect()
     }
@@ -75,6 +80,26 @@ fn layers<'a>(counted: &[(&'a SegmentView, DocSet)], attribute: &str) -> Result<
         layers.extend(segment.layers(attribute, documents)?);
     }
     Ok(layers)
+}
+
+/// How many of the counted documents hold each token that fits.
+fn tokens(
+    counted: &[(&SegmentView, DocSet)],
+    word: &Expandable,
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<Counts> {
+    let Expandable { attribute, pattern } = word;
+    let mut counts = BTreeMap::new();
+    for (segment, documents) in counted {
+        segment.postings().count_fitting_tokens(
+            attribute.as_deref(),
+            pattern,
+            documents,
+            &mut counts,
+            is_cancelled,
+        )?;
+    }
+    Ok(counts.into_iter().map(|(token, count)| (Value::Keyword(token).key(), count)).collect())
 }
 
 fn tally(layers: &[Layer], column: &TallyColumn) -> Tally {

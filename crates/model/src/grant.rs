@@ -5,7 +5,9 @@ use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Document, Error, ErrorCode, Filter, Like, Result, Schema, Scope, Search, Value};
+use crate::{
+    Digest, Document, Error, ErrorCode, Filter, Like, Report, Result, Schema, Scope, Search, Subject, Value,
+};
 
 /// Each may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -107,10 +109,20 @@ impl Wall {
     /// Whether the search's filter is this one, or an `and` with this among its parts. The same must hold
     /// within each `related`, or hidden documents could bring in their visible relatives.
     pub fn binds(&self, search: &Search) -> bool {
+        self.binds_filter(search.filter.as_ref())
+    }
+
+    /// Whether no document beyond the wall can be in the report's figures, or bear on them.
+    pub fn binds_report(&self, report: &Report) -> bool {
+        let filter = if let Subject::Terms(terms) = &report.subject { terms.filter.as_ref() } else { None };
+        self.binds_filter(report.within.as_ref()) && (filter.is_none() || self.binds_filter(filter))
+    }
+
+    fn binds_filter(&self, filter: Option<&Filter>) -> bool {
         let is_bound = |filter: &Filter| {
             *filter == self.0 || matches!(filter, Filter::And(parts) if parts.contains(&self.0))
         };
-        search.filter.as_ref().is_some_and(|filter| {
+        filter.is_some_and(|filter| {
             is_bound(filter) && filter.all_related().iter().all(|related| is_bound(&related.to))
         })
     }

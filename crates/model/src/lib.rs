@@ -23,6 +23,7 @@ mod patch;
 mod query;
 mod rank;
 mod related;
+mod report;
 mod scan;
 mod schema;
 mod scope;
@@ -52,11 +53,15 @@ pub use query::{
 };
 pub use rank::{RankKey, Score};
 pub use related::Related;
+pub use report::{
+    Expandable, Expansion, Figures, GroupCounts, Members, Partition, Report, Reported, SegmentFamilies,
+    ShardTerms, Split, Subject, TermCounts, TermReport, TermShare, TermTable,
+};
 pub use scan::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
 pub use schema::{AttributeKind, Metric, Schema};
 pub use scope::Scope;
 pub use sort::{Sort, SortKey};
 pub use stated::StatedStatistics;
-pub use tally::{Matching, Selection, Tally, TallyColumn, TallyQuery};
+pub use tally::{Matching, Selection, Tally, TallyColumn, TallyQuery, TallySource};
 pub use value::Value;
 pub use version::{Version, VersionRange};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, Filter, Period, Ranking, TextQuery};
+use crate::{Counts, Expandable, Filter, Period, Ranking, TextQuery};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TallyQuery {
@@ -24,10 +24,18 @@ pub struct Matching {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TallyColumn {
-    pub attribute: String,
+    pub source: TallySource,
     /// For dates, which are then counted under the keywords that name their periods.
     pub period: Option<Period>,
     pub selection: Selection,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TallySource {
+    /// The values of this attribute.
+    Attribute(String),
+    /// The tokens that fit a pattern, which are counted as keywords.
+    Tokens(Expandable),
 }
 
 /// Which of a shard's values it sends. It never sends one that no counted document holds.

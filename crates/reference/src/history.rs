@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tideline_model::{Change, DocId, Document, Edit, Search, Snapshot, Statistics, Write};
+use tideline_model::{Change, DocId, Document, Edit, Figures, Report, Search, Snapshot, Statistics, Write};
 
 use crate::{Analyzed, Census, Expected};
 
@@ -36,6 +36,11 @@ impl History {
     /// Answers at `snapshot`, whatever the search's own `snapshot` says.
     pub fn search(&self, search: &Search, snapshot: Snapshot) -> Expected {
         crate::search(search, || self.live(snapshot))
+    }
+
+    /// Likewise.
+    pub fn report(&self, report: &Report, snapshot: Snapshot) -> Figures {
+        crate::report(report, || self.live(snapshot))
     }
 
     pub fn statistics(&self, search: &Search, snapshot: Snapshot) -> Statistics {

@@ -16,6 +16,7 @@ mod facets;
 mod filter;
 mod history;
 mod related;
+mod report;
 mod sort;
 
 use std::borrow::Borrow;
@@ -24,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use filter::passes;
 pub use history::History;
 pub use related::Relatives;
+pub use report::{Counter, HitFamilies, report};
 use tideline_model::score::{self, Bm25};
 use tideline_model::{
     Details, DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Sort, Statistics, TextQuery,

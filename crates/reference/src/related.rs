@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tideline_model::{Related, Search};
+use tideline_model::{Related, Report, Search, Subject};
 
 use crate::{Analyzed, passes};
 
@@ -17,6 +17,12 @@ impl<'a> Relatives<'a> {
     pub fn next_in(search: &'a mut Search) -> Option<Self> {
         let related = search.filter.as_mut()?.next_uncollected()?;
         Some(Self { related, holders: BTreeMap::new() })
+    }
+
+    /// The same for the filter of a term report.
+    pub fn next_in_report(report: &'a mut Report) -> Option<Self> {
+        let Subject::Terms(terms) = &mut report.subject else { return None };
+        Some(Self { related: terms.filter.as_mut()?.next_uncollected()?, holders: BTreeMap::new() })
     }
 
     pub fn add(&mut self, document: &Analyzed) {

@@ -31,7 +31,7 @@ pub(crate) struct Coordinator<'a> {
     pub collection: Arc<Collection>,
     pub snapshot: Snapshot,
     /// Admitted. It applies to every round.
-    scope: Option<Scope>,
+    pub scope: Option<Scope>,
     /// Breaks ties between replicas, the same way in each round.
     chance: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
@@ -195,7 +195,9 @@ impl<'a> Coordinator<'a> {
         task: &Task,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
     ) -> Result<BTreeMap<ShardId, T>> {
-        let plan = self.plan(task, self.targets(shards, Aim::FewNodes));
+        // A term report is long work, which should keep all nodes busy.
+        let aim = if let Task::Terms(_) = task { Aim::Homes } else { Aim::FewNodes };
+        let plan = self.plan(task, self.targets(shards, aim));
         let phase = match task {
             Task::Statistics(_) => Phase::Statistics,
             Task::Fetch(_) => Phase::Fetch,

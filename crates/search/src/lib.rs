@@ -18,6 +18,7 @@ mod outbox;
 mod past;
 mod peers;
 mod relay;
+mod report;
 mod requests;
 mod rounds;
 mod routes;
@@ -33,7 +34,8 @@ use tideline_consensus::Log;
 use tideline_cutoff::{Frame, TallySizes, name_shards};
 use tideline_host::Host;
 use tideline_model::{
-    Answer, DocId, Document, Error, ErrorCode, NodeId, Result, Search, ShardId, Snapshot, Wall,
+    Answer, DocId, Document, Error, ErrorCode, NodeId, Report, Reported, Result, Search, ShardId, Snapshot,
+    Wall,
 };
 use tideline_replication::Replication;
 use tideline_scan::Engine;
@@ -70,6 +72,8 @@ pub struct Settings {
     pub reporting_rows: u64,
     /// How many values each shard first sends for a facet, and how many all shards send in a page.
     pub tally_sizes: TallySizes,
+    /// About the most that all shards together send about families in one round of a term report.
+    pub report_bytes: usize,
 }
 
 impl Default for Settings {
@@ -83,6 +87,7 @@ impl Default for Settings {
             page_hits: 1024,
             reporting_rows: 1 << 18,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
+            report_bytes: 128 << 20,
         }
     }
 }
@@ -98,6 +103,7 @@ impl Settings {
             page_hits: 4,
             reporting_rows: 0,
             tally_sizes: TallySizes { commonest: 2, page: 8 },
+            report_bytes: 2 << 10,
             ..Self::default()
         }
     }
@@ -134,6 +140,7 @@ pub struct Searcher {
     worker: Arc<Worker>,
     totals: Totals,
     tally_sizes: TallySizes,
+    report_bytes: usize,
 }
 
 impl Searcher {
@@ -157,6 +164,7 @@ impl Searcher {
             log,
             totals: Totals::default(),
             tally_sizes: settings.tally_sizes,
+            report_bytes: settings.report_bytes,
         })
     }
 
@@ -202,6 +210,41 @@ impl Searcher {
         let profile = trace.into_profile();
         self.totals.add(&profile);
         answer.map(|answer| Answer { profile, ..answer })
+    }
+
+    /// The exact figures, or an error. `report` is as the client sent it, and is admitted here.
+    pub async fn report(&self, collection: &str, report: Report, options: Options) -> Result<Reported> {
+        let asked = report.snapshot;
+        self.run_report(collection, report, options, None)
+            .await
+            .map_err(|error| past::overtaken(error, asked))
+    }
+
+    /// What [`Self::salvage`] is to a search.
+    pub async fn salvage_report(
+        &self,
+        collection: &str,
+        report: Report,
+        options: Options,
+    ) -> Result<Reported> {
+        self.run_report(collection, report, options, Some(&Salvage { statistics: None })).await
+    }
+
+    async fn run_report(
+        &self,
+        collection: &str,
+        report: Report,
+        options: Options,
+        salvage: Option<&Salvage>,
+    ) -> Result<Reported> {
+        let trace = Trace::default();
+        let work = async {
+            let mut place = timed(Phase::Admission, self.admission.admit(self.host.random())).await?;
+            let mut coordinator = Coordinator::begin(self, &trace, collection, report.snapshot).await?;
+            coordinator.salvage = salvage;
+            coordinator.report(report).await.inspect(|_| place.is_served = true)
+        };
+        self.supervise(&trace, options, work).await
     }
 
     /// The document as it was at `snapshot` or is now, and the snapshot that was read.

@@ -8,7 +8,7 @@ use tideline_host::Host;
 use tideline_index::View;
 use tideline_model::{
     Bucket, Counts, Error, ErrorCode, Facet, Filter, Query, Related, Result, Search, Tally, TallyColumn,
-    TallyQuery,
+    TallyQuery, TallySource,
 };
 
 use crate::coordinator::Coordinator;
@@ -36,8 +36,11 @@ impl Coordinator<'_> {
         let mut values = Counts::default();
         let mut next = Some(first_page(self.tally_sizes().page));
         while let Some(selection) = next {
-            let column =
-                TallyColumn { attribute: related.by.clone(), period: None, selection: selection.clone() };
+            let column = TallyColumn {
+                source: TallySource::Attribute(related.by.clone()),
+                period: None,
+                selection: selection.clone(),
+            };
             let query = TallyQuery {
                 filter: Some(related.to.clone()),
                 columns: vec![column],
@@ -54,32 +57,39 @@ impl Coordinator<'_> {
         Ok(values)
     }
 
-    /// All facets share each round, and most need only one.
     pub async fn facets(&self, search: &Search) -> Result<BTreeMap<String, Vec<Bucket>>> {
-        let mut finished = BTreeMap::new();
-        let Query::Ranked(ranking) = &search.query else { return Ok(finished) };
-        let begin = |(name, &facet)| (name, FacetCount::new(facet, self.tally_sizes()));
-        let mut open: Vec<(&String, FacetCount)> = search.facets.iter().map(begin).collect();
+        let (Query::Ranked(ranking), false) = (&search.query, search.facets.is_empty()) else {
+            return Ok(BTreeMap::new());
+        };
+        let query =
+            TallyQuery { filter: search.filter.clone(), matching: ranking.into(), ..TallyQuery::default() };
+        let facets = search.facets.iter().map(|(name, &facet)| (TallySource::Attribute(name.clone()), facet));
+        let buckets = self.buckets(&query, facets.collect()).await?;
+        Ok(search.facets.keys().cloned().zip(buckets).collect())
+    }
+
+    /// The buckets of each facet, among the documents that `query` counts. All facets share each round, and
+    /// most need only one.
+    pub async fn buckets(
+        &self,
+        query: &TallyQuery,
+        facets: Vec<(TallySource, Facet)>,
+    ) -> Result<Vec<Vec<Bucket>>> {
+        let mut finished = vec![Vec::new(); facets.len()];
+        let begin = |place: usize| (place, FacetCount::new(facets[place].1, self.tally_sizes()));
+        let mut open: Vec<(usize, FacetCount)> = (0..facets.len()).map(begin).collect();
         while !open.is_empty() {
-            let columns =
-                open.iter().map(|(name, count)| column(name, search.facets[*name], count)).collect();
-            let query = TallyQuery {
-                filter: search.filter.clone(),
-                matching: ranking.into(),
-                columns,
-                is_salvage: false,
-            };
-            for ((name, mut count), tallies) in
-                std::mem::take(&mut open).into_iter().zip(self.tallies(query).await?)
-            {
+            let columns = open.iter().map(|(place, count)| column(&facets[*place], count)).collect();
+            let answers = self.tallies(TallyQuery { columns, ..query.clone() }).await?;
+            for ((place, mut count), tallies) in std::mem::take(&mut open).into_iter().zip(answers) {
                 let take = move |tallies: &[Tally]| {
                     count.take(tallies);
                     count
                 };
                 let count = self.add_up(tallies, take).await;
                 match count.next() {
-                    Some(_) => open.push((name, count)),
-                    None => _ = finished.insert(name.clone(), count.buckets().ok_or_else(unreadable)?),
+                    Some(_) => open.push((place, count)),
+                    None => finished[place] = count.buckets().ok_or_else(unreadable)?,
                 }
             }
         }
@@ -139,10 +149,10 @@ impl Room {
     }
 }
 
-fn column(name: &str, facet: Facet, count: &FacetCount) -> TallyColumn {
-    let period = if let Facet::Per(period) = facet { Some(period) } else { None };
+fn column((source, facet): &(TallySource, Facet), count: &FacetCount) -> TallyColumn {
+    let period = if let Facet::Per(period) = *facet { Some(period) } else { None };
     let selection = count.next().expect("only open facets are asked for").clone();
-    TallyColumn { attribute: name.to_owned(), period, selection }
+    TallyColumn { source: source.clone(), period, selection }
 }
 
 fn unreadable() -> Error {

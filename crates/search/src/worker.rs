@@ -27,7 +27,7 @@ use crate::accounting::{context_for, spent_by};
 use crate::line::{Advice, Line};
 use crate::relay::Origin;
 use crate::routes::Way;
-use crate::{Settings, fetch, past, tally};
+use crate::{Settings, fetch, past, report, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
@@ -222,6 +222,7 @@ impl Shift {
                 encode(&worker.host.blocking(move || view.presence(&ids, filter.as_ref())).await?)
             }
             Task::WriteSize => encode(&worker.host.blocking(move || view.changes_in_last_write()).await),
+            Task::Terms(asked) => encode(&report::count_terms(&worker.host, view, asked).await?),
             Task::Chain => encode(&view.chain()),
             Task::Salvage(query) => {
                 encode(&past::scan_remains(&worker.host, &worker.engine, view, query.clone()).await?)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{Answer, Digest, Schema, Search, Snapshot, Write};
+use tideline_model::{Answer, Digest, Report, Reported, Schema, Search, Snapshot, Write};
 use tideline_reference::History;
 
 use crate::Summary;
@@ -23,17 +23,24 @@ pub struct Served {
     pub began_ms: u64,
 }
 
+pub struct Counted {
+    pub report: Report,
+    pub reported: Reported,
+    pub began_ms: u64,
+}
+
 /// Requests are kept as they were sent, before admission.
 pub struct Record {
     schema: Schema,
     pub writes: Vec<Acknowledged>,
     pub searches: Vec<Served>,
+    pub reports: Vec<Counted>,
     pub refused: u64,
 }
 
 impl Record {
     pub fn new(schema: Schema) -> Self {
-        Self { schema, writes: Vec::new(), searches: Vec::new(), refused: 0 }
+        Self { schema, writes: Vec::new(), searches: Vec::new(), reports: Vec::new(), refused: 0 }
     }
 
     pub fn summary(&self) -> Summary {
@@ -43,6 +50,15 @@ impl Record {
 
     pub fn check(&self) -> Result<(), String> {
         let (history, chains) = (self.history()?, self.chains());
+        for Counted { report, reported, began_ms } in &self.reports {
+            let Reported { snapshot, chain, figures } = reported;
+            let context = |why| format!("the report at {began_ms} ms, at snapshot {snapshot}, {why}");
+            self.check_snapshot(report.snapshot, *began_ms, (*snapshot, *chain), &chains).map_err(context)?;
+            let expected = history.report(report, *snapshot);
+            if *figures != expected {
+                return Err(context(format!("gave {figures:?}, not {expected:?}, for {report:?}")));
+            }
+        }
         self.searches.iter().try_for_each(|served| {
             let Served { answer, began_ms, .. } = served;
             let context =
@@ -87,20 +103,31 @@ impl Record {
         earlier.map(|write| write.number).max().unwrap_or_default()
     }
 
+    /// Whether a request that began then may have been answered at this snapshot, with this hash chain.
+    fn check_snapshot(
+        &self,
+        asked: Option<Snapshot>,
+        began_ms: u64,
+        (snapshot, chain): (Snapshot, Digest),
+        chains: &BTreeMap<Snapshot, Digest>,
+    ) -> Result<(), String> {
+        let owed = self.newest_before(began_ms);
+        if asked.map_or(snapshot < owed, |asked| snapshot != asked) {
+            return Err(format!("asked for {asked:?} after write {owed} was acknowledged"));
+        }
+        if chain != chains.range(..=snapshot).next_back().map(|(_, chain)| *chain).unwrap_or_default() {
+            return Err("named another hash chain than its snapshot's".to_owned());
+        }
+        Ok(())
+    }
+
     fn check_search(
         &self,
         Served { search, answer, began_ms }: &Served,
         history: &History,
         chains: &BTreeMap<Snapshot, Digest>,
     ) -> Result<(), String> {
-        let owed = self.newest_before(*began_ms);
-        if search.snapshot.map_or(answer.snapshot < owed, |asked| answer.snapshot != asked) {
-            return Err(format!("asked for {:?} after write {owed} was acknowledged", search.snapshot));
-        }
-        let chain = chains.range(..=answer.snapshot).next_back().map(|(_, chain)| *chain);
-        if answer.chain != chain.unwrap_or_default() {
-            return Err("named another hash chain than its snapshot's".to_owned());
-        }
+        self.check_snapshot(search.snapshot, *began_ms, (answer.snapshot, answer.chain), chains)?;
         let search = self.schema.admit_search(search.clone()).expect("it was served");
         let expected = history.search(&search, answer.snapshot);
         if !answer.hits.iter().map(|hit| &hit.key).eq(&expected.hits) {

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use tideline_corpus::{Adversary, Dice};
 use tideline_ledger::CollectionSpec;
-use tideline_model::{Answer, Error, ErrorCode, Include, NodeId, Ranking, Result, Search, Snapshot, Write};
+use tideline_model::{
+    Answer, Error, ErrorCode, Include, NodeId, Ranking, Report, Reported, Result, Search, Snapshot, Write,
+};
 use tideline_node::Node;
 use tideline_search::Options;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::AbortHandle;
 
-use crate::check::{Acknowledged, Record, Served};
+use crate::check::{Acknowledged, Counted, Record, Served};
 use crate::cluster::Cluster;
 
 const COLLECTION: &str = "cases";
@@ -22,7 +24,6 @@ const LONGEST_THOUGHT_MS: u64 = 500;
 const PATIENCE_MS: u64 = 4_000;
 
 #[derive(Clone)]
-#[expect(clippy::large_enum_variant, reason = "each client has only one at a time")]
 enum Request {
     Create(CollectionSpec),
     /// Sent again until it is acknowledged, so every write's number is known in the end.
@@ -35,6 +36,10 @@ enum Request {
         search: Search,
         began_ms: u64,
     },
+    Report {
+        report: Report,
+        began_ms: u64,
+    },
 }
 
 #[allow(clippy::large_enum_variant, reason = "nearly every reply is an answer")]
@@ -42,6 +47,7 @@ enum Reply {
     Created,
     Written(Snapshot),
     Found(Answer),
+    Counted(Reported),
 }
 
 #[derive(Default)]
@@ -157,6 +163,10 @@ impl Clients {
         }
         let writes = &self.record.writes;
         let earlier = (!writes.is_empty() && self.dice.percent(15)).then(|| self.dice.pick(writes));
+        if index >= WRITERS && self.dice.percent(12) {
+            let report = Report { snapshot: earlier.map(|write| write.number), ..self.adversary.report() };
+            return Some(Request::Report { report, began_ms });
+        }
         if index >= WRITERS {
             let search =
                 Search { snapshot: earlier.map(|write| write.number), ..self.adversary.any_search() };
@@ -189,10 +199,13 @@ impl Clients {
                 }
                 self.record.searches.push(Served { search, answer, began_ms });
             }
+            (Request::Report { report, began_ms }, Some(Ok(Reply::Counted(reported)))) => {
+                self.record.reports.push(Counted { report, reported, began_ms });
+            }
             (request, reply) => {
                 // A client that hangs up ends its search, but its write goes on without it.
                 match request {
-                    Request::Search { .. } => call.task.abort(),
+                    Request::Search { .. } | Request::Report { .. } => call.task.abort(),
                     _ => client.request = Some(request.clone()),
                 }
                 return reply.and_then(Result::err).map_or(Ok(()), |error| self.refused(&request, error));
@@ -225,6 +238,9 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
         Request::Write { key, write, .. } => {
             Reply::Written(node.replication.write(COLLECTION, write, Some(&key.to_string())).await?)
         }
+        Request::Report { report, .. } => Reply::Counted(
+            node.searcher.report(COLLECTION, report, Options { timeout, ..Options::default() }).await?,
+        ),
         Request::Search { search, .. } => Reply::Found(
             node.searcher.search(COLLECTION, search, Options { timeout, ..Options::default() }).await?,
         ),

@@ -1,6 +1,7 @@
 //! Holds a record against the promises, in two passes. The first learns from the replies to writes
 //! what each snapshot must hold. The second judges every exchange by that.
 
+mod figures;
 mod overlaps;
 mod purges;
 mod reads;
@@ -171,6 +172,12 @@ impl Run {
             }
             Request::Rerun { receipt, original } if succeeded => {
                 reads::judge_rerun(exchange, receipt, original, &truth[&receipt.collection])
+            }
+            Request::Report { collection, body } if succeeded => {
+                figures::judge(exchange, body, &truth[collection])
+            }
+            Request::RerunReport { receipt } if succeeded => {
+                figures::judge_rerun(exchange, receipt, &truth[&receipt.collection])
             }
             Request::Fetch { collection, id, snapshot }
                 if succeeded || refusal == Some(ErrorCode::NotFound) =>

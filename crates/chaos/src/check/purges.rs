@@ -36,6 +36,14 @@ pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
             let matters = |id: &DocId| may_matter(id, original, receipt.snapshot, collection);
             judge_read(exchange, collection, Some(receipt.snapshot), is_hit, matters)
         }
+        Request::Report { collection, body } => {
+            let Ok(report) = body.report() else { return Ok(()) };
+            judge_read(exchange, &truth[collection], report.snapshot, |_| report.scope.is_none(), |_| true)
+        }
+        // If it is answered, its figures are held against those of the whole snapshot in any case.
+        Request::RerunReport { receipt } => {
+            judge_read(exchange, &truth[&receipt.collection], Some(receipt.snapshot), |_| false, |_| true)
+        }
         _ => Ok(()),
     }
 }

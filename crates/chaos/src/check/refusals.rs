@@ -34,7 +34,8 @@ pub fn judge(Exchange { request, deserves, reply, .. }: &Exchange) -> Verdict {
 /// `corrupt_data` is never allowed: it says that no intact copy is left, and the faults leave one.
 fn may_get(request: &Request, code: ErrorCode) -> bool {
     use Request::*;
-    let is_read = matches!(request, Search { .. } | Rerun { .. } | Fetch { .. });
+    let is_read =
+        matches!(request, Search { .. } | Rerun { .. } | Fetch { .. } | Report { .. } | RerunReport { .. });
     match code {
         Overloaded | NoQuorum => true,
         ShardUnavailable | ShardRejoining => {

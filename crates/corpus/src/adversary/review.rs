@@ -53,7 +53,7 @@ impl Adversary {
         (name.to_owned(), facet)
     }
 
-    fn related(&mut self, depth: u32) -> Filter {
+    pub(super) fn related(&mut self, depth: u32) -> Filter {
         let to = match self.dice.below(if depth == 0 { 3 } else { 4 }) {
             // A few documents, so that not every family is found.
             0 | 1 => {

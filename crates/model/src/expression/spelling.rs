@@ -1,4 +1,5 @@
 //! Writes an expression in the current syntax, with parentheses around every compound operand.
+//! Frozen: the receipt of a report covers how its expressions were spelled.
 
 use std::fmt::{self, Display, Formatter};
 

@@ -7,6 +7,7 @@ mod draining;
 mod failover;
 mod overload;
 mod relays;
+mod reports;
 mod review;
 mod stopping;
 mod tampering;

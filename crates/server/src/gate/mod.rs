@@ -20,7 +20,7 @@ use tideline_scheduler::{Phase, RequestContext, timed};
 
 pub use caller::Caller;
 use caller::user_in;
-use needs::{Need, SEARCH, need_of};
+use needs::{Need, is_search, need_of};
 
 use crate::App;
 use crate::audit::{Entry, Stage};
@@ -47,7 +47,7 @@ pub async fn guard(
     next: Next,
 ) -> Response {
     let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
-    let (need, is_search) = (need_of(method.as_str(), route.as_str()), route.as_str() == SEARCH);
+    let (need, is_search) = (need_of(method.as_str(), route.as_str()), is_search(route.as_str()));
     let may_change = method != Method::GET && !is_search;
     if need == Need::Nothing {
         return next.run(request).await;

@@ -15,8 +15,10 @@ pub enum Need {
     ClusterAdmin,
 }
 
-/// The one route that reads the log itself before it does anything, and changes nothing.
-pub const SEARCH: &str = "/v1/collections/{name}/search";
+/// Whether the route reads the log itself before it does anything, and changes nothing.
+pub fn is_search(route: &str) -> bool {
+    matches!(route.strip_prefix("/v1/collections/{name}/"), Some("search" | "explain" | "terms"))
+}
 
 /// A route that is not listed is for the cluster's admins, so forgetting one opens nothing.
 pub fn need_of(method: &str, route: &str) -> Need {
@@ -25,8 +27,8 @@ pub fn need_of(method: &str, route: &str) -> Need {
         ("GET", "/v1/whoami" | "/v1/collections") | ("DELETE", "/v1/searches/{request_id}") => Need::AnyKey,
         ("GET", "/v1/signers") | ("POST", "/v1/rerun") => Need::AnyKey,
         ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/metrics") => Need::Overview,
-        ("POST", SEARCH)
-        | ("GET", "/v1/collections/{name}")
+        ("POST", route) if is_search(route) => Need::Collection(Role::Read),
+        ("GET", "/v1/collections/{name}")
         | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {
             Need::Collection(Role::Read)
         }

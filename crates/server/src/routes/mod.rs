@@ -8,6 +8,7 @@ mod documents;
 mod health;
 mod history;
 mod keys;
+mod report;
 mod rerun;
 mod search;
 
@@ -50,6 +51,8 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(documents::read))
         .routes(routes!(documents::read_by_query))
         .routes(routes!(search::search))
+        .routes(routes!(report::explain))
+        .routes(routes!(report::terms))
         .routes(routes!(search::cancel))
         .routes(routes!(rerun::rerun))
         .routes(routes!(rerun::signers))

@@ -4,44 +4,78 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{Done, Receipt, RerunRequest, SearchResponse, SignerBody, SignerList, parse};
-use tideline_model::{Answer, Error, ErrorCode, Result, Role, Search};
+use tideline_api::{
+    Done, Findings, Receipt, ReportRequest, RerunRequest, RerunResponse, SearchResponse, SignerBody,
+    SignerList, parse,
+};
+use tideline_model::{Answer, Digest, Error, ErrorCode, Report, Result, Role, Search};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
 
 use super::Shared;
+use crate::App;
 use crate::answers::answer_bytes;
 use crate::gate::Caller;
 use crate::reply::{Reply, at, json};
 
-/// Rerun a search
+/// What a receipt was issued for.
+enum Asked {
+    Search(Box<Search>),
+    Report(Box<(ReportRequest, Report)>),
+}
+
+/// Rerun a search or a report
 ///
-/// The same hits, order and score bits as the receipt was issued for, or an error.
+/// The same hits, order and score bits, or the same figures, as the receipt was issued for, or an error.
 #[utoipa::path(post, path = "/v1/rerun", request_body = RerunRequest,
-    responses((status = 200, body = SearchResponse)))]
+    responses((status = 200, body = RerunResponse)))]
 pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, body: Body) -> Reply {
     let read = |json: &[u8]| {
         let request = parse::<RerunRequest>(json)?;
-        Ok((request.receipt.check()?, request.receipt.search()?, request))
+        let signer = request.receipt.check()?;
+        let asked = match request.receipt.kind {
+            None => Asked::Search(Box::new(request.receipt.search()?)),
+            Some(_) => Asked::Report(Box::new(request.receipt.report()?)),
+        };
+        Ok((signer, asked, request))
     };
-    let ((signer, search, RerunRequest { receipt, timeout_ms }), _share) =
+    let ((signer, asked, RerunRequest { receipt, timeout_ms }), _share) =
         app.other_bodies.read(body, read).await?;
     let ledger = app.node.log.fresh().await?;
     caller.is_valid_in(&ledger)?;
     caller.may(Role::Read, &receipt.collection, &ledger)?;
-    caller.grant().check_scope(search.scope.as_ref())?;
-    if caller.search_wall().is_some_and(|wall| !wall.binds(&search)) {
-        return Err(
-            Error::new(ErrorCode::Forbidden, "the receipt was not issued under this key's filter").into()
-        );
-    }
+    check_confinement(&caller, &asked)?;
     if !ledger.honours(ledger.collection(&receipt.collection)?, &signer) {
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
     }
     let timeout = timeout_ms.map_or(Options::default().timeout, |ms| Duration::from_millis(ms.into()));
+    let options = Options { timeout, ..Options::default() };
+    match asked {
+        Asked::Search(search) => rerun_search(&app, receipt, *search, options).await,
+        Asked::Report(asked) => {
+            let findings = findings_again(&app.node, &receipt, &asked.0, &asked.1, options).await?;
+            super::report::send(&app, findings, receipt, |receipt, _| receipt).await
+        }
+    }
+}
+
+/// A key may rerun only what it could have asked itself.
+fn check_confinement(caller: &Caller, asked: &Asked) -> Result<()> {
+    let wall = caller.search_wall();
+    let (scope, is_bound) = match asked {
+        Asked::Search(search) => (&search.scope, wall.is_none_or(|wall| wall.binds(search))),
+        Asked::Report(asked) => (&asked.1.scope, wall.is_none_or(|wall| wall.binds_report(&asked.1))),
+    };
+    if !is_bound {
+        return Err(Error::new(ErrorCode::Forbidden, "the receipt was not issued under this key's filter"));
+    }
+    caller.grant().check_scope(scope.as_ref())
+}
+
+async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Options) -> Reply {
     let include = search.include;
     let _candidates = app.answers.reserve(&search)?;
-    let answer = answer_again(&app.node, &receipt, search, Options { timeout, ..Options::default() }).await?;
+    let answer = answer_again(&app.node, &receipt, search, options).await?;
     let (name, snapshot, bytes) =
         (receipt.collection.clone(), receipt.snapshot, answer_bytes(&answer, receipt.request.len()));
     Ok(at(
@@ -53,19 +87,49 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
 
 /// Whichever way the answer is found, it leaves only if it is the one in the receipt.
 async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: Options) -> Result<Answer> {
-    let (name, snapshot) = (&receipt.collection, receipt.snapshot);
+    let name = &receipt.collection;
     let (answer, mismatch) = match node.searcher.search(name, search.clone(), options.clone()).await {
         Err(purged) if purged.code == ErrorCode::SnapshotPurged => {
             let salvage = Salvage { statistics: receipt.statistics.clone().map(Into::into) };
             (node.searcher.salvage(name, search, options, &salvage).await?, purged)
         }
-        answer => (answer?, Error::corrupt("the answer is not the one that the receipt was issued for")),
+        answer => (answer?, another_answer()),
     };
-    if answer.chain.to_string() != receipt.chain {
-        let message = format!("snapshot {snapshot} of {name} has another history here than in the receipt");
+    check_chain(receipt, answer.chain)?;
+    receipt.is_for_answer(&answer).then_some(answer).ok_or(mismatch)
+}
+
+/// Likewise for a report.
+async fn findings_again(
+    node: &Node,
+    receipt: &Receipt,
+    request: &ReportRequest,
+    report: &Report,
+    options: Options,
+) -> Result<Findings> {
+    let name = &receipt.collection;
+    let (reported, mismatch) = match node.searcher.report(name, report.clone(), options.clone()).await {
+        Err(purged) if purged.code == ErrorCode::SnapshotPurged => {
+            (node.searcher.salvage_report(name, report.clone(), options).await?, purged)
+        }
+        reported => (reported?, another_answer()),
+    };
+    check_chain(receipt, reported.chain)?;
+    let findings = request.findings(report, reported.figures);
+    receipt.is_for_findings(&findings).then_some(findings).ok_or(mismatch)
+}
+
+fn another_answer() -> Error {
+    Error::corrupt("the answer is not the one that the receipt was issued for")
+}
+
+fn check_chain(Receipt { collection, snapshot, chain, .. }: &Receipt, found: Digest) -> Result<()> {
+    if found.to_string() != *chain {
+        let message =
+            format!("snapshot {snapshot} of {collection} has another history here than in the receipt");
         return Err(Error::new(ErrorCode::Conflict, message));
     }
-    receipt.is_for_answer(&answer).then_some(answer).ok_or(mismatch)
+    Ok(())
 }
 
 /// List the keys that sign receipts

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
-use tideline_api::{Receipt, SearchResponse, SignerList};
+use tideline_api::{Receipt, RerunResponse, SearchResponse, SignerList};
 use tideline_archive::Archive;
 
 use crate::table::print_json;
@@ -47,10 +47,11 @@ pub async fn rerun(Rerun { receipt, via }: Rerun) -> Result<()> {
     let receipts = read_receipts(&receipt)?;
     let mut failures = Failures::among(receipts.len());
     for (place, receipt) in (1..).zip(receipts) {
-        let rerun = async { Ok(client.rerun(&receipt?).await?) };
+        let rerun = async { Ok(client.rerun_any(&receipt?).await?) };
         if let Some(reply) = failures.note(place, rerun.await) {
             print_json(&reply)?;
-            eprintln!("The same documents, order and scores as at {}", reply.receipt.asked_at);
+            let same = if reply.receipt().kind.is_none() { "documents, order and scores" } else { "figures" };
+            eprintln!("The same {same} as at {}", reply.receipt().asked_at);
         }
     }
     failures.into_result()
@@ -127,8 +128,14 @@ fn read_receipts(path: &Path) -> Result<Vec<Result<Receipt>>> {
     Ok(receipts)
 }
 
-/// A reply's hits are not signed themselves, so they must be those that its receipt is for.
+/// A reply's hits or figures are not signed themselves, so they must be those that its receipt is for.
 fn receipt_in(json: Value) -> Result<Receipt> {
+    if json["terms"].is_array() || json["expansions"].is_object() {
+        let reply: RerunResponse = serde_json::from_value(json)?;
+        let is_signed = reply.findings().is_some_and(|findings| reply.receipt().is_for_findings(&findings));
+        ensure!(is_signed, "the figures are not those of their receipt");
+        return Ok(reply.receipt().clone());
+    }
     if !json["hits"].is_array() {
         return Ok(serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?);
     }

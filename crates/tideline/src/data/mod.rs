@@ -1,6 +1,7 @@
 //! The commands that put documents in and get results out.
 
 mod collection;
+mod explain;
 mod export;
 mod import;
 mod patch;
@@ -28,7 +29,9 @@ pub enum Command {
     Search(search::Arguments),
     /// Write every match to a CSV, JSONL or Parquet file, from one snapshot
     Export(export::Arguments),
-    /// Report the exact hits and unique hits of each of a list of search terms
+    /// Show how an expression is read, and the words that its patterns stand for
+    Explain(explain::Arguments),
+    /// Report the exact hits of each of a list of search terms: alone, with families, and unique
     Terms(terms::Arguments),
 }
 
@@ -39,6 +42,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Patch(arguments) => patch::run(arguments).await,
         Command::Search(arguments) => search::run(arguments).await,
         Command::Export(arguments) => export::run(arguments).await,
+        Command::Explain(arguments) => explain::run(arguments).await,
         Command::Terms(arguments) => terms::run(arguments).await,
     }
 }

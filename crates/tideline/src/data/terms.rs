@@ -1,17 +1,19 @@
-//! The search-term report that parties exchange. Each figure is a count with a receipt of its own.
+//! The search-term report that parties exchange.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
-use tideline_api::{FilterBody, Receipt, SearchRequest};
+use tideline_api::{
+    Attribute, CountsBody, SplitBody, SyntaxBody, TermBody, TermsRequest, TermsResponse, parse,
+};
 use tideline_files::SafeCsv;
-use tideline_model::{Match, Schema, Snapshot};
+use tideline_model::{Match, Schema, Syntax};
 
 use super::Remote;
+use super::explain::ReportOptions;
 use super::query::Scope;
-use crate::table::{print_json, print_table, progress_bar};
+use crate::table::{print_json, print_rows};
 use crate::via::Via;
 
 #[derive(clap::Args)]
@@ -19,61 +21,58 @@ pub struct Arguments {
     collection: String,
     /// One Boolean expression a line. Blank lines, and those that start with # and a space, are skipped
     terms: PathBuf,
+    /// Also count each term's hits with every document that has the same value of this keyword
+    #[arg(long, value_name = "ATTRIBUTE")]
+    families: Option<String>,
+    /// Repeat the figures for each value of this attribute
+    #[arg(long, value_name = "ATTRIBUTE")]
+    split: Option<String>,
+    /// With --split by a date: the period, in UTC
+    #[arg(long, requires = "split", value_parser = ["year", "month", "day"])]
+    per: Option<String>,
     #[command(flatten)]
-    scope: Scope,
-    /// Save the receipt of each figure, one a line
-    #[arg(long, value_name = "FILE")]
-    receipts: Option<PathBuf>,
-    /// Print JSON, not a table
-    #[arg(long)]
-    json: bool,
+    options: ReportOptions,
     /// Print CSV, not a table
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     #[command(flatten)]
+    scope: Scope,
+    #[command(flatten)]
     via: Via,
 }
 
-#[derive(Serialize)]
-struct Report {
-    snapshot: Snapshot,
-    /// In scope.
-    documents: u64,
-    /// Documents that at least one term hits.
-    hits: u64,
-    terms: Vec<Line>,
-}
-
-#[derive(Serialize)]
-struct Line {
-    term: String,
-    hits: u64,
-    /// Documents that no other term hits: what striking this one would take out of the review.
-    unique_hits: u64,
-}
-
-pub async fn run(Arguments { collection, terms, scope, receipts, json, csv, via }: Arguments) -> Result<()> {
-    let numbered = read_terms(&terms).with_context(|| terms.display().to_string())?;
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { collection, terms: path, families, split, per, options, csv, scope, via } = arguments;
+    let terms = read_terms(&path).with_context(|| path.display().to_string())?;
     let remote = Remote::open(&via, &collection).await?;
-    check_terms(&numbered, &terms, &remote.schema)?;
-    let terms: Vec<_> = numbered.into_iter().map(|(term, _)| term).collect();
-    let scope = SearchRequest { k: Some(1), ..scope.request(&remote.schema)? };
-    let mut counter = Counter { remote, scope, receipts: Vec::new() };
-    let report = counter.report(&terms).await?;
-    if let Some(path) = receipts {
-        let lines = counter.receipts.iter().map(|receipt| Ok(serde_json::to_string(receipt)? + "\n"));
-        let saved = std::fs::write(&path, lines.collect::<Result<String>>()?);
-        saved.with_context(|| format!("can't write {}", path.display()))?;
+    check_terms(&terms, options.syntax().into(), &path, &remote.schema)?;
+    let narrowed = scope.request(&remote.schema)?;
+    let per = per.map(|period| parse(format!("{period:?}").as_bytes())).transpose()?;
+    let request = &TermsRequest {
+        terms: terms.into_iter().map(|(term, _)| term).collect(),
+        syntax: Some(options.syntax()),
+        filter: narrowed.filter,
+        families,
+        split: split.map(|by| SplitBody { by, per }),
+        within: None,
+        scope: narrowed.scope,
+        snapshot: narrowed.snapshot,
+        timeout_ms: Some(ReportOptions::TIMEOUT_MS),
+    };
+    let name = &remote.name;
+    let answer = remote.nodes.insist(|node| async move { node.terms(name, request).await }).await?;
+    options.save(&answer.receipt)?;
+    if options.json {
+        return Ok(print_json(&answer)?);
     }
-    if json {
-        return Ok(print_json(&report)?);
-    }
+    let table = Table { request, answer: &answer };
     if csv {
-        let mut csv = SafeCsv::new(std::io::stdout(), &["term", "hits", "unique_hits"])?;
-        report.rows().try_for_each(|row| csv.row(&row))?;
+        let mut csv = SafeCsv::new(std::io::stdout(), &table.heading())?;
+        table.rows().iter().try_for_each(|row| csv.row(row))?;
         return Ok(csv.finish()?.flush()?);
     }
-    Ok(print_table(["TERM", "HITS", "UNIQUE"], report.rows())?)
+    let heading = table.heading().iter().map(|name| name.to_uppercase().replace('_', " ")).collect();
+    Ok(print_rows(std::iter::once(heading).chain(table.rows()))?)
 }
 
 /// The terms, each with the number of its line.
@@ -89,9 +88,9 @@ fn read_terms(path: &Path) -> Result<Vec<(String, usize)>> {
 }
 
 /// Names every bad line, so that a list can be mended in one go.
-fn check_terms(terms: &[(String, usize)], path: &Path, schema: &Schema) -> Result<()> {
+fn check_terms(terms: &[(String, usize)], syntax: Syntax, path: &Path, schema: &Schema) -> Result<()> {
     let fault = |(term, line): &(String, usize)| {
-        let error = Match::parse(term).and_then(|expression| expression.admit(schema)).err()?;
+        let error = Match::parse_as(term, syntax).and_then(|expression| expression.admit(schema)).err()?;
         Some(format!("{}: line {line}: {error}", path.display()))
     };
     let faults: Vec<_> = terms.iter().filter_map(fault).collect();
@@ -99,47 +98,61 @@ fn check_terms(terms: &[(String, usize)], path: &Path, schema: &Schema) -> Resul
     Ok(())
 }
 
-impl Report {
-    fn rows(&self) -> impl Iterator<Item = [String; 3]> {
-        let terms =
-            self.terms.iter().map(|it| [it.term.clone(), it.hits.to_string(), it.unique_hits.to_string()]);
-        let all = format!("(all documents in scope at snapshot {})", self.snapshot);
-        let totals = [("(any term)".to_owned(), self.hits), (all, self.documents)];
-        terms.chain(totals.map(|(label, count)| [label, count.to_string(), String::new()]))
+/// A report as rows: first the whole, and then the same rows for each value of a split.
+struct Table<'a> {
+    request: &'a TermsRequest,
+    answer: &'a TermsResponse,
+}
+
+impl Table<'_> {
+    fn heading(&self) -> Vec<&str> {
+        let group = self.request.split.as_ref().map_or("", |split| &split.by);
+        self.shown([group, "term", "read_as", "approximate", "hits", "hits_with_families", "unique_hits"])
     }
-}
 
-struct Counter {
-    remote: Remote,
-    scope: SearchRequest,
-    receipts: Vec<Receipt>,
-}
-
-impl Counter {
-    async fn report(&mut self, terms: &[String]) -> Result<Report> {
-        let filters: Vec<_> = terms.iter().cloned().map(FilterBody::Match).collect();
-        let (snapshot, documents) = self.count(Vec::new()).await?;
-        self.scope.snapshot = Some(snapshot);
-        let (_, hits) = self.count(vec![FilterBody::Or(filters.clone())]).await?;
-        let mut report = Report { snapshot, documents, hits, terms: Vec::new() };
-        let bar = progress_bar(terms.len() as u64);
-        for (index, term) in bar.wrap_iter(terms.iter().enumerate()) {
-            let mut others = filters.clone();
-            let this = others.remove(index);
-            let no_other = FilterBody::Not(Box::new(FilterBody::Or(others)));
-            let (_, hits) = self.count(vec![this.clone()]).await?;
-            let (_, unique_hits) = self.count(vec![this, no_other]).await?;
-            report.terms.push(Line { term: term.clone(), hits, unique_hits });
+    fn rows(&self) -> Vec<Vec<String>> {
+        let figures = &self.answer.figures;
+        let whole = figures.terms.iter().map(|term| term.counts);
+        let mut rows = self.rows_of("(all)", figures.documents, whole, figures.total);
+        for group in figures.split.iter().flatten() {
+            let value = match &group.value {
+                None => "(no value)".to_owned(),
+                Some(Attribute::Keyword(word)) => word.clone(),
+                Some(other) => serde_json::json!(other).to_string(),
+            };
+            rows.extend(self.rows_of(&value, group.documents, group.terms.iter().copied(), group.total));
         }
-        bar.finish_and_clear();
-        Ok(report)
+        rows
     }
 
-    /// The documents in scope that pass all of `filters`.
-    async fn count(&mut self, filters: Vec<FilterBody>) -> Result<(Snapshot, u64)> {
-        let filter = Some(FilterBody::And(self.scope.filter.iter().cloned().chain(filters).collect()));
-        let answer = self.remote.search(&SearchRequest { filter, ..self.scope.clone() }).await?;
-        self.receipts.push(answer.receipt);
-        Ok((answer.snapshot, answer.count.context("the answer has no count")?))
+    fn rows_of(
+        &self,
+        group: &str,
+        documents: u64,
+        counts: impl Iterator<Item = CountsBody>,
+        total: CountsBody,
+    ) -> Vec<Vec<String>> {
+        let row = |cells: [&str; 7]| self.shown(cells.map(str::to_owned));
+        let counted = |[term, read_as, approximate]: [&str; 3], counts: CountsBody| {
+            let numbers = [counts.hits, counts.hits_with_families.unwrap_or(0), counts.unique_hits];
+            let [hits, with_families, unique] = &numbers.map(|number| number.to_string());
+            row([group, term, read_as, approximate, hits, with_families, unique])
+        };
+        let of_term = |(TermBody { term, reading, .. }, counts): (&TermBody, _)| {
+            counted([term, &reading.expression, &reading.approximate.join(" ")], counts)
+        };
+        let mut rows: Vec<_> = self.answer.figures.terms.iter().zip(counts).map(of_term).collect();
+        rows.push(counted(["(any term)", "", ""], total));
+        let all = format!("(all documents searched, at snapshot {})", self.answer.snapshot);
+        rows.push(row([group, &all, "", "", &documents.to_string(), "", ""]));
+        rows
+    }
+
+    /// The cells of the columns that were asked for.
+    fn shown<T>(&self, cells: [T; 7]) -> Vec<T> {
+        let TermsRequest { split, syntax, families, .. } = self.request;
+        let is_translated = *syntax == Some(SyntaxBody::DtSearch);
+        let is_shown = [split.is_some(), true, is_translated, is_translated, true, families.is_some(), true];
+        cells.into_iter().zip(is_shown).filter_map(|(cell, is_shown)| is_shown.then_some(cell)).collect()
     }
 }

@@ -4,6 +4,7 @@ mod audit;
 mod commands;
 mod patches;
 mod peers;
+mod reports;
 mod revocation;
 mod scopes;
 mod table;

@@ -1,0 +1,261 @@
+//! The requests of `explain` and the term report. Their answers are in `findings.rs`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{
+    Error, Expandable, Figures, GroupCounts, Match, Pattern, Period, Report, Result, Scope, Snapshot, Split,
+    Subject, Syntax, TermCounts, TermReport, TermTable, Wall,
+};
+use utoipa::ToSchema;
+
+use crate::json::object;
+use crate::{
+    Attribute, CountsBody, Explanation, FilterBody, Findings, GroupBody, Reading, ReceiptKind, TermBody,
+    TermFigures, TokenBody, parse,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum SyntaxBody {
+    Tideline,
+    DtSearch,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct ExplainRequest {
+    #[serde(rename = "match")]
+    pub expression: String,
+    /// How the expression is written. Ours if left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub syntax: Option<SyntaxBody>,
+    /// Count only the documents that pass this. A key's filter is joined to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub within: Option<FilterBody>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scope: Option<Attribute>,
+    #[schema(value_type = Option<u64>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<Snapshot>,
+    #[schema(format = Int64, minimum = 1, maximum = 4_294_967_295u32, default = 30_000)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u32>,
+}
+object!(ExplainRequest);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct TermsRequest {
+    /// Each is an expression, as `match` takes it.
+    pub terms: Vec<String>,
+    /// How the terms are written. Ours if left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub syntax: Option<SyntaxBody>,
+    /// Only a document that passes this can be a hit. The rest of its family need not pass.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<FilterBody>,
+    /// The `keyword` attribute whose value a document shares with the rest of its family.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub families: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub split: Option<SplitBody>,
+    /// A document that fails this is not counted even as a member of a family. A key's filter is joined to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub within: Option<FilterBody>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scope: Option<Attribute>,
+    #[schema(value_type = Option<u64>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<Snapshot>,
+    #[schema(format = Int64, minimum = 1, maximum = 4_294_967_295u32, default = 30_000)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u32>,
+}
+object!(TermsRequest);
+
+/// Repeats the figures for each value of an attribute.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct SplitBody {
+    pub by: String,
+    /// For a date, and only for one: `year`, `month` or `day`, in UTC.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub per: Option<Period>,
+}
+object!(SplitBody);
+
+/// A request to either route.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum ReportRequest {
+    Explain(ExplainRequest),
+    Terms(TermsRequest),
+}
+
+impl From<SyntaxBody> for Syntax {
+    fn from(syntax: SyntaxBody) -> Self {
+        match syntax {
+            SyntaxBody::Tideline => Syntax::Tideline,
+            SyntaxBody::DtSearch => Syntax::DtSearch,
+        }
+    }
+}
+
+impl ReportRequest {
+    pub fn new(report: &Report) -> Self {
+        let within = report.within.as_ref().map(FilterBody::from);
+        let scope = report.scope.clone().map(|scope| scope.value.into());
+        let snapshot = report.snapshot;
+        match &report.subject {
+            Subject::Expansions(expression) => {
+                let expression = expression.to_string();
+                Self::Explain(ExplainRequest {
+                    expression,
+                    within,
+                    scope,
+                    snapshot,
+                    ..ExplainRequest::default()
+                })
+            }
+            Subject::Terms(asked) => Self::Terms(TermsRequest {
+                terms: asked.terms.iter().map(Match::to_string).collect(),
+                filter: asked.filter.as_ref().map(FilterBody::from),
+                families: asked.family.clone(),
+                split: asked.split.clone().map(|Split { by, per }| SplitBody { by, per }),
+                within,
+                scope,
+                snapshot,
+                ..TermsRequest::default()
+            }),
+        }
+    }
+
+    pub fn parse(kind: ReceiptKind, json: &[u8]) -> Result<Self> {
+        match kind {
+            ReceiptKind::Explain => parse(json).map(Self::Explain),
+            ReceiptKind::Terms => parse(json).map(Self::Terms),
+        }
+    }
+
+    pub fn kind(&self) -> ReceiptKind {
+        match self {
+            Self::Explain(_) => ReceiptKind::Explain,
+            Self::Terms(_) => ReceiptKind::Terms,
+        }
+    }
+
+    /// Leaves what a receipt keeps, which is all that bears on the answer.
+    pub fn take_timeout(&mut self) -> Result<Option<Duration>> {
+        let (Self::Explain(ExplainRequest { timeout_ms, .. }) | Self::Terms(TermsRequest { timeout_ms, .. })) =
+            self;
+        match timeout_ms.take() {
+            Some(0) => Err(Error::invalid("timeout_ms: must be at least 1")),
+            ms => Ok(ms.map(|ms| Duration::from_millis(ms.into()))),
+        }
+    }
+
+    /// The same request, of only what `wall` admits.
+    pub fn within(mut self, wall: &Wall) -> Result<Self> {
+        // `within` doesn't narrow a `related` in the filter.
+        if let Self::Terms(TermsRequest { filter: filter @ Some(_), .. }) = &mut self {
+            *filter = Some(FilterBody::within(filter.take(), wall)?);
+        }
+        let (Self::Explain(ExplainRequest { within, .. }) | Self::Terms(TermsRequest { within, .. })) =
+            &mut self;
+        *within = Some(FilterBody::within(within.take(), wall)?);
+        Ok(self)
+    }
+
+    /// Not yet admitted.
+    pub fn report(&self) -> Result<Report> {
+        let (Self::Explain(ExplainRequest { within, scope, snapshot, .. })
+        | Self::Terms(TermsRequest { within, scope, snapshot, .. })) = self;
+        let filter = |body: &Option<FilterBody>, path| {
+            body.clone().map(|body| body.into_filter(path, Syntax::Tideline)).transpose()
+        };
+        let read = |source: &String| Match::parse_as(source, self.syntax());
+        let subject = match self {
+            Self::Explain(asked) => {
+                Subject::Expansions(read(&asked.expression).map_err(|it| it.within("match"))?)
+            }
+            Self::Terms(asked) => Subject::Terms(TermReport {
+                terms: TermReport::each_term(&asked.terms, read)?,
+                filter: filter(&asked.filter, "filter")?,
+                family: asked.families.clone(),
+                split: asked.split.clone().map(|SplitBody { by, per }| Split { by, per }),
+            }),
+        };
+        let scope = scope.clone().map(|value| Scope::new(value.into()));
+        Ok(Report { subject, within: filter(within, "within")?, scope, snapshot: *snapshot })
+    }
+
+    fn syntax(&self) -> Syntax {
+        let (Self::Explain(ExplainRequest { syntax, .. }) | Self::Terms(TermsRequest { syntax, .. })) = self;
+        syntax.map_or(Syntax::Tideline, Syntax::from)
+    }
+
+    /// What to answer, given this request's `report` and that report's figures.
+    pub fn findings(&self, report: &Report, figures: Figures) -> Findings {
+        match (self, &report.subject, figures) {
+            (Self::Explain(_), Subject::Expansions(expression), Figures::Expansions(expansions)) => {
+                let tokens =
+                    |all: Vec<_>| all.into_iter().map(|(token, count)| TokenBody { token, count }).collect();
+                let patterns = expression.expandables().into_iter().map(|it| it.to_string());
+                let expansions = patterns.zip(expansions.into_iter().map(tokens)).collect();
+                Findings::Explain(Explanation { reading: self.reading(expression), expansions })
+            }
+            (Self::Terms(asked), Subject::Terms(read), Figures::Terms(table)) => {
+                Findings::Terms(self.term_figures(asked, read, table))
+            }
+            _ => unreachable!("figures are of their report's kind"),
+        }
+    }
+
+    fn term_figures(&self, asked: &TermsRequest, read: &TermReport, table: TermTable) -> TermFigures {
+        let counts = |row: &TermCounts| CountsBody {
+            hits: row.hits,
+            hits_with_families: read.family.as_ref().map(|_| row.with_families),
+            unique_hits: row.unique_hits,
+        };
+        let rows = |group: &GroupCounts| {
+            let (total, terms) = group.rows.split_last().expect("there is a row for all terms");
+            (terms.iter().map(counts).collect::<Vec<_>>(), counts(total))
+        };
+        let mut split = Vec::new();
+        for (value, group) in table.split {
+            let (terms, total) = rows(&group);
+            split.push(GroupBody {
+                value: value.map(Attribute::from),
+                documents: group.documents,
+                terms,
+                total,
+            });
+        }
+        // Documents without a value come last, as in a sort.
+        split.sort_by_key(|group| group.value.is_none());
+        let (terms, total) = rows(&table.whole);
+        let line = |((term, expression), counts): ((&String, _), _)| TermBody {
+            term: term.clone(),
+            reading: self.reading(expression),
+            counts,
+        };
+        let terms = asked.terms.iter().zip(&read.terms).zip(terms).map(line).collect();
+        TermFigures {
+            documents: table.whole.documents,
+            terms,
+            total,
+            split: read.split.as_ref().map(|_| split),
+        }
+    }
+
+    fn reading(&self, expression: &Match) -> Reading {
+        let is_approximate = |it: &&Expandable| {
+            self.syntax() == Syntax::DtSearch && matches!(it.pattern, Pattern::Stem(_) | Pattern::Fuzzy(_))
+        };
+        let approximate =
+            expression.expandables().iter().filter(is_approximate).map(ToString::to_string).collect();
+        Reading { expression: expression.to_string(), approximate }
+    }
+}

@@ -1,0 +1,58 @@
+//! The figures of `explain` and of term reports against the reference.
+
+use tideline_api::{Receipt, ReportRequest, RerunResponse};
+use tideline_model::Report;
+
+use super::writes::Collection;
+use super::{Breach, Verdict};
+use crate::record::Exchange;
+
+pub fn judge(exchange: &Exchange, request: &ReportRequest, collection: &Collection) -> Verdict {
+    let report = request.report().map_err(|error| wrong(format!("a bad report was answered: {error}")))?;
+    compare(exchange, request, report, collection).map(drop)
+}
+
+pub fn judge_rerun(exchange: &Exchange, receipt: &Receipt, collection: &Collection) -> Verdict {
+    let (request, report) =
+        receipt.report().map_err(|error| wrong(format!("a bad receipt was rerun: {error}")))?;
+    match compare(exchange, &request, report, collection)? {
+        again if again == *receipt => Ok(()),
+        again => Err(wrong(format!("a rerun got another receipt: {again:?}"))),
+    }
+}
+
+/// Returns the answer's receipt.
+fn compare(
+    exchange: &Exchange,
+    request: &ReportRequest,
+    report: Report,
+    collection: &Collection,
+) -> Result<Receipt, (Breach, String)> {
+    let answer: RerunResponse = exchange.reply.success().ok_or_else(|| wrong("no answer's shape".into()))?;
+    let receipt = answer.receipt();
+    let snapshot = receipt.snapshot;
+    let floor = collection.acknowledged.highest_before(exchange.sent_us);
+    match report.snapshot {
+        Some(asked) if asked != snapshot => return Err(wrong(format!("asked for {asked}, got {snapshot}"))),
+        None if snapshot < floor => {
+            return Err((Breach::StaleRead, format!("read {snapshot} after {floor} was acknowledged")));
+        }
+        _ => {}
+    }
+    let report = Report { snapshot: Some(snapshot), ..report };
+    let names_it = receipt.report().is_ok_and(|(_, named)| named == report);
+    let report =
+        collection.schema.admit_report(report).map_err(|error| wrong(format!("a bad report: {error}")))?;
+    let expected = request.findings(&report, collection.history.report(&report, snapshot));
+    if answer.findings().as_ref() != Some(&expected) {
+        return Err(wrong(format!("at snapshot {snapshot}, {answer:?} instead of {expected:?}")));
+    }
+    if !(names_it && receipt.check().is_ok() && receipt.is_for_findings(&expected)) {
+        return Err(wrong(format!("its receipt is {receipt:?}")));
+    }
+    Ok(receipt.clone())
+}
+
+fn wrong(evidence: String) -> (Breach, String) {
+    (Breach::WrongAnswer, evidence)
+}

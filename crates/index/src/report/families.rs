@@ -1,0 +1,68 @@
+//! A segment's families, numbered from 0, and how many members of each it has.
+
+use tideline_model::{Error, Partition, Result, SegmentFamilies};
+use tideline_postings::{DocSet, Pace};
+
+use super::groups::Groups;
+use crate::SegmentView;
+
+const FAMILY_EFFORT: usize = 100;
+const NO_FAMILY: u32 = u32::MAX;
+
+pub(super) struct Families {
+    /// Those that belong to the partition.
+    pub documents: DocSet,
+    /// Its `hit` is empty.
+    pub table: SegmentFamilies,
+    first_ordinal: u32,
+    /// Each document's family, from `first_ordinal` on. Empty if the report has no families.
+    numbers: Vec<u32>,
+}
+
+impl Families {
+    pub async fn new(
+        view: &SegmentView,
+        attribute: Option<&str>,
+        documents: &DocSet,
+        partition: Partition,
+        groups: &Groups,
+        pace: &mut Pace,
+    ) -> Result<Self> {
+        let first_ordinal = documents.bounds().start;
+        let mut table = SegmentFamilies { groups: groups.values().to_vec(), ..SegmentFamilies::default() };
+        let Some(attribute) = attribute else {
+            return Ok(Self { documents: documents.clone(), table, first_ordinal, numbers: Vec::new() });
+        };
+        let mut numbers = vec![NO_FAMILY; documents.bounds().len()];
+        let mut is_in_partition = vec![partition.is_first(); numbers.len()];
+        let mut members_groups = Vec::new();
+        for layer in view.layers(attribute, documents)? {
+            for place in layer.column.held(layer.column.places(), &layer.documents) {
+                let key =
+                    layer.column.keyword(place).ok_or_else(|| Error::corrupt("a family is no keyword"))?;
+                let is_wanted = partition.contains(key);
+                let holders = layer.column.holders(place..place + 1);
+                members_groups.clear();
+                for &member in holders.iter().filter(|&&it| layer.documents.contains(it)) {
+                    is_in_partition[(member - first_ordinal) as usize] = is_wanted;
+                    if is_wanted {
+                        numbers[(member - first_ordinal) as usize] = table.len() as u32;
+                        members_groups.extend(groups.of(member));
+                    }
+                }
+                if is_wanted {
+                    table.push(key, &mut members_groups);
+                }
+                pace.spend(FAMILY_EFFORT * holders.len()).await;
+            }
+        }
+        let in_partition =
+            DocSet::from_fn(documents.bounds(), |it| is_in_partition[(it - first_ordinal) as usize]);
+        Ok(Self { documents: in_partition.and(documents), table, first_ordinal, numbers })
+    }
+
+    #[inline]
+    pub fn of(&self, ordinal: u32) -> Option<u32> {
+        self.numbers.get((ordinal - self.first_ordinal) as usize).copied().filter(|&it| it != NO_FAMILY)
+    }
+}

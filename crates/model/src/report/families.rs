@@ -1,0 +1,237 @@
+//! How a term report counts families, whose members lie on any shards.
+//!
+//! Each segment lists its families, the number of members that it has of each, and which families each
+//! term hits. The coordinator joins the lists by the families' keys. If they are too long for one round,
+//! the families are divided into partitions by a hash of their keys. No family is in two, so the figures
+//! of the partitions simply add up.
+
+use std::collections::{BTreeMap, HashMap};
+use std::num::NonZero;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Filter, TermReport, TermTable, Value};
+
+/// What a shard is asked in one round of a term report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardTerms {
+    pub report: TermReport,
+    pub within: Option<Filter>,
+    pub partition: Partition,
+    /// If the shard's families would take more than about this, it asks for a finer partition instead.
+    pub max_bytes: usize,
+    /// Count what purges have left of the snapshot, for a rerun that its receipt will check.
+    pub is_salvage: bool,
+}
+
+/// A shard's share of one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TermShare {
+    /// So far its `with_families` counts only the hits that have no family.
+    pub table: TermTable,
+    pub segments: Vec<SegmentFamilies>,
+}
+
+/// The families whose hash leaves one remainder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    remainder: u32,
+    modulus: NonZero<u32>,
+}
+
+/// The families that have a member in one segment, numbered from 0. They lie end to end, since a million
+/// separate lists would take longer to make and to free than the terms take to count.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SegmentFamilies {
+    pub keys: String,
+    /// For each family: the length of its key, and how many entries of `members` are its own.
+    pub lengths: Vec<(u32, u32)>,
+    /// A group, and how many of a family's members are in it. Group 0 is that of all documents.
+    pub members: Vec<(u32, u32)>,
+    /// The values of the groups from 1 on.
+    pub groups: Vec<Option<Value>>,
+    /// For each row of the report, the families in which it has a hit.
+    pub hit: Vec<Members>,
+}
+
+/// A set of numbers, as the varints of the gaps between them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Members(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl Partition {
+    pub const WHOLE: Self = Self { remainder: 0, modulus: NonZero::<u32>::MIN };
+    /// A partition this fine is not divided again.
+    const FINEST: u32 = 1 << 16;
+    const MAX_PIECES: usize = 256;
+
+    pub fn contains(self, family: &str) -> bool {
+        self == Self::WHOLE
+            || twox_hash::XxHash3_64::oneshot(family.as_bytes()) as u32 % self.modulus == self.remainder
+    }
+
+    /// The one that takes the documents without a family.
+    pub fn is_first(self) -> bool {
+        self.remainder == 0
+    }
+
+    pub fn can_be_divided(self) -> bool {
+        self.modulus.get() < Self::FINEST
+    }
+
+    /// Two or more partitions that together are this one.
+    pub fn divided(self, pieces: usize) -> impl Iterator<Item = Self> {
+        let pieces = pieces.clamp(2, Self::MAX_PIECES) as u32;
+        let modulus = self.modulus.saturating_mul(NonZero::new(pieces).expect("it is at least two"));
+        (0..pieces).map(move |piece| Self { remainder: self.remainder + piece * self.modulus.get(), modulus })
+    }
+}
+
+impl Members {
+    /// The numbers must ascend.
+    pub fn of(numbers: impl Iterator<Item = u32>) -> Self {
+        let mut bytes = Vec::new();
+        let mut previous = 0;
+        for number in numbers {
+            bytes = postcard::to_extend(&(number - previous), bytes).expect("writing to memory can't fail");
+            previous = number;
+        }
+        Self(bytes)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = usize> {
+        let mut rest = &self.0[..];
+        let mut number = 0;
+        std::iter::from_fn(move || {
+            let (gap, after) = postcard::take_from_bytes::<u32>(rest).ok()?;
+            rest = after;
+            number += gap as usize;
+            Some(number)
+        })
+    }
+}
+
+impl SegmentFamilies {
+    pub fn len(&self) -> usize {
+        self.lengths.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lengths.is_empty()
+    }
+
+    /// Adds a family. `groups` has each group of each of its members.
+    pub fn push(&mut self, key: &str, groups: &mut [usize]) {
+        groups.sort_unstable();
+        let before = self.members.len();
+        self.members
+            .extend(groups.chunk_by(|a, b| a == b).map(|alike| (alike[0] as u32, alike.len() as u32)));
+        self.keys.push_str(key);
+        self.lengths.push((key.len() as u32, (self.members.len() - before) as u32));
+    }
+
+    /// About what it takes in a message.
+    pub fn bytes(&self) -> usize {
+        const PAIR_BYTES: usize = 3;
+        let hit: usize = self.hit.iter().map(Members::bytes).sum();
+        self.keys.len() + PAIR_BYTES * (self.lengths.len() + self.members.len()) + hit
+    }
+}
+
+/// The families of all segments, joined by their keys.
+struct Joined {
+    /// For each segment, the joined number of each of its families.
+    numbers: Vec<Vec<u32>>,
+    /// The values of the groups from 1 on.
+    groups: Vec<Option<Value>>,
+    /// A family, a group and a number of members, sorted.
+    members: Vec<(u32, u32, u32)>,
+    /// Where each family's entries begin in `members`, and where the last one's end.
+    starts: Vec<usize>,
+}
+
+impl TermTable {
+    /// Adds the members of each family to the rows that hit it. The segments must be all that the snapshot
+    /// has of one partition. `None` if one of them is garbled.
+    pub fn add_families(&mut self, segments: &[SegmentFamilies]) -> Option<()> {
+        let joined = Joined::new(segments)?;
+        let mut last_rows = vec![usize::MAX; joined.starts.len()];
+        for row in 0..self.whole.rows.len() {
+            let mut sums = vec![0; 1 + joined.groups.len()];
+            for (segment, numbers) in segments.iter().zip(&joined.numbers) {
+                for family in segment.hit.get(row)?.iter() {
+                    let family = *numbers.get(family)? as usize;
+                    if std::mem::replace(&mut last_rows[family], row) != row {
+                        let members = &joined.members[joined.starts[family]..joined.starts[family + 1]];
+                        members
+                            .iter()
+                            .for_each(|&(_, group, count)| sums[group as usize] += u64::from(count));
+                    }
+                }
+            }
+            self.whole.rows[row].with_families += sums[0];
+            for (value, &sum) in joined.groups.iter().zip(&sums[1..]).filter(|(_, sum)| **sum > 0) {
+                self.group(value.clone()).rows[row].with_families += sum;
+            }
+        }
+        Some(())
+    }
+}
+
+impl Joined {
+    fn new(segments: &[SegmentFamilies]) -> Option<Self> {
+        let mut joined =
+            Self { numbers: Vec::new(), groups: Vec::new(), members: Vec::new(), starts: Vec::new() };
+        // It is never iterated over, so its order can't show.
+        let mut families = HashMap::with_capacity(segments.iter().map(SegmentFamilies::len).sum());
+        let mut groups = BTreeMap::new();
+        for segment in segments {
+            let mut own_groups = vec![0];
+            for value in &segment.groups {
+                own_groups.push(*groups.entry(value).or_insert_with(|| {
+                    joined.groups.push(value.clone());
+                    joined.groups.len() as u32
+                }));
+            }
+            joined.add(segment, &own_groups, &mut families)?;
+        }
+        joined.members.sort_unstable();
+        joined.members.dedup_by(|next, kept| {
+            let is_alike = (next.0, next.1) == (kept.0, kept.1);
+            kept.2 = kept.2.saturating_add(if is_alike { next.2 } else { 0 });
+            is_alike
+        });
+        joined.starts = vec![0; families.len() + 1];
+        joined.members.iter().for_each(|entry| joined.starts[entry.0 as usize + 1] += 1);
+        for family in 0..families.len() {
+            joined.starts[family + 1] += joined.starts[family];
+        }
+        Some(joined)
+    }
+
+    fn add<'a>(
+        &mut self,
+        segment: &'a SegmentFamilies,
+        own_groups: &[u32],
+        families: &mut HashMap<&'a str, u32>,
+    ) -> Option<()> {
+        let mut keys = segment.keys.as_str();
+        let mut members = segment.members.iter();
+        let mut numbers = Vec::with_capacity(segment.len());
+        for &(key_length, entries) in &segment.lengths {
+            let (key, rest) = keys.split_at_checked(key_length as usize)?;
+            keys = rest;
+            let next = families.len() as u32;
+            let family = *families.entry(key).or_insert(next);
+            numbers.push(family);
+            for &(group, count) in members.by_ref().take(entries as usize) {
+                self.members.push((family, *own_groups.get(group as usize)?, count));
+            }
+        }
+        self.numbers.push(numbers);
+        Some(())
+    }
+}

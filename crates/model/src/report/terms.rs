@@ -1,0 +1,178 @@
+//! The search-term report that parties exchange.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttributeKind, Error, ErrorCode, Filter, Match, Period, Result, Schema, Value};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TermReport {
+    pub terms: Vec<Match>,
+    /// Only a document that passes can be a hit. Its family need not pass.
+    pub filter: Option<Filter>,
+    /// The `keyword` attribute whose value a document shares with the rest of its family.
+    pub family: Option<String>,
+    pub split: Option<Split>,
+}
+
+/// Repeats the figures for each value of an attribute.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Split {
+    pub by: String,
+    /// Present for a `date`, and for no other type.
+    pub per: Option<Period>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermTable {
+    pub whole: GroupCounts,
+    /// Each document counts under each of its own values, or under `None` if it has none.
+    pub split: BTreeMap<Option<Value>, GroupCounts>,
+}
+
+/// The figures for some group of documents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupCounts {
+    /// Those that pass the report's filter.
+    pub documents: u64,
+    /// One for each term, and last one for all terms together.
+    pub rows: Vec<TermCounts>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "[u64; 3]", into = "[u64; 3]")]
+pub struct TermCounts {
+    pub hits: u64,
+    /// The hits, and every document in the family of one.
+    pub with_families: u64,
+    /// The hits of no other term. In the row of all terms, those of exactly one.
+    pub unique_hits: u64,
+}
+
+impl TermReport {
+    pub const MAX_SPLIT_VALUES: usize = 10_000;
+    /// The terms times the values of a split.
+    pub const MAX_CELLS: usize = 500_000;
+
+    /// Fails if a split has too many values.
+    pub fn check_split_values(&self, values: usize) -> Result<()> {
+        let most = Self::MAX_SPLIT_VALUES.min(Self::MAX_CELLS / self.terms.len().max(1));
+        if values > most {
+            let why =
+                format!("split: with {} terms, the attribute may have up to {most} values", self.terms.len());
+            return Err(Error::new(ErrorCode::TooLarge, why));
+        }
+        Ok(())
+    }
+
+    /// One error for all the terms that are refused, so that a list can be mended in one go.
+    pub fn each_term<T, U>(terms: &[T], read: impl Fn(&T) -> Result<U>) -> Result<Vec<U>> {
+        let mut read_terms = Vec::new();
+        let mut faults = Vec::new();
+        for (index, term) in terms.iter().enumerate() {
+            match read(term) {
+                Ok(term) => read_terms.push(term),
+                Err(error) => faults.push(format!("terms[{index}]: {error}")),
+            }
+        }
+        if faults.is_empty() { Ok(read_terms) } else { Err(Error::invalid(faults.join("\n"))) }
+    }
+}
+
+impl Split {
+    /// The group of one value, or of one keyword of a list.
+    pub fn group_of(&self, value: Value) -> Value {
+        match (value, self.per) {
+            (Value::Date(date), Some(period)) => Value::Keyword(period.name(date)),
+            (value, _) => value,
+        }
+    }
+}
+
+impl TermTable {
+    pub fn new(terms: usize) -> Self {
+        Self { whole: GroupCounts::new(terms), split: BTreeMap::new() }
+    }
+
+    pub fn group(&mut self, value: Option<Value>) -> &mut GroupCounts {
+        let terms = self.whole.rows.len() - 1;
+        self.split.entry(value).or_insert_with(|| GroupCounts::new(terms))
+    }
+
+    pub fn add(&mut self, other: TermTable) {
+        self.whole.add(&other.whole);
+        for (value, counts) in other.split {
+            self.group(value).add(&counts);
+        }
+    }
+
+    /// Without the groups in which every figure is 0.
+    pub fn finished(mut self) -> Self {
+        self.split
+            .retain(|_, group| group.documents > 0 || group.rows.iter().any(|row| row.with_families > 0));
+        self
+    }
+}
+
+impl GroupCounts {
+    pub fn new(terms: usize) -> Self {
+        Self { documents: 0, rows: vec![TermCounts::default(); terms + 1] }
+    }
+
+    pub fn add(&mut self, other: &GroupCounts) {
+        self.documents += other.documents;
+        for (sum, row) in self.rows.iter_mut().zip(&other.rows) {
+            sum.hits += row.hits;
+            sum.with_families += row.with_families;
+            sum.unique_hits += row.unique_hits;
+        }
+    }
+}
+
+impl From<[u64; 3]> for TermCounts {
+    fn from([hits, with_families, unique_hits]: [u64; 3]) -> Self {
+        Self { hits, with_families, unique_hits }
+    }
+}
+
+impl From<TermCounts> for [u64; 3] {
+    fn from(counts: TermCounts) -> Self {
+        [counts.hits, counts.with_families, counts.unique_hits]
+    }
+}
+
+impl Schema {
+    pub(super) fn admit_terms(&self, report: TermReport) -> Result<TermReport> {
+        let words: usize = TermReport::each_term(&report.terms, |term| term.admit(self))?.into_iter().sum();
+        if !(1..=Filter::MAX_CLAUSES).contains(&words) {
+            return Err(Error::invalid(format!(
+                "terms: together they must have 1 to {} words",
+                Filter::MAX_CLAUSES
+            )));
+        }
+        if let Some(name) = &report.family
+            && self.kind_of(name).map_err(|error| error.within("family"))? != AttributeKind::Keyword
+        {
+            return Err(Error::invalid(format!("family: {name:?} is not a `keyword`")));
+        }
+        if let Some(split) = &report.split {
+            self.check_split(split).map_err(|error| error.within("split"))?;
+        }
+        Ok(TermReport {
+            filter: report.filter.map(|filter| self.admit_filter(filter)).transpose()?,
+            ..report
+        })
+    }
+
+    fn check_split(&self, Split { by, per }: &Split) -> Result<()> {
+        match (self.kind_of(by)?, per) {
+            (AttributeKind::Text, _) => {
+                Err(Error::invalid(format!("{by:?} is a `text`, which has no values to split by")))
+            }
+            (AttributeKind::Date, None) => Err(Error::invalid("a `date` needs `per`: year, month or day")),
+            (AttributeKind::Date, Some(_)) | (_, None) => Ok(()),
+            (_, Some(_)) => Err(Error::invalid(format!("`per` is for a `date`, which {by:?} is not"))),
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! `explain` and term reports, against the reference.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tideline_cutoff::{Frame, Order, Task};
+use tideline_model::{Partition, Report};
+use tideline_search::Options;
+use tideline_wire::decode;
+
+use crate::cluster::{CASES, Cluster};
+
+#[tokio::test(start_paused = true)]
+async fn reports_equal_the_reference_at_any_snapshot_also_when_they_take_several_partitions() {
+    let partitions = Arc::new(AtomicUsize::new(0));
+    for seed in 0..12 {
+        let mut cluster = Cluster::start(seed, 2).await;
+        let seen = partitions.clone();
+        cluster.tamper(move |packet| {
+            if let Frame::Order(_, Order::Ask(ask)) = packet.content()
+                && let Some(Task::Terms(asked)) = decode(&ask.task)
+            {
+                seen.fetch_add(usize::from(asked.partition != Partition::WHOLE), Ordering::Relaxed);
+            }
+            packet.pass()
+        });
+        for n in 0..60 {
+            let snapshot = (n % 3 == 0).then(|| cluster.snapshots[n % cluster.snapshots.len()]);
+            let report = Report { snapshot, ..cluster.adversary.report() };
+            let searcher = &cluster.nodes[n % 3].searcher;
+            let reported = searcher.report(CASES, report.clone(), Options::default()).await.unwrap();
+            let snapshot = snapshot.unwrap_or(*cluster.snapshots.last().unwrap());
+            assert_eq!(reported.snapshot, snapshot);
+            assert_eq!(
+                reported.figures,
+                cluster.history.report(&report, snapshot),
+                "seed {seed}: {report:?}"
+            );
+        }
+    }
+    assert!(partitions.load(Ordering::Relaxed) > 0, "no report was divided");
+}

@@ -1,0 +1,110 @@
+//! Reports: the expansions of `explain`, which are counted as facets are, and the term report.
+
+mod shard;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+pub(crate) use shard::count_terms;
+use tideline_cutoff::Task;
+use tideline_model::{
+    Bucket, Error, ErrorCode, Expandable, Expansion, Facet, Figures, Filter, Match, Partition, Report,
+    Reported, Result, ShardTerms, Subject, TallyQuery, TallySource, TermReport, TermShare, TermTable, Value,
+};
+use tideline_wire::decode;
+
+use crate::coordinator::Coordinator;
+
+/// Each takes some tens of kilobytes of a shard's answer.
+const PATTERNS_A_ROUND: usize = 16;
+/// A shard's answer is one frame on a link that searches share, so however few the shards are, it may
+/// take only this part of what a round may.
+const FEWEST_SHARES: usize = 8;
+
+/// A shard's answer in a round of a term report.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ShardAnswer {
+    /// An encoded [`TermShare`]. It is large, so it is encoded and decoded off the async threads.
+    Share(Bytes),
+    /// The share would be too long, and should be asked for in about so many pieces.
+    TooLong { pieces: usize },
+}
+
+impl Coordinator<'_> {
+    pub async fn report(&mut self, report: Report) -> Result<Reported> {
+        let Report { subject, within, scope, .. } = self.collection.schema.admit_report(report)?;
+        self.scope = scope;
+        let figures = async {
+            match subject {
+                Subject::Expansions(expression) => {
+                    self.expansions(&expression, within).await.map(Figures::Expansions)
+                }
+                Subject::Terms(terms) => self.term_table(terms, within).await.map(Figures::Terms),
+            }
+        };
+        let (chain, figures) = futures::try_join!(self.chain(), figures)?;
+        Ok(Reported { snapshot: self.snapshot, chain, figures })
+    }
+
+    async fn expansions(&self, expression: &Match, within: Option<Filter>) -> Result<Vec<Expansion>> {
+        let query = TallyQuery { filter: within, ..TallyQuery::default() };
+        let facet =
+            |it: &Expandable| (TallySource::Tokens(it.clone()), Facet::Top(Report::MAX_TOKENS as u32));
+        let token = |Bucket { value, count }| match value {
+            Value::Keyword(token) => Ok((token, count)),
+            _ => Err(unreadable()),
+        };
+        let mut expansions = Vec::new();
+        for patterns in expression.expandables().chunks(PATTERNS_A_ROUND) {
+            for buckets in self.buckets(&query, patterns.iter().map(facet).collect()).await? {
+                expansions.push(buckets.into_iter().map(token).collect::<Result<_>>()?);
+            }
+        }
+        Ok(expansions)
+    }
+
+    async fn term_table(&self, mut report: TermReport, within: Option<Filter>) -> Result<TermTable> {
+        if let Some(filter) = &mut report.filter {
+            self.collect_related(filter).await?;
+        }
+        let mut table = TermTable::new(report.terms.len());
+        let max_bytes =
+            self.searcher.report_bytes / FEWEST_SHARES.max(self.collection.shard_count() as usize);
+        let is_salvage = self.salvage.is_some();
+        let asked = ShardTerms { report, within, partition: Partition::WHOLE, max_bytes, is_salvage };
+        let mut partitions = vec![Partition::WHOLE];
+        while let Some(partition) = partitions.pop() {
+            let task = Task::Terms(Box::new(ShardTerms { partition, ..asked.clone() }));
+            let mut shares = Vec::new();
+            let mut most_pieces = None;
+            for answer in self.gather(&task, self.every_shard()).await?.into_values() {
+                match answer {
+                    ShardAnswer::Share(share) => shares.push(share),
+                    ShardAnswer::TooLong { pieces } => most_pieces = most_pieces.max(Some(pieces)),
+                }
+            }
+            match most_pieces {
+                Some(pieces) if partition.can_be_divided() => partitions.extend(partition.divided(pieces)),
+                Some(_) => return Err(unreadable()),
+                None => table = self.searcher.host.blocking(move || with_shares(table, &shares)).await?,
+            }
+            asked.report.check_split_values(table.split.keys().flatten().count())?;
+        }
+        Ok(table.finished())
+    }
+}
+
+/// Adds all shards' shares of one partition to the table.
+fn with_shares(mut table: TermTable, shares: &[Bytes]) -> Result<TermTable> {
+    let mut segments = Vec::new();
+    for share in shares {
+        let share: TermShare = decode(share).ok_or_else(unreadable)?;
+        table.add(share.table);
+        segments.extend(share.segments);
+    }
+    table.add_families(&segments).ok_or_else(unreadable)?;
+    Ok(table)
+}
+
+fn unreadable() -> Error {
+    Error::new(ErrorCode::ShardUnavailable, "a shard gave an unreadable part of a report")
+}

@@ -1,0 +1,110 @@
+//! A shard's end of a term report. All of its work is done in short turns, several at a time, and
+//! stops when the future is dropped.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tideline_host::Host;
+use tideline_index::{TermCounter, TermHits, View};
+use tideline_model::{Result, ShardTerms, TermShare, TermTable};
+use tideline_postings::{Pace, Steps};
+use tideline_wire::encode;
+
+use super::ShardAnswer;
+
+/// How many threads one shard's terms may keep busy.
+const TURNS_AT_ONCE: usize = 8;
+/// About 2 ms.
+const STEPS_A_TURN: usize = 10;
+/// Small segments and rare words take microseconds, so several terms share a change of threads.
+const TERMS_A_BATCH: usize = 8;
+
+pub(crate) async fn count_terms(host: &Host, view: View, asked: &ShardTerms) -> Result<ShardAnswer> {
+    let asked = Arc::new(asked.clone());
+    let counters = counters(host, view, &asked).await?;
+    let mut bytes: usize = counters.iter().map(|counter| counter.families().bytes()).sum();
+    // It is no use dividing one family.
+    let most_pieces = counters.iter().map(|counter| counter.families().len()).max().unwrap_or(0);
+    let can_be_divided = most_pieces > 1 && asked.partition.can_be_divided();
+    let too_long =
+        |bytes: usize| ShardAnswer::TooLong { pieces: most_pieces.min(1 + bytes / asked.max_bytes.max(1)) };
+    // Half of the room is left for the hits, so that the terms are seldom counted in vain.
+    if can_be_divided && 2 * bytes > asked.max_bytes {
+        return Ok(too_long(2 * bytes));
+    }
+
+    let terms = asked.report.terms.len();
+    let batches =
+        (0..terms).step_by(TERMS_A_BATCH).flat_map(|first| (0..counters.len()).map(move |it| (it, first)));
+    let count = |(segment, first): (usize, usize)| {
+        let work = count_batch(counters[segment].clone(), asked.clone(), first);
+        async move { in_turns(host, work).await.map(|hits| (segment, first, hits)) }
+    };
+    let mut counted = stream::iter(Vec::from_iter(batches)).map(count).buffer_unordered(TURNS_AT_ONCE);
+    let mut found: Vec<Vec<(usize, TermHits)>> = counters.iter().map(|_| Vec::new()).collect();
+    while let Some((segment, first, hits)) = counted.try_next().await? {
+        bytes += hits.iter().map(TermHits::bytes).sum::<usize>();
+        found[segment].extend((first..).zip(hits));
+        if can_be_divided && bytes > asked.max_bytes {
+            return Ok(too_long(bytes * terms / (first + TERMS_A_BATCH).min(terms)));
+        }
+    }
+    drop(counted);
+    in_turns(host, share(counters.into_iter().zip(found).collect(), asked.clone())).await
+}
+
+async fn counters(host: &Host, view: View, asked: &Arc<ShardTerms>) -> Result<Vec<Arc<TermCounter>>> {
+    let is_salvage = asked.is_salvage;
+    let open = move || if is_salvage { view.remains().0 } else { view }.segments().map(<[_]>::to_vec);
+    let counter = |segment| {
+        let asked = asked.clone();
+        in_turns(host, async move {
+            let ShardTerms { report, within, partition, .. } = &*asked;
+            TermCounter::new(segment, report, within.as_ref(), *partition, &mut Pace::default())
+                .await
+                .map(Arc::new)
+        })
+    };
+    stream::iter(host.blocking(open).await?).map(counter).buffered(TURNS_AT_ONCE).try_collect().await
+}
+
+async fn count_batch(
+    counter: Arc<TermCounter>,
+    asked: Arc<ShardTerms>,
+    first: usize,
+) -> Result<Vec<TermHits>> {
+    let pace = &mut Pace::default();
+    let mut hits = Vec::new();
+    for (term, expression) in asked.report.terms.iter().enumerate().skip(first).take(TERMS_A_BATCH) {
+        hits.push(counter.count(term, expression, pace).await?);
+    }
+    Ok(hits)
+}
+
+/// A segment's counter, and each term's place and hits.
+type Counted = (Arc<TermCounter>, Vec<(usize, TermHits)>);
+
+async fn share(counted: Vec<Counted>, asked: Arc<ShardTerms>) -> Result<ShardAnswer> {
+    let pace = &mut Pace::default();
+    let mut share = TermShare { table: TermTable::new(asked.report.terms.len()), segments: Vec::new() };
+    for (counter, mut hits) in counted {
+        hits.sort_unstable_by_key(|(term, _)| *term);
+        let (table, families) = counter.finish(hits.into_iter().map(|(_, hits)| hits).collect(), pace).await;
+        share.table.add(table);
+        asked.report.check_split_values(share.table.split.keys().flatten().count())?;
+        share.segments.extend((!families.is_empty()).then_some(families));
+    }
+    Ok(ShardAnswer::Share(encode(&share)))
+}
+
+/// Runs work that waits for nothing but its [`Pace`].
+async fn in_turns<T: Send + 'static>(host: &Host, work: impl Future<Output = T> + Send + 'static) -> T {
+    let mut steps = Steps::new(work);
+    loop {
+        let turn = move || (0..STEPS_A_TURN).find_map(|_| steps.step()).ok_or(steps);
+        match host.blocking(turn).await {
+            Ok(result) => return result,
+            Err(unfinished) => steps = unfinished,
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! `explain` and the term report, which answer with counts instead of hits.
+
+use std::time::SystemTime;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{
+    ExplainRequest, ExplainResponse, Findings, Receipt, ReceiptKind, ReportRequest, TermsRequest,
+    TermsResponse,
+};
+use tideline_search::Options;
+
+use super::Shared;
+use crate::App;
+use crate::extract::Path;
+use crate::gate::Caller;
+use crate::reply::{Reply, at, to_json};
+
+/// Explain an expression
+///
+/// Says how it is read, in our syntax, and which tokens each of its patterns stands for.
+#[utoipa::path(post, path = "/v1/collections/{name}/explain", params(("name" = String, Path)),
+    request_body = ExplainRequest, responses((status = 200, body = ExplainResponse)))]
+pub async fn explain(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    report(&app, caller, &name, ReceiptKind::Explain, body).await
+}
+
+/// Report on a list of search terms
+///
+/// Each term's hits, its hits with their families, and the hits of no other term, all at one snapshot.
+#[utoipa::path(post, path = "/v1/collections/{name}/terms", params(("name" = String, Path)),
+    request_body = TermsRequest, responses((status = 200, body = TermsResponse)))]
+pub async fn terms(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    report(&app, caller, &name, ReceiptKind::Terms, body).await
+}
+
+async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: Body) -> Reply {
+    let asked_at = SystemTime::now();
+    let wall = caller.search_wall().cloned();
+    let read = move |json: &[u8]| {
+        let mut request = wall.iter().try_fold(ReportRequest::parse(kind, json)?, ReportRequest::within)?;
+        Ok((request.take_timeout()?, request.report()?, request))
+    };
+    let ((timeout, report, request), _share) = app.other_bodies.read(body, read).await?;
+    caller.grant().check_scope(report.scope.as_ref())?;
+    let options = Options { timeout: timeout.unwrap_or(Options::default().timeout), ..Options::default() };
+    let reported = app.node.searcher.report(name, report.clone(), options).await?;
+    let key = app.node.notary.key().await?;
+    let findings = request.findings(&report, reported.figures);
+    let mut receipt = Receipt::for_report(name, &request, reported.snapshot, reported.chain, asked_at);
+    receipt.asked_by = caller.name().map(str::to_owned);
+    send(app, findings, receipt, move |receipt, findings| {
+        Receipt { digest: findings.digest().to_string(), ..receipt }.signed(&key)
+    })
+    .await
+}
+
+/// `finish` completes the receipt. A large answer is hashed and written off the async threads.
+pub(super) async fn send(
+    app: &App,
+    findings: Findings,
+    receipt: Receipt,
+    finish: impl FnOnce(Receipt, &Findings) -> Receipt + Send + 'static,
+) -> Reply {
+    let collection = receipt.collection.clone();
+    let snapshot = receipt.snapshot;
+    let bytes = findings.bytes() + 3 * receipt.request.len();
+    let body = move || {
+        let receipt = finish(receipt, &findings);
+        to_json(&findings.into_response(receipt))
+    };
+    Ok(at(collection, snapshot, app.answers.send(bytes, body).await?))
+}

@@ -1,0 +1,96 @@
+//! Shows how an expression is read, and what its patterns stand for.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tideline_api::{ExplainRequest, Receipt, SyntaxBody};
+
+use super::Remote;
+use super::query::Scope;
+use crate::table::{print_json, print_table};
+use crate::via::Via;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    collection: String,
+    /// A Boolean search, such as 'bid* AND rig~'
+    #[arg(value_name = "EXPRESSION")]
+    explained: String,
+    #[command(flatten)]
+    options: ReportOptions,
+    #[command(flatten)]
+    scope: Scope,
+    /// How many of each pattern's commonest words to show, of up to 1,000
+    #[arg(short, default_value_t = 20)]
+    k: usize,
+    #[command(flatten)]
+    via: Via,
+}
+
+/// The flags that `explain` and `terms` share.
+#[derive(clap::Args)]
+pub struct ReportOptions {
+    /// How the expressions are written
+    #[arg(long, value_parser = ["tideline", "dtsearch"], default_value = "tideline")]
+    syntax: String,
+    /// Save the receipt, for `tideline rerun` and `tideline verify`
+    #[arg(long, alias = "receipts", value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// Print the API's answer, not a table
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl ReportOptions {
+    /// A long list of terms on a large matter takes minutes.
+    pub const TIMEOUT_MS: u32 = 600_000;
+
+    pub fn syntax(&self) -> SyntaxBody {
+        if self.syntax == "dtsearch" { SyntaxBody::DtSearch } else { SyntaxBody::Tideline }
+    }
+
+    pub fn save(&self, receipt: &Receipt) -> Result<()> {
+        let save = |path: &Path| {
+            let saved = std::fs::write(path, serde_json::to_string(receipt)? + "\n");
+            saved.with_context(|| format!("can't write {}", path.display()))
+        };
+        self.receipt.as_deref().map_or(Ok(()), save)
+    }
+}
+
+pub async fn run(Arguments { collection, explained, options, scope, k, via }: Arguments) -> Result<()> {
+    let remote = Remote::open(&via, &collection).await?;
+    let narrowed = scope.request(&remote.schema)?;
+    let request = &ExplainRequest {
+        expression: explained,
+        syntax: Some(options.syntax()),
+        within: narrowed.filter,
+        scope: narrowed.scope,
+        snapshot: narrowed.snapshot,
+        timeout_ms: Some(ReportOptions::TIMEOUT_MS),
+    };
+    let name = &remote.name;
+    let answer = remote.nodes.insist(|node| async move { node.explain(name, request).await }).await?;
+    options.save(&answer.receipt)?;
+    if options.json {
+        return Ok(print_json(&answer)?);
+    }
+    let reading = &answer.explanation.reading;
+    print_table(["READ AS"], [[reading.expression.clone()]])?;
+    let mut rows = Vec::new();
+    for (pattern, tokens) in &answer.explanation.expansions {
+        rows.extend(
+            tokens.iter().take(k).map(|it| [pattern.clone(), it.token.clone(), it.count.to_string()]),
+        );
+        rows.extend(tokens.is_empty().then(|| [pattern.clone(), "(none)".to_owned(), "0".to_owned()]));
+    }
+    if !rows.is_empty() {
+        println!();
+        print_table(["PATTERN", "WORD", "DOCUMENTS"], rows)?;
+    }
+    if !reading.approximate.is_empty() {
+        eprintln!("dtSearch may expand these differently: {}", reading.approximate.join(" "));
+    }
+    eprintln!("counted at snapshot {}", answer.snapshot);
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! `explain` and the term report under a key's filter or scopes.
+
+use serde_json::{Value, json};
+
+use super::Guarded;
+
+const EXPLAIN: &str = "POST /v1/collections/mail/explain";
+const TERMS: &str = "POST /v1/collections/mail/terms";
+
+/// The families f and g each have a member in m1 and one in m2.
+async fn start() -> Guarded {
+    let guarded = Guarded::start(3).await;
+    let attributes = json!({"matter": "keyword", "family": "keyword"});
+    guarded
+        .ok(
+            &guarded.root,
+            "PUT /v1/collections/mail",
+            json!({"attributes": attributes, "cluster_by": "matter"}),
+        )
+        .await;
+    let documents = [
+        ("a", "bid", "m1", "f"),
+        ("b", "bidder", "m2", "f"),
+        ("c", "memo", "m1", "g"),
+        ("d", "bid", "m2", "g"),
+    ];
+    let upsert = documents.map(|(id, text, matter, family)| {
+        json!({"id": id, "text": text, "attributes": {"matter": matter, "family": family}})
+    });
+    guarded.ok(&guarded.root, "POST /v1/collections/mail/write", json!({"upsert": upsert})).await;
+    guarded
+}
+
+async fn rerun(guarded: &Guarded, key: &str, answer: &Value) -> (u16, Value) {
+    let raw = guarded.send(key, "POST /v1/rerun", json!({"receipt": answer["receipt"]})).await;
+    (raw.status, raw.body)
+}
+
+#[tokio::test]
+async fn no_token_relative_or_value_beyond_the_key_shows() {
+    let guarded = start().await;
+    let scoped = guarded.key("scoped", json!({"role": "read", "scopes": ["m1"]})).await;
+    for (key, scope) in [(guarded.key_for("m1").await, json!(null)), (scoped.clone(), json!("m1"))] {
+        let explained = guarded.ok(&key, EXPLAIN, json!({"match": "bid*", "scope": scope})).await;
+        assert_eq!(explained["expansions"], json!({"bid*": [{"token": "bid", "count": 1}]}));
+
+        let asked =
+            json!({"terms": ["bid*"], "families": "family", "split": {"by": "matter"}, "scope": scope});
+        let report = guarded.ok(&key, TERMS, asked).await;
+        let one = json!({"hits": 1, "hits_with_families": 1, "unique_hits": 1});
+        assert_eq!(report["split"], json!([{"value": "m1", "documents": 2, "terms": [one], "total": one}]));
+
+        let related = json!({"related": {"by": "family", "to": {"match": "bidder"}}});
+        let none =
+            guarded.ok(&key, TERMS, json!({"terms": ["bid"], "filter": related, "scope": scope})).await;
+        assert_eq!(none["documents"], 0);
+        for answer in [explained, report, none] {
+            assert_eq!(rerun(&guarded, &key, &answer).await, (200, answer));
+        }
+
+        // The second has the key's filter where it doesn't keep relatives out.
+        let filtered = json!({"terms": ["bid"], "families": "family", "filter": {"eq": {"matter": "m1"}}});
+        for (route, asked) in [(EXPLAIN, json!({"match": "bid*"})), (TERMS, filtered)] {
+            let whole = guarded.ok(&guarded.root, route, asked).await;
+            assert_eq!(rerun(&guarded, &key, &whole).await.0, 403);
+        }
+    }
+    assert_eq!(guarded.send(&scoped, EXPLAIN, json!({"match": "bid*"})).await.status, 403);
+    assert_eq!(guarded.send(&scoped, TERMS, json!({"terms": ["bid"], "scope": "m2"})).await.status, 403);
+}
+
+#[tokio::test]
+async fn a_report_reruns_after_the_purge_of_a_document_that_it_did_not_count() {
+    let guarded = start().await;
+    let key = guarded.key_for("m1").await;
+    let explained = guarded.ok(&key, EXPLAIN, json!({"match": "bid*"})).await;
+    let report = guarded.ok(&key, TERMS, json!({"terms": ["bid"], "families": "family"})).await;
+    for (id, status) in [("b", 200), ("a", 410)] {
+        guarded.ok(&guarded.root, "POST /v1/collections/mail/purge", json!({"ids": [id]})).await;
+        for answer in [&explained, &report] {
+            assert_eq!(rerun(&guarded, &key, answer).await.0, status);
+        }
+    }
+}
