@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
@@ -32,6 +33,22 @@ def test_the_examples_in_its_page_run(cluster, monkeypatch):
     for name, value in cluster.env.items():
         monkeypatch.setenv(name, value)
     exec("\n".join(re.findall(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.S)), {})
+
+
+def test_threads_share_one_connection_of_http2(cluster, cases):
+    client = cluster.client(cluster.urls[:1], http2=True, retry_for_s=0)
+    seen = set()
+
+    async def note(response):
+        seen.add((response.http_version, response.extensions["network_stream"]))
+
+    client._transport._http._http.event_hooks["response"].append(note)
+    shared = client.collection(cases.name)
+    with ThreadPoolExecutor(16) as pool:
+        answers = list(pool.map(lambda k: shared.search(k=k), [1, 2, 3, 4] * 100))
+    assert [len(answer.hits) for answer in answers] == [1, 2, 3, 4] * 100
+    assert [version for version, _ in seen] == ["HTTP/2"]
+    client.close()
 
 
 def test_each_error_code_of_the_program_has_an_exception():

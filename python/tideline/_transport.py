@@ -11,6 +11,7 @@ from urllib.parse import quote
 import httpx
 import numpy as np
 
+from ._http2 import Http2Client
 from .errors import BY_CODE, Error, Incomplete, NoAnswer, NotSent, OutcomeUnknown
 
 CONNECT_TIMEOUT_S = 3.0
@@ -29,6 +30,8 @@ class Transport:
         ca: str | None,
         timeout_s: float,
         retry_for_s: float,
+        *,
+        http2: bool,
     ) -> None:
         self._urls = [url.strip().rstrip("/") for url in urls]
         if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
@@ -40,8 +43,11 @@ class Transport:
         headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
         headers |= {"Tideline-User": user} if user else {}
         trust = ssl.create_default_context(cafile=ca)
-        self._http = httpx.Client(
-            headers=httpx.Headers(headers, encoding="utf-8"), verify=trust, trust_env=False
+        kind = Http2Client if http2 else httpx.Client
+        self._http: Http2Client | httpx.Client = kind(
+            headers=httpx.Headers(headers, encoding="utf-8"),
+            verify=trust,
+            trust_env=False,
         )
 
     def close(self) -> None:

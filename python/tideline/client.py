@@ -18,7 +18,8 @@ class Client:
     `urls`, `key`, `user` and `ca` default to TIDELINE_URL, TIDELINE_KEY, TIDELINE_USER and TIDELINE_CA.
     `user` names the person behind a shared key, for the audit log and for fair shares. `ca` is the file of
     the only authority to trust for HTTPS. A node that is silent for `timeout_s` has failed. A request
-    that may yet succeed is tried on every node, and then again for `retry_for_s`.
+    that may yet succeed is tried on every node, and then again for `retry_for_s`. With `http2`, which
+    needs the extra of that name, all threads share one connection to each node.
     """
 
     def __init__(
@@ -30,6 +31,7 @@ class Client:
         ca: str | os.PathLike[str] | None = None,
         timeout_s: float = 40,
         retry_for_s: float = 120,
+        http2: bool = False,
     ) -> None:
         urls = os.environ.get("TIDELINE_URL", DEFAULT_URL) if urls is None else urls
         self._transport = Transport(
@@ -39,6 +41,7 @@ class Client:
             os.environ.get("TIDELINE_CA") if ca is None else os.fspath(ca),
             timeout_s,
             retry_for_s,
+            http2=http2,
         )
 
     def create_collection(

@@ -5,8 +5,10 @@
 
 mod custody;
 mod failover;
+mod protocol;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
@@ -23,6 +25,8 @@ pub use tideline_api::{
 use tideline_model::{Answer, AttributeKind, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
 pub use crate::failover::{Failover, retry};
+use crate::protocol::Connections;
+pub use crate::protocol::Protocol;
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -72,7 +76,7 @@ impl From<reqwest::Error> for Failure {
 /// Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
-    http: reqwest::Client,
+    connections: Arc<Connections>,
     node: Url,
     key: Option<Secret>,
     user: Option<String>,
@@ -86,7 +90,7 @@ impl Client {
         let node =
             node.ok_or_else(|| Failure::NotSent(format!("{url} is not a URL like http://host:port")))?;
         Ok(Self {
-            http: reqwest::Client::builder().no_proxy().build()?,
+            connections: Connections::new(&node, Protocol::default(), None)?,
             node,
             key: None,
             user: None,
@@ -105,11 +109,16 @@ impl Client {
 
     /// For HTTPS, trusts the authorities in `pem` in place of the public ones.
     pub fn trusting(self, pem: &[u8]) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false);
-        let http = Certificate::from_pem_bundle(pem)?
-            .into_iter()
-            .fold(http, |http, ca| http.add_root_certificate(ca));
-        Ok(Self { http: http.build()?, ..self })
+        let authorities = Some(Certificate::from_pem_bundle(pem)?);
+        Ok(Self {
+            connections: Connections::new(&self.node, self.connections.protocol, authorities)?,
+            ..self
+        })
+    }
+
+    pub fn with_protocol(self, protocol: Protocol) -> Result<Self> {
+        let authorities = self.connections.authorities.clone();
+        Ok(Self { connections: Connections::new(&self.node, protocol, authorities)?, ..self })
     }
 
     /// How long to wait for a whole answer before giving up with [`Failure::NoAnswer`].
@@ -245,7 +254,8 @@ impl Client {
     fn request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
         let mut url = self.node.clone();
         url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(segments);
-        let request = self.http.request(method, url).timeout(self.patience);
+        let request =
+            self.connections.for_next_request(&self.node).request(method, url).timeout(self.patience);
         let request =
             self.user.iter().fold(request, |request, user| request.header(USER_HEADER, user.as_bytes()));
         self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()))

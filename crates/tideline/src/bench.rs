@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_bench::{Bench, Greed, Target, check_records, load};
-use tideline_client::Client;
+use tideline_client::{Client, Protocol};
 use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
 use tideline_launcher::LocalCluster;
 
@@ -32,6 +32,9 @@ struct ClusterArguments {
     url: Vec<String>,
     #[command(flatten)]
     login: Login,
+    /// Use HTTP/1.1, with a connection for each request in flight [default: HTTP/2 if the nodes speak it]
+    #[arg(long)]
+    http1: bool,
     /// The size of the local cluster
     #[arg(long, default_value = "3")]
     nodes: NonZeroUsize,
@@ -141,15 +144,18 @@ async fn connect_and_measure(arguments: Arguments) -> Result<()> {
     if !check.is_empty() {
         return check_records(arguments.corpus.corpus(), check, *check_every).await;
     }
-    let ClusterArguments { url, login, nodes, data, .. } = &arguments.cluster;
+    let ClusterArguments { url, login, nodes, data, http1, .. } = &arguments.cluster;
+    let protocol = if *http1 { Protocol::Http1 } else { Protocol::Auto };
+    let with_protocol = |client: Client| Ok(client.with_protocol(protocol)?);
     if !url.is_empty() {
-        let doors = url.iter().map(|url| login.client(url)).collect::<Result<_, _>>()?;
+        let doors = url.iter().map(|url| with_protocol(login.client(url)?)).collect::<Result<_>>()?;
         return measure(doors, arguments).await;
     }
     let scratch = tempfile::tempdir()?;
     let folder = data.as_deref().unwrap_or(scratch.path());
     let mut cluster = LocalCluster::start(&std::env::current_exe()?, folder, nodes.get()).await?;
-    let outcome = measure(cluster.clients(), arguments).await;
+    let clients = cluster.clients().into_iter().map(with_protocol).collect::<Result<_>>()?;
+    let outcome = measure(clients, arguments).await;
     for (node, status) in cluster.reap() {
         eprintln!("{} ended with {status}{}", node.name, node.last_words());
     }

@@ -26,6 +26,7 @@ use crate::App;
 use crate::audit::{Entry, Stage};
 use crate::body::discard;
 use crate::observe::RequestId;
+use crate::port::Streams;
 use crate::reply::Refusal;
 
 /// One request by someone who is known.
@@ -56,6 +57,9 @@ pub async fn guard(
         Ok(caller) => caller,
         Err(error) => return refuse(request, error).await,
     };
+    if let Some(streams) = request.extensions().get::<Arc<Streams>>() {
+        streams.mark_authenticated();
+    }
     let user = match user_in(request.headers()) {
         Ok(user) => user,
         Err(error) => return refuse(request, error).await,

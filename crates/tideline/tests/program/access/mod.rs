@@ -2,6 +2,7 @@
 
 mod audit;
 mod commands;
+mod http2;
 mod patches;
 mod peers;
 mod reports;

@@ -1,0 +1,126 @@
+//! Bounds on the requests of one connection. HTTP/2 lets a client open thousands at once, and hold up any of
+//! their answers while the connection itself stays busy. `SECURITY.md` lists the limits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::body::Bytes;
+use hyper::body::Buf;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep};
+
+/// How many streams a connection may have open until one of its requests has been authenticated.
+pub(super) const MAX_ANONYMOUS_STREAMS: usize = 16;
+/// How many times in each timeout a connection is checked for it.
+const CHECKS_PER_TIMEOUT: u32 = 10;
+
+/// The open requests of one connection. Each request carries this as an extension.
+pub(crate) struct Streams {
+    is_authenticated: AtomicBool,
+    /// For the HTTP/2 streams of all of the node's authenticated connections.
+    node_permits: Arc<Semaphore>,
+    state: Mutex<State>,
+}
+
+struct State {
+    opened: u64,
+    /// For each open stream whose answer is ready, when the client last took some of that.
+    open: BTreeMap<u64, Option<Instant>>,
+    last_closed_at: Instant,
+}
+
+/// An open request. It stays open until the last byte of its answer has been written.
+pub(super) struct Stream {
+    streams: Arc<Streams>,
+    number: u64,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+/// Bytes of an answer, which tell their stream when some of them are written.
+pub(super) struct AnswerBytes {
+    pub bytes: Bytes,
+    pub stream: Arc<Stream>,
+}
+
+impl Streams {
+    pub(super) fn new(node_permits: Arc<Semaphore>) -> Arc<Self> {
+        let state = State { opened: 0, open: BTreeMap::new(), last_closed_at: Instant::now() };
+        Arc::new(Self { is_authenticated: AtomicBool::new(false), node_permits, state: Mutex::new(state) })
+    }
+
+    /// Lifts the bound on strangers from this connection.
+    pub fn mark_authenticated(&self) {
+        self.is_authenticated.store(true, Relaxed);
+    }
+
+    /// `None` if there is no room. A connection that is not multiplexed always has room for its one request.
+    pub(super) fn open(self: &Arc<Self>, is_multiplexed: bool) -> Option<Stream> {
+        let mut state = self.state.lock();
+        let mut permit = None;
+        if is_multiplexed && self.is_authenticated.load(Relaxed) {
+            permit = Some(self.node_permits.clone().try_acquire_owned().ok()?);
+        } else if is_multiplexed && state.open.len() >= MAX_ANONYMOUS_STREAMS {
+            return None;
+        }
+        state.opened += 1;
+        let number = state.opened;
+        state.open.insert(number, None);
+        Some(Stream { streams: self.clone(), number, _permit: permit })
+    }
+
+    /// Ends once no request has been open for `timeout`.
+    pub(super) async fn idle_for(&self, timeout: Duration) {
+        self.check_until(timeout, |state| state.open.is_empty() && state.last_closed_at.elapsed() >= timeout)
+            .await
+    }
+
+    /// Ends once the client has taken nothing of some answer for `timeout`.
+    pub(super) async fn stalled_for(&self, timeout: Duration) {
+        self.check_until(timeout, |state| state.open.values().flatten().any(|at| at.elapsed() >= timeout))
+            .await
+    }
+
+    async fn check_until(&self, timeout: Duration, has_passed: impl Fn(&State) -> bool) {
+        loop {
+            sleep(timeout / CHECKS_PER_TIMEOUT).await;
+            if has_passed(&self.state.lock()) {
+                return;
+            }
+        }
+    }
+}
+
+impl Stream {
+    /// From now on it is the client that the stream waits for.
+    pub fn wait_for_client(&self) {
+        self.streams.state.lock().open.insert(self.number, Some(Instant::now()));
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        let mut state = self.streams.state.lock();
+        state.open.remove(&self.number);
+        state.last_closed_at = Instant::now();
+    }
+}
+
+impl Buf for AnswerBytes {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+        if count > 0 {
+            self.stream.wait_for_client();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+"""HTTP/2 for a client that threads share."""
+
+import asyncio
+import threading
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+import httpx
+
+T = TypeVar("T")
+
+
+class Http2Client:
+    """The part of `httpx.Client` that we use.
+
+    That class breaks an HTTP/2 connection when several threads use it at once. So here every request
+    runs on one event loop, in a thread of its own, and its caller waits for it.
+    """
+
+    def __init__(self, **options: Any) -> None:
+        # Without TLS there is no handshake to choose in, so httpx uses HTTP/2 only if it has no choice.
+        self._http = httpx.AsyncClient(http1=False, http2=True, **options)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="tideline-http2", daemon=True)
+        self._thread.start()
+
+    def request(
+        self, method: str, url: str, *, content: bytes | None, timeout: httpx.Timeout
+    ) -> httpx.Response:
+        if self._loop.is_closed():
+            raise RuntimeError("the client has been closed")
+        return self._run(self._http.request(method, url, content=content, timeout=timeout))
+
+    def close(self) -> None:
+        if self._loop.is_closed():
+            return
+        self._run(self._http.aclose())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return future.result()
+        finally:
+            # After Ctrl-C, the request would otherwise go on.
+            future.cancel()
