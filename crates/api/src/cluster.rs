@@ -13,6 +13,7 @@ pub struct ClusterBody {
     /// How far it has followed the log.
     pub position: u64,
     /// The cluster's version. Features of a later one are refused until every node supports it.
+    #[serde(default = "first_version")]
     pub version: u32,
     pub leader: Option<String>,
     pub nodes: Vec<NodeBody>,
@@ -32,6 +33,7 @@ pub struct NodeBody {
     pub alive: bool,
     pub draining: bool,
     /// The newest cluster version that its program supports.
+    #[serde(default = "first_version")]
     pub supports_version: u32,
     /// How many shards it holds or is being given.
     pub replicas: usize,
@@ -95,3 +97,8 @@ pub enum ReplicaState {
 /// The answer to a request that has nothing to say but that it succeeded.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Done {}
+
+/// Nodes of version 1 name none.
+fn first_version() -> u32 {
+    tideline_model::Version::V1.0
+}
