@@ -76,7 +76,7 @@ impl Default for Settings {
             gather_age: Duration::from_secs(1),
             keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
             keep_for_copies: Backlog { writes: Shard::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
-            checkpoint_after: Backlog { writes: 512, bytes: 64 * MIB },
+            checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
             chore_interval: Duration::from_millis(500),
             chunk_bytes: 2 * MIB,
