@@ -2,12 +2,12 @@
 //! shapes, so they are frozen.
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Change, Digest, DocId, PatchGroup, Result, Snapshot, Write};
+use tideline_model::{Change, Digest, DocId, ErasedScope, Error, PatchGroup, Result, Snapshot, Write};
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
 use crate::json::object;
-use crate::{ArchivedPatches, CollectionSettings, DocumentBody, Vector};
+use crate::{ArchivedPatches, Attribute, CollectionSettings, DocumentBody, Vector};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
@@ -94,8 +94,31 @@ pub struct Erased {
     pub id: DocId,
     /// The digest of what it held.
     pub content: String,
+    /// For an upsert, its value of `cluster_by`, or nothing if it had none. Left out if that is not known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(max_items = 1)]
+    pub scopes: Option<Vec<Attribute>>,
 }
 object!(Erased);
+
+impl Erased {
+    fn new(id: DocId, content: Digest, scope: ErasedScope) -> Self {
+        let scopes = match scope {
+            ErasedScope::Unknown => None,
+            ErasedScope::Known(value) => Some(value.into_iter().map(Attribute::from).collect()),
+        };
+        Self { id, content: content.to_string(), scopes }
+    }
+
+    fn into_upsert(self) -> Result<Change> {
+        let scope = match self.scopes {
+            None => ErasedScope::Unknown,
+            Some(mut values) if values.len() <= 1 => ErasedScope::Known(values.pop().map(Into::into)),
+            Some(_) => return Err(Error::invalid("scopes: a version is in one scope at most")),
+        };
+        Ok(Change::Erased { id: self.id, content: self.content.parse()?, scope })
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HistoryBody {
@@ -163,12 +186,12 @@ impl From<(Snapshot, Write)> for ArchivedWrite {
                 Change::Upsert(document) => archived.upsert.push(DocumentBody::new(document, Vector::Packed)),
                 Change::Delete(id) => archived.delete.push(id),
                 Change::Purge(id) => archived.purge.push(id),
-                Change::Erased { id, content } => {
-                    archived.erased.push(Erased { id, content: content.to_string() })
+                Change::Erased { id, content, scope } => {
+                    archived.erased.push(Erased::new(id, content, scope))
                 }
                 Change::Patch(_) => unreachable!("the patches were taken out"),
                 Change::ErasedPatch { id, content } => {
-                    archived.erased_patch.push(Erased { id, content: content.to_string() })
+                    archived.erased_patch.push(Erased::new(id, content, ErasedScope::Unknown))
                 }
             }
         }
@@ -181,13 +204,13 @@ impl ArchivedWrite {
         let mut changes: Vec<Change> = self.upsert.into_iter().map(|it| Change::Upsert(it.into())).collect();
         changes.extend(self.delete.into_iter().map(Change::Delete));
         changes.extend(self.purge.into_iter().map(Change::Purge));
-        for Erased { id, content } in self.erased {
-            changes.push(Change::Erased { id, content: content.parse()? });
+        for erased in self.erased {
+            changes.push(erased.into_upsert()?);
         }
         for alike in self.patch {
             changes.extend(alike.into_group()?.into_changes());
         }
-        for Erased { id, content } in self.erased_patch {
+        for Erased { id, content, .. } in self.erased_patch {
             changes.push(Change::ErasedPatch { id, content: content.parse()? });
         }
         Ok((self.number, Write { changes }))

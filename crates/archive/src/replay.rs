@@ -6,12 +6,13 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use tideline_model::{Change, Digest, Document, Edit};
+use tideline_model::{Change, Digest, Document, Edit, Scope};
 
 type IdHash = [u8; 16];
 
 #[derive(Default)]
-pub(crate) struct Replay {
+pub(crate) struct Replay<'a> {
+    scope: Option<&'a Scope>,
     settled: HashSet<IdHash>,
     /// Newest first. `None` is a patch that a purge has erased.
     patches: HashMap<IdHash, Vec<Option<Arc<Edit>>>>,
@@ -21,10 +22,16 @@ pub(crate) struct Replay {
 pub(crate) enum Version {
     Present(Document),
     Purged,
+    /// Purged from another scope, as far as the archive's word goes.
+    PurgedElsewhere,
 }
 
-impl Replay {
-    /// Returns the snapshot's version of the change's id, if this change completes it.
+impl<'a> Replay<'a> {
+    pub fn new(scope: Option<&'a Scope>) -> Self {
+        Self { scope, ..Self::default() }
+    }
+
+    /// Returns the snapshot's version of the change's id, if this change completes one that is in scope.
     pub fn take(&mut self, change: Change) -> Option<Version> {
         let id: IdHash = Digest::of(change.id().as_str().as_bytes()).0.as_chunks().0[0];
         if self.settled.contains(&id) {
@@ -37,7 +44,11 @@ impl Replay {
         self.settled.insert(id);
         let patches = self.patches.remove(&id).unwrap_or_default();
         match change {
+            Change::Upsert(document) if self.scope.is_some_and(|scope| !scope.contains(&document)) => None,
             Change::Upsert(document) => Some(patched(document, patches)),
+            Change::Erased { scope: was_in, .. } if self.scope.is_some_and(|scope| !was_in.may_be(scope)) => {
+                Some(Version::PurgedElsewhere)
+            }
             Change::Erased { .. } => Some(Version::Purged),
             _ => None,
         }

@@ -86,7 +86,7 @@ impl Verdict {
     }
 
     fn findings(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let (Tally { present, purged }, scoring) = (self.tally, self.receipt.scoring);
+        let (Tally { present, purged, purged_elsewhere }, scoring) = (self.tally, self.receipt.scoring);
         let same = match self.outcome {
             Outcome::Hits(_) => "documents, in the same order, with the same scores",
             Outcome::Findings(_) => "figures",
@@ -118,6 +118,14 @@ What was checked
         writeln!(
             f,
             "\nWhat is taken on trust\n  {keys}\n  Who asked and when is the word of the holder of the receipt's key."
-        )
+        )?;
+        if purged_elsewhere > 0 {
+            writeln!(
+                f,
+                "  The snapshot had {purged_elsewhere} documents that were later purged, and that the archive places outside the
+  search's scope. Their content is gone, so where they were is the archive's word."
+            )?;
+        }
+        Ok(())
     }
 }

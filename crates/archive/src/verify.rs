@@ -32,6 +32,8 @@ struct Corpus<'a> {
 pub(crate) struct Tally {
     pub present: u64,
     pub purged: u64,
+    /// Purged too, but from outside the search's scope.
+    pub purged_elsewhere: u64,
 }
 
 /// Fails unless the archive proves the receipt. `trusted` are the only keys to accept, if given.
@@ -123,19 +125,18 @@ impl Corpus<'_> {
     async fn read(&self, mut visit: impl FnMut(&Analyzed)) -> Result<Tally> {
         let mut tally = Tally::default();
         for reading in 0..self.readings {
-            let mut replay = Replay::default();
+            let mut replay = Replay::new(self.scope.as_ref());
             let sort = |change: Change| {
                 if change.id().shard(self.readings).0 != reading {
                     return;
                 }
                 match replay.take(change) {
-                    Some(Version::Present(document))
-                        if self.scope.as_ref().is_some_and(|scope| !scope.contains(&document)) => {}
                     Some(Version::Present(document)) => {
                         visit(&document.into());
                         tally.present += 1;
                     }
                     Some(Version::Purged) => tally.purged += 1,
+                    Some(Version::PurgedElsewhere) => tally.purged_elsewhere += 1,
                     None => {}
                 }
             };

@@ -138,7 +138,9 @@ impl Adversary {
         let include = Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag() };
         let filter = self.dice.percent(50).then(|| self.filter());
         let after = self.dice.percent(15).then(|| self.key_among(&[]));
-        let search = Search { filter, after, count: self.dice.percent(30), include, ..Search::top(k, query) };
+        let scope = self.scope();
+        let search =
+            Search { filter, scope, after, count: self.dice.percent(30), include, ..Search::top(k, query) };
         self.schema.admit_search(search).expect("the adversary keeps to the limits")
     }
 

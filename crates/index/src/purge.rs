@@ -1,11 +1,11 @@
 //! Purges. Views withhold a purged version from the moment that the purge is applied; its bytes
-//! leave the files later, by a rewrite that keeps only its id, number and digest. So do its patches.
+//! leave the files later, by a rewrite that keeps only its id, number, digest and scope. So do its patches.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tideline_model::{Error, ErrorCode, Result, Scope, Snapshot};
 
 use crate::segment::{Mark, Segment};
 use crate::{Needs, Shard};
@@ -47,13 +47,22 @@ fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> impl Iterator<Ite
     purges.filter(move |purge| purge.1 > after)
 }
 
-/// The versions that `snapshot` showed until they were purged.
-pub(crate) fn missing_at(segments: &[Arc<Segment>], snapshot: Snapshot) -> Vec<Numbered> {
-    let mut missing: Vec<Numbered> =
-        purges_after(segments, snapshot).filter_map(|(id, _)| version_at(segments, id, snapshot)).collect();
+/// The versions that `snapshot` showed, within `scope` if there is one, until they were purged.
+pub(crate) fn missing_at(
+    segments: &[Arc<Segment>],
+    snapshot: Snapshot,
+    scope: Option<&Scope>,
+) -> Result<Vec<Numbered>> {
+    let mut missing = Vec::new();
+    let purged = purges_after(segments, snapshot).filter_map(|(id, _)| version_at(segments, id, snapshot));
+    for version @ (_, place, ordinal) in purged {
+        if scope.map_or(Ok(true), |scope| segments[place as usize].rows.may_be_in(ordinal, scope))? {
+            missing.push(version);
+        }
+    }
     missing.sort_unstable();
     missing.dedup();
-    missing
+    Ok(missing)
 }
 
 /// It names no id, which the asker may have no right to know.

@@ -91,14 +91,16 @@ impl View {
     /// What purges have left of the snapshot, and how many documents they took. No search of it is
     /// exact, but a rerun's receipt can show that one is.
     pub fn remains(&self) -> (View, u64) {
-        let missing = purge::missing_at(&self.0.segments, self.0.snapshot);
-        let searchable = Arc::new(self.searchable(&missing).into());
-        (Self(Arc::new(Pinned { searchable, ..(*self.0).clone() })), missing.len() as u64)
+        let missing = purge::missing_at(&self.0.segments, self.0.snapshot, self.0.scope.as_ref());
+        let count = missing.as_ref().map_or(0, Vec::len) as u64;
+        // An error comes out when the view is searched.
+        let searchable = Arc::new(missing.and_then(|missing| self.searchable(&missing)).into());
+        (Self(Arc::new(Pinned { searchable, ..(*self.0).clone() })), count)
     }
 
     fn searchable(&self, withheld: &[Numbered]) -> Result<Vec<SegmentView>> {
         let Pinned { segments, snapshot, scope, settings, .. } = &*self.0;
-        if purge::missing_at(segments, *snapshot) != withheld {
+        if purge::missing_at(segments, *snapshot, scope.as_ref())? != withheld {
             return Err(purge::refusal(*snapshot));
         }
         let scope = scope.as_ref().map(|scope| (&scope.attribute, scope.value.key()));
@@ -285,7 +287,7 @@ impl View {
     fn change(&self, (number, place, ordinal): Numbered) -> Result<Change> {
         let change = self.0.segments[place as usize].change(ordinal)?;
         let is_purged = purge::is_purged_after(&self.0.segments, change.id().as_str(), number);
-        Ok(if is_purged { change.erased() } else { change })
+        Ok(if is_purged { change.erased(self.0.schema.cluster_by.as_deref()) } else { change })
     }
 
     fn numbered_after(&self, after: Snapshot) -> Vec<Numbered> {

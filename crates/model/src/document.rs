@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, DocId, Patch, PatchGroup, Salt, Snapshot, Value};
+use crate::{Digest, DocId, ErasedScope, Patch, PatchGroup, Salt, Snapshot, Value};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Document {
@@ -26,6 +26,9 @@ pub enum Change {
     Erased {
         id: DocId,
         content: Digest,
+        /// It is in no digest, since the upsert's was made before anyone knew that it would be needed.
+        #[serde(default)]
+        scope: ErasedScope,
     },
     Patch(Patch),
     /// What a purge leaves of a patch, likewise with the patch's digest.
@@ -140,10 +143,11 @@ impl Change {
     }
 
     /// What a purge leaves of it. The digest stays the same.
-    pub fn erased(self) -> Self {
+    pub fn erased(self, cluster_by: Option<&str>) -> Self {
         match self {
             Change::Upsert(document) => {
-                Change::Erased { content: document.content_digest(), id: document.id }
+                let scope = ErasedScope::of(&document, cluster_by);
+                Change::Erased { content: document.content_digest(), id: document.id, scope }
             }
             Change::Patch(patch) => Change::ErasedPatch { content: patch.content_digest(), id: patch.id },
             without_content => without_content,
@@ -155,7 +159,7 @@ impl Change {
             Change::Upsert(document) => document.digest(),
             Change::Delete(id) => Digest::of_fields([b"delete", id.as_str().as_bytes()]),
             Change::Purge(id) => Digest::of_fields([b"purge", id.as_str().as_bytes()]),
-            Change::Erased { id, content } => upsert_digest(id, *content),
+            Change::Erased { id, content, .. } => upsert_digest(id, *content),
             Change::Patch(patch) => patch_digest(&patch.id, patch.content_digest()),
             Change::ErasedPatch { id, content } => patch_digest(id, *content),
         }

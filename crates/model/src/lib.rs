@@ -59,7 +59,7 @@ pub use report::{
 };
 pub use scan::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
 pub use schema::{AttributeKind, Metric, Schema};
-pub use scope::Scope;
+pub use scope::{ErasedScope, Scope};
 pub use sort::{Sort, SortKey};
 pub use stated::StatedStatistics;
 pub use tally::{Matching, Selection, Tally, TallyColumn, TallyQuery, TallySource};

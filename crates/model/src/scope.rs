@@ -12,6 +12,30 @@ pub struct Scope {
     pub value: Value,
 }
 
+/// Which scope a version was in. A purge keeps it, so that it takes nothing from any other scope.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErasedScope {
+    /// The version was erased before purges kept this, so it counts against every scope.
+    #[default]
+    Unknown,
+    /// Its value of `cluster_by`, if it had one.
+    Known(Option<Value>),
+}
+
+impl ErasedScope {
+    /// A collection without `cluster_by` has no scopes, so nothing needs to be known of its versions.
+    pub fn of(document: &Document, cluster_by: Option<&str>) -> Self {
+        cluster_by.map_or(Self::Unknown, |name| Self::Known(document.attributes.get(name).cloned()))
+    }
+
+    pub fn may_be(&self, scope: &Scope) -> bool {
+        match self {
+            Self::Unknown => true,
+            Self::Known(value) => value.as_ref() == Some(&scope.value),
+        }
+    }
+}
+
 impl Scope {
     /// Not yet admitted.
     pub fn new(value: Value) -> Self {

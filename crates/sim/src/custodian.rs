@@ -10,8 +10,8 @@ use tideline_corpus::Dice;
 use tideline_host::Disk;
 use tideline_ledger::{CollectionSpec, Origin};
 use tideline_model::{
-    Answer, AttributeKind, Change, Digest, DocId, Document, ErrorCode, HistoryPage, Ranking, Result, Schema,
-    Search, Snapshot, TextQuery, Value, Write,
+    Answer, AttributeKind, Change, Digest, DocId, Document, Edit, ErrorCode, HistoryPage, Operation, Patch,
+    Ranking, Result, Schema, Search, Snapshot, TextQuery, Value, Write,
 };
 use tideline_node::Node;
 use tideline_reference::History;
@@ -30,6 +30,8 @@ const RESTORED_RUNS: usize = 3;
 #[derive(Clone, Copy)]
 enum Step {
     Upsert,
+    /// Of the next memo to be purged. It holds that memo's note too.
+    Patch,
     Repeat,
     Purge,
     SearchBeforePurge,
@@ -40,10 +42,17 @@ enum Step {
 
 /// A repeated write leaves parts that are never committed. The first holds the note that is purged;
 /// the second keeps the file that they share from being collected as a whole.
-const HARD_PURGE: &[Step] =
-    &[Step::Upsert, Step::Repeat, Step::Purge, Step::SearchBeforePurge, Step::Upsert, Step::Repeat];
-const PLANS: [&[Step]; 5] =
-    [HARD_PURGE, &[Step::Upsert], &[Step::Search], &[Step::Salvage], &[Step::History]];
+const HARD_PURGE: &[Step] = &[
+    Step::Patch,
+    Step::Upsert,
+    Step::Repeat,
+    Step::Purge,
+    Step::SearchBeforePurge,
+    Step::Upsert,
+    Step::Repeat,
+];
+const PLANS: [&[Step]; 6] =
+    [HARD_PURGE, &[Step::Upsert], &[Step::Patch], &[Step::Search], &[Step::Salvage], &[Step::History]];
 
 #[derive(Clone)]
 enum Request {
@@ -88,8 +97,8 @@ impl Custodian {
         let mut this =
             Self { dice, plan, requests, call, wakes_ms, is_winding_down, writes, through, purged };
         for _ in 0..RESTORED_RUNS {
-            for _ in 0..2 {
-                let write = this.upserts();
+            for is_patch in [false, this.dice.percent(50)] {
+                let write = if is_patch { this.patch() } else { this.upserts() };
                 this.writes.push((Snapshot((this.writes.len() as u64 + 2) * step), write));
             }
             let run = this.writes[this.writes.len() - 2..].to_vec();
@@ -176,6 +185,7 @@ impl Custodian {
         let (at, count) = (self.dice.pick(&self.writes).0, self.writes.len());
         match step {
             Step::Upsert => Request::Write(self.upserts(), count),
+            Step::Patch => Request::Write(self.patch(), count),
             Step::Repeat => Request::Write(self.writes[count - 1].1.clone(), count - 1),
             Step::Purge => Request::Write(Write { changes: vec![Change::Purge(memo(self.purged))] }, count),
             Step::SearchBeforePurge => Request::Search(self.writes[count - 2].0),
@@ -198,6 +208,13 @@ impl Custodian {
             Change::Upsert(Document { id: memo(number), text, vector: None, attributes })
         };
         Write { changes: numbers.into_iter().map(upsert).collect() }
+    }
+
+    fn patch(&mut self) -> Write {
+        let edit = Edit::new([("note".to_owned(), Operation::Set(Value::Keyword(note(self.purged))))].into());
+        let mut write = Write { changes: vec![Change::Patch(Patch::new(memo(self.purged), edit))] };
+        write.salt(self.dice.roll().into());
+        write
     }
 
     fn hear(&mut self, reply: Result<Reply>) -> Result<(), String> {
@@ -242,10 +259,9 @@ impl Custodian {
     }
 
     fn check_page(&self, after: Snapshot, page: &HistoryPage) -> Result<(), String> {
-        let stored = |change: &Change| match change.document().filter(|document| self.is_purged(&document.id))
-        {
-            Some(document) => Change::Erased { id: document.id.clone(), content: document.content_digest() },
-            None => change.clone(),
+        let stored = |change: &Change| match self.is_purged(change.id()) {
+            true => change.clone().erased(None),
+            false => change.clone(),
         };
         let within = self.writes.iter().filter(|(number, _)| after < *number && *number <= page.through);
         let expected = within

@@ -61,7 +61,8 @@ impl<'a> Merge<'a> {
     /// Leaves only a mark of these upserts and patches.
     pub fn erasing(mut self, purged: &[Source]) -> Result<Self> {
         for &source in purged {
-            let erased = self.inputs[source.input].change(source.ordinal)?.erased();
+            let erased =
+                self.inputs[source.input].change(source.ordinal)?.erased(self.schema.cluster_by.as_deref());
             self.erased.insert(source, Mark::of(&erased).expect("only changes with content are erased"));
         }
         self.documents -= self.upserts().iter().filter(|source| self.erased.contains_key(source)).count();
@@ -115,7 +116,7 @@ impl<'a> Merge<'a> {
                 true => rows.lengths.push(old.lengths[ordinal as usize]),
                 false => rows
                     .marks
-                    .extend(self.erased.get(source).or(old.marks.get(&ordinal)).map(|&it| (new, it))),
+                    .extend(self.erased.get(source).or(old.marks.get(&ordinal)).map(|it| (new, it.clone()))),
             }
         }
         rows.finish();

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_host::Disk;
 use tideline_kernels::Isa;
-use tideline_model::{Change, Document, Error, Patch, Result};
+use tideline_model::{Change, Document, ErasedScope, Error, Patch, Result};
 use tideline_postings::Postings;
 use tideline_vectors::{Basis, Codes};
 
@@ -241,7 +241,10 @@ impl Segment {
                 None => Change::Delete(id),
             },
             Some(Mark::Purge) => Change::Purge(id),
-            Some(&Mark::Erased(content)) => Change::Erased { id, content },
+            Some(&Mark::Erased(content)) => Change::Erased { id, content, scope: ErasedScope::Unknown },
+            Some(Mark::ErasedFrom(content, value)) => {
+                Change::Erased { id, content: *content, scope: ErasedScope::Known(value.clone()) }
+            }
             Some(&Mark::ErasedPatch(content)) => Change::ErasedPatch { id, content },
         };
         let is_intact = change.digest() == self.rows.digests[ordinal as usize];

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{Stored, convert_by_name};
 use tideline_codec::{DecodeError, v1};
 use tideline_kernels::prefetch;
-use tideline_model::{Change, Digest, Edit, Error, Result, Salt, Snapshot};
+use tideline_model::{Change, Digest, Edit, ErasedScope, Error, Result, Salt, Scope, Snapshot, Value};
 
 use super::column::Column;
 use super::content::Blobs;
@@ -47,11 +47,13 @@ pub(crate) struct Rows {
     pub patches: PatchRows,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Mark {
     Purge,
-    /// An upsert whose content had this digest.
+    /// An upsert whose content had this digest, and whose scope is not known.
     Erased(Digest),
+    /// Likewise, with its value of `cluster_by`.
+    ErasedFrom(Digest, Option<Value>),
     /// A patch whose content had this digest.
     ErasedPatch(Digest),
 }
@@ -61,7 +63,10 @@ impl Mark {
         match change {
             Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => None,
             Change::Purge(_) => Some(Mark::Purge),
-            Change::Erased { content, .. } => Some(Mark::Erased(*content)),
+            Change::Erased { content, scope: ErasedScope::Unknown, .. } => Some(Mark::Erased(*content)),
+            Change::Erased { content, scope: ErasedScope::Known(value), .. } => {
+                Some(Mark::ErasedFrom(*content, value.clone()))
+            }
             Change::ErasedPatch { content, .. } => Some(Mark::ErasedPatch(*content)),
         }
     }
@@ -186,7 +191,17 @@ impl Rows {
 
     /// Whether it is an upsert, or was one before its content was erased.
     pub fn is_version(&self, ordinal: u32) -> bool {
-        self.is_upsert(ordinal) || matches!(self.marks.get(&ordinal), Some(Mark::Erased(_)))
+        self.is_upsert(ordinal)
+            || matches!(self.marks.get(&ordinal), Some(Mark::Erased(_) | Mark::ErasedFrom(..)))
+    }
+
+    /// Whether the version at `ordinal` is in the scope, or may have been before it was erased.
+    pub fn may_be_in(&self, ordinal: u32, scope: &Scope) -> Result<bool> {
+        Ok(match self.marks.get(&ordinal) {
+            None => self.run_of(&scope.attribute, &scope.value.key())?.contains(&ordinal),
+            Some(Mark::ErasedFrom(_, value)) => value.as_ref() == Some(&scope.value),
+            Some(_) => true,
+        })
     }
 
     /// Those of the patches that have not been erased.

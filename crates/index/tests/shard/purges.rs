@@ -27,6 +27,13 @@ fn check(world: &mut World, shard: &Shard, purged: &BTreeSet<DocId>) {
         assert_eq!(refusal, (lost > 0).then_some(ErrorCode::SnapshotPurged), "at {at}");
         let ((remains, missing), search) = (view.remains(), Search::top(1, Ranking::Text(text.clone())));
         assert_eq!((remains.statistics(&text).unwrap(), missing), (left.statistics(&search, at), lost));
+        if let Some(scope) = world.adversary.scope() {
+            let in_scope =
+                |history: &History| history.live(at).filter(|it| scope.contains(&it.document)).count();
+            let lost = (in_scope(&whole) - in_scope(&left)) as u64;
+            let view = view.within(Some(&scope));
+            assert_eq!((view.segments().is_err(), view.remains().1), (lost > 0, lost), "at {at}, {scope:?}");
+        }
         assert!(purged.iter().all(|id| view.document(id).is_err() == whole.document(id, at).is_some()));
     }
     let exported = shard.view(world.last()).history(Snapshot(0), usize::MAX).unwrap().writes;

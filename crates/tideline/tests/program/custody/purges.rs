@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
-use tideline_api::{SearchRequest, SearchResponse, WriteRequest};
+use tideline_api::{BeginRestore, RestoreRequest, SearchRequest, SearchResponse, WriteRequest};
 use tideline_client::{Client, CollectionSettings};
 use tideline_corpus::{Adversary, Limits};
 use tideline_model::{DocId, ErrorCode, Query, RankKey, Ranking, Search, Snapshot};
@@ -195,6 +195,46 @@ async fn the_purge_command_needs_yes_and_names_the_snapshots_that_it_takes() {
         let is_named = (numbers[1]..numbers[3]).contains(&number) || (numbers[5]..purge).contains(&number);
         assert_eq!(client.search("cases", &search, &Default::default()).await.is_err(), is_named, "{number}");
     }
+}
+
+#[tokio::test]
+async fn a_purge_leaves_other_scopes_searchable_also_in_archives_unless_its_scope_is_unknown() {
+    let (folder, serve) = Serve::fresh().await;
+    let settings = json!({"attributes": {"matter": "keyword"}, "cluster_by": "matter"});
+    let settings: CollectionSettings = serde_json::from_value(settings).unwrap();
+    insist(|| serve.client.create_collection("cases", &settings)).await.unwrap();
+    let document = |id, matter| json!({"id": id, "text": "bid", "attributes": {"matter": matter}});
+    let documents = json!([document("a", "m1"), document("memo", "m2"), {"id": "loose", "text": "bid"}]);
+    write(&serve.client, json!({"upsert": documents})).await;
+    let searches = ["m1", "m2"].map(|scope| json!({"text": "bid", "scope": scope, "count": true}));
+    let replies = ask_all(&serve.client, json!(searches)).await;
+    tideline(&format!("purge cases memo loose --yes --url {}", serve.url)).await.unwrap();
+    let is_m1_searchable = async |client: &Client| {
+        require_purged(client, &replies[1..]).await;
+        let (search, options) = (replies[0].receipt.search().unwrap(), Default::default());
+        insist(|| client.search("cases", &search, &options)).await.is_ok()
+    };
+    assert!(is_m1_searchable(&serve.client).await);
+
+    let archive = folder.path().join("archive");
+    tideline(&format!("backup --archive {} --url {}", archive.display(), serve.url)).await.unwrap();
+    let verdict = verify(folder.path(), &replies[0], &archive).await.unwrap();
+    assert!(verdict.starts_with("VERIFIED: ") && verdict.contains("had 2 documents that were later purged"));
+    assert!(verify(folder.path(), &replies[1], &archive).await.unwrap_err().contains("snapshot_purged"));
+    let (_folder, restored) = Serve::fresh().await;
+    tideline(&format!("restore --archive {} --url {}", archive.display(), restored.url)).await.unwrap();
+    assert!(is_m1_searchable(&restored.client).await);
+
+    // The same history, as a purge left it before purges kept scopes.
+    let seal = serve.client.seal("cases").await.unwrap();
+    let mut writes = serve.client.history("cases", Snapshot(0), seal.last_write).await.unwrap().writes;
+    writes.iter_mut().flat_map(|write| &mut write.erased).for_each(|erased| erased.scopes = None);
+    let (_folder, older) = Serve::fresh().await;
+    let run = RestoreRequest { writes, chain: seal.chain.clone() };
+    let begin = BeginRestore { seal, shards: None, replicas: None };
+    insist(|| older.client.begin_restore(&begin)).await.unwrap();
+    insist(|| older.client.restore("cases", &run)).await.unwrap();
+    assert!(!is_m1_searchable(&older.client).await);
 }
 
 #[tokio::test]
