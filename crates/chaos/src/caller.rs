@@ -106,6 +106,7 @@ impl Caller {
             Request::Describe { collection } => on(Method::GET, collection, &[]),
             Request::Drop { collection } => on(Method::DELETE, collection, &[]),
             Request::Write { collection, body } => on(Method::POST, collection, &["write"]).json(body),
+            Request::Patch { collection, body } => on(Method::POST, collection, &["patch"]).json(body),
             Request::Search { collection, body } => {
                 let deadline = Duration::from_millis(body.timeout_ms.unwrap_or(0).into());
                 on(Method::POST, collection, &["search"]).json(body).timeout(PATIENCE + deadline)

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tideline_api::{
-    CollectionBody, CollectionSettings, ReportRequest, RerunResponse, SearchOptions, SearchRequest,
-    SearchResponse, WriteResponse,
+    CollectionBody, CollectionSettings, PatchRequest, ReportRequest, RerunResponse, SearchOptions,
+    SearchRequest, SearchResponse, WriteResponse,
 };
 use tideline_corpus::Dice;
-use tideline_model::{Change, DocId, Document, ErrorCode, Query, Ranking, Report, Search, Snapshot};
+use tideline_model::{
+    Change, DocId, Document, ErrorCode, Filter, Patch, Query, Ranking, Report, Search, Snapshot,
+};
 use tokio::time::sleep;
 
 use crate::caller::Caller;
@@ -18,6 +20,8 @@ use crate::record::Request;
 /// A write still in doubt after this many tries is left to the audit.
 const WRITE_TRIES: usize = 3;
 const MAX_KEPT_RECEIPTS: usize = 16;
+/// So few that patches of one document often race.
+const PATCHABLE_WITNESSES: usize = 8;
 const WRITES_OF_A_LOAD: usize = 3;
 const RECEIPTS_OF_A_PURGE: usize = 4;
 /// Reruns start this far apart while a purge is under way.
@@ -35,7 +39,49 @@ impl Client<'_> {
     pub async fn write(&mut self) {
         let request = self.collection.write(&self.label);
         if self.send(request.clone()).await.is_some() {
+            self.offer_witness();
             self.follow_up(request).await;
+        }
+    }
+
+    fn offer_witness(&self) {
+        let mut patchable = self.collection.patchable.lock();
+        if patchable.len() < PATCHABLE_WITNESSES {
+            patchable.push(self.label.as_str().into());
+        }
+    }
+
+    /// Patches a document that other clients patch too. The write has a witness, like any other.
+    pub async fn patch(&mut self) {
+        let patchable = self.collection.patchable.lock().clone();
+        if patchable.is_empty() {
+            return;
+        }
+        let id = self.dice.pick(&patchable).clone();
+        let patch = Change::Patch(Patch::new(id.clone(), self.collection.adversary.lock().edit()));
+        let witness = Change::Upsert(Document { id: self.label.as_str().into(), ..Document::default() });
+        let request = self.collection.keyed(vec![patch, witness], &self.label);
+        if self.send(request.clone()).await.is_some() {
+            let fetch = Request::Fetch { collection: self.collection.name.clone(), id, snapshot: None };
+            self.caller.call(self.node(), fetch).await;
+            self.follow_up(request).await;
+        }
+    }
+
+    pub async fn patch_by_filter(&mut self) {
+        let mut body = {
+            let mut adversary = self.collection.adversary.lock();
+            // This leaves out the witnesses, whose number grows all through the run.
+            let filter = Filter::And(vec![Filter::Exists("subject".to_owned()), adversary.filter()]);
+            PatchRequest::new((&filter).into(), &adversary.edit())
+        };
+        let newest = self.collection.snapshots.lock().iter().copied().max();
+        body.snapshot = if self.dice.percent(50) { newest } else { Some(self.old_snapshot()) };
+        body.idempotency_key = Some(self.label.clone());
+        let request = Request::Patch { collection: self.collection.name.clone(), body };
+        if self.send(request.clone()).await.is_some() {
+            self.caller.call(self.node(), request).await;
+            self.search(None, None).await;
         }
     }
 
@@ -115,14 +161,18 @@ impl Client<'_> {
         self.caller.call(self.node(), self.collection.search(&search, &SearchOptions::default())).await;
     }
 
-    /// Writes a document, gets receipts at a snapshot that shows it, deletes it, and then purges it
+    /// Writes and patches a document, gets receipts at a snapshot that shows it, deletes it, and then purges it
     /// while they are rerun.
     pub async fn purge_during_reruns(&mut self) -> Option<()> {
         let (caller, collection) = (self.caller, self.collection);
         let id = DocId::from(format!("{}-secret", self.label));
         let text = collection.adversary.lock().text();
-        let secret = Change::Upsert(Document { id: id.clone(), text, ..Document::default() });
-        let snapshot = Some(self.send(collection.keyed(vec![secret], &self.label)).await?);
+        let scope = collection.adversary.lock().scope();
+        let attributes = scope.map(|scope| (scope.attribute, scope.value)).into_iter().collect();
+        let secret = Change::Upsert(Document { id: id.clone(), text, attributes, vector: None });
+        self.send(collection.keyed(vec![secret], &self.label)).await?;
+        let patch = Change::Patch(Patch::new(id.clone(), collection.adversary.lock().edit()));
+        let snapshot = Some(self.send(collection.keyed(vec![patch], &format!("{id}-patch"))).await?);
         self.send(collection.keyed(vec![Change::Delete(id.clone())], id.as_str())).await?;
         let mut reads =
             vec![Request::Fetch { collection: collection.name.clone(), id: id.clone(), snapshot }];

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tideline_api::{CollectionBody, CollectionSettings, SearchOptions, SearchRequest, WriteRequest};
 use tideline_archive::Archive;
 use tideline_corpus::{Adversary, Dice, Limits};
-use tideline_model::{Change, Document, ErrorCode, Search, Snapshot, Write};
+use tideline_model::{Change, DocId, Document, ErrorCode, Search, Snapshot, Write};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::audit;
@@ -37,12 +37,16 @@ const COLLECTIONS: [(Limits, u32, u32); 4] = [
     (Limits { ids: 20_000, changes_per_write: 300, enormous_words: 200 }, 7, 1),
     (Limits { ids: 100, ..Limits::SMALL }, 4, 1),
 ];
+/// Patches by filter go to these. The checker keeps a whole version for each document that one chooses.
+const PATCHED: [usize; 3] = [0, 0, 1];
 const LARGE: usize = 2;
 const PURGED: usize = 3;
 
 #[derive(Clone, Copy)]
 enum Errand {
     Write,
+    Patch,
+    PatchByFilter,
     Search,
     SearchThePast,
     SearchInHaste,
@@ -57,8 +61,10 @@ enum Errand {
     PurgeDuringReruns,
 }
 
-const ERRANDS: [(Errand, u32); 13] = [
+const ERRANDS: [(Errand, u32); 15] = [
     (Errand::Write, 100),
+    (Errand::Patch, 25),
+    (Errand::PatchByFilter, 4),
     (Errand::Search, 200),
     (Errand::SearchThePast, 80),
     (Errand::SearchInHaste, 30),
@@ -85,6 +91,8 @@ pub(crate) struct Collection {
     pub adversary: Mutex<Adversary>,
     /// Its creation, and its acknowledged writes.
     pub snapshots: Mutex<Vec<Snapshot>>,
+    /// The first few witnesses that were acknowledged. Nothing deletes them, so they can always be patched.
+    pub patchable: Mutex<Vec<DocId>>,
     /// Writes to send again in the audit: all that are in doubt, and a few that were acknowledged.
     pub to_repeat: Mutex<Vec<Request>>,
     /// A few receipts from all through the run, to rerun in the audit: those that drew the lowest lots.
@@ -107,8 +115,8 @@ impl Load {
             let snapshots = Vec::from_iter(reply.success::<CollectionBody>().map(|made| made.snapshot));
             ensure!(!snapshots.is_empty(), "can't create {name}: {reply:?}");
             let (adversary, snapshots) = (Mutex::new(adversary), Mutex::new(snapshots));
-            let (to_repeat, to_rerun) = Default::default();
-            collections.push(Collection { name, adversary, snapshots, to_repeat, to_rerun });
+            let (patchable, to_repeat, to_rerun) = Default::default();
+            collections.push(Collection { name, adversary, snapshots, patchable, to_repeat, to_rerun });
         }
         Ok(Self { caller, collections, archive, seed })
     }
@@ -149,12 +157,15 @@ impl Load {
         let (collection, errand) = (dice.weighted(&shares), dice.weighted(&ERRANDS));
         let collection = match errand {
             Errand::LoadInBulk | Errand::SearchDeep => &self.collections[LARGE],
+            Errand::PatchByFilter => &self.collections[*dice.pick(&PATCHED)],
             Errand::PurgeDuringReruns => &self.collections[PURGED],
             _ => collection,
         };
         let mut client = Client { caller: &self.caller, collection, dice, label: format!("e{number}") };
         match errand {
             Errand::Write => client.write().await,
+            Errand::Patch => client.patch().await,
+            Errand::PatchByFilter => client.patch_by_filter().await,
             Errand::Search => client.search(None, None).await,
             Errand::SearchThePast => {
                 let snapshot = client.old_snapshot();

@@ -11,7 +11,9 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_api::{CollectionSettings, ErrorBody, Receipt, ReportRequest, SearchRequest, WriteRequest};
+use tideline_api::{
+    CollectionSettings, ErrorBody, PatchRequest, Receipt, ReportRequest, SearchRequest, WriteRequest,
+};
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -104,6 +106,11 @@ pub enum Request {
         collection: String,
         body: WriteRequest,
     },
+    /// By filter. It always names its snapshot, so that the checker can tell what it chose.
+    Patch {
+        collection: String,
+        body: PatchRequest,
+    },
     Search {
         collection: String,
         body: SearchRequest,
@@ -158,6 +165,7 @@ impl Request {
             Request::Describe { .. } => "describe",
             Request::Drop { .. } => "drop",
             Request::Write { .. } => "write",
+            Request::Patch { .. } => "patch",
             Request::Search { .. } => "search",
             Request::Rerun { .. } => "rerun",
             Request::Report { body, .. } => body.kind().name(),

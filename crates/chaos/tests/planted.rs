@@ -17,7 +17,10 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
     let (first, second) = (upserts("first", &[("a", 1.0)]), upserts("second", &[("b", 2.0), ("c", 3.0)]));
     let search = |body| json!({"search": {"collection": "c", "body": body}});
     let fetch = json!({"fetch": {"collection": "c", "id": "a"}});
-    let create = json!({"create": {"collection": "c", "settings": {"dimensions": 1, "metric": "dot"}}});
+    let settings = json!({"dimensions": 1, "metric": "dot", "attributes": {"hot": "boolean"}});
+    let create = json!({"create": {"collection": "c", "settings": settings}});
+    let patch =
+        json!({"filter": {"and": []}, "snapshot": 5, "set": {"hot": true}, "idempotency_key": "patch"});
     let (all, original) = ([("c", 3.0), ("b", 2.0), ("a", 1.0)], json!({"vector": [1], "snapshot": 5}));
     let rerun =
         json!({"rerun": {"receipt": receipt(&original, &answer(5, &all[2..])), "original": original}});
@@ -25,7 +28,7 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
     vec![
         ("create", create, 200, json!({})),
         ("first", first.clone(), 200, json!({"snapshot": 5})),
-        ("fetch", fetch, 200, json!({"id": "a", "vector": [1.0]})),
+        ("fetch", fetch.clone(), 200, json!({"id": "a", "vector": [1.0]})),
         ("refused", upserts("refused", &[("x", 9.0)]), 503, error("no_quorum")),
         ("in doubt", second.clone(), 503, error("outcome_unknown")),
         ("search", search(json!({"vector": [1], "request_id": "r"})), 200, answer(7, &all)),
@@ -43,6 +46,13 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
         ("purge", json!({"purge": {"collection": "c", "id": "b"}}), 200, json!({"snapshot": 11})),
         ("purged", search(json!({"vector": [1], "snapshot": 7})), 410, error("snapshot_purged")),
         ("spared", search(json!({"vector": [1], "snapshot": 5})), 200, answer(5, &all[2..])),
+        (
+            "patch",
+            json!({"patch": {"collection": "c", "body": patch}}),
+            200,
+            json!({"snapshot": 13, "count": 1}),
+        ),
+        ("patched", fetch, 200, json!({"id": "a", "vector": [1.0], "attributes": {"hot": true}})),
     ]
 }
 
@@ -200,6 +210,12 @@ fn a_purge_that_withholds_too_little_or_too_much() {
     for step in ["spared", "rerun", "search"] {
         assert_eq!(breaches(step, 410, error("snapshot_purged")), [BadRefusal]);
     }
+}
+
+#[test]
+fn a_patch_that_is_miscounted_or_lost() {
+    assert_eq!(breaches("patch", 200, json!({"snapshot": 13, "count": 3})), [WrongAnswer]);
+    assert_eq!(breaches("patched", 200, json!({"id": "a", "vector": [1.0]})), [LostWrite]);
 }
 
 #[test]

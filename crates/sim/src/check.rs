@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{Answer, Digest, Report, Reported, Schema, Search, Snapshot, Write};
+use tideline_model::{Answer, Digest, PatchByFilter, Report, Reported, Schema, Search, Snapshot, Write};
 use tideline_reference::History;
 
 use crate::Summary;
@@ -11,6 +11,8 @@ use crate::Summary;
 pub struct Acknowledged {
     pub key: u64,
     pub write: Write,
+    /// The patch by filter that `write` came from, if any.
+    pub patch: Option<PatchByFilter>,
     pub number: Snapshot,
     /// When the write was first sent under its key.
     pub began_ms: u64,
@@ -59,6 +61,7 @@ impl Record {
                 return Err(context(format!("gave {figures:?}, not {expected:?}, for {report:?}")));
             }
         }
+        self.writes.iter().try_for_each(|acknowledged| self.check_patch(acknowledged, &history))?;
         self.searches.iter().try_for_each(|served| {
             let Served { answer, began_ms, .. } = served;
             let context =
@@ -84,12 +87,42 @@ impl Record {
         Ok(history)
     }
 
-    /// The hash chain after each write.
+    /// A patch by filter is its edit of what passed at the snapshot that it named, or at a fresh one.
+    fn check_patch(&self, acknowledged: &Acknowledged, history: &History) -> Result<(), String> {
+        let Acknowledged { write, patch: Some(patch), number, began_ms, .. } = acknowledged else {
+            return Ok(());
+        };
+        let listing = self.schema.admit_search(patch.listing.clone()).expect("it was acknowledged");
+        let snapshots: Vec<Snapshot> = match listing.snapshot {
+            Some(named) => vec![named],
+            None => {
+                let owed = self.newest_before(*began_ms);
+                let later =
+                    self.writes.iter().map(|write| write.number).filter(|it| owed < *it && it < number);
+                later.chain([owed]).collect()
+            }
+        };
+        let mut patched: Vec<_> =
+            write.patches().filter(|it| it.edit == patch.edit).map(|it| &it.id).collect();
+        patched.sort_unstable();
+        let fits =
+            |&at: &Snapshot| history.search(&listing, at).hits.iter().map(|hit| &hit.id).eq(patched.clone());
+        if patched.len() == write.changes.len() && snapshots.iter().any(fits) {
+            return Ok(());
+        }
+        Err(format!("patch {number} is {write:?}, which {patch:?} gives at none of {snapshots:?}"))
+    }
+
+    /// The hash chain after each write that changed anything.
     fn chains(&self) -> BTreeMap<Snapshot, Digest> {
         let digest =
             |write: &Write| self.schema.admit_write(write.clone()).expect("it was acknowledged").digest();
-        let mut chains: BTreeMap<_, _> =
-            self.writes.iter().map(|it| (it.number, digest(&it.write))).collect();
+        let mut chains: BTreeMap<_, _> = self
+            .writes
+            .iter()
+            .filter(|it| !it.write.changes.is_empty())
+            .map(|it| (it.number, digest(&it.write)))
+            .collect();
         let mut chain = Digest::default();
         for (&number, link) in &mut chains {
             chain = chain.then(number, *link);

@@ -7,9 +7,10 @@ use std::time::Duration;
 use tideline_corpus::{Adversary, Dice};
 use tideline_ledger::CollectionSpec;
 use tideline_model::{
-    Answer, Error, ErrorCode, Include, NodeId, Ranking, Report, Reported, Result, Search, Snapshot, Write,
+    Answer, Digest, Error, ErrorCode, Include, NodeId, PatchByFilter, Ranking, Report, Reported, Result,
+    Search, Snapshot, Write,
 };
-use tideline_node::Node;
+use tideline_node::{Node, Writer};
 use tideline_search::Options;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::AbortHandle;
@@ -32,6 +33,12 @@ enum Request {
         write: Write,
         began_ms: u64,
     },
+    /// Likewise. What it came to is read back from the collection's history.
+    Patch {
+        key: u64,
+        patch: PatchByFilter,
+        began_ms: u64,
+    },
     Search {
         search: Search,
         began_ms: u64,
@@ -46,6 +53,7 @@ enum Request {
 enum Reply {
     Created,
     Written(Snapshot),
+    Patched { number: Snapshot, count: u64, write: Write },
     Found(Answer),
     Counted(Reported),
 }
@@ -172,11 +180,27 @@ impl Clients {
                 Search { snapshot: earlier.map(|write| write.number), ..self.adversary.any_search() };
             return Some(Request::Search { search, began_ms });
         }
-        if let Some(Acknowledged { key, write, began_ms, .. }) = earlier.cloned() {
-            return Some(Request::Write { key, write, began_ms });
+        if let Some(Acknowledged { key, write, patch, began_ms, .. }) = earlier.cloned() {
+            return Some(match patch {
+                Some(patch) => Request::Patch { key, patch, began_ms },
+                None => Request::Write { key, write, began_ms },
+            });
         }
         self.keys_used += 1;
-        Some(Request::Write { key: self.keys_used, write: self.adversary.write(), began_ms })
+        let key = self.keys_used;
+        Some(match self.dice.below(10) {
+            0 => Request::Patch { key, patch: self.patch_by_filter(), began_ms },
+            1..4 => Request::Write { key, write: self.adversary.write_with_patches(), began_ms },
+            _ => Request::Write { key, write: self.adversary.write(), began_ms },
+        })
+    }
+
+    fn patch_by_filter(&mut self) -> PatchByFilter {
+        let writes = &self.record.writes;
+        let snapshot = (!writes.is_empty() && self.dice.percent(30)).then(|| self.dice.pick(writes).number);
+        let (filter, scope) = (Some(self.adversary.filter()), self.adversary.scope());
+        let listing = Search { filter, scope, snapshot, ..Search::top(Search::MAX_K, Ranking::Listing) };
+        PatchByFilter { listing, edit: self.adversary.edit().into(), request: Digest::default() }
     }
 
     fn listen(&mut self, index: usize, now_ms: u64) -> Result<(), String> {
@@ -191,7 +215,28 @@ impl Clients {
             (Request::Create(_), Some(Ok(Reply::Created))) => self.created = true,
             (Request::Write { key, write, began_ms }, Some(Ok(Reply::Written(number)))) => {
                 tracing::info!(ms = now_ms, key, %number, "acknowledged");
-                self.record.writes.push(Acknowledged { key, write, number, began_ms, ended_ms: now_ms });
+                self.record.writes.push(Acknowledged {
+                    key,
+                    write,
+                    patch: None,
+                    number,
+                    began_ms,
+                    ended_ms: now_ms,
+                });
+            }
+            (Request::Patch { key, patch, began_ms }, Some(Ok(Reply::Patched { number, count, write }))) => {
+                if count != write.changes.len() as u64 {
+                    return Err(format!("patch {number} counted {count} documents, but is {write:?}"));
+                }
+                let patch = Some(patch);
+                self.record.writes.push(Acknowledged {
+                    key,
+                    write,
+                    patch,
+                    number,
+                    began_ms,
+                    ended_ms: now_ms,
+                });
             }
             (Request::Search { search, began_ms }, Some(Ok(Reply::Found(answer)))) => {
                 if let Some(audited) = self.audited.as_mut().filter(|_| search == everything()) {
@@ -241,6 +286,13 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
         Request::Report { report, .. } => Reply::Counted(
             node.searcher.report(COLLECTION, report, Options { timeout, ..Options::default() }).await?,
         ),
+        Request::Patch { key, patch, .. } => {
+            let writer =
+                Writer { collection: COLLECTION, idempotency_key: Some(&key.to_string()), wall: None };
+            let (number, count) = node.patch_by_filter(writer, patch).await?;
+            let mut page = node.replication.history(COLLECTION, Snapshot(number.0 - 1), number).await?;
+            Reply::Patched { number, count, write: page.writes.pop().unwrap_or_default().1 }
+        }
         Request::Search { search, .. } => Reply::Found(
             node.searcher.search(COLLECTION, search, Options { timeout, ..Options::default() }).await?,
         ),

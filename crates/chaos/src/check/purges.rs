@@ -4,7 +4,7 @@
 //! that is in doubt needs no number: it only decides which reads are refused.
 
 use tideline_api::{SearchRequest, SearchResponse};
-use tideline_model::{DocId, ErrorCode, Query, Snapshot};
+use tideline_model::{DocId, ErrorCode, Query, Scope, Snapshot};
 
 use super::writes::{Collection, Truth};
 use super::{Breach, Verdict};
@@ -24,8 +24,9 @@ pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
     let answer = || exchange.reply.success::<SearchResponse>();
     match &exchange.request {
         Request::Search { collection, body } => {
-            // The documents that are purged have no attributes, so they are in no scope.
-            judge_read(exchange, &truth[collection], body.snapshot, |_| body.scope.is_none(), |_| true)
+            let collection = &truth[collection];
+            let is_in_scope = |id: &DocId| is_in_scope(id, scope_of(body), body.snapshot, collection);
+            judge_read(exchange, collection, body.snapshot, is_in_scope, is_in_scope)
         }
         Request::Fetch { collection, id, snapshot } => {
             judge_read(exchange, &truth[collection], *snapshot, |purged| purged == id, |purged| purged == id)
@@ -33,12 +34,17 @@ pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
         Request::Rerun { receipt, original } => {
             let collection = &truth[&receipt.collection];
             let is_hit = |id: &DocId| answer().is_some_and(|it| it.hits.iter().any(|hit| hit.id == *id));
-            let matters = |id: &DocId| may_matter(id, original, receipt.snapshot, collection);
+            let matters = |id: &DocId| {
+                is_in_scope(id, scope_of(original), original.snapshot, collection)
+                    && may_matter(id, original, receipt.snapshot, collection)
+            };
             judge_read(exchange, collection, Some(receipt.snapshot), is_hit, matters)
         }
         Request::Report { collection, body } => {
             let Ok(report) = body.report() else { return Ok(()) };
-            judge_read(exchange, &truth[collection], report.snapshot, |_| report.scope.is_none(), |_| true)
+            let collection = &truth[collection];
+            let is_in_scope = |id: &DocId| is_in_scope(id, report.scope.clone(), report.snapshot, collection);
+            judge_read(exchange, collection, report.snapshot, is_in_scope, is_in_scope)
         }
         // If it is answered, its figures are held against those of the whole snapshot in any case.
         Request::RerunReport { receipt } => {
@@ -72,6 +78,19 @@ fn judge_read(
         return Err((Breach::IgnoredPurge, format!("{id} was purged, yet a {kind} at {snapshot:?} read it")));
     }
     Ok(())
+}
+
+fn scope_of(request: &SearchRequest) -> Option<Scope> {
+    request.scope.clone().map(|value| Scope::new(value.into()))
+}
+
+/// Whether a read can see the document at all. A purge from another scope must not disturb it.
+fn is_in_scope(id: &DocId, scope: Option<Scope>, at: Option<Snapshot>, collection: &Collection) -> bool {
+    let Some((scope, snapshot)) = scope.zip(at) else { return true };
+    let scope = collection.schema.admit_scope(Some(scope)).ok().flatten();
+    scope
+        .zip(collection.history.document(id, snapshot))
+        .is_some_and(|(scope, document)| scope.contains(document))
 }
 
 /// A rerun has to survive unless the document was a hit, or may have been counted, fused or followed

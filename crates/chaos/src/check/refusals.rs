@@ -39,10 +39,10 @@ fn may_get(request: &Request, code: ErrorCode) -> bool {
     match code {
         Overloaded | NoQuorum => true,
         ShardUnavailable | ShardRejoining => {
-            matches!(request, Write { .. } | Purge { .. } | Ready) || is_read
+            matches!(request, Write { .. } | Patch { .. } | Purge { .. } | Ready) || is_read
         }
         OutcomeUnknown | DiskFull => {
-            matches!(request, Write { .. } | Purge { .. } | Create { .. } | Drop { .. })
+            matches!(request, Write { .. } | Patch { .. } | Purge { .. } | Create { .. } | Drop { .. })
         }
         // Whether a purge explains it is judged in `purges`.
         Incomplete | SnapshotPurged => is_read,

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use tideline_api::{WriteRequest, WriteResponse};
-use tideline_model::{DocId, Schema, Snapshot};
+use tideline_api::{PatchRequest, PatchResponse, WriteRequest, WriteResponse};
+use tideline_model::{Change, DocId, Patch, PatchByFilter, Schema, Search, Snapshot, Write};
 use tideline_reference::History;
 
 use super::purges::Purge;
@@ -53,9 +53,35 @@ pub struct Writes {
 
 /// The tries of one write that may have taken effect.
 struct Tries {
-    body: WriteRequest,
+    body: Body,
     began_us: u64,
     acknowledged: Vec<(u64, Snapshot)>,
+    /// What the replies to a patch by filter said that it chose.
+    counts: Vec<u64>,
+}
+
+enum Body {
+    Write(WriteRequest),
+    Patch(Box<PatchRequest>),
+}
+
+impl Collection {
+    /// What a request comes to. The history must be complete up to the snapshot that a patch by filter names.
+    fn resolve(&self, body: Body) -> Result<Write> {
+        let write = match body {
+            Body::Write(body) => body.into_parts()?.0,
+            Body::Patch(body) => {
+                let PatchByFilter { listing, edit, .. } = body.into_parts(None)?.0;
+                let listing = self.schema.admit_search(Search { k: Search::MAX_K, ..listing })?;
+                let chosen =
+                    self.history.search(&listing, listing.snapshot.context("a patch of no snapshot")?);
+                let patches =
+                    chosen.hits.into_iter().map(|hit| Change::Patch(Patch::new(hit.id, edit.clone())));
+                Write { changes: patches.collect() }
+            }
+        };
+        Ok(self.schema.admit_write(write)?)
+    }
 }
 
 impl Writes {
@@ -65,13 +91,23 @@ impl Writes {
                 self.truth.entry(collection).or_default().schema = settings.into_schema();
             }
             Request::Write { collection, body } if deserves.is_none() && !reply.rules_out_effect() => {
-                let name = (collection, body.idempotency_key.clone().unwrap_or_default());
-                let first = Tries { body, began_us: sent_us, acknowledged: Vec::new() };
-                let tries = self.tries.entry(name).or_insert(first);
-                tries.began_us = tries.began_us.min(sent_us);
+                let tries =
+                    self.tries_of(collection, body.idempotency_key.clone(), Body::Write(body), sent_us);
                 tries
                     .acknowledged
                     .extend(reply.success().map(|WriteResponse { snapshot }| (ended_us, snapshot)));
+            }
+            Request::Patch { collection, body } if !reply.rules_out_effect() => {
+                let tries = self.tries_of(
+                    collection,
+                    body.idempotency_key.clone(),
+                    Body::Patch(body.into()),
+                    sent_us,
+                );
+                if let Some(PatchResponse { snapshot, count }) = reply.success() {
+                    tries.acknowledged.push((ended_us, snapshot));
+                    tries.counts.push(count);
+                }
             }
             // The load sends each purge once.
             Request::Purge { collection, id } if !reply.rules_out_effect() => {
@@ -83,6 +119,13 @@ impl Writes {
         }
     }
 
+    fn tries_of(&mut self, collection: String, key: Option<String>, body: Body, sent_us: u64) -> &mut Tries {
+        let first = Tries { body, began_us: sent_us, acknowledged: Vec::new(), counts: Vec::new() };
+        let tries = self.tries.entry((collection, key.unwrap_or_default())).or_insert(first);
+        tries.began_us = tries.began_us.min(sent_us);
+        tries
+    }
+
     /// Checks the numbers against each other, and builds each collection's history.
     pub fn settle(mut self, report: &mut Report) -> Result<Truth> {
         let anywhere = self.acknowledged(|_| true);
@@ -91,7 +134,9 @@ impl Writes {
             self.truth.entry(name).or_default().acknowledged = acknowledged;
         }
         let mut owners = BTreeMap::new();
-        for ((name, key), Tries { body, began_us, acknowledged }) in self.tries {
+        let mut in_order: Vec<_> = self.tries.into_iter().collect();
+        in_order.sort_by_key(|(_, tries)| tries.acknowledged.first().map(|&(_, number)| number));
+        for ((name, key), Tries { body, began_us, acknowledged, counts }) in in_order {
             let mut breach =
                 |breach, evidence| report.breach(breach, format!("write {key} to {name} {evidence}"));
             let Some(&(_, number)) = acknowledged.first() else {
@@ -112,7 +157,14 @@ impl Writes {
                 );
             }
             let collection = self.truth.get_mut(&name).context("a write to no collection")?;
-            collection.history.apply(number, &collection.schema.admit_write(body.into_parts()?.0)?);
+            let write = collection.resolve(body)?;
+            if let Some(count) = counts.iter().find(|&&count| count != write.changes.len() as u64) {
+                breach(
+                    Breach::WrongAnswer,
+                    format!("counted {count} documents, not {}", write.changes.len()),
+                );
+            }
+            collection.history.apply(number, &write);
             collection.began_us.insert(number, began_us);
         }
         report.writes = owners.len();
