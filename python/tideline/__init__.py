@@ -1,7 +1,7 @@
 """A client of Tideline. `docs/python.md` shows how to use it."""
 
 from .client import Client
-from .collection import Collection, Query
+from .collection import Collection, Edit, Query
 from .errors import (
     Conflict,
     CorruptData,
@@ -24,7 +24,7 @@ from .errors import (
     Unauthorized,
 )
 from .reports import Counts, Explanation, Group, Term, TermReport
-from .results import Answer, Document, Highlight, Hit, Ranking, Receipt
+from .results import Answer, Document, Highlight, Hit, Patched, Ranking, Receipt
 
 __all__ = [
     "Answer",
@@ -35,6 +35,7 @@ __all__ = [
     "Counts",
     "DiskFull",
     "Document",
+    "Edit",
     "Error",
     "Explanation",
     "Forbidden",
@@ -50,6 +51,7 @@ __all__ = [
     "NotSent",
     "OutcomeUnknown",
     "Overloaded",
+    "Patched",
     "Query",
     "Ranking",
     "Receipt",

@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike
 from ._documents import batches, document_body, packed, records
 from ._transport import Transport, given, path_of
 from .reports import Explanation, TermReport
-from .results import Answer, Document, Hit, Ranking
+from .results import Answer, Document, Hit, Patched, Ranking
 
 if TYPE_CHECKING:
     import pandas
@@ -43,6 +43,15 @@ class ReportOptions(TypedDict, total=False):
     timeout_ms: int | None
 
 
+class Edit(TypedDict, total=False):
+    """What a patch does to a document's attributes. `remove` and then `add` change lists of keywords."""
+
+    set: Mapping[str, Any]
+    unset: Sequence[str]
+    remove: Mapping[str, Sequence[str]]
+    add: Mapping[str, Sequence[str]]
+
+
 class Collection:
     """Made by `Client.collection` or `Client.create_collection`."""
 
@@ -60,12 +69,32 @@ class Collection:
         upsert: Iterable[Mapping[str, Any]] = (),
         delete: Iterable[str] = (),
         *,
+        patch: Iterable[Mapping[str, Any]] = (),
         idempotency_key: str | None = None,
     ) -> int:
-        """Makes all of these changes or none, and returns the first snapshot that shows them."""
+        """Makes all of these changes or none, and returns the first snapshot that shows them.
+
+        Each patch has an `id` and the fields of an `Edit`.
+        """
         if isinstance(delete, str):
             raise TypeError("`delete` takes a list of ids, not one id")
-        return self._write([document_body(record) for record in upsert], list(delete), idempotency_key)
+        documents = [document_body(record) for record in upsert]
+        changes = {"upsert": documents, "patch": [dict(each) for each in patch], "delete": list(delete)}
+        return int(self._change("write", changes, idempotency_key)["snapshot"])
+
+    def patch(
+        self,
+        filter: Mapping[str, Any],
+        *,
+        scope: str | int | bool | None = None,
+        snapshot: int | None = None,
+        idempotency_key: str | None = None,
+        **edit: Unpack[Edit],
+    ) -> Patched:
+        """Patches every document that passes the filter at `snapshot`, or now, in one atomic write."""
+        body = given(filter=filter, scope=scope, snapshot=snapshot, **edit)
+        reply = self._change("patch", body, idempotency_key)
+        return Patched(reply["snapshot"], reply["count"])
 
     def upload(
         self,
@@ -78,7 +107,8 @@ class Collection:
 
         `vectors` has one row for each document. Each batch is atomic, but the whole is not.
         """
-        snapshots = (self._write(it, [], None) for it in batches(records(documents, vectors), batch_size))
+        all_batches = batches(records(documents, vectors), batch_size)
+        snapshots = (int(self._change("write", {"upsert": batch}, None)["snapshot"]) for batch in all_batches)
         return max(snapshots, default=None) or int(self.describe()["snapshot"])
 
     def search(
@@ -135,10 +165,7 @@ class Collection:
         path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")
         return Document.from_json(self._transport.read("GET", path))
 
-    def _write(self, upsert: list[dict[str, Any]], delete: list[str], key: str | None) -> int:
-        body = {
-            "upsert": upsert,
-            "delete": delete,
-            "idempotency_key": uuid.uuid4().hex if key is None else key,
-        }
-        return int(self._transport.change("POST", self._path("write"), body, repeatable=True)["snapshot"])
+    def _change(self, route: str, body: dict[str, Any], key: str | None) -> Any:
+        """There is always a key, so that it is safe to send again."""
+        keyed = body | {"idempotency_key": uuid.uuid4().hex if key is None else key}
+        return self._transport.change("POST", self._path(route), keyed, repeatable=True)

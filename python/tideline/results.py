@@ -35,6 +35,14 @@ class Document:
 
 
 @dataclass(frozen=True)
+class Patched:
+    """The first snapshot that shows a patch by filter, and how many documents the filter chose."""
+
+    snapshot: int
+    count: int
+
+
+@dataclass(frozen=True)
 class Highlight:
     """`start` and `end` count bytes of the text's UTF-8, not characters."""
 
