@@ -98,6 +98,22 @@ impl Ledger {
         self.collections.get(&id).ok_or_else(|| Error::new(ErrorCode::NotFound, "the collection was dropped"))
     }
 
+    /// Those that have been created, dropped or changed. It may also name some that are equal.
+    pub fn collections_changed_since(&self, before: &Ledger) -> Vec<CollectionId> {
+        let mut changed = Vec::new();
+        let mut old = before.collections.iter().peekable();
+        for (id, collection) in &self.collections {
+            while let Some((&dropped, _)) = old.next_if(|&(old_id, _)| old_id < id) {
+                changed.push(dropped);
+            }
+            if !old.next_if(|&(old_id, _)| old_id == id).is_some_and(|(_, it)| Arc::ptr_eq(it, collection)) {
+                changed.push(*id);
+            }
+        }
+        changed.extend(old.map(|(&dropped, _)| dropped));
+        changed
+    }
+
     pub fn shard(&self, key: ShardKey) -> Option<&Arc<Shard>> {
         self.collections.get(&key.collection)?.shard(key.shard)
     }

@@ -31,7 +31,7 @@ mod tally;
 mod tests;
 mod write;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -68,8 +68,9 @@ pub struct Replication {
     /// The small writes that wait for the next group.
     joining: mpsc::Sender<group::Joiner>,
     roster: watch::Sender<Roster>,
-    /// Rung when a replica has left the roster.
-    retired: Notify,
+    /// The collections of the replicas that have lately left the roster.
+    retired: Mutex<BTreeSet<CollectionId>>,
+    has_retired: Notify,
     /// Rung when a replica has progress to report.
     progressed: Notify,
     /// The bytes of the writes that this node coordinates, and of the parts that it is storing.
@@ -134,7 +135,8 @@ impl Replication {
             joining,
             roster: watch::Sender::default(),
             bases: Mutex::default(),
-            retired: Notify::new(),
+            retired: Mutex::default(),
+            has_retired: Notify::new(),
             progressed: Notify::new(),
             coordinating: Budget::new(settings.memory_bytes),
             storing: Budget::new(settings.memory_bytes),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_ledger::{Command, Incarnation, Ledger, Progress, Shard, ShardKey};
-use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, Result, ShardId, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use crate::parts::{PartStore, worth_expiring};
@@ -66,24 +66,37 @@ impl Replication {
     }
 
     /// Starts a replica for each shard that is placed here or was left on the disk, and shows each
-    /// its shard whenever that changes.
+    /// its shard whenever that changes. A node may hold tens of thousands, so it looks only at those
+    /// of the collections that have changed.
     async fn keep_roster(self: &Arc<Self>, incarnation: Incarnation, mut on_disk: Vec<ShardKey>) {
-        let (mut changes, mut search) = (self.log.changes(), true);
+        let mut changes = self.log.changes();
+        let mut before = Arc::<Ledger>::default();
         loop {
             let ledger = changes.borrow_and_update().clone();
-            if search || self.roster.borrow().placed_at != Some(ledger.placed_at()) {
-                let placed = ledger.shards_on(self.me()).map(|(key, _)| key);
+            let changed = ledger.collections_changed_since(&before);
+            // A replica may be wanted again by the time that it has deleted itself.
+            let retired = std::mem::take(&mut *self.retired.lock());
+            if !retired.is_empty() || self.roster.borrow().placed_at != Some(ledger.placed_at()) {
+                let collections =
+                    changed.iter().chain(&retired).filter_map(|&id| ledger.collection_by_id(id).ok());
+                let shards = collections.flat_map(|collection| collection.keyed_shards());
+                let placed =
+                    shards.filter(|(_, shard)| shard.holder(self.me()).is_some()).map(|(key, _)| key);
                 self.enlist(&ledger, incarnation, placed.chain(on_disk.drain(..)));
             }
-            for replica in self.roster.borrow().replicas.values() {
-                replica.aim(&ledger);
-            }
-            search = tokio::select! {
+            changed.into_iter().for_each(|collection| self.aim_replicas(collection, &ledger));
+            before = ledger;
+            tokio::select! {
                 biased;
-                () = self.retired.notified() => true,
-                changed = changes.changed() => if changed.is_ok() { false } else { return },
-            };
+                () = self.has_retired.notified() => {}
+                changed = changes.changed() => if changed.is_err() { return },
+            }
         }
+    }
+
+    fn aim_replicas(&self, collection: CollectionId, ledger: &Ledger) {
+        let [first, last] = [0, u32::MAX].map(|shard| ShardKey { collection, shard: ShardId(shard) });
+        self.roster.borrow().replicas.range(first..=last).for_each(|(_, replica)| replica.aim(ledger));
     }
 
     fn enlist(

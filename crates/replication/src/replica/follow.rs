@@ -63,7 +63,8 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
     follower.follow().await;
     upkeep.iter().for_each(|task| task.abort());
     node.roster.send_modify(|roster| drop(roster.replicas.remove(&replica.key)));
-    node.retired.notify_one();
+    node.retired.lock().insert(replica.key.collection);
+    node.has_retired.notify_one();
 }
 
 /// Deals a node's shards of one collection out to their other holders, so that its copies burden each alike.

@@ -41,7 +41,7 @@ async fn documents_without_vectors_fill_the_memory_only_up_to_its_limit() {
         }
         accepted += 5000;
     }
-    assert!(accepted > 0);
+    assert!(accepted >= 200_000, "only {accepted} were accepted");
 
     drop(serve);
     let serve = Serve::spawn(folder.path(), &flags);
