@@ -8,7 +8,7 @@ use tideline_model::{
     ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
-use crate::Spread;
+use crate::{Batch, Spread};
 
 /// Never used twice, not even by a coordinator that restarts with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub enum Frame {
     Spread(Spread),
     /// From a relay: its link to this node broke.
     Unreachable(NodeId),
+    /// Several replies.
+    Batch(AttemptId, Batch),
 }
 
 /// From the coordinator. Each one also renews the attempt's lease.

@@ -18,6 +18,7 @@
 //! built on it. Only [`prove`] and the floor that [`NodeScan`] ends with decide what is served;
 //! a mistake anywhere else costs time. `docs/safety/searches.md` has the argument.
 
+mod batch;
 mod desk;
 mod dispatch;
 mod facet;
@@ -33,6 +34,7 @@ mod ranker;
 mod replicas;
 mod spread;
 
+pub use batch::Batch;
 pub use desk::{Desk, Job};
 pub use dispatch::{Dispatch, Plan, Round, TICK, Target};
 pub use facet::{FacetCount, TallySizes, add_page, first_page};

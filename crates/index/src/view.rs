@@ -9,7 +9,7 @@ use tideline_model::{
     Change, Digest, DocId, Document, Filter, HistoryPage, Presence, Result, Schema, Scope, Snapshot,
     Statistics, TextQuery, Write,
 };
-use tideline_postings::{DocSet, Postings, look_up};
+use tideline_postings::{DocSet, Postings, Term, look_up, look_up_some_for_lists};
 use tideline_vectors::Codes;
 
 use crate::Settings;
@@ -142,15 +142,42 @@ impl View {
 
     /// This shard's share of the corpus statistics.
     pub fn statistics(&self, query: &TextQuery) -> Result<Statistics> {
+        Self::statistics_of_each(&[self], query).pop().expect("one for each view")
+    }
+
+    /// Quicker than one by one, since the cache misses of different shards overlap.
+    pub fn statistics_of_each(views: &[&View], query: &TextQuery) -> Vec<Result<Statistics>> {
+        let segments = Vec::from_iter(views.iter().map(|view| view.segments()));
+        let wanted = segments.iter().flatten().copied().flatten().flat_map(|segment| {
+            // If all documents are visible, the dictionary has the count.
+            let reads_lists = segment.visible.documents < segment.postings().documents();
+            query.terms.iter().map(move |term| (segment.postings(), &*term.term, reads_lists))
+        });
+        let mut terms = look_up_some_for_lists(wanted);
+        let share = |(view, segments): (&&View, &Result<&[SegmentView]>)| {
+            let segments = segments.clone()?;
+            let mut own_terms = terms.by_ref().take(segments.len() * query.terms.len());
+            let share = view.sum_statistics(segments, query, &mut own_terms);
+            // After a failure, the next view must still begin at its own terms.
+            own_terms.for_each(drop);
+            share
+        };
+        views.iter().zip(&segments).map(share).collect()
+    }
+
+    /// `terms` has the query's terms for each of the segments in turn.
+    fn sum_statistics<'a>(
+        &self,
+        segments: &[SegmentView],
+        query: &TextQuery,
+        terms: &mut impl Iterator<Item = Term<'a>>,
+    ) -> Result<Statistics> {
         let mut sum = Statistics { holding: vec![0; query.terms.len()], ..Statistics::default() };
-        let (segments, common) = (self.segments()?, self.0.settings.common_term_documents);
-        let wanted =
-            segments.iter().flat_map(|it| query.terms.iter().map(|term| (it.postings(), &*term.term)));
-        let mut terms = look_up(wanted);
+        let common = self.0.settings.common_term_documents;
         for SegmentView { segment, visible, .. } in segments {
             sum.documents += u64::from(visible.documents);
             sum.tokens += visible.tokens;
-            for (sum, term) in sum.holding.iter_mut().zip(&mut terms) {
+            for (sum, term) in sum.holding.iter_mut().zip(&mut *terms) {
                 *sum += u64::from(segment.removals.holding(&segment.rows, visible, &term, common)?);
             }
         }

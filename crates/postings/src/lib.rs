@@ -35,4 +35,4 @@ pub use max_score::{Scored, Scorer, WINDOW, least_units};
 pub use merge::{DROPPED, merge};
 pub use postings::Postings;
 pub use steps::{Pace, Steps, run_steps};
-pub use term::{Term, look_up};
+pub use term::{Term, look_up, look_up_some_for_lists};

@@ -18,7 +18,7 @@ use tideline_model::{Result, Score, TextQuery};
 
 use crate::cursor::{Batch, Cursor, Formula};
 use crate::sums::Sums;
-use crate::{DocSet, Postings, look_up};
+use crate::{DocSet, Postings, Term, look_up};
 
 /// The most ordinals in a window. Their sums fit a second-level cache.
 pub const WINDOW: u32 = 32_768;
@@ -75,8 +75,17 @@ pub struct Scorer<'a> {
 
 impl<'a> Scorer<'a> {
     pub fn new(postings: &'a Postings, query: &TextQuery, bm25: &'a Bm25) -> Result<Self> {
-        let (mut cursors, isa) = (Vec::with_capacity(query.terms.len()), Isa::best());
-        for (term, found) in look_up(query.terms.iter().map(|it| (postings, &*it.term))).enumerate() {
+        Self::of_terms(postings, look_up(query.terms.iter().map(|it| (postings, &*it.term))), bm25)
+    }
+
+    /// From the query's terms, in its order, as they were looked up in `postings`.
+    pub fn of_terms(
+        postings: &'a Postings,
+        terms: impl Iterator<Item = Term<'a>>,
+        bm25: &'a Bm25,
+    ) -> Result<Self> {
+        let (mut cursors, isa) = (Vec::with_capacity(bm25.weights.len()), Isa::best());
+        for (term, found) in terms.enumerate() {
             let formula = Formula { bm25, term, lengths: postings.lengths(), isa };
             cursors.extend(found.list()?.map(|list| Cursor::new(list, formula)));
         }

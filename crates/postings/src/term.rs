@@ -24,27 +24,34 @@ pub struct Term<'a> {
 
 /// One [`Term`] for each of `wanted`, in order.
 pub fn look_up<'a, 'w>(
-    mut wanted: impl Iterator<Item = (&'a Postings, &'w str)>,
+    wanted: impl Iterator<Item = (&'a Postings, &'w str)>,
+) -> impl Iterator<Item = Term<'a>> {
+    look_up_some_for_lists(wanted.map(|(postings, term)| (postings, term, true)))
+}
+
+/// Likewise. Each comes with whether its list will be read, and so is worth fetching ahead.
+pub fn look_up_some_for_lists<'a, 'w>(
+    mut wanted: impl Iterator<Item = (&'a Postings, &'w str, bool)>,
 ) -> impl Iterator<Item = Term<'a>> {
     let batches = std::iter::from_fn(move || {
         let mut batch = Vec::with_capacity(BATCH);
-        batch.extend(
-            wanted.by_ref().take(BATCH).map(|(postings, term)| (postings, postings.dictionary.begin(term))),
-        );
-        batch.iter().for_each(|(_, look_up)| look_up.prefetch_mark());
-        batch.iter().for_each(|(_, look_up)| look_up.prefetch_records());
-        let terms = batch.iter().map(|(postings, look_up)| Term::new(postings, look_up.finish()));
+        let begin = |(postings, term, reads_list): (&'a Postings, _, _)| {
+            (postings.dictionary.begin(term), postings, reads_list)
+        };
+        batch.extend(wanted.by_ref().take(BATCH).map(begin));
+        batch.iter().for_each(|(look_up, ..)| look_up.prefetch_mark());
+        batch.iter().for_each(|(look_up, ..)| look_up.prefetch_records());
+        let terms = batch.iter().map(|&(ref look_up, postings, reads_list)| {
+            let entry = look_up.finish();
+            entry.iter().filter(|_| reads_list).for_each(|entry| postings.prefetch_list(entry));
+            Term { postings, entry }
+        });
         (!batch.is_empty()).then(|| terms.collect::<Vec<_>>())
     });
     batches.flatten()
 }
 
 impl<'a> Term<'a> {
-    fn new(postings: &'a Postings, entry: Option<Entry>) -> Self {
-        entry.iter().for_each(|entry| postings.prefetch_list(entry));
-        Self { postings, entry }
-    }
-
     /// No other term of the segment has the same. `None` if it doesn't occur.
     pub fn identity(&self) -> Option<usize> {
         self.entry.as_ref().map(|entry| entry.list.start)

@@ -178,6 +178,26 @@ impl Replication {
         view.map_err(|error| error.within(format_args!("{key} on node {}", self.me())).at([key.shard]))
     }
 
+    /// For each shard and the write that it needs, what [`Self::view`] gives if it need not wait and does
+    /// not fail. That is the usual case, and this way it costs far less.
+    pub fn views_at_once(
+        &self,
+        wanted: impl Iterator<Item = (ShardKey, Snapshot)>,
+        at: Snapshot,
+    ) -> Vec<Option<View>> {
+        let (position, roster) = (self.log.ledger().position(), self.roster.borrow());
+        let view = |(key, needs): (ShardKey, Snapshot)| {
+            let created = Snapshot(key.collection.0);
+            let is_known = position >= needs.max(created) && roster.placed_at >= Some(created);
+            roster
+                .replicas
+                .get(&key)
+                .filter(|_| is_known && roster.incarnation.is_some())?
+                .view_at_once(needs, at)
+        };
+        wanted.map(view).collect()
+    }
+
     /// A read found the replica damaged. It stops serving until it has rejoined.
     pub fn report_damage(&self, key: ShardKey) {
         if let Some(replica) = self.replica(key) {

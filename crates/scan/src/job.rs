@@ -6,8 +6,10 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tideline_index::{SegmentView, View};
-use tideline_model::{Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, ShardHits, ShardQuery};
-use tideline_postings::Scorer;
+use tideline_model::{
+    Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, ShardHits, ShardQuery, TextQuery,
+};
+use tideline_postings::{Scorer, look_up};
 use tideline_vectors::RotatedQueries;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -21,6 +23,7 @@ use crate::sweep::sweep;
 use crate::top::{Found, Top};
 use crate::{Settings, listing, text};
 
+const SMALL_SLICES_AT_ONCE: usize = 16;
 const MAX_TINY_LIMIT: u32 = 100;
 const MAX_TINY_ROWS: u64 = 1 << 16;
 /// Or this many, for terms that no more documents hold than that.
@@ -248,9 +251,9 @@ impl Job {
         while documents < self.turn_documents() {
             if let Some(cost) = self.rescore_some()? {
                 documents += cost;
-            } else if let Some(slice) = self.take_slice() {
-                self.scan(slice)?;
-                documents += slice.documents;
+            } else if let slices @ [_, ..] = self.take_small_slices() {
+                self.scan(slices)?;
+                documents += slices.iter().map(|slice| slice.documents).sum::<u32>();
             } else {
                 break;
             }
@@ -262,6 +265,18 @@ impl Job {
         self.plan().slices.get(self.next_slice.fetch_add(1, Relaxed))
     }
 
+    /// The next slice, and if that is small, some more that are.
+    fn take_small_slices(&self) -> &[Slice] {
+        let (slices, small) = (&self.plan().slices, self.turn_documents() / SMALL_SLICES_AT_ONCE as u32);
+        let end_from = |start: usize| {
+            let next = slices.get(start..)?.iter().take(SMALL_SLICES_AT_ONCE);
+            let count = next.take_while(|slice| slice.documents <= small).count().max(1);
+            Some(start + count).filter(|&end| end <= slices.len())
+        };
+        let taken = self.next_slice.fetch_update(Relaxed, Relaxed, end_from).ok();
+        taken.and_then(|start| slices.get(start..end_from(start)?)).unwrap_or_default()
+    }
+
     fn slices_left(&self) -> usize {
         self.plan().slices.len().saturating_sub(self.next_slice.load(Relaxed))
     }
@@ -271,27 +286,49 @@ impl Job {
         (self.settings.slice_rows * if is_text { TEXT_SLICE_FACTOR } else { 1 }).div_ceil(2)
     }
 
-    fn scan(&self, slice: &Slice) -> Result<()> {
-        if self.has_vector() {
-            sweep(&[(self, slice)])
-                .into_iter()
-                .try_for_each(|(rider, catch)| rider.alight(catch).map(drop))?;
-            return self.check_wanted();
+    fn scan(&self, slices: &[Slice]) -> Result<()> {
+        match &self.query.ranking {
+            Ranking::Vector(_) | Ranking::Sum { .. } => slices.iter().try_for_each(|slice| {
+                let mut riders = sweep(&[(self, slice)]).into_iter();
+                riders.try_for_each(|(rider, catch)| rider.alight(catch).map(drop))?;
+                self.check_wanted()
+            }),
+            Ranking::Sorted(sort) => slices.iter().try_for_each(|slice| {
+                self.count_scanned(slice, sorted::scan(self, sort, slice, &self.sorted)?);
+                self.check_wanted()
+            }),
+            Ranking::Listing => slices.iter().try_for_each(|slice| {
+                self.collect(slice, |segment, collector| Ok(listing::scan(segment, slice, collector)))
+            }),
+            Ranking::Text(text) => self.scan_texts(text, slices),
         }
-        if let Ranking::Sorted(sort) = &self.query.ranking {
-            self.count_scanned(slice, sorted::scan(self, sort, slice, &self.sorted)?);
-            return self.check_wanted();
-        }
-        let segment = &self.segments()[slice.segment as usize];
-        let mut collector = Collector::new(self, self.segments(), slice.segment);
-        let matches = match self.query.ranking.text() {
-            None => listing::scan(segment, slice, &mut collector),
-            Some(text) => {
-                text::scan(Scorer::new(segment.postings(), text, &self.plan().bm25)?, slice, &mut collector)?;
+    }
+
+    /// The terms are looked up for all the slices together, so that the cache misses overlap.
+    fn scan_texts(&self, text: &TextQuery, slices: &[Slice]) -> Result<()> {
+        let postings = |slice: &Slice| self.segments()[slice.segment as usize].postings();
+        let wanted =
+            slices.iter().flat_map(|slice| text.terms.iter().map(|term| (postings(slice), &*term.term)));
+        let mut terms = look_up(wanted);
+        slices.iter().try_for_each(|slice| {
+            let scorer =
+                Scorer::of_terms(postings(slice), terms.by_ref().take(text.terms.len()), &self.plan().bm25)?;
+            self.collect(slice, |segment, collector| {
+                text::scan(scorer, slice, collector)?;
                 let count = || segment.postings().holding_any(text, &slice.passing);
-                if self.query.count { count()?.len().into() } else { 0 }
-            }
-        };
+                Ok(if self.query.count { count()?.len().into() } else { 0 })
+            })
+        })
+    }
+
+    /// `scan` offers the slice's documents, and returns how many match.
+    fn collect(
+        &self,
+        slice: &Slice,
+        scan: impl FnOnce(&SegmentView, &mut Collector) -> Result<u64>,
+    ) -> Result<()> {
+        let mut collector = Collector::new(self, self.segments(), slice.segment);
+        let matches = scan(&self.segments()[slice.segment as usize], &mut collector)?;
         collector.refresh()?;
         self.count_scanned(slice, matches);
         self.report_progress();

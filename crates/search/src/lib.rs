@@ -319,6 +319,9 @@ impl Searcher {
             Some(Frame::Reply(attempt, reply)) => {
                 self.rounds.deliver(origin.node, attempt, reply, bytes.len())
             }
+            Some(Frame::Batch(attempt, batch)) => {
+                self.rounds.deliver_batch(origin.node, attempt, batch, bytes.len())
+            }
             Some(Frame::Spread(spread)) => self.relay.spread(peer, spread),
             Some(Frame::Unreachable(node)) => self.rounds.unreachable(node, Way::Via(peer)),
             Some(Frame::Relayed { .. }) | None => tracing::debug!(%peer, "dropped a malformed search frame"),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tideline_cutoff::{AttemptId, Frame, NodeScan, Reply};
+use tideline_cutoff::{AttemptId, Batch, Frame, NodeScan, Reply};
 use tideline_model::{Advisor, RankKey, Score};
 use tideline_wire::Network;
 
@@ -39,9 +39,18 @@ impl Line {
     }
 
     pub fn send(&self, reply: Reply) {
+        self.send_frame(&Frame::Reply(self.attempt, reply));
+    }
+
+    /// In as few frames as `page` allows. See [`Batch::pack`].
+    pub fn send_all(&self, replies: Vec<Reply>, page: usize) {
+        Batch::pack(self.attempt, replies, page).iter().for_each(|frame| self.send_frame(frame));
+    }
+
+    fn send_frame(&self, frame: &Frame) {
         // A cancelled scan may have stopped short, so nothing that it found may leave the node.
         if !self.is_cancelled() {
-            self.coordinator.reply(&*self.network, &Frame::Reply(self.attempt, reply));
+            self.coordinator.reply(&*self.network, frame);
         }
     }
 }

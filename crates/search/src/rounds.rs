@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
-use tideline_cutoff::{AttemptId, Fault, Gather, Order, Plan, Reply, Round, RoundId, Spent, TICK, Target};
+use tideline_cutoff::{
+    AttemptId, Batch, Fault, Gather, Order, Plan, Reply, Round, RoundId, Spent, TICK, Target,
+};
 use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
 use tideline_scheduler::{Phase, RequestContext};
 use tideline_wire::Network;
@@ -26,12 +28,17 @@ const INBOX_EVENTS: usize = 65_536;
 const EVENTS_A_STEP: usize = 256;
 const REHEARSAL_LIMIT: Duration = Duration::from_secs(2);
 
-#[expect(clippy::large_enum_variant, reason = "nearly every event is a reply")]
 enum Event {
     Reply {
         from: NodeId,
         attempt: AttemptId,
         reply: Reply,
+        bytes: usize,
+    },
+    Batch {
+        from: NodeId,
+        attempt: AttemptId,
+        batch: Batch,
         bytes: usize,
     },
     /// The last link of that way to the node broke.
@@ -185,6 +192,13 @@ impl Rounds {
         }
     }
 
+    pub fn deliver_batch(&self, from: NodeId, attempt: AttemptId, batch: Batch, bytes: usize) {
+        self.peers.heard_from(from);
+        if let Some(inbox) = self.inboxes.lock().get(&attempt.round) {
+            inbox.try_send(Event::Batch { from, attempt, batch, bytes }).ok();
+        }
+    }
+
     pub fn link_lost(&self, peer: NodeId) {
         self.outbox.routes().relay_lost(peer, Instant::now());
         self.tell_all(|| Event::RelayLost(peer));
@@ -233,12 +247,20 @@ impl<R: Round> Running<'_, R> {
             }
             Event::Reply { from, attempt, reply, bytes } => {
                 self.trace.profile().bytes_received += bytes as u64;
-                if matches!(reply, Reply::Ended(..) | Reply::Answer(..) | Reply::Refused(..)) {
-                    self.debts.answered(from, attempt.number);
-                }
-                self.round.receive(from, attempt, reply);
+                self.receive(from, attempt, reply);
+            }
+            Event::Batch { from, attempt, batch, bytes } => {
+                self.trace.profile().bytes_received += bytes as u64;
+                batch.unpack(attempt, |reply| self.receive(from, attempt, reply));
             }
         }
+    }
+
+    fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
+        if matches!(reply, Reply::Ended(..) | Reply::Answer(..) | Reply::Refused(..)) {
+            self.debts.answered(from, attempt.number);
+        }
+        self.round.receive(from, attempt, reply);
     }
 
     fn tick(&mut self) {

@@ -2,7 +2,7 @@
 //! many shards it is for.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -61,6 +61,7 @@ struct Shift {
     ask: Ask,
     /// When the node received it.
     began: Instant,
+    has_waited: AtomicBool,
 }
 
 /// A shard that is ready to be scanned, with its share of the statistics.
@@ -161,7 +162,7 @@ fn is_quick(view: &View, text: &TextQuery) -> bool {
 impl Shift {
     fn begin(worker: Arc<Worker>, line: Arc<Line>, ask: Ask, began: Instant) -> Self {
         worker.running.fetch_add(ask.parts.len(), Ordering::Relaxed);
-        Self { worker, line, ask, began }
+        Self { worker, line, ask, began, has_waited: AtomicBool::new(false) }
     }
 
     async fn run(&self, task: Task) {
@@ -173,21 +174,32 @@ impl Shift {
                 members.iter().for_each(|member| query.statistics.add(&member.share));
                 self.scan(members, query).await;
             }
-            task => {
-                let open = AtomicUsize::new(self.ask.parts.len());
-                let answer = async |part: &Part| {
-                    let answer = self.answer(part, &task).await;
-                    if open.fetch_sub(1, Ordering::Relaxed) == 1 {
-                        self.report_times();
-                    }
-                    match answer {
-                        Ok(answer) => self.line.send(Reply::Answer(part.shard, answer)),
-                        Err(error) => self.refuse(self.key(part), error),
-                    }
-                };
-                join_all(self.ask.parts.iter().map(answer)).await;
+            Task::Statistics(ref text) => {
+                let (members, others) = self.members_at_once(Some(text));
+                if others.is_empty() {
+                    self.report_times();
+                }
+                let answers = members.iter().map(|it| Reply::Answer(it.key.shard, encode(&it.share)));
+                self.line.send_all(answers.collect(), self.worker.settings.page_hits);
+                self.answer_each(others, &task).await;
             }
+            task => self.answer_each(self.ask.parts.iter().collect(), &task).await,
         }
+    }
+
+    async fn answer_each(&self, parts: Vec<&Part>, task: &Task) {
+        let open = AtomicUsize::new(parts.len());
+        let answer = async |part: &Part| {
+            let answer = self.answer(part, task).await;
+            if open.fetch_sub(1, Ordering::Relaxed) == 1 {
+                self.report_times();
+            }
+            match answer {
+                Ok(answer) => self.line.send(Reply::Answer(part.shard, answer)),
+                Err(error) => self.refuse(self.key(part), error),
+            }
+        };
+        join_all(parts.into_iter().map(answer)).await;
     }
 
     /// Call before the last frame, which may end the round.
@@ -248,7 +260,39 @@ impl Shift {
             Ok(Member { key: self.key(part), view, share })
         };
         let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();
-        join_all(self.ask.parts.iter().map(member)).await.into_iter().flatten().collect()
+        let (mut members, others) = match &query.filter {
+            Some(filter) if !filter.all_related().is_empty() => (Vec::new(), self.ask.parts.iter().collect()),
+            _ => self.members_at_once(query.ranking.text()),
+        };
+        members.extend(join_all(others.into_iter().map(member)).await.into_iter().flatten());
+        members
+    }
+
+    /// The shards that need no waiting and no other thread, and then the parts that do or that fail.
+    /// With hundreds of small shards, a future for each would cost more than their work.
+    fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&Part>) {
+        let wanted = self.ask.parts.iter().map(|part| (self.key(part), part.needs));
+        let views = self.worker.replication.views_at_once(wanted, self.ask.snapshot);
+        let (mut ready, mut others) = (Vec::with_capacity(views.len()), Vec::new());
+        let is_usable = self.check_lineage().is_ok();
+        for (part, view) in self.ask.parts.iter().zip(views) {
+            match view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok()) {
+                Some(view) if text.is_none_or(|text| is_quick(&view, text)) => ready.push((part, view)),
+                _ => others.push(part),
+            }
+        }
+        let shares = match text {
+            Some(text) => View::statistics_of_each(&Vec::from_iter(ready.iter().map(|it| &it.1)), text),
+            None => vec![Ok(Statistics::default()); ready.len()],
+        };
+        let mut members = Vec::with_capacity(ready.len());
+        for ((part, view), share) in ready.into_iter().zip(shares) {
+            match share {
+                Ok(share) => members.push(Member { key: self.key(part), view, share }),
+                Err(_) => others.push(part),
+            }
+        }
+        (members, others)
     }
 
     async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
@@ -278,28 +322,47 @@ impl Shift {
         let advice = Arc::new(Advice { line: self.line.clone(), reports });
         let results = engine.search_together(views, query.clone(), advice).await?;
         self.report_times();
+        let (mut replies, mut basis) = (Vec::with_capacity(members.len()), None::<Basis>);
         for (Member { key, view, share }, result) in members.iter().zip(results) {
-            let basis = Basis::new(view.snapshot(), &query.statistics);
-            let replies =
-                self.line.scan.lock().end(key.shard, result, basis, share.clone(), settings.page_hits);
-            replies.into_iter().for_each(|reply| self.line.send(reply));
+            let is_same = |basis: &Basis| basis.snapshot == view.snapshot();
+            let own = basis.filter(is_same).unwrap_or_else(|| Basis::new(view.snapshot(), &query.statistics));
+            replies.extend(self.line.scan.lock().end(
+                key.shard,
+                result,
+                own,
+                share.clone(),
+                settings.page_hits,
+            ));
+            basis = Some(own);
         }
+        self.line.send_all(replies, settings.page_hits);
         Ok(())
     }
 
     async fn view(&self, part: &Part) -> Result<View> {
-        let Worker { log, replication, .. } = &*self.worker;
-        let view =
-            replication.view(self.key(part), part.needs, self.ask.snapshot, self.line.coordinator.node);
+        let coordinator = self.line.coordinator.node;
+        let view = self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot, coordinator);
         // The shards wait side by side, so the first one's wait stands for all.
-        let is_first = self.ask.parts[0].shard == part.shard;
-        let view = if is_first { timed(Phase::CatchUp, view).await? } else { view.await? };
-        if log.lineage() != self.ask.lineage {
+        let is_timed = !self.has_waited.swap(true, Ordering::Relaxed);
+        let view = if is_timed { timed(Phase::CatchUp, view).await? } else { view.await? };
+        self.check_lineage()?;
+        self.scoped(view)
+    }
+
+    fn check_lineage(&self) -> Result<()> {
+        if self.worker.log.lineage() != self.ask.lineage {
             let why = "one of the two nodes has run since before the log was recovered by force";
             return Err(Error::new(ErrorCode::ShardUnavailable, why));
         }
-        // What a peer says was admitted is checked again, or a wrong attribute would pass for damage.
-        Ok(view.within(view.schema().admit_scope(self.ask.scope.clone())?.as_ref()))
+        Ok(())
+    }
+
+    /// What a peer says was admitted is checked again, or a wrong attribute would pass for damage.
+    fn scoped(&self, view: View) -> Result<View> {
+        Ok(match view.schema().admit_scope(self.ask.scope.clone())? {
+            Some(scope) => view.within(Some(&scope)),
+            None => view,
+        })
     }
 
     fn key(&self, part: &Part) -> ShardKey {

@@ -136,6 +136,10 @@ impl Cluster {
     }
 
     pub async fn of(nodes: u32, seed: u64, replicas: u32) -> Self {
+        Self::with_shards(SHARDS, nodes, seed, replicas).await
+    }
+
+    pub async fn with_shards(shards: u32, nodes: u32, seed: u64, replicas: u32) -> Self {
         let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
         let fates: Fates = Arc::new(Mutex::new(Box::new(|_| Fate::Arrives)));
         let hub = LocalHub::default();
@@ -145,7 +149,7 @@ impl Cluster {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         let adversary = Adversary::with_limits(seed, Limits { enormous_words: 200, ..Limits::LARGE });
-        let (schema, shards, replicas) = (adversary.schema().clone(), Some(SHARDS), Some(replicas));
+        let (schema, shards, replicas) = (adversary.schema().clone(), Some(shards), Some(replicas));
         nodes[0]
             .create_collection(CollectionSpec { name: CASES.into(), schema, shards, replicas })
             .await

@@ -1,5 +1,8 @@
 //! A replica that fails mid-search is replaced at the same snapshot, or named if there is no other.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -160,4 +163,23 @@ async fn shards_whose_only_replica_is_dead_are_unavailable() {
     let search = cluster.vector_search();
     let error = cluster.search(0, &search).await.unwrap_err();
     assert_eq!((error.code, error.shards), (ErrorCode::ShardUnavailable, shards_on_victim(&cluster)));
+}
+
+/// A node that is asked for many shards sends their last frames in batches.
+#[tokio::test(start_paused = true)]
+async fn batches_that_are_lost_late_or_repeated_change_no_answer() {
+    let mut cluster = Cluster::with_shards(40, 3, 1, 2).await;
+    let batches = Arc::new(AtomicU32::new(0));
+    let seen = batches.clone();
+    cluster.tamper(move |packet| match packet.frame {
+        Frame::Batch(..) => match seen.fetch_add(1, Relaxed) % 50 {
+            0 => Vec::new(),
+            1 => packet.after(Duration::from_millis(200)),
+            2 => [packet.after(Duration::ZERO), packet.after(Duration::from_millis(30))].concat(),
+            _ => packet.pass(),
+        },
+        _ => packet.pass(),
+    });
+    let profiles = cluster.check_many(40).await;
+    assert!(batches.load(Relaxed) > 100 && profiles.iter().any(|profile| profile.failovers > 0));
 }

@@ -142,6 +142,14 @@ impl Replica {
         });
     }
 
+    /// What [`Self::view`] gives if it need not wait and does not fail.
+    pub fn view_at_once(&self, needs: Snapshot, at: Snapshot) -> Option<View> {
+        let state = self.state.borrow();
+        let index =
+            state.index.as_ref().filter(|_| state.phase == Phase::Serving && state.applied() >= needs)?;
+        Some(index.view(at))
+    }
+
     /// Waits until write `needs` is applied.
     pub async fn view(&self, needs: Snapshot, at: Snapshot) -> Result<View> {
         if *self.wanted.borrow() < needs {

@@ -1,0 +1,169 @@
+//! The last frames of many shards of one attempt, as one.
+//!
+//! It only saves bytes and work. The coordinator unpacks it into the same replies that it stands for,
+//! so to the protocol it is those frames arriving together, or being lost together.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tideline_model::{RankKey, ShardId, Statistics};
+
+use crate::{AttemptId, Basis, Ending, Frame, Reply};
+
+/// A few frames cost little, and batching them would save next to nothing.
+const LEAST_BATCHED: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Batch {
+    /// Of shards that ended alike, each with all its hits.
+    Endings {
+        basis: Basis,
+        floor: Option<RankKey>,
+        shards: Vec<ShardEnding>,
+    },
+    Answers(Vec<(ShardId, Bytes)>),
+}
+
+/// A tuple, since names would take more bytes than the values: the shard, its hits, its count, and of its
+/// share of the statistics the documents, the tokens, `related` and `holding`.
+type ShardEnding = (ShardId, Vec<RankKey>, Option<u64>, u64, u64, u64, Vec<u64>);
+
+impl Batch {
+    /// Frames for the replies, in their order. A batch holds at most `page` replies, and as many hits.
+    /// Only answers that are known to be small should be passed.
+    pub fn pack(attempt: AttemptId, replies: Vec<Reply>, page: usize) -> Vec<Frame> {
+        if replies.len() < LEAST_BATCHED {
+            return replies.into_iter().map(|reply| Frame::Reply(attempt, reply)).collect();
+        }
+        let (mut frames, mut size) = (Vec::new(), 0);
+        for reply in replies {
+            let own_size = if let Reply::Ended(_, hits, _) = &reply { hits.len().max(1) } else { 1 };
+            let has_room = size + own_size <= page;
+            let is_joining = matches!(frames.last(), Some(Frame::Batch(_, open)) if has_room && open.fits(attempt, &reply));
+            if !is_joining {
+                size = 0;
+                frames.extend(Batch::empty_for(attempt, &reply).map(|batch| Frame::Batch(attempt, batch)));
+            }
+            match frames.last_mut() {
+                Some(Frame::Batch(_, open)) if open.fits(attempt, &reply) => open.push(reply),
+                _ => frames.push(Frame::Reply(attempt, reply)),
+            }
+            size += own_size;
+        }
+        frames
+    }
+
+    pub fn unpack(self, attempt: AttemptId, mut take: impl FnMut(Reply)) {
+        match self {
+            Batch::Answers(answers) => {
+                answers.into_iter().for_each(|(shard, answer)| take(Reply::Answer(shard, answer)));
+            }
+            Batch::Endings { basis, floor, shards } => {
+                for (shard, hits, count, documents, tokens, related, holding) in shards {
+                    let share = Statistics { documents, tokens, holding, related };
+                    let ending = Ending {
+                        attempt,
+                        basis,
+                        share,
+                        floor: floor.clone(),
+                        hits: hits.len() as u32,
+                        count,
+                    };
+                    take(Reply::Ended(shard, hits, ending));
+                }
+            }
+        }
+    }
+
+    /// `None` if the reply fits no batch.
+    fn empty_for(attempt: AttemptId, reply: &Reply) -> Option<Self> {
+        let batch = match reply {
+            Reply::Ended(.., Ending { basis, floor, .. }) => {
+                Batch::Endings { basis: *basis, floor: floor.clone(), shards: Vec::new() }
+            }
+            _ => Batch::Answers(Vec::new()),
+        };
+        batch.fits(attempt, reply).then_some(batch)
+    }
+
+    /// Whether the reply would be unpacked as it is.
+    fn fits(&self, attempt: AttemptId, reply: &Reply) -> bool {
+        match (self, reply) {
+            (Batch::Answers(_), Reply::Answer(..)) => true,
+            (Batch::Endings { basis, floor, .. }, Reply::Ended(_, hits, ending)) => {
+                ending.attempt == attempt
+                    && ending.basis == *basis
+                    && ending.floor == *floor
+                    && ending.hits as usize == hits.len()
+            }
+            _ => false,
+        }
+    }
+
+    fn push(&mut self, reply: Reply) {
+        match (self, reply) {
+            (Batch::Answers(answers), Reply::Answer(shard, answer)) => answers.push((shard, answer)),
+            (Batch::Endings { shards, .. }, Reply::Ended(shard, hits, Ending { share, count, .. })) => {
+                let Statistics { documents, tokens, holding, related } = share;
+                shards.push((shard, hits, count, documents, tokens, related, holding));
+            }
+            _ => unreachable!("the reply fits"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use tideline_model::{Score, Snapshot};
+
+    use super::*;
+
+    fn key(score: u8) -> RankKey {
+        RankKey { score: Score::new(score.into()), id: "a".into() }
+    }
+
+    /// Most are endings that are alike. Each of the others differs in one way.
+    fn reply((shard, (kind, hits)): (u32, (u8, u8))) -> Reply {
+        let ending = Ending {
+            attempt: AttemptId { number: (kind == 0).into(), ..AttemptId::default() },
+            basis: Basis { snapshot: Snapshot((kind == 1).into()), ..Basis::default() },
+            share: Statistics { documents: 1, tokens: 2, holding: vec![shard.into()], related: 3 },
+            floor: (kind != 2).then(|| key(0)),
+            hits: u32::from(hits) + u32::from(kind == 3),
+            count: Some(4),
+        };
+        match kind {
+            4 => Reply::Hits(ShardId(shard), vec![key(1)], ending.basis),
+            5..8 => Reply::Answer(ShardId(shard), vec![hits].into()),
+            _ => Reply::Ended(ShardId(shard), (0..hits).map(key).collect(), ending),
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn unpacking_gives_what_was_packed(choices in vec((0..30u8, 0..5u8), 0..40), page in 4..20usize) {
+            let (attempt, replies) = (AttemptId::default(), Vec::from_iter((0..).zip(choices).map(reply)));
+            let mut unpacked = Vec::new();
+            for frame in Batch::pack(attempt, replies.clone(), page) {
+                match frame {
+                    Frame::Reply(_, reply) => unpacked.push(reply),
+                    Frame::Batch(attempt, batch) => {
+                        if let Batch::Endings { shards, .. } = &batch {
+                            prop_assert!(shards.iter().map(|it| it.1.len().max(1)).sum::<usize>() <= page);
+                        }
+                        batch.unpack(attempt, |reply| unpacked.push(reply));
+                    }
+                    other => unreachable!("{other:?}"),
+                }
+            }
+            prop_assert_eq!(unpacked, replies);
+        }
+    }
+
+    #[test]
+    fn endings_that_are_alike_take_one_frame() {
+        let replies = (0..400).map(|shard| reply((shard, (9, 1)))).collect();
+        assert_eq!(Batch::pack(AttemptId::default(), replies, 1024).len(), 1);
+    }
+}
