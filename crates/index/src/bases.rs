@@ -21,12 +21,12 @@ const TRIAL_VECTORS: usize = 256;
 const FIT_VECTORS: usize = 16_384;
 /// A file needs this share of [`crate::Settings::min_vectors_for_basis`] to be rotated, since it holds a
 /// copy of the basis, and that share to have one fitted on it.
-const ROTATED_FILE_SHARE: usize = 16;
-const FITTED_FILE_SHARE: usize = 8;
+const ROTATED_FILE_SHARE: usize = 32;
+const FITTED_FILE_SHARE: usize = 16;
 /// After a fit that was not used, the next waits for this many times as many vectors as that setting.
-const WAIT_AFTER_USELESS_FIT: usize = 4;
+const WAIT_AFTER_USELESS_FIT: usize = 8;
 /// With a [`Basis::cost`] above this, whole codes are swept as fast.
-const MAX_USEFUL_COST: f32 = 0.8;
+const MAX_USEFUL_COST: f32 = 0.6;
 /// One cost must be this many times another for the difference to be worth a fit, or a second basis.
 const NOTABLE_RATIO: f32 = 1.25;
 

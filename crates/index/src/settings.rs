@@ -29,7 +29,7 @@ impl Default for Settings {
             min_dead_versions: 256,
             common_term_documents: 256,
             max_unfolded_patches: 256,
-            min_vectors_for_basis: 49_152,
+            min_vectors_for_basis: 98_304,
         }
     }
 }
