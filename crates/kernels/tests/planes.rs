@@ -17,13 +17,17 @@ const ROWS: usize = STRIPES * STRIPE_ROWS;
 
 /// Every step is 1 and every other number a small integer, so nothing is rounded and bounds can be compared exactly.
 fn query(isa: Isa, seed: u64) -> PlaneQuery {
-    let max_code = QueryPlane::near(isa, &[1.0; PLANE_DIMENSIONS]).codes()[0];
+    let max_code = QueryPlane::near(isa, &array::from_fn(|i| f64::from(i == 0))).codes()[0];
     let plane = |plane: usize| {
-        let mut values = array::from_fn(|i| (noise(seed, plane * 64 + i) % 255) as i32 - 127);
-        values[0] = 127;
-        let mut coded =
-            QueryPlane::near(isa, &values.map(|it| it.clamp(-i32::from(max_code), max_code.into()).into()));
-        coded.tail = (PLANES - 1 - plane) as f32 * 200.0;
+        let value = |i| match i {
+            0 => f64::from(max_code),
+            1..16 => 0.0,
+            _ => (noise(seed, plane * 64 + i) % 31) as f64 - 15.0,
+        };
+        let mut values = array::from_fn(value);
+        values.rotate_right(16 * plane);
+        let mut coded = QueryPlane::near(isa, &values);
+        coded.tail = (PLANES - 1 - plane) as f32 * 50.0;
         coded
     };
     let factors = array::from_fn(|i| (noise(!seed, i) % 100) as f32);
@@ -129,19 +133,37 @@ proptest! {
     }
 }
 
-#[test]
-fn the_largest_products_do_not_saturate() {
-    for (isa, sign) in Isa::available().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
-        let max_code = f64::from(QueryPlane::near(isa, &[1.0; PLANE_DIMENSIONS]).codes()[0]);
-        let planes = vec![QueryPlane::near(isa, &[sign * max_code; PLANE_DIMENSIONS])];
+/// The rows follow the query's signs, which fills every lane to the brim.
+fn check_worst_rows(values: &[f64; PLANE_DIMENSIONS]) {
+    for isa in Isa::available() {
+        let planes = vec![QueryPlane::near(isa, values)];
+        let is_near = |(&code, value): (&i8, f64)| {
+            (f64::from(code) - value / f64::from(planes[0].step())).abs() <= 0.501
+        };
+        assert!(planes[0].codes().iter().zip(*values).all(is_near), "{isa:?}");
         let query = PlaneQuery { constant: 0.0, factors: [0.0; 4], planes };
-        let codes = array::from_fn(|lane| [if lane % 2 == 0 { u8::MAX } else { 0 }; PLANE_DIMENSIONS]);
+        let code =
+            |lane: usize, value: f64| if lane >> usize::from(value > 0.0) & 1 == 1 { u8::MAX } else { 0 };
+        let codes = array::from_fn(|lane| values.map(|value| code(lane, value)));
         let plane = StripePlane { scales: [Scales::at_least(1.0, 0.0); STRIPE_ROWS], codes };
         let rows = PlaneRows { measures: &[StripeMeasures::zeroed()], planes: &[plane] };
-        // A whole stripe, and then two rows that go alone.
-        for wanted in [u16::MAX, 0b11] {
+        // A whole stripe, and then four rows that go alone.
+        for wanted in [u16::MAX, 0b1111] {
             check_scan(isa, rows, &[PlaneRequest { query: &query, wanted: &[wanted], least: f32::MIN }]);
         }
+    }
+}
+
+/// Some of these have a lane whose codes are all rounded up, and some a subnormal step.
+#[test]
+fn no_lane_overflows() {
+    for size in [1.0, -1.0, 3e-44] {
+        for first in (-2000..=2000).map(|first| f64::from(first) / 1000.0) {
+            check_worst_rows(&array::from_fn(|i| size * if i % 16 == 0 { first } else { 1.0 }));
+        }
+    }
+    for seed in 0..2000 {
+        check_worst_rows(&array::from_fn(|i| (noise(seed, i) % 1000) as f64 - (seed % 1000) as f64));
     }
 }
 

@@ -136,12 +136,6 @@ pub fn mean_direction(isa: Isa, dimensions: usize, vectors: &[Vec<f32>]) -> Vec<
 }
 
 #[inline(always)]
-pub fn round_up(value: f64) -> f32 {
-    let nearest = value as f32;
-    if f64::from(nearest) < value { nearest.next_up() } else { nearest }
-}
-
-#[inline(always)]
 pub fn inverse_or_zero(size: f64) -> f64 {
     if size > 0.0 { 1.0 / size } else { 0.0 }
 }
@@ -183,15 +177,4 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
 pub fn largest(vector: &[f64]) -> f64 {
     // Sizes order as their bits do, and integers can be compared in any order.
     f64::from_bits(vector.iter().fold(0, |largest, x| largest.max(x.abs().to_bits())))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::round_up;
-
-    #[test]
-    fn only_what_an_f32_cannot_hold_is_rounded_up() {
-        let values = [0.0, 1e-300, 1.0f64.next_down(), 1.0, 1.0f64.next_up()];
-        assert_eq!(values.map(round_up), [0.0, 0.0f32.next_up(), 1.0, 1.0, 1.0f32.next_up()]);
-    }
 }

@@ -1,10 +1,36 @@
+//! AVX2 multiplies bytes into sums of two in 16 bits, and widening each of those would take a second
+//! multiplication. So the sums of a *run* of four words are added up in 16 bits first.
+//!
+//! **That is exact.** A 16-bit lane takes the same two bytes of each word of a run. Among these eight codes of the
+//! query, the positive ones add up to at most 128, and so do the negative ones in size. Whatever the row, every
+//! partial sum is then within ±255 × 128, which fits.
+
 use std::arch::x86_64::*;
 
 use bytemuck::{cast, cast_ref};
 
 use super::{LANES, Lanes, Work};
-use crate::planes::QueryPlane;
+use crate::planes::{PLANE_DIMENSIONS, QueryPlane};
 use crate::tiles::Line;
+
+const RUN_WORDS: usize = 4;
+/// What a lane's codes add up to before rounding, which can add a half to each.
+const LANE_AIM: f64 = 128.0 - RUN_WORDS as f64;
+
+/// The finest step with which no lane of a query's plane overflows.
+#[inline(always)]
+pub fn least_step(values: &[f64; PLANE_DIMENSIONS]) -> f64 {
+    let mut largest = 0.0f64;
+    for run in values.as_chunks::<4>().0.chunks(RUN_WORDS) {
+        for first in [0, 2] {
+            let lane = run.iter().flat_map(|word| &word[first..first + 2]);
+            let positive: f64 = lane.clone().map(|value| value.max(0.0)).sum();
+            let negative: f64 = lane.map(|value| value.min(0.0)).sum();
+            largest = largest.max(positive).max(-negative);
+        }
+    }
+    largest / LANE_AIM
+}
 
 /// Only [`run`] makes one.
 #[derive(Clone, Copy)]
@@ -85,17 +111,22 @@ impl Lanes for Avx2 {
         }
     }
 
-    /// The query's codes are at most 64 in size, so no sum of two products saturates.
     #[inline(always)]
     fn products(self, rows: &Self::Rows, query: &QueryPlane) -> Self::Floats {
         let words: &[i32; LANES] = cast_ref(&query.codes);
         // SAFETY: as above.
         unsafe {
             let mut sums = [_mm256_set1_epi32(query.start); 2];
-            for (halves, &word) in rows.iter().zip(words) {
-                for (sum, &half) in sums.iter_mut().zip(halves) {
-                    let pairs = _mm256_maddubs_epi16(half, _mm256_set1_epi32(word));
-                    *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+            for run in 0..LANES / RUN_WORDS {
+                let mut narrow = [_mm256_setzero_si256(); 2];
+                for word in run * RUN_WORDS..(run + 1) * RUN_WORDS {
+                    for (narrow, &half) in narrow.iter_mut().zip(&rows[word]) {
+                        let pairs = _mm256_maddubs_epi16(half, _mm256_set1_epi32(words[word]));
+                        *narrow = _mm256_add_epi16(*narrow, pairs);
+                    }
+                }
+                for (sum, narrow) in sums.iter_mut().zip(narrow) {
+                    *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(narrow, _mm256_set1_epi16(1)));
                 }
             }
             [_mm256_cvtepi32_ps(sums[0]), _mm256_cvtepi32_ps(sums[1])]

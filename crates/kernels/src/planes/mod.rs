@@ -25,6 +25,7 @@ pub const PLANE_DIMENSIONS: usize = LINE_BYTES;
 pub const STRIPE_ROWS: usize = 16;
 /// How many measures a row has, apart from its steps and tails.
 pub const MEASURES: usize = 4;
+const MAX_CODE: f64 = 127.0;
 
 /// Each measure, for each row of a stripe.
 pub type StripeMeasures = [[f32; STRIPE_ROWS]; MEASURES];
@@ -85,14 +86,19 @@ impl QueryPlane {
     /// Codes `values` with as many levels as the instruction set can multiply exactly. The tail is left 0.
     #[inline(always)]
     pub fn near(isa: Isa, values: &[f64; PLANE_DIMENSIONS]) -> Self {
-        let max_code = isa.max_plane_code();
-        let largest = values.iter().fold(0, |largest, value| largest.max(value.abs().to_bits()));
-        let step = (f64::from_bits(largest) / max_code) as f32;
+        let least_step = match isa.0 {
+            #[cfg(target_arch = "x86_64")]
+            crate::Kind::Avx2 => crate::lanes::avx2::least_step(values),
+            _ => {
+                f64::from_bits(values.iter().fold(0, |most, value| most.max(value.abs().to_bits())))
+                    / MAX_CODE
+            }
+        };
+        let step = round_up(least_step);
         let per_step = if step > 0.0 { 1.0 / f64::from(step) } else { 0.0 };
         let mut codes = [0; PLANE_DIMENSIONS];
         for (code, value) in codes.iter_mut().zip(values) {
-            // A subnormal step can be well short of its aim, hence the clamp.
-            *code = round((value * per_step).clamp(-max_code, max_code) as f32).1;
+            *code = round((value * per_step) as f32).1;
         }
         let sum: i32 = codes.iter().map(|&code| i32::from(code)).sum();
         Self { codes, start: -i32::from(CODE_BIAS) * sum, step, tail: 0.0 }
@@ -150,13 +156,22 @@ impl Isa {
             self.run(Scan::new(rows, requests, &mut visit));
         }
     }
+}
 
-    fn max_plane_code(self) -> f64 {
-        match self.0 {
-            // AVX2 adds two products in 16 bits, and 2 × 255 × 64 is the most that fits.
-            #[cfg(target_arch = "x86_64")]
-            crate::Kind::Avx2 => 64.0,
-            _ => 127.0,
-        }
+/// The lowest `f32` that is at least `value`.
+#[inline(always)]
+pub fn round_up(value: f64) -> f32 {
+    let nearest = value as f32;
+    if f64::from(nearest) < value { nearest.next_up() } else { nearest }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::round_up;
+
+    #[test]
+    fn only_what_an_f32_cannot_hold_is_rounded_up() {
+        let values = [0.0, 1e-300, 1.0f64.next_down(), 1.0, 1.0f64.next_up()];
+        assert_eq!(values.map(round_up), [0.0, 0.0f32.next_up(), 1.0, 1.0, 1.0f32.next_up()]);
     }
 }

@@ -45,15 +45,14 @@
 
 use tideline_kernels::{
     CODE_BIAS, Isa, PLANE_DIMENSIONS, PlaneQuery, PlaneRequest, QueryPlane, Scales, StripeMeasures,
-    StripePlane,
+    StripePlane, round_up,
 };
 use tideline_model::Digest;
 
 use crate::Basis;
 use crate::basis::Rotated;
 use crate::split::{
-    MAX_CODE, QueryCode, ROUGH_UNDERFLOW, ROUNDING, close_code, dot, largest, round_up, squared_loss,
-    take_codes,
+    MAX_CODE, QueryCode, ROUGH_UNDERFLOW, ROUNDING, close_code, dot, largest, squared_loss, take_codes,
 };
 
 const ROUGH_ROUNDING: f64 = 1.0 / (1u64 << 18) as f64;

@@ -31,10 +31,10 @@
 
 use std::cell::OnceCell;
 
-use tideline_kernels::{CODE_BIAS, Isa, Query};
+use tideline_kernels::{CODE_BIAS, Isa, Query, round_up};
 
 use super::Measures;
-use crate::split::{QueryCode, ROUGH_UNDERFLOW, ROUNDING, SplitQuery, round_up, split_row};
+use crate::split::{QueryCode, ROUGH_UNDERFLOW, ROUNDING, SplitQuery, split_row};
 
 const ROUGH_ROUNDING: f32 = 1.0 / (1u64 << 18) as f32;
 
