@@ -30,8 +30,8 @@ impl Channel {
     ];
 
     pub fn carry(self, network: &Arc<LocalNetwork>, to: NodeId, frame: Bytes) {
-        // Only orders are decoded, so that the hits are not paid for twice.
-        let is_order = frame.first() == Some(&0);
+        // Only orders are decoded, so that the hits are not paid for twice. A frame's tag follows two bytes.
+        let is_order = frame.get(2..).is_some_and(|rest| rest.starts_with(b"Order"));
         let Some(Frame::Order(attempt, order)) = is_order.then(|| decode(&frame)).flatten() else {
             return network.send(to, frame);
         };

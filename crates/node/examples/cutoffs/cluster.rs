@@ -4,6 +4,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
+use rustix::time::ClockId;
 use tempfile::TempDir;
 use tideline_corpus::Corpus;
 use tideline_host::{Host, MemoryDisk};
@@ -14,14 +15,17 @@ use tideline_scan::Engine;
 use tideline_wire::LocalHub;
 
 use crate::channel::Channel;
+use crate::cpu;
 
 pub const COLLECTION: &str = "cutoffs";
 const SCAN_THREADS: usize = 8;
 const DOCUMENTS_A_WRITE: u64 = 10_000;
-const WRITES_AT_ONCE: usize = 4;
+const WRITES_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_millis(200);
-/// For checkpoints and merges to end.
-const SETTLING: Duration = Duration::from_secs(15);
+/// The last checkpoint is due by then.
+const SETTLING: Duration = Duration::from_secs(21);
+/// Merges have ended once a second takes less CPU than this, for each node.
+const IDLE_CPU: Duration = Duration::from_millis(10);
 
 /// The nodes share their scan threads, so their scans go in step, as on equal machines.
 pub struct Cluster {
@@ -54,12 +58,24 @@ impl Cluster {
         let writes = stream::iter((0..documents).step_by(DOCUMENTS_A_WRITE as usize)).map(write);
         writes.buffered(WRITES_AT_ONCE).try_collect::<()>().await?;
         tokio::time::sleep(SETTLING).await;
+        wait_for_merges(size).await;
         Ok(Self { nodes, channel, _folder: folder })
     }
 }
 
+async fn wait_for_merges(nodes: u32) {
+    loop {
+        let before = cpu(ClockId::ProcessCPUTime);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if cpu(ClockId::ProcessCPUTime) - before < IDLE_CPU * nodes {
+            return;
+        }
+    }
+}
+
 async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Result<()> {
-    let (key, write) = (numbers.start.to_string(), corpus.write(numbers));
+    let (key, corpus) = (numbers.start.to_string(), corpus.clone());
+    let write = tokio::task::spawn_blocking(move || corpus.write(numbers)).await?;
     loop {
         match node.replication.write(COLLECTION, write.clone(), Some(&key)).await {
             Err(error) if error.code.is_retryable() => tokio::time::sleep(RETRY).await,

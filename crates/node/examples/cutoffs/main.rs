@@ -1,6 +1,6 @@
 //! What a search costs with and without cutoffs, on real nodes in one process.
 //!
-//!     cargo run --release -p tideline-node --example cutoffs -- NODES DOCUMENTS DIMENSIONS SHAPE SEARCHES
+//!     cargo run --release -p tideline-node --example cutoffs -- NODES DOCUMENTS DIMENSIONS SHAPE SEARCHES [AT_ONCE]
 //!
 //! Each node has one shard. Prints a line of means for each kind of search, depth and channel, and
 //! fails unless every answer equals the one that is given without quotas and cutoffs.
@@ -13,6 +13,7 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tideline_corpus::{Corpus, Kind, Mix, Settings};
 use tideline_model::{Answer, Profile, Search};
@@ -27,7 +28,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const DEPTHS: [u32; 3] = [10, 1000, 10_000];
 const WORDS: u32 = 60;
-/// Searches beyond these take only the plain channel. They are there to count repairs.
+/// Rounds of searches beyond these take only the plain channel. They are there to count repairs.
 const COMPARED: usize = 10;
 
 #[derive(Default)]
@@ -41,9 +42,10 @@ struct Costs {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let arguments: Vec<String> = std::env::args().skip(1).take(5).collect();
+    let at_once = std::env::args().nth(6).map_or(Ok(1), |it| it.parse())?;
     let [nodes, documents, dimensions, shape, searches] =
-        arguments.try_into().ok().context("expected NODES DOCUMENTS DIMENSIONS SHAPE SEARCHES")?;
+        arguments.try_into().ok().context("expected NODES DOCUMENTS DIMENSIONS SHAPE SEARCHES [AT_ONCE]")?;
     let (documents, dimensions) = (documents.parse()?, dimensions.parse()?);
     let corpus = Corpus::new(Settings {
         documents,
@@ -58,7 +60,7 @@ async fn main() -> Result<()> {
         let mix = Mix { kinds: vec![(kind, 1)], depths: vec![(k, 1)], in_one_matter_percent: 0 };
         let searches: Vec<Search> =
             (0..searches.parse()?).map(|number| corpus.search(&mix, number).1).collect();
-        for (channel, costs) in compare(&cluster, &searches).await? {
+        for (channel, costs) in compare(&cluster, &searches, at_once).await? {
             println!("{shape},{},{k},{channel},{costs}", kind.name());
         }
     }
@@ -66,37 +68,45 @@ async fn main() -> Result<()> {
 }
 
 /// The channels take turns, so that a busy machine slows them all alike.
-async fn compare(cluster: &Cluster, searches: &[Search]) -> Result<[(Channel, Costs); 5]> {
+async fn compare(cluster: &Cluster, searches: &[Search], at_once: usize) -> Result<[(Channel, Costs); 5]> {
     let mut cases = Channel::ALL.map(|channel| (channel, Costs::default()));
-    for search in searches.iter().take(COMPARED) {
+    for round in searches.chunks(at_once).take(COMPARED) {
         // This also warms the caches.
-        let expected = run(cluster, Channel::PLAIN, search, &mut Costs::default()).await?.hits;
+        let expected = run(cluster, Channel::PLAIN, round, &mut Costs::default()).await?;
         for (channel, costs) in &mut cases {
-            let answer = run(cluster, *channel, search, costs).await?;
-            ensure!(answer.hits == expected, "the answers differ: {search:?}");
+            let answers = run(cluster, *channel, round, costs).await?;
+            for ((answer, expected), search) in answers.iter().zip(&expected).zip(round) {
+                ensure!(answer.hits == expected.hits, "the answers differ: {search:?}");
+            }
         }
     }
-    for search in searches.iter().skip(COMPARED) {
-        run(cluster, Channel::PLAIN, search, &mut cases[0].1).await?;
+    for round in searches.chunks(at_once).skip(COMPARED) {
+        run(cluster, Channel::PLAIN, round, &mut cases[0].1).await?;
     }
     Ok(cases)
 }
 
-async fn run(cluster: &Cluster, channel: Channel, search: &Search, costs: &mut Costs) -> Result<Answer> {
+async fn run(
+    cluster: &Cluster,
+    channel: Channel,
+    round: &[Search],
+    costs: &mut Costs,
+) -> Result<Vec<Answer>> {
     *cluster.channel.write() = channel;
     let (wall, process) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
-    let mut answer = pin!(cluster.nodes[0].searcher.search(COLLECTION, search.clone(), Options::default()));
+    let search = |it: &Search| cluster.nodes[0].searcher.search(COLLECTION, it.clone(), Options::default());
+    let mut answers = pin!(try_join_all(round.iter().map(search)));
     let timed = poll_fn(|context| {
         let thread = cpu(ClockId::ThreadCPUTime);
-        let poll = answer.as_mut().poll(context);
+        let poll = answers.as_mut().poll(context);
         costs.coordinator += cpu(ClockId::ThreadCPUTime) - thread;
         poll
     });
-    let answer = timed.await?;
+    let answers = timed.await?;
     costs.cpu += cpu(ClockId::ProcessCPUTime) - process;
-    costs.wall += wall.elapsed();
-    costs.profiles.push(answer.profile.clone());
-    Ok(answer)
+    costs.wall += wall.elapsed() * round.len() as u32;
+    costs.profiles.extend(answers.iter().map(|answer| answer.profile.clone()));
+    Ok(answers)
 }
 
 fn cpu(clock: ClockId) -> Duration {
