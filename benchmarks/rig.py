@@ -152,10 +152,11 @@ class Node:
         time.sleep(CHECKPOINT_SECONDS)
         self.wait_for_merges()
 
-    def search(self, kind=None, k=10, at_once=1, seconds=3, filter=None, first=1 << 20):
+    def search(self, kind=None, k=10, at_once=1, seconds=3, filter=None, first=1 << 20, queries=None):
         """Warms up with other searches, then measures. `cpu_ms` is the node's, for one search."""
         options = ["search", self.url, "--k", k, "--at-once", at_once]
-        options += [word for name, value in (("--kind", kind), ("--filter", filter)) if value for word in (name, value)]
+        choices = {"--kind": kind, "--filter": filter, "--queries": queries}
+        options += [word for name, value in choices.items() if value for word in (name, value)]
         self.rig.probe(*options, "--seconds", seconds / 6, shape=self.shape)
         before = self.cpu_seconds()
         figures = self.rig.probe(*options, "--seconds", seconds, "--first", first, shape=self.shape)

@@ -28,7 +28,8 @@ SEARCH_LOAD = 0.4
 def vectors(rig, cores):
     """FAISS, the ceiling and Tideline, in turn on one core."""
     yield "ceiling_ms", rig.documents * 1e3 / rig.probe("ceiling", cores=cores)["pairs_per_second"]
-    rival = faiss(rig, cores)
+    folder = inputs.vectors(rig)
+    rival = faiss([folder / "documents", folder / "queries"], cores, depths=(10, 10_000))
     print(rival["about"], file=sys.stderr)
     yield from {f"faiss/{case}_ms": rival[case] for case in ("alone", "10", "10000")}.items()
     with rig.node(inputs.plain(rig), cores) as node:
@@ -39,14 +40,13 @@ def vectors(rig, cores):
             yield f"{k}/p99_ms", figures["p99_ms"]
 
 
-def faiss(rig, cores):
-    folder = inputs.vectors(rig)
+def faiss(files, cores, depths):
     # A machine's defaults, or OpenBLAS's own guess on a new processor, can halve its speed.
     env = {name: value for name, value in os.environ.items() if not name.startswith("OPENBLAS_")}
     if "avx512f" in Path("/proc/cpuinfo").read_text():
         env["OPENBLAS_CORETYPE"] = "SkylakeX"
     script = ROOT / "benchmarks/faiss_flat.py"
-    return json.loads(output(pinned(cores, sys.executable, script, folder / "documents", folder / "queries"), env=env))
+    return json.loads(output(pinned(cores, sys.executable, script, *files, *depths), env=env))
 
 
 def alone(rig, cores):

@@ -26,6 +26,23 @@ pub async fn rewrite(corpus: Corpus, url: &str) -> Result<Value> {
     Ok(json!({ "seconds": time.as_secs_f64() }))
 }
 
+pub async fn load(corpus: Corpus, url: &str, vectors: &Path) -> Result<Value> {
+    let vectors = read_vectors(&corpus, vectors)?;
+    let target = Target::new(vec![Client::new(url)?], COLLECTION).await?;
+    target.create(corpus.schema(), Some(1), None).await?;
+    let numbers = 0..corpus.settings().documents;
+    let document =
+        move |number| Document { vector: Some(vectors[number as usize].clone()), ..corpus.document(number) };
+    Ok(json!({ "seconds": tideline_bench::load(&target, numbers, document).await?.as_secs_f64() }))
+}
+
+/// From a file of raw f32.
+pub fn read_vectors(corpus: &Corpus, path: &Path) -> Result<Vec<Vec<f32>>> {
+    let vector = |bytes: &[u8]| bytes.as_chunks().0.iter().copied().map(f32::from_ne_bytes).collect();
+    let vector_bytes = corpus.settings().dimensions as usize * size_of::<f32>();
+    Ok(std::fs::read(path)?.chunks(vector_bytes).map(vector).collect())
+}
+
 pub fn raw_bytes(corpus: &Corpus) -> Value {
     json!({ "bytes": in_batches(corpus).flatten().map(|it| it.content_bytes()).sum::<usize>() })
 }

@@ -35,6 +35,8 @@ enum Command {
     Search(searches::Arguments),
     /// Write every document again, in a scattered order
     Rewrite { url: String },
+    /// Load the corpus into one shard, with the vectors of a file of raw f32 in place of its own
+    Load { url: String, vectors: PathBuf },
     /// The bytes of the corpus's texts and vectors
     RawBytes,
     /// Save the corpus's vectors, and some queries, as raw f32
@@ -58,6 +60,7 @@ async fn main() -> Result<()> {
     let figures = match command {
         Command::Search(arguments) => searches::keep_busy(corpus, arguments).await?,
         Command::Rewrite { url } => corpus::rewrite(corpus, &url).await?,
+        Command::Load { url, vectors } => corpus::load(corpus, &url, &vectors).await?,
         Command::RawBytes => corpus::raw_bytes(&corpus),
         Command::Vectors { documents, queries } => corpus::save_vectors(&corpus, &documents, &queries)?,
         Command::Tantivy { folder } => text::index_with_tantivy(&corpus, &folder)?,

@@ -1,5 +1,6 @@
 //! A closed loop of searches through the HTTP API.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -8,10 +9,11 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tideline_client::{Client, SearchOptions};
 use tideline_corpus::{Corpus, Kind, Mix};
-use tideline_model::{Filter, Search, Value};
+use tideline_model::{Filter, Ranking, Search, Value};
 use tokio::task::JoinSet;
 
 use crate::COLLECTION;
+use crate::corpus::read_vectors;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,6 +26,9 @@ pub struct Arguments {
     /// Passes 1% of the documents
     #[arg(long)]
     filter: Option<Narrowing>,
+    /// A file of raw f32, whose vectors are searched for in turn in place of the corpus's queries
+    #[arg(long)]
+    queries: Option<PathBuf>,
     #[arg(long, default_value_t = 1)]
     at_once: usize,
     #[arg(long, default_value_t = 3.0)]
@@ -43,15 +48,20 @@ enum Narrowing {
 pub async fn keep_busy(corpus: Corpus, arguments: Arguments) -> Result<serde_json::Value> {
     let client = Client::new(&arguments.url)?;
     let (at_once, time) = (arguments.at_once, Duration::from_secs_f64(arguments.seconds));
-    let shared = Arc::new((AtomicU64::new(arguments.first), corpus, arguments, client));
+    let queries = arguments.queries.as_ref().map(|path| read_vectors(&corpus, path)).transpose()?;
+    let shared = Arc::new((AtomicU64::new(arguments.first), corpus, arguments, client, queries));
     let (start, mut users) = (Instant::now(), JoinSet::new());
     for shared in std::iter::repeat_n(shared, at_once) {
         users.spawn(async move {
-            let (next, corpus, arguments, client) = &*shared;
+            let (next, corpus, arguments, client, queries) = &*shared;
             let options = SearchOptions { timeout: Some(Duration::from_secs(60)), ..Default::default() };
             let mut latencies = Vec::new();
             while start.elapsed() < time {
-                let search = draw(corpus, arguments, next.fetch_add(1, Ordering::Relaxed));
+                let number = next.fetch_add(1, Ordering::Relaxed);
+                let mut search = draw(corpus, arguments, number);
+                if let Some(queries) = queries {
+                    search.query = Ranking::Vector(queries[number as usize % queries.len()].clone()).into();
+                }
                 let sent = Instant::now();
                 client.search(COLLECTION, &search, &options).await?;
                 latencies.push(sent.elapsed().as_secs_f64() * 1e3);
