@@ -3,7 +3,7 @@
 use std::ops::{Bound, Range};
 
 use tideline_model::{Counts, Filter, Like, Result, Value};
-use tideline_postings::{DocSet, Pace};
+use tideline_postings::{DocSet, Marks, Pace};
 
 use crate::SegmentView;
 use crate::segment::Column;
@@ -11,6 +11,8 @@ use crate::values::Layer;
 
 /// To test one keyword against a pattern, as [`Pace::spend`] counts it.
 const LIKE_EFFORT: usize = 100;
+/// Above one holder in this many rows, a bitset over all rows is filled sooner than tight bounds are found.
+const DENSE: usize = 16;
 
 pub(crate) struct Sieve<'a> {
     pub view: &'a SegmentView,
@@ -46,7 +48,12 @@ impl Sieve<'_> {
 
     /// The members of `within` whose value of `attribute` has one of the keys.
     pub fn holding_any(&self, attribute: &str, keys: &Counts, within: &DocSet) -> Result<DocSet> {
-        self.holding(attribute, within, |column| Ok(one_by_one(column.places_among(keys))))
+        let mut all = DocSet::default();
+        for Layer { column, documents } in self.view.layers(attribute, within)? {
+            let places = column.places_among(keys).into_iter();
+            all = all.or(&marked(places.map(|place| column.holders(place..place + 1)), &documents));
+        }
+        Ok(all)
     }
 
     /// The members of `within` that hold one of the values that `choose` picks in a column.
@@ -145,11 +152,21 @@ fn holders(Layer { column, documents }: &Layer, ranges: Vec<Range<usize>>) -> Do
     let lists: Vec<&[u32]> = ranges.into_iter().map(narrowed).filter(|list| !list.is_empty()).collect();
     match lists[..] {
         [list] if is_run(list, all_ascend) => documents.within(list[0]..list[0] + list.len() as u32),
+        _ if lists.iter().map(|list| list.len()).sum::<usize>() > bounds.len() / DENSE => {
+            marked(lists.into_iter(), documents)
+        }
         _ => {
             let holders = lists.into_iter().flatten().copied().filter(|holder| bounds.contains(holder));
             holders.collect::<DocSet>().and(documents)
         }
     }
+}
+
+/// It costs by the bounds of `within`, however few the holders are.
+fn marked<'a>(lists: impl Iterator<Item = &'a [u32]>, within: &DocSet) -> DocSet {
+    let mut marks = Marks::new(within.bounds());
+    lists.for_each(|list| marks.set_all(list));
+    marks.into_subset_of(within)
 }
 
 /// True for a value of `cluster_by`, which then needs no bitset.

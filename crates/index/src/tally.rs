@@ -13,6 +13,7 @@ use tideline_model::{
 };
 use tideline_postings::DocSet;
 
+use crate::segment::Members;
 use crate::values::Layer;
 use crate::{SegmentView, View};
 
@@ -156,23 +157,33 @@ fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
 
 impl Layer<'_> {
     /// Each value from this place on that one of the layer's documents holds, and how many of them do.
-    fn counts_from(&self, first: usize) -> impl Iterator<Item = Counted<'_>> {
-        let places = self.column.held(first..self.column.places().end, &self.documents);
-        places.map(|place| (self.column.key(place), self.count(place..place + 1)))
+    pub(crate) fn counts_from(&self, first: usize) -> impl Iterator<Item = Counted<'_>> {
+        let (column, members) = (&*self.column, self.members());
+        let mut next = first;
+        std::iter::from_fn(move || {
+            let member = members.next_from(column.start(next))?;
+            let place = column.place_of_holder(member, next);
+            next = place + 1;
+            Some((column.key(place), members.count(member..column.start(next))))
+        })
     }
 
     fn counts_of(&self, keys: &Counts) -> impl Iterator<Item = Counted<'_>> + use<'_> {
-        let places = self.column.places_among(keys).into_iter();
-        places.map(|place| (self.column.key(place), self.count(place..place + 1))).filter(|entry| entry.1 > 0)
+        let (column, members) = (&*self.column, self.members());
+        let counted =
+            move |place| (column.key(place), members.count(column.start(place)..column.start(place + 1)));
+        column.places_among(keys).into_iter().map(counted).filter(|entry| entry.1 > 0)
     }
 
     /// The dates of a period are neighbours, so their holders are one stretch of the column.
     fn counts_per(&self, period: Period) -> Counts {
-        let (mut counts, mut first) = (Counts::default(), 0);
+        let members = self.members();
+        let mut counts = Counts::default();
+        let mut first = 0;
         while let Some(Value::Date(date)) = self.column.value(first) {
             let end = period.end(date).map(|end| Value::Date(end).key());
             let next = self.column.keys_while(|key| end.as_ref().is_none_or(|end| key < end.as_slice()));
-            if let count @ 1.. = self.count(first..next) {
+            if let count @ 1.. = members.count(self.column.start(first)..self.column.start(next)) {
                 counts.push(&Value::Keyword(period.name(date)).key(), count);
             }
             first = next;
@@ -180,7 +191,7 @@ impl Layer<'_> {
         counts
     }
 
-    fn count(&self, places: std::ops::Range<usize>) -> u64 {
-        self.column.holders(places).iter().map(|&holder| u64::from(self.documents.contains(holder))).sum()
+    fn members(&self) -> Members {
+        Members::new(self.column.holders(self.column.places()), &self.documents)
     }
 }

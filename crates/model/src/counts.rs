@@ -1,19 +1,38 @@
 //! How many documents hold each value of an attribute. Facets and `related` are both made of this.
 
+use std::hash::{Hash, Hasher};
+use std::sync::OnceLock;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
+
+use crate::sorting;
+
+/// [`Counts::finder`] compares this many heads at a time, with no branch between them.
+const HEADS_AT_ONCE: usize = 8;
 
 /// Distinct [keys](crate::Value::key) in ascending order, each with a count.
 ///
 /// The keys lie end to end, since a million separate strings would take longer to make and to free
 /// than the search that needs them. One that a peer has garbled gives wrong keys, but never a panic.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     #[serde(with = "serde_bytes")]
     keys: Vec<u8>,
     /// Where each key ends, and its count.
+    #[serde(with = "packed")]
     entries: Vec<(usize, u64)>,
+    #[serde(skip)]
+    heads: OnceLock<Heads>,
+}
+
+/// For each key, the eight bytes that follow those which all keys share, as a number.
+#[derive(Clone, Debug)]
+struct Heads {
+    shared_bytes: usize,
+    /// Followed by [`HEADS_AT_ONCE`] that are above all.
+    numbers: Vec<u64>,
 }
 
 impl Counts {
@@ -21,12 +40,19 @@ impl Counts {
     pub fn sum<'a>(
         lists: impl IntoIterator<Item = impl Iterator<Item = (&'a [u8], u64)>>,
     ) -> impl Iterator<Item = (&'a [u8], u64)> {
-        let merged = lists.into_iter().kmerge_by(|a, b| a.0 < b.0);
-        merged.coalesce(|a, b| if a.0 == b.0 { Ok((a.0, a.1.saturating_add(b.1))) } else { Err((a, b)) })
+        // Two numbers decide most comparisons, and are quicker to compare than the bytes that they stand for.
+        let headed = lists
+            .into_iter()
+            .map(|list| list.map(|(key, count)| ((head_of(key, 0), head_of(key, 8), key), count)));
+        let merged = headed.kmerge_by(|a, b| a.0 < b.0);
+        let summed =
+            merged.coalesce(|a, b| if a.0 == b.0 { Ok((a.0, a.1.saturating_add(b.1))) } else { Err((a, b)) });
+        summed.map(|((.., key), count)| (key, count))
     }
 
     /// One value's part in a fingerprint. Parts are added with wrapping, so the fingerprint of some
     /// documents is the same however they are divided among segments and shards.
+    #[inline]
     pub fn fingerprint_of((key, count): (&[u8], u64)) -> u64 {
         XxHash3_64::oneshot(key).wrapping_mul(count)
     }
@@ -36,7 +62,9 @@ impl Counts {
     }
 
     /// `key` is above all that are here.
+    #[inline]
     pub fn push(&mut self, key: &[u8], count: u64) {
+        self.heads.take();
         self.keys.extend_from_slice(key);
         self.entries.push((self.keys.len(), count));
     }
@@ -61,7 +89,12 @@ impl Counts {
     }
 
     pub fn last_key(&self) -> Option<&[u8]> {
-        self.len().checked_sub(1).map(|last| self.key(last))
+        self.key_range().map(|(_, last)| last)
+    }
+
+    /// The first key and the last.
+    pub fn key_range(&self) -> Option<(&[u8], &[u8])> {
+        self.len().checked_sub(1).map(|last| (self.key(0), self.key(last)))
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
@@ -69,8 +102,80 @@ impl Counts {
         place < self.len() && self.key(place) == key
     }
 
+    /// The same as [`Self::contains`], and quicker for many keys. Those must ascend, and lie between the
+    /// first and the last that are here. Most are settled by comparing numbers.
+    pub fn finder(&self) -> impl FnMut(&[u8]) -> bool {
+        let Heads { shared_bytes, numbers } = self.heads.get_or_init(|| self.heads());
+        let mut next = 0;
+        move |key| {
+            let head = head_of(key, *shared_bytes);
+            if numbers[next + HEADS_AT_ONCE - 1] < head {
+                next = partition_point(next..self.len(), |place| numbers[place] < head);
+            }
+            next += numbers[next..next + HEADS_AT_ONCE].iter().filter(|&&number| number < head).count();
+            next = next.min(self.len());
+            if numbers[next] != head || next == self.len() {
+                return false;
+            }
+            self.key(next) == key || {
+                next = partition_point(next..self.len(), |place| self.key(place) < key);
+                next < self.len() && self.key(next) == key
+            }
+        }
+    }
+
+    fn heads(&self) -> Heads {
+        let (first, last) = self.key_range().unwrap_or_default();
+        let shared_bytes = first.iter().zip(last).take_while(|(a, b)| a == b).count();
+        let numbers = self.iter().map(|(key, _)| head_of(key, shared_bytes));
+        Heads { shared_bytes, numbers: numbers.chain([u64::MAX; HEADS_AT_ONCE]).collect() }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], u64)> {
         self.entries.iter().enumerate().map(|(place, &(_, count))| (self.key(place), count))
+    }
+}
+
+impl PartialEq for Counts {
+    fn eq(&self, other: &Self) -> bool {
+        self.keys == other.keys && self.entries == other.entries
+    }
+}
+
+impl Eq for Counts {}
+
+impl Hash for Counts {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.keys, &self.entries).hash(state);
+    }
+}
+
+/// Filled up with zeros, which sort as the end of a key does, or else leave a tie.
+#[inline]
+fn head_of(key: &[u8], start: usize) -> u64 {
+    if start < key.len() { sorting::head(key, start) } else { 0 }
+}
+
+/// Sends the entries as one string of bytes: each key's length and its count, as postcard's varints.
+mod packed {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(entries: &[(usize, u64)], output: S) -> Result<S::Ok, S::Error> {
+        let mut start = 0;
+        let lengths = entries.iter().map(|&(end, count)| (end - std::mem::replace(&mut start, end), count));
+        output.serialize_bytes(&postcard::to_stdvec(&Vec::from_iter(lengths)).expect("plain data"))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(usize, u64)>, D::Error> {
+        let bytes = serde_bytes::ByteBuf::deserialize(input)?;
+        let mut entries: Vec<(usize, u64)> = postcard::from_bytes(&bytes).map_err(D::Error::custom)?;
+        let mut end = 0usize;
+        for (length, _) in &mut entries {
+            end = end.saturating_add(*length);
+            *length = end;
+        }
+        Ok(entries)
     }
 }
 
@@ -120,6 +225,21 @@ mod tests {
         assert_eq!(sum.fingerprint(), lists.iter().map(Counts::fingerprint).fold(0, u64::wrapping_add));
         assert_ne!(sum.fingerprint(), lists[2].fingerprint());
         assert!(sum.contains(b"") && sum.contains(b"c") && !sum.contains(b"b") && !sum.contains(b"d"));
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn shortcuts_change_nothing(keys in proptest::collection::btree_set("(a{7}|a{14})?[\0ab]{0,4}", 0..60)) {
+            let each_alone = keys.iter().rev().map(|key| [(key.as_bytes(), 1)].into_iter());
+            assert!(Counts::sum(each_alone).map(|entry| entry.0).eq(keys.iter().map(String::as_bytes)));
+            let counts: Counts = keys.iter().step_by(2).zip(1..).collect();
+            for step in [1, 3, 23] {
+                let mut finds = counts.finder();
+                let asked = keys.iter().map(String::as_bytes).filter(|&key| Some(key) <= counts.last_key());
+                assert!(asked.step_by(step).all(|key| finds(key) == counts.contains(key)));
+            }
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&counts).unwrap()), Ok(counts));
+        }
     }
 
     #[test]

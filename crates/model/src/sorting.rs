@@ -78,7 +78,7 @@ fn sketches<'a>(ids: impl ExactSizeIterator<Item = &'a [u8]> + Clone, mut room: 
 
 /// The eight bytes from `start` on, filled up with zeros.
 #[inline]
-fn head(id: &[u8], start: usize) -> u64 {
+pub(crate) fn head(id: &[u8], start: usize) -> u64 {
     let end = id.len().min(start + 8);
     let eight = match id[..end].last_chunk() {
         Some(&eight) => u64::from_be_bytes(eight),

@@ -254,7 +254,7 @@ impl FromIterator<u32> for DocSet {
 }
 
 /// A set in the making: a bitset over a fixed range that is nobody else's.
-pub(crate) struct Marks {
+pub struct Marks {
     range: Range<u32>,
     words: Vec<u64>,
 }

@@ -29,7 +29,7 @@ mod term_table;
 mod tests;
 
 pub use build::{add_attribute, build};
-pub use doc_set::DocSet;
+pub use doc_set::{DocSet, Marks};
 pub use matching::{Condition, Matcher};
 pub use max_score::{Scored, Scorer, WINDOW, least_units};
 pub use merge::{DROPPED, merge};

@@ -4,7 +4,6 @@
 //! A value's *place* is its number in that order. A document with a list holds each of its keywords.
 
 use std::borrow::Cow;
-use std::cmp::Ordering;
 use std::ops::{Bound, Range};
 
 use itertools::Itertools;
@@ -13,6 +12,9 @@ use tideline_model::{Counts, Value, partition_point};
 use tideline_postings::DocSet;
 
 use crate::filter::places_within;
+
+/// Searching a column for one key takes about as long as stepping through this many of its keys.
+const STEPS_A_SEARCH: usize = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Column {
@@ -110,23 +112,18 @@ impl Column {
 
     /// The same for keys that are in order, of which there may be far more or far fewer than here.
     pub fn places_among(&self, keys: &Counts) -> Vec<usize> {
-        let mut places = Vec::new();
-        let (mut here, mut there) = (0, 0);
-        while here < self.starts.len() && there < keys.len() {
-            let (own, other) = (self.key(here), keys.key(there));
-            match own.cmp(other) {
-                Ordering::Less => {
-                    here = partition_point(here + 1..self.starts.len(), |it| self.key(it) < other)
-                }
-                Ordering::Greater => there = partition_point(there + 1..keys.len(), |it| keys.key(it) < own),
-                Ordering::Equal => {
-                    places.push(here);
-                    here += 1;
-                    there += 1;
-                }
-            }
+        let Some((first, last)) = keys.key_range() else { return Vec::new() };
+        let places = self.keys_while(|key| key < first)..self.keys_while(|key| key <= last);
+        if keys.len() * STEPS_A_SEARCH > places.len() {
+            let mut is_among = keys.finder();
+            return places.filter(|&place| is_among(self.key(place))).collect();
         }
-        places
+        let mut next = 0;
+        let place_of = |(key, _)| {
+            next = partition_point(next..self.starts.len(), |place| self.key(place) < key);
+            (next < self.starts.len() && self.key(next) == key).then_some(next)
+        };
+        keys.iter().filter_map(place_of).collect()
     }
 
     /// Those of `places` whose value a member of `documents` holds.
@@ -147,12 +144,21 @@ impl Column {
     }
 
     /// Ordered by value, then ordinal.
+    #[inline]
     pub fn holders(&self, places: Range<usize>) -> &[u32] {
         &self.holders[self.start(places.start)..self.start(places.end)]
     }
 
-    fn start(&self, place: usize) -> usize {
+    /// The index, among all holders, of this value's first.
+    #[inline]
+    pub fn start(&self, place: usize) -> usize {
         self.starts.get(place).map_or(self.holders.len(), |&start| start as usize)
+    }
+
+    /// The place of the value that the holder at `index` is listed under. It is not before `first`.
+    #[inline]
+    pub fn place_of_holder(&self, index: usize, first: usize) -> usize {
+        partition_point(first + 1..self.starts.len(), |place| self.starts[place] as usize <= index) - 1
     }
 
     /// Every key with each of its holders.
@@ -169,6 +175,7 @@ impl Column {
         keys
     }
 
+    #[inline]
     pub fn key(&self, place: usize) -> &[u8] {
         &self.keys[super::rows::span(&self.key_ends, place)]
     }
@@ -203,8 +210,7 @@ pub(crate) struct Held<'a> {
 impl Held<'_> {
     /// The place of the value that the holder at this offset among the remaining ones is listed under.
     fn place_at(&self, offset: usize) -> usize {
-        let index = self.column.start(self.places.start) + offset;
-        partition_point(self.places.clone(), |place| self.column.start(place + 1) <= index)
+        self.column.place_of_holder(self.column.start(self.places.start) + offset, self.places.start)
     }
 }
 
