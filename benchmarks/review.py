@@ -114,7 +114,9 @@ def measure(node, name, draw, route="/search"):
     cpu_ms = (node.cpu_seconds() - before) * 1e3 / len(waits)
     for (request, is_right), answer in zip(cases, answers, strict=False):
         assert is_right(answer), f"a wrong answer to {request}"
-    print(f"{name:48} {cpu_ms:7.1f} ms of CPU; median wait {np.median(waits) * 1e3:6.1f}, worst {max(waits) * 1e3:6.1f}")
+    print(
+        f"{name:48} {cpu_ms:7.1f} ms of CPU; median wait {np.median(waits) * 1e3:6.1f}, worst {max(waits) * 1e3:6.1f}"
+    )
 
 
 def numbers(answer):

@@ -74,11 +74,15 @@ def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
 
 
 def _present(record: Mapping[str, Any]) -> dict[str, Any]:
-    pandas_gap = getattr(sys.modules.get("pandas"), "NA", None)
+    gaps = [getattr(sys.modules.get("pandas"), name, None) for name in ("NA", "NaT")]
     return {
         name: value
         for name, value in record.items()
-        if not (value is None or value is pandas_gap or (isinstance(value, float) and value != value))
+        if not (
+            value is None
+            or any(value is gap for gap in gaps)
+            or (isinstance(value, float) and value != value)
+        )
     }
 
 

@@ -5,6 +5,7 @@ import random
 import ssl
 import time
 from collections.abc import Mapping, Sequence
+from datetime import date
 from typing import Any
 from urllib.parse import quote
 
@@ -132,6 +133,9 @@ def given(**fields: Any) -> dict[str, Any]:
 def _plain(value: object) -> object:
     if isinstance(value, np.generic | np.ndarray):
         return value.tolist()
+    if isinstance(value, date):
+        # A time without a zone is sent as it is, and refused: to guess its zone could move it to another day.
+        return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
-    raise TypeError(f"{value!r} is not a string, an integer or a boolean")
+    raise TypeError(f"{value!r} is not a string, a list, an integer, a date or a boolean")

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Literal, Self
 
 from ._transport import Transport, given, path_of
-from .collection import Collection
+from .collection import AttributeKind, Collection
 from .reports import Explanation, TermReport
 from .results import Answer, Receipt
 
@@ -52,10 +52,10 @@ class Client:
         metric: Literal["dot", "cosine"] = "cosine",
         shards: int | None = None,
         replicas: int | None = None,
-        attributes: Mapping[str, Literal["keyword", "integer", "boolean"]] | None = None,
+        attributes: Mapping[str, AttributeKind] | None = None,
         cluster_by: str | None = None,
     ) -> Collection:
-        """Fine if it exists with these settings; `Conflict` if with others."""
+        """Fine if it was created with these settings or has them now; `Conflict` if with others."""
         schema = given(dimensions=dimensions, metric=metric, attributes=attributes, cluster_by=cluster_by)
         body = schema | given(shards=shards, replicas=replicas)
         self._transport.change("PUT", path_of("collections", name), body, repeatable=True)

@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 
 DEFAULT_RRF_WINDOW = 1000
 
+AttributeKind = Literal["keyword", "keywords", "integer", "date", "boolean", "text"]
+
 
 class Query(TypedDict, total=False):
     """What a search and a ranking have in common. The fields are those of `docs/api.md`."""
@@ -29,6 +31,7 @@ class Query(TypedDict, total=False):
     fusion: Mapping[str, Mapping[str, float]] | None
     filter: Mapping[str, Any] | None
     scope: str | int | bool | None
+    sort: Mapping[str, str | bool] | None
     include: Sequence[Literal["text", "attributes", "vector", "highlights"]]
     timeout_ms: int | None
 
@@ -63,6 +66,10 @@ class Collection:
     def describe(self) -> dict[str, Any]:
         """Its settings, and in `snapshot` the number of its last write."""
         return dict(self._transport.read("GET", self._path()))
+
+    def add_attributes(self, attributes: Mapping[str, AttributeKind]) -> None:
+        """Earlier documents have no value for them. Another kind for a known name is a `Conflict`."""
+        self._transport.change("PATCH", self._path(), {"attributes": attributes}, repeatable=True)
 
     def write(
         self,
@@ -118,16 +125,26 @@ class Collection:
         snapshot: int | None = None,
         after: Hit | None = None,
         count: bool = False,
+        facets: Mapping[str, Mapping[str, int | str]] | None = None,
         profile: bool = False,
         request_id: str | None = None,
         **query: Unpack[Query],
     ) -> Answer:
-        """The best `k` matches. With neither `text` nor `vector`, a listing in id order."""
-        body = given(k=k, snapshot=snapshot, count=count, profile=profile, request_id=request_id, **query)
+        """The best `k` matches. With neither `text` nor `vector`, a listing by id or by `sort`."""
+        body = given(
+            k=k,
+            snapshot=snapshot,
+            count=count,
+            facets=facets,
+            profile=profile,
+            request_id=request_id,
+            **query,
+        )
         if "vector" in body:
             body["vector"] = packed(body["vector"])
         if after is not None:
-            body["after"] = {"score_bits": after.score_bits, "id": after.id}
+            place = {"sort": after.sort} if "sort" in body else {"score_bits": after.score_bits}
+            body["after"] = place | {"id": after.id}
         return Answer.from_json(self._transport.read("POST", self._path("search"), body))
 
     def ranking(

@@ -15,7 +15,9 @@ if TYPE_CHECKING:
     import pandas
     import pyarrow
 
-Attribute: TypeAlias = str | int | bool
+#: One value, or one keyword of a list. A date is a string such as "2001-12-07T13:14:00.000Z".
+Value: TypeAlias = str | int | bool
+Attribute: TypeAlias = Value | list[str]
 #: Signed, and to be kept as it is: `json.dump` it, and give it to `Client.rerun` years later.
 Receipt: TypeAlias = dict[str, Any]
 
@@ -62,6 +64,8 @@ class Hit:
     attributes: dict[str, Attribute] | None
     vector: NDArray[np.float32] | None = field(compare=False)
     highlights: list[Highlight] | None
+    #: In a search with `sort`: the document's value if it has one, or its digest in a sample.
+    sort: Value | None = None
 
     @classmethod
     def from_json(cls, body: Mapping[str, Any]) -> Self:
@@ -70,7 +74,7 @@ class Hit:
             None if spans is None else [Highlight(it["start"], it["end"], it["text"]) for it in spans]
         )
         content = body.get("text"), body.get("attributes"), _vector(body)
-        return cls(body["id"], body["score"], body["score_bits"], *content, highlights)
+        return cls(body["id"], body["score"], body["score_bits"], *content, highlights, body.get("sort"))
 
 
 class _Hits(Iterable[Hit]):
@@ -79,7 +83,7 @@ class _Hits(Iterable[Hit]):
         import pandas
 
         def series(name: str, values: list[Any]) -> Any:
-            if name in ("vector", "highlights"):
+            if name in ("vector", "highlights") or any(isinstance(value, list) for value in values):
                 return pandas.Series(values, dtype=object)
             # Left to itself, pandas would round integers to floats in a column with a gap.
             return np.array(values, np.float32) if name == "score" else pandas.array(values)
@@ -120,11 +124,17 @@ class Answer(_Hits):
     count: int | None
     receipt: Receipt = field(repr=False)
     profile: dict[str, Any] | None
+    #: For each facet that was asked for, its values in order, and how many matches have each.
+    facets: dict[str, dict[Value, int]] = field(default_factory=dict)
 
     @classmethod
     def from_json(cls, body: Mapping[str, Any]) -> Self:
         hits = [Hit.from_json(hit) for hit in body["hits"]]
-        return cls(body["snapshot"], hits, body.get("count"), body["receipt"], body.get("profile"))
+        facets = {
+            name: {it["value"]: it["count"] for it in buckets}
+            for name, buckets in body.get("facets", {}).items()
+        }
+        return cls(body["snapshot"], hits, body.get("count"), body["receipt"], body.get("profile"), facets)
 
     def __iter__(self) -> Iterator[Hit]:
         return iter(self.hits)

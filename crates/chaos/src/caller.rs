@@ -103,6 +103,7 @@ impl Caller {
         };
         match request {
             Request::Create { collection, settings } => on(Method::PUT, collection, &[]).json(settings),
+            Request::AddAttributes { collection, body } => on(Method::PATCH, collection, &[]).json(body),
             Request::Describe { collection } => on(Method::GET, collection, &[]),
             Request::Drop { collection } => on(Method::DELETE, collection, &[]),
             Request::Write { collection, body } => on(Method::POST, collection, &["write"]).json(body),

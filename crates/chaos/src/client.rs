@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tideline_api::{
-    CollectionBody, CollectionSettings, PatchRequest, ReportRequest, RerunResponse, SearchOptions,
-    SearchRequest, SearchResponse, WriteResponse,
+    AddAttributes, CollectionBody, CollectionSettings, PatchRequest, ReportRequest, RerunResponse,
+    SearchOptions, SearchRequest, SearchResponse, UniqueMap, WriteResponse,
 };
 use tideline_corpus::Dice;
 use tideline_model::{
@@ -82,6 +82,17 @@ impl Client<'_> {
         if self.send(request.clone()).await.is_some() {
             self.caller.call(self.node(), request).await;
             self.search(None, None).await;
+        }
+    }
+
+    /// Then it writes at once, since that is when another node is likeliest not to know of them.
+    pub async fn add_attributes(&mut self) {
+        let attributes = self.collection.adversary.lock().attributes_to_add();
+        let body = AddAttributes { attributes: UniqueMap(attributes.clone()) };
+        let request = Request::AddAttributes { collection: self.collection.name.clone(), body };
+        if self.caller.call(self.node(), request).await.is_success() {
+            self.collection.adversary.lock().add_attributes(&attributes);
+            self.write().await;
         }
     }
 

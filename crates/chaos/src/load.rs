@@ -55,13 +55,14 @@ enum Errand {
     Report,
     Fetch,
     DropAndRemake,
+    AddAttributes,
     AskIfReady,
     LoadInBulk,
     SearchDeep,
     PurgeDuringReruns,
 }
 
-const ERRANDS: [(Errand, u32); 15] = [
+const ERRANDS: [(Errand, u32); 16] = [
     (Errand::Write, 100),
     (Errand::Patch, 25),
     (Errand::PatchByFilter, 4),
@@ -73,6 +74,7 @@ const ERRANDS: [(Errand, u32); 15] = [
     (Errand::Report, 20),
     (Errand::Fetch, 30),
     (Errand::DropAndRemake, 1),
+    (Errand::AddAttributes, 2),
     (Errand::AskIfReady, 25),
     (Errand::LoadInBulk, 1),
     (Errand::SearchDeep, 8),
@@ -183,6 +185,7 @@ impl Load {
             Errand::Report => client.report().await,
             Errand::Fetch => client.fetch().await,
             Errand::DropAndRemake => client.drop_and_remake().await,
+            Errand::AddAttributes => client.add_attributes().await,
             Errand::AskIfReady => drop(self.caller.call(client.node(), Request::Ready).await),
             Errand::LoadInBulk => client.load_in_bulk().await,
             Errand::SearchDeep => client.search_deep().await,

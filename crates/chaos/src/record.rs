@@ -12,7 +12,8 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_api::{
-    CollectionSettings, ErrorBody, PatchRequest, Receipt, ReportRequest, SearchRequest, WriteRequest,
+    AddAttributes, CollectionSettings, ErrorBody, PatchRequest, Receipt, ReportRequest, SearchRequest,
+    WriteRequest,
 };
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
@@ -96,6 +97,10 @@ pub enum Request {
         collection: String,
         settings: CollectionSettings,
     },
+    AddAttributes {
+        collection: String,
+        body: AddAttributes,
+    },
     Describe {
         collection: String,
     },
@@ -162,6 +167,7 @@ impl Request {
     pub fn kind(&self) -> &'static str {
         match self {
             Request::Create { .. } => "create",
+            Request::AddAttributes { .. } => "add attributes",
             Request::Describe { .. } => "describe",
             Request::Drop { .. } => "drop",
             Request::Write { .. } => "write",

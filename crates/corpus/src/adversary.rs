@@ -13,7 +13,7 @@ use tideline_model::{
     Schema, Scope, Score, Search, TextQuery, Weights, Write, analyzer,
 };
 
-use self::attributes::ATTRIBUTES;
+use self::attributes::{ADDED, ATTRIBUTES};
 use crate::dice::{Dice, Zipf};
 
 /// Commonest first. Several are prefixes of others, and some differ only before analysis.
@@ -226,8 +226,8 @@ impl Adversary {
 
     fn document(&mut self, id: DocId) -> Document {
         let mut attributes = BTreeMap::new();
-        for (name, _) in ATTRIBUTES {
-            if self.dice.percent(80) {
+        for (name, _) in ATTRIBUTES.into_iter().chain(ADDED) {
+            if self.schema.attributes.contains_key(name) && self.dice.percent(80) {
                 attributes.extend(self.value(name).map(|value| (name.to_owned(), value)));
             }
         }

@@ -1,16 +1,19 @@
 use tideline_api::{
-    BeginRestore, CollectionSettings, KeySettings, PatchRequest, PurgeRequest, Receipt, ReceiptKind,
-    ReportRequest, RerunRequest, RestoreRequest, SearchRequest, SearchResponse, WriteRequest, parse,
+    AddAttributes, BeginRestore, CollectionSettings, KeySettings, PatchRequest, PurgeRequest, Receipt,
+    ReceiptKind, ReportRequest, RerunRequest, RestoreRequest, SearchRequest, SearchResponse, WriteRequest,
+    parse,
 };
 use tideline_model::{Report, Reported, Result};
 use tideline_node::{Node, Writer};
 use tideline_search::Options;
 
 use crate::live::{COLLECTION, with_node};
+use crate::sample;
 
 /// Reads the bytes as the body of each route. A search, a report, a write or a patch that is well formed is run.
 pub fn http(body: &[u8]) {
     _ = parse::<CollectionSettings>(body).and_then(|settings| settings.into_schema().check());
+    _ = parse::<AddAttributes>(body).and_then(|more| sample::schema().with_attributes(&more.attributes.0));
     _ = parse::<KeySettings>(body).and_then(KeySettings::into_grant);
     _ = parse::<RerunRequest>(body)
         .map(|rerun| (rerun.receipt.check(), rerun.receipt.search(), rerun.receipt.report()));

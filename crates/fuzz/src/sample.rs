@@ -8,7 +8,7 @@ use tideline_model::{Change, Schema, Search, Write};
 const DOCUMENTS: usize = 140;
 
 pub fn schema() -> Schema {
-    let attributes = json!({"matter": "keyword", "date": "integer", "hot": "boolean", "tags": "keywords"});
+    let attributes = json!({"matter": "keyword", "date": "integer", "hot": "boolean", "to": "keywords", "sent": "date", "tags": "keywords"});
     let settings = json!({"dimensions": 3, "attributes": attributes, "cluster_by": "matter"});
     serde_json::from_value::<CollectionSettings>(settings).expect("valid").into_schema()
 }
@@ -20,7 +20,12 @@ pub fn text(number: usize) -> String {
 
 pub fn writes() -> [Write; 4] {
     let document = |number: usize| {
-        let attributes = json!({"matter": format!("m{}", number % 3), "date": number % 5, "hot": number < 4});
+        let mut attributes =
+            json!({"matter": format!("m{}", number % 3), "date": number % 5, "hot": number < 4});
+        if number.is_multiple_of(4) {
+            attributes["to"] = json!(["Lay@enron.com", format!("p{}", number % 6)]);
+            attributes["sent"] = json!(format!("200{}-12-31T23:00:00Z", number % 3));
+        }
         let vector = (!number.is_multiple_of(7)).then_some([number % 4, 1, number % 11]);
         json!({"id": number.to_string(), "text": text(number), "vector": vector, "attributes": attributes})
     };
@@ -46,6 +51,9 @@ pub fn searches() -> Vec<Search> {
         json!({"text": "rig b", "count": true, "filter": {"match": "\"a a\" OR (b* W/3 rig* AND NOT bid)"}}),
         json!({"vector": [1, -2, 3], "k": 200}),
         json!({"vector": [1, 2, 3], "text": "a", "fusion": {"sum": {"text": 1, "vector": 2}}, "filter": filter}),
+        json!({"sort": {"by": "sent", "descending": true}, "k": 40, "filter": {"not": {"like": {"to": "p?"}}}}),
+        json!({"sort": {"sample": "seed"}, "facets": {"to": {"top": 1}, "sent": {"per": "month"}}}),
+        json!({"text": "a", "filter": {"related": {"by": "matter", "to": {"range": {"_id": {"lt": "1"}}}}}}),
     ];
     let search =
         |body| serde_json::from_value::<SearchRequest>(body).expect("valid").into_parts().expect("valid").0;

@@ -10,7 +10,10 @@ use std::sync::{Arc, LazyLock};
 use bytes::Buf;
 use tideline_host::MemoryDisk;
 use tideline_index::{Import, Listing, SegmentFile, Settings, Shard, View, prepare};
-use tideline_model::{Digest, NoAdvice, Query, Result, Search, ShardQuery, Snapshot, Statistics};
+use tideline_model::{
+    Counts, Digest, Filter, NoAdvice, Period, Query, Result, Search, Selection, ShardQuery, Snapshot,
+    Statistics, TallyColumn, TallyQuery, TallySource,
+};
 use tideline_scan::Engine;
 
 use crate::{live, sample};
@@ -108,11 +111,25 @@ fn import(file: &[u8]) -> Result<Shard> {
 async fn read(view: View) -> Result<()> {
     _ = (view.digest(), view.chain(), view.history(Snapshot(0), usize::MAX), view.document(&"1".into()));
     let (view, _) = view.remains();
-    for Search { query, filter, k, count, .. } in SEARCHES.iter().cloned() {
+    for search in SEARCHES.iter().cloned() {
+        let Search { query, mut filter, k, count, facets, .. } = view.schema().admit_search(search)?;
         let Query::Ranked(ranking) = query else { continue };
+        while let Some(related) = filter.as_mut().and_then(Filter::next_uncollected) {
+            related.values = Some(Arc::new(tally(&view, Some(&related.to), &related.by, None)?));
+        }
+        for (name, facet) in facets {
+            tally(&view, filter.as_ref(), &name, facet.period())?;
+        }
         let statistics = ranking.text().map_or(Ok(Statistics::default()), |text| view.statistics(text))?;
         let query = ShardQuery { ranking, statistics, filter, after: None, limit: k, count };
         Engine::inline().search(view.clone(), query, Arc::new(NoAdvice)).await?;
     }
     Ok(())
+}
+
+fn tally(view: &View, filter: Option<&Filter>, attribute: &str, period: Option<Period>) -> Result<Counts> {
+    let source = TallySource::Attribute(attribute.to_owned());
+    let columns = vec![TallyColumn { source, period, selection: Selection::Commonest(3) }];
+    let query = TallyQuery { filter: filter.cloned(), columns, ..TallyQuery::default() };
+    Ok(view.tally(&query, &|| false)?.swap_remove(0).counts)
 }

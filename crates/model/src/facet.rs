@@ -44,6 +44,10 @@ pub struct Details {
 
 impl Facet {
     pub const MAX_TOP: u32 = 10_000;
+
+    pub fn period(self) -> Option<Period> {
+        if let Facet::Per(period) = self { Some(period) } else { None }
+    }
 }
 
 impl Period {

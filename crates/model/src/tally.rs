@@ -57,6 +57,16 @@ pub struct Tally {
     pub withheld: u64,
 }
 
+impl Tally {
+    /// A page that stops before it has passed its start would be asked for again without end.
+    pub fn makes_progress(&self, asked: &Selection) -> bool {
+        match asked {
+            Selection::After { key, .. } => self.withheld == 0 || self.counts.last_key() > Some(key),
+            Selection::Commonest(_) | Selection::Only(_) => true,
+        }
+    }
+}
+
 impl From<&Ranking> for Matching {
     fn from(ranking: &Ranking) -> Self {
         let vector = matches!(ranking, Ranking::Vector(_) | Ranking::Sum { .. });

@@ -99,9 +99,10 @@ impl Coordinator<'_> {
     /// For each of the query's columns, the tally of every shard.
     async fn tallies(&self, query: TallyQuery) -> Result<Vec<Vec<Tally>>> {
         let mut columns = vec![Vec::new(); query.columns.len()];
-        let task = Task::Tally(TallyQuery { is_salvage: self.salvage.is_some(), ..query });
+        let task = Task::Tally(TallyQuery { is_salvage: self.salvage.is_some(), ..query.clone() });
         for tallies in self.gather::<Vec<Tally>>(&task, self.every_shard()).await?.into_values() {
-            if tallies.len() != columns.len() {
+            let fits = |(tally, column): (&Tally, &TallyColumn)| tally.makes_progress(&column.selection);
+            if tallies.len() != columns.len() || !tallies.iter().zip(&query.columns).all(fits) {
                 return Err(unreadable());
             }
             columns.iter_mut().zip(tallies).for_each(|(column, tally)| column.push(tally));
@@ -150,9 +151,8 @@ impl Room {
 }
 
 fn column((source, facet): &(TallySource, Facet), count: &FacetCount) -> TallyColumn {
-    let period = if let Facet::Per(period) = *facet { Some(period) } else { None };
     let selection = count.next().expect("only open facets are asked for").clone();
-    TallyColumn { source: source.clone(), period, selection }
+    TallyColumn { source: source.clone(), period: facet.period(), selection }
 }
 
 fn unreadable() -> Error {

@@ -43,6 +43,7 @@ function csv(hits) {
 // A spreadsheet runs a cell that begins like a formula, quoted or not. An apostrophe makes it text.
 // The rule is that of `tideline export`.
 function cell(value) {
+  if (Array.isArray(value)) return cell(value.map((word) => word.replace(/[\\;]/g, "\\$&")).join(";"));
   if (typeof value !== "string") return String(value);
   const inert = /^[\s\p{Cc}]*[=+\-@＝＋－＠']/u.test(value) ? `'${value}` : value;
   return `"${inert.replaceAll('"', '""')}"`;

@@ -2,11 +2,13 @@
 
 import { element } from "./dom.js";
 
-const controls = { keyword, integer, boolean };
+// A text attribute has none, since it is searched with `match`.
+const controls = { keyword, keywords: keyword, integer, date, boolean };
 
 // Fills `fieldset`, and returns a function that reads the conditions.
 export function showFilters(fieldset, attributes) {
-  const made = Object.entries(attributes).map(([name, kind]) => ({ name, ...controls[kind](name) }));
+  const filterable = Object.entries(attributes).filter(([, kind]) => Object.hasOwn(controls, kind));
+  const made = filterable.map(([name, kind]) => ({ name, ...controls[kind](name) }));
   fieldset.replaceChildren(...made.map(({ name, inputs }) => element("label", {}, name, inputs)));
   return () => made.map(({ read }) => read()).filter(Boolean);
 }
@@ -23,6 +25,13 @@ function integer(name) {
   const [from, to] = [end("from"), end("to")];
   const limit = (input) => (input.value ? BigInt(input.value) : undefined);
   const read = () => (from.value || to.value) && { range: { [name]: { gte: limit(from), lte: limit(to) } } };
+  return { inputs: element("span", { className: "pair" }, from, to), read };
+}
+
+function date(name) {
+  const end = (side) => element("input", { name: `${name}-${side}`, type: "date", ariaLabel: `${name} ${side}` });
+  const [from, to] = [end("from"), end("to")];
+  const read = () => (from.value || to.value) && { range: { [name]: { gte: from.value || undefined, lte: to.value || undefined } } };
   return { inputs: element("span", { className: "pair" }, from, to), read };
 }
 

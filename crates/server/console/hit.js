@@ -15,7 +15,7 @@ export function hitCard(hit, findSimilar) {
     text.replaceChildren(...(isWhole ? marked(pieces) : excerpt(pieces)));
     toggle.textContent = isWhole ? "Excerpt" : "Full text";
   };
-  const chip = ([name, value]) => element("span", { className: "chip" }, element("i", {}, name), String(value));
+  const chip = ([name, value]) => element("span", { className: "chip" }, element("i", {}, name), [value].flat().join("; "));
   const score = element("span", { className: "score", title: `bits ${hit.score_bits}` }, hit.score.toPrecision(5));
   const similar = element("button", { className: "quiet", onclick: () => findSimilar(hit.id) }, "More like this");
   const actions = element("span", { className: "actions" }, toggle, similar);

@@ -33,7 +33,8 @@ pub struct Counted {
 
 /// Requests are kept as they were sent, before admission.
 pub struct Record {
-    schema: Schema,
+    /// With every attribute that has been added.
+    pub schema: Schema,
     pub writes: Vec<Acknowledged>,
     pub searches: Vec<Served>,
     pub reports: Vec<Counted>,

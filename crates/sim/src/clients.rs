@@ -1,14 +1,14 @@
 //! Clients that send their requests to any node, and write down what comes back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_corpus::{Adversary, Dice};
 use tideline_ledger::CollectionSpec;
 use tideline_model::{
-    Answer, Digest, Error, ErrorCode, Include, NodeId, PatchByFilter, Ranking, Report, Reported, Result,
-    Search, Snapshot, Write,
+    Answer, AttributeKind, Digest, Error, ErrorCode, Include, NodeId, PatchByFilter, Ranking, Report,
+    Reported, Result, Search, Snapshot, Write,
 };
 use tideline_node::{Node, Writer};
 use tideline_search::Options;
@@ -27,6 +27,8 @@ const PATIENCE_MS: u64 = 4_000;
 #[derive(Clone)]
 enum Request {
     Create(CollectionSpec),
+    /// Once it is acknowledged, writes and searches use them at once, on any node.
+    AddAttributes(BTreeMap<String, AttributeKind>),
     /// Sent again until it is acknowledged, so every write's number is known in the end.
     Write {
         key: u64,
@@ -52,6 +54,7 @@ enum Request {
 #[allow(clippy::large_enum_variant, reason = "nearly every reply is an answer")]
 enum Reply {
     Created,
+    Added,
     Written(Snapshot),
     Patched { number: Snapshot, count: u64, write: Write },
     Found(Answer),
@@ -186,6 +189,9 @@ impl Clients {
                 None => Request::Write { key, write, began_ms },
             });
         }
+        if self.dice.percent(3) {
+            return Some(Request::AddAttributes(self.adversary.attributes_to_add()));
+        }
         self.keys_used += 1;
         let key = self.keys_used;
         Some(match self.dice.below(10) {
@@ -213,6 +219,10 @@ impl Clients {
         client.wakes_ms = now_ms + self.dice.below(LONGEST_THOUGHT_MS);
         match (request, reply) {
             (Request::Create(_), Some(Ok(Reply::Created))) => self.created = true,
+            (Request::AddAttributes(attributes), Some(Ok(Reply::Added))) => {
+                self.adversary.add_attributes(&attributes);
+                self.record.schema = self.adversary.schema().clone();
+            }
             (Request::Write { key, write, began_ms }, Some(Ok(Reply::Written(number)))) => {
                 tracing::info!(ms = now_ms, key, %number, "acknowledged");
                 self.record.writes.push(Acknowledged {
@@ -280,6 +290,7 @@ fn everything() -> Search {
 async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result<Reply> {
     Ok(match request {
         Request::Create(spec) => node.create_collection(spec).await.map(|_| Reply::Created)?,
+        Request::AddAttributes(more) => node.add_attributes(COLLECTION, more).await.map(|_| Reply::Added)?,
         Request::Write { key, write, .. } => {
             Reply::Written(node.replication.write(COLLECTION, write, Some(&key.to_string())).await?)
         }

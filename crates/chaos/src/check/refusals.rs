@@ -42,7 +42,15 @@ fn may_get(request: &Request, code: ErrorCode) -> bool {
             matches!(request, Write { .. } | Patch { .. } | Purge { .. } | Ready) || is_read
         }
         OutcomeUnknown | DiskFull => {
-            matches!(request, Write { .. } | Patch { .. } | Purge { .. } | Create { .. } | Drop { .. })
+            matches!(
+                request,
+                Write { .. }
+                    | Patch { .. }
+                    | Purge { .. }
+                    | Create { .. }
+                    | AddAttributes { .. }
+                    | Drop { .. }
+            )
         }
         // Whether a purge explains it is judged in `purges`.
         Incomplete | SnapshotPurged => is_read,

@@ -90,6 +90,10 @@ impl Writes {
             Request::Create { collection, settings } => {
                 self.truth.entry(collection).or_default().schema = settings.into_schema();
             }
+            // The load uses them only after this, so a refusal that calls one unknown is a breach.
+            Request::AddAttributes { collection, body } if reply.is_success() => {
+                self.truth.entry(collection).or_default().schema.attributes.extend(body.attributes.0);
+            }
             Request::Write { collection, body } if deserves.is_none() && !reply.rules_out_effect() => {
                 let tries =
                     self.tries_of(collection, body.idempotency_key.clone(), Body::Write(body), sent_us);

@@ -1,5 +1,6 @@
 //! The adversary's attribute values, and the filters that test them.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use tideline_model::{AttributeKind, Filter, Value};
@@ -16,6 +17,14 @@ pub(super) const ATTRIBUTES: [(&str, AttributeKind); 8] = [
     ("sent", AttributeKind::Date),
     ("subject", AttributeKind::Text),
 ];
+/// A collection has these only once they have been added to it.
+pub(super) const ADDED: [(&str, AttributeKind); 5] = [
+    ("thread", AttributeKind::Keyword),
+    ("issues", AttributeKind::Keywords),
+    ("reviewed", AttributeKind::Date),
+    ("note", AttributeKind::Text),
+    ("responsive", AttributeKind::Boolean),
+];
 const KEYWORDS: [&str; 6] = ["m1", "m2", "m3", "", "m10", "ünï"];
 /// For `tags` and `family`. Some differ only in case, and some begin with others.
 const MORE_KEYWORDS: [&str; 8] = ["hot", "Hot", "hot\0", "Straße", "a@firm.com", "A@FIRM.COM", "m1 ", "*"];
@@ -27,6 +36,17 @@ const LIKES: [&str; 10] = ["m?", "M1*", "*", "", "ÜN?", "*@firm.com", "stras*",
 const SUBJECTS: [&str; 5] = ["", "the bid", "Re: price fixing", "rigged bids, draft 42", "Café"];
 
 impl Adversary {
+    /// One or two, which the collection may have already.
+    pub fn attributes_to_add(&mut self) -> BTreeMap<String, AttributeKind> {
+        let drawn = [*self.dice.pick(&ADDED), *self.dice.pick(&ADDED)];
+        drawn.into_iter().map(|(name, kind)| (name.to_owned(), kind)).collect()
+    }
+
+    /// From now on its documents have these too, and its filters test them.
+    pub fn add_attributes(&mut self, attributes: &BTreeMap<String, AttributeKind>) {
+        self.schema = self.schema.with_attributes(attributes).expect("each name has one kind");
+    }
+
     /// An admitted value of the attribute `name`. `None` stands for an empty list.
     pub fn value(&mut self, name: &str) -> Option<Value> {
         let value = match self.schema.attributes[name] {
@@ -40,6 +60,9 @@ impl Adversary {
 
     /// An admitted filter that tests one attribute or the id.
     pub(super) fn comparison(&mut self) -> Filter {
+        if self.schema.attributes.len() > ATTRIBUTES.len() && self.dice.percent(20) {
+            return self.comparison_of_added();
+        }
         let filter = match self.dice.below(10) {
             0..5 => {
                 let names =
@@ -71,6 +94,16 @@ impl Adversary {
                 attribute: (*self.dice.pick(&["custodian", "tags", "_id"])).to_owned(),
                 pattern: (*self.dice.pick(&LIKES)).to_owned(),
             },
+        };
+        self.schema.admit_filter(filter).expect("it fits the schema")
+    }
+
+    fn comparison_of_added(&mut self) -> Filter {
+        let added: Vec<_> =
+            ADDED.into_iter().filter(|(name, _)| self.schema.attributes.contains_key(*name)).collect();
+        let filter = match *self.dice.pick(&added) {
+            (name, AttributeKind::Text) => Filter::Exists(name.to_owned()),
+            (name, _) => Filter::In { attribute: name.to_owned(), values: vec![self.member(name)] },
         };
         self.schema.admit_filter(filter).expect("it fits the schema")
     }

@@ -40,7 +40,7 @@ impl Reader {
         let open = || -> Result<Box<dyn Records>> {
             Ok(match Format::of(path)? {
                 Format::Jsonl => Box::new(jsonl::Lines::open(path)?),
-                Format::Parquet => Box::new(parquet::Rows::open(path, &fields.ignored)?),
+                Format::Parquet => Box::new(parquet::Rows::open(path, &fields.ignored, &schema)?),
                 Format::Csv => bail!("CSV has no types, so it can't be imported; use JSONL or Parquet"),
             })
         };

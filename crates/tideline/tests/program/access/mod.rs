@@ -5,6 +5,7 @@ mod commands;
 mod http2;
 mod patches;
 mod peers;
+mod relatives;
 mod reports;
 mod revocation;
 mod scopes;

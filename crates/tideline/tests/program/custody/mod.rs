@@ -1,5 +1,6 @@
 //! What `docs/reruns.md` promises.
 
+mod attributes;
 mod backups;
 mod fixtures;
 mod patches;

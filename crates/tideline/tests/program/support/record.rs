@@ -14,7 +14,7 @@ use super::insist;
 /// One collection's acknowledged writes, to hold answers against.
 pub struct Record {
     pub name: String,
-    schema: Schema,
+    pub schema: Schema,
     history: History,
     /// The creation, then each write.
     pub snapshots: Vec<Snapshot>,

@@ -1,0 +1,118 @@
+"""Lists, dates, sorts, samples, facets and families, through the Python client and the command line."""
+
+import csv
+import hashlib
+import json
+import uuid
+from datetime import UTC, date, datetime, timedelta, timezone
+from pathlib import Path
+
+import pandas as pd
+import pyarrow.parquet as pq
+import pytest
+
+import tideline
+
+ATTRIBUTES = {"family": "keyword", "to": "keywords", "sent": "date", "subject": "text"}
+TEXAS = timezone(timedelta(hours=-6))
+MAIL = [
+    {"id": "a", "text": "the bid", "family": "1", "to": ["=x;y", "lay@enron.com"], "sent": date(2001, 12, 7)},
+    {
+        "id": "b",
+        "text": "attached",
+        "family": "1",
+        "to": [],
+        "sent": datetime(2001, 11, 30, 19, tzinfo=TEXAS),
+    },
+    {"id": "c", "text": "lunch", "family": "2", "to": ["Jeff@Comcast.net"], "sent": "1969-12-31"},
+    {"id": "d", "text": "a bid", "to": ["lay@enron.com", "lay@enron.com"], "subject": "Re: bids"},
+]
+EVERYTHING = {"include": ["text", "attributes"]}
+
+
+def create(cluster):
+    return cluster.client().create_collection(uuid.uuid4().hex, attributes=ATTRIBUTES)
+
+
+@pytest.fixture(scope="module")
+def mail(cluster):
+    mail = create(cluster)
+    mail.upload(MAIL)
+    return mail
+
+
+def ids(hits):
+    return "".join(hit.id for hit in hits)
+
+
+def test_dates_come_back_in_utc_and_an_empty_list_is_no_value(mail):
+    assert mail.document("b").attributes == {"family": "1", "sent": "2001-12-01T01:00:00.000Z"}
+    assert ids(mail.search(filter={"range": {"sent": {"lte": date(2001, 12, 1)}}})) == "bc"
+    with pytest.raises(tideline.InvalidRequest, match="offset"):
+        mail.write([{"id": "naive", "sent": datetime(2001, 12, 7, 13, 14)}])
+
+
+def test_a_sorted_ranking_is_paged_through_gaps_and_a_sample_can_be_drawn_by_anyone(mail):
+    newest = list(mail.ranking(sort={"by": "sent", "descending": True}, page_size=1))
+    assert (ids(newest), newest[0].sort, newest[3].sort) == ("abcd", "2001-12-07T00:00:00.000Z", None)
+    assert ids(mail.ranking(sort={"by": "family"}, page_size=1)) == "abcd"
+    drawn = sorted("abcd", key=lambda id: hashlib.sha256(f"seed\0{id}".encode()).digest())
+    assert ids(mail.ranking(sort={"sample": "seed"}, page_size=3)) == "".join(drawn)
+
+
+def test_facets_count_a_document_once_for_a_value_and_are_rerun(cluster, mail):
+    answer = mail.search(k=1, facets={"to": {"top": 1}, "sent": {"per": "year"}})
+    assert answer.facets == {"to": {"lay@enron.com": 2}, "sent": {"1969": 1, "2001": 2}}
+    assert cluster.client().rerun(answer.receipt).facets == answer.facets
+
+
+def test_attributes_can_be_added(cluster):
+    mail = create(cluster)
+    mail.add_attributes({"responsive": "boolean"})
+    cluster.run("collection", "add-attributes", mail.name, "responsive:boolean,tags:keywords")
+    assert "can't change" in cluster.refuse("collection", "add-attributes", mail.name, "tags:keyword")
+    mail.write([{"id": "a", "responsive": True, "tags": ["hot"]}])
+    assert ids(mail.search(filter={"eq": {"tags": "hot"}})) == "a"
+
+
+def test_the_command_line_sorts_filters_and_counts(cluster, mail):
+    found = json.loads(cluster.run("search", mail.name, "--where=to~*@comcast.NET", "--json"))
+    assert [hit["id"] for hit in found["hits"]] == ["c"]
+    flags = ["--where=sent>=2001-12-01", "--sort=sent", "--facet=sent:day", "--facet=family"]
+    lines = [line.split() for line in cluster.run("search", mail.name, *flags).splitlines()]
+    assert lines[1] == ["1", "b", "2001-12-01T01:00:00.000Z", "attached"]
+    assert ["2001-12-07", "1"] in lines and ["1", "2"] in lines
+
+
+def test_an_export_has_families_and_is_sorted(cluster, mail):
+    flags = ["--match=bid", "--families=family", "--sort=sent", "--page-size=1", "-o", "out.csv"]
+    cluster.run("export", mail.name, *flags)
+    with open("out.csv", encoding="utf-8-sig", newline="") as file:
+        rows = [(row["id"], row["to"]) for row in csv.DictReader(file)]
+    assert rows == [("b", ""), ("a", r"'=x\;y;lay@enron.com"), ("d", "lay@enron.com;lay@enron.com")]
+    assert len(Path("out.csv.receipts.jsonl").read_text().splitlines()) == 3
+    cluster.run("rerun", "out.csv.receipts.jsonl")
+
+
+@pytest.mark.parametrize("name, ignored", [("out.jsonl", "score,score_bits"), ("out.parquet", "rank,score")])
+def test_the_new_types_survive_an_export_and_an_import(cluster, mail, name, ignored):
+    cluster.run("export", mail.name, "-o", name)
+    copy = create(cluster)
+    cluster.run("import", copy.name, name, "--ignore", ignored)
+    assert copy.search(**EVERYTHING).hits == mail.search(**EVERYTHING).hits
+    if name.endswith(".parquet"):
+        first = pq.read_table(name).to_pylist()[0]
+        assert (first["to"], first["sent"]) == (MAIL[0]["to"], datetime(2001, 12, 7, tzinfo=UTC))
+
+
+@pytest.mark.parametrize("unit", ["ms", "us", "ns"])
+def test_pandas_times_are_read_from_a_frame_and_from_parquet(cluster, unit):
+    times = pd.to_datetime(["1969-12-31T23:59:59.9995Z", None]).floor(unit).as_unit(unit)
+    frame = pd.DataFrame({"id": ["a", "b"], "sent": times})
+    frame.to_parquet("in.parquet")
+    uploaded, imported = create(cluster), create(cluster)
+    uploaded.upload(frame)
+    cluster.run("import", imported.name, "in.parquet")
+    for mail in (uploaded, imported):
+        attributes = [hit.attributes for hit in mail.search(**EVERYTHING)]
+        assert attributes == [{"sent": "1969-12-31T23:59:59.999Z"}, {}]
