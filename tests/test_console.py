@@ -101,6 +101,17 @@ def test_the_first_box_runs_an_expression_as_one_and_says_how_it_was_read(visit,
     expect(page.locator("#search-error")).to_contain_text("The first box")
 
 
+def test_a_scope_can_be_named_where_the_collection_has_them(visit, cluster):
+    matters = cluster.client().create_collection(
+        "matters", attributes={"matter": "integer"}, cluster_by="matter"
+    )
+    matters.upload({"id": str(number), "text": "bid", "matter": number % 3} for number in range(6))
+    page = visit(cluster, matters)
+    search(page, words="bid", scope=0)
+    assert shown(page) == ["0", "3"]
+    expect(page.locator("#basis")).to_contain_text("scope 0")
+
+
 def test_in_a_narrow_window_the_answer_comes_into_view(visit, cluster, cases):
     page = visit(cluster, cases)
     page.set_viewport_size({"width": 390, "height": 600})

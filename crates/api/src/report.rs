@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Error, Expandable, Figures, GroupCounts, Match, Pattern, Period, Report, Result, Scope, Snapshot, Split,
-    Subject, Syntax, TermCounts, TermReport, TermTable, Wall,
+    Error, Expandable, Figures, Filter, GroupCounts, Match, Pattern, Period, Report, Result, Scope, Snapshot,
+    Split, Subject, Syntax, TermCounts, TermReport, TermTable, Wall,
 };
 use utoipa::ToSchema;
 
@@ -103,6 +103,13 @@ impl From<SyntaxBody> for Syntax {
     }
 }
 
+impl TermsRequest {
+    fn is_too_long(&self) -> bool {
+        self.terms.len() > Filter::MAX_CLAUSES
+            || self.terms.iter().map(String::len).sum::<usize>() > TermReport::MAX_BYTES
+    }
+}
+
 impl ReportRequest {
     pub fn new(report: &Report) -> Self {
         let within = report.within.as_ref().map(FilterBody::from);
@@ -179,6 +186,13 @@ impl ReportRequest {
         let subject = match self {
             Self::Explain(asked) => {
                 Subject::Expansions(read(&asked.expression).map_err(|it| it.within("match"))?)
+            }
+            // Parsing, and the error that names every bad term, take far more memory than the terms do.
+            Self::Terms(asked) if asked.is_too_long() => {
+                let (terms, mib) = (Filter::MAX_CLAUSES, TermReport::MAX_BYTES >> 20);
+                return Err(Error::invalid(format!(
+                    "terms: there may be up to {terms}, of {mib} MiB in all"
+                )));
             }
             Self::Terms(asked) => Subject::Terms(TermReport {
                 terms: TermReport::each_term(&asked.terms, read)?,

@@ -1,8 +1,8 @@
 //! A small collection with every feature, and searches that use them all.
 
 use serde_json::{Value, json};
-use tideline_api::{CollectionSettings, SearchRequest, WriteRequest};
-use tideline_model::{Change, Schema, Search, Write};
+use tideline_api::{CollectionSettings, ReportRequest, SearchRequest, WriteRequest};
+use tideline_model::{Change, Report, Schema, Search, Write};
 
 /// Enough for a list of postings with two blocks.
 const DOCUMENTS: usize = 140;
@@ -40,6 +40,13 @@ pub fn writes() -> [Write; 4] {
         write(json!({"upsert": [document(1)], "delete": ["2", "absent"]})),
         Write { changes: vec![Change::Purge("2".into())] },
     ]
+}
+
+pub fn reports() -> [Report; 2] {
+    let terms = json!({"terms": ["bid", "a W/2 rig*"], "families": "matter", "split": {"by": "date"}});
+    let report =
+        |body| serde_json::from_value::<ReportRequest>(body).expect("valid").report().expect("valid");
+    [terms, json!({"match": "rig~ OR b*", "scope": "m1"})].map(report)
 }
 
 pub fn searches() -> Vec<Search> {

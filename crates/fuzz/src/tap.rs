@@ -6,7 +6,7 @@ use tideline_cutoff::{Frame, Reply};
 use tideline_model::NodeId;
 use tideline_wire::{LocalNetwork, Network, decode, encode};
 
-const FRAMES_KEPT: usize = 100;
+const FRAMES_KEPT: usize = 150;
 
 #[derive(Default)]
 pub struct Tap {

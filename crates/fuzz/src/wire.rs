@@ -9,7 +9,7 @@ use serde::Serialize;
 use tideline_consensus::message::{Appended, Followed, Request, Served, Surveyed};
 use tideline_cutoff::{Frame, Order};
 use tideline_index::Listing;
-use tideline_model::{Answer, Digest, HistoryPage, Include, Result, Search};
+use tideline_model::{Answer, Digest, HistoryPage, Include, Report, Reported, Result, Search};
 use tideline_search::Options;
 use tideline_wire::{Handler, Service, decode, encode};
 
@@ -42,8 +42,11 @@ fn frame(message: &[u8]) {
         // A coordinator drops replies to attempts that it didn't make, so this borrows real ones' ids.
         Some(Frame::Reply(attempt, reply)) => with_node(async |live| {
             *live.tap.forged_reply() = Some(reply);
-            let searches = sample::searches();
-            _ = search(live, searches[attempt.number as usize % searches.len()].clone()).await;
+            let (searches, reports) = (sample::searches(), sample::reports());
+            match attempt.number as usize % (searches.len() + reports.len()) {
+                choice if choice < searches.len() => _ = search(live, searches[choice].clone()).await,
+                choice => _ = report(live, reports[choice - searches.len()].clone()).await,
+            }
             *live.tap.forged_reply() = None;
         }),
         Some(_) => with_node(async |live| live.node.frame(ME, Bytes::copy_from_slice(message))),
@@ -54,6 +57,10 @@ fn frame(message: &[u8]) {
 async fn search(live: &Live, search: Search) -> Result<Answer> {
     let search = Search { include: Include { text: true, ..Include::default() }, ..search };
     live.node.searcher.search(COLLECTION, search, Options::default()).await
+}
+
+async fn report(live: &Live, report: Report) -> Result<Reported> {
+    live.node.searcher.report(COLLECTION, report, Options::default()).await
 }
 
 fn decode_only(message: &[u8]) {
@@ -71,6 +78,9 @@ fn decode_only(message: &[u8]) {
 pub fn wire_seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
     with_node(async |live| {
+        for each in sample::reports() {
+            report(live, each).await.expect("nothing fails here");
+        }
         for each in sample::searches() {
             search(live, each).await.expect("nothing fails here");
         }

@@ -33,6 +33,8 @@ pub struct Memory {
 pub enum Purpose {
     /// New documents, which stay. They leave a quarter of the limit to everything else.
     Growth,
+    /// A term report, whose tables grow with the corpus. It still runs when writes are refused, and gives way to upkeep.
+    Report,
     /// Work that keeps the node going, such as a merge or catching up. It leaves a tenth to searches.
     Upkeep,
 }
@@ -78,6 +80,7 @@ impl Memory {
         let limit_bytes = self.limit_bytes();
         let allowed_bytes = match purpose {
             Purpose::Growth => limit_bytes / 4 * 3,
+            Purpose::Report => limit_bytes / 20 * 17,
             Purpose::Upkeep => limit_bytes / 10 * 9,
         };
         let chargeable_bytes = allowed_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));

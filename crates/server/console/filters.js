@@ -13,6 +13,21 @@ export function showFilters(fieldset, attributes) {
   return () => made.map(({ read }) => read()).filter(Boolean);
 }
 
+const SCOPES = {
+  keyword: { pattern: ".*", read: String },
+  integer: { pattern: "-?[0-9]+", read: BigInt },
+  boolean: { pattern: "true|false", read: (text) => text === "true" },
+};
+
+// Shows `label` if the collection has scopes, and returns a function that reads the one that is typed there.
+export function showScope(label, name, kind) {
+  const [caption, input] = label.children;
+  label.hidden = !SCOPES[kind];
+  caption.textContent = `Scope: one ${name}`;
+  Object.assign(input, { value: "", pattern: SCOPES[kind]?.pattern ?? ".*" });
+  return () => (input.value ? SCOPES[kind].read(input.value) : undefined);
+}
+
 function keyword(name) {
   const inputs = element("input", { name, placeholder: "any, or values with ; between" });
   const values = () => inputs.value.split(";").map((value) => value.trim()).filter(Boolean);

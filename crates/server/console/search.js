@@ -4,7 +4,7 @@ import { call, collectionPath, fromJson, pageAfter, toJson } from "./api.js";
 import { showCost } from "./cost.js";
 import { byId, download, number, plural, showError } from "./dom.js";
 import { exportAll } from "./export.js";
-import { showFilters } from "./filters.js";
+import { showFilters, showScope } from "./filters.js";
 import { hitCard } from "./hit.js";
 import { blameFirstBox, looksLikeExpression, reading } from "./reading.js";
 
@@ -14,6 +14,7 @@ const LIKE_CHARACTERS = 4000;
 
 let collections = [];
 let readFilters = () => [];
+let readScope = () => undefined;
 // The ranking that "More like this" has put in the place of the words.
 let like = null;
 // What is on the page. Its request names its snapshot, so later pages and exports read the same one.
@@ -31,7 +32,9 @@ export function openSearch() {
 }
 
 function chooseCollection() {
-  readFilters = showFilters(byId("filters"), collections[byId("collection").selectedIndex].attributes);
+  const { attributes, cluster_by } = collections[byId("collection").selectedIndex];
+  readFilters = showFilters(byId("filters"), attributes);
+  readScope = showScope(byId("scope-label"), cluster_by, attributes[cluster_by]);
   setLike(null);
 }
 
@@ -63,6 +66,7 @@ async function search(signal) {
   const request = {
     ...(like ?? (typed && !isExpression && { text: typed })),
     filter: conditions.length > 1 ? { and: conditions } : conditions[0],
+    scope: readScope(),
     snapshot: snapshot ? BigInt(snapshot) : undefined,
     k: PAGE,
     count: true,
@@ -82,6 +86,7 @@ async function rerun(file, signal) {
   const saved = await file.text().then(fromJson).catch(() => null);
   const receipt = saved?.receipt ?? saved;
   if (!receipt?.signature) throw new Error(`${file.name} is not one receipt. For a file of several, use “tideline rerun”.`);
+  if (receipt.kind) throw new Error(`${file.name} is the receipt of a report. Use “tideline rerun”.`);
   const answer = await call("v1/rerun", { receipt }, signal);
   const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores`;
   const request = fromJson(receipt.request);
@@ -103,7 +108,7 @@ function show(collection, request, answer, basis) {
   byId("count").textContent = headline(request, answer);
   byId("asked").textContent = "";
   for (const id of ["export-csv", "export-jsonl"]) byId(id).hidden = false;
-  byId("basis").textContent = `${basis} · ${collection} at snapshot ${snapshot}`;
+  byId("basis").textContent = `${basis} · ${collection}${request.scope === undefined ? "" : `, scope ${request.scope},`} at snapshot ${snapshot}`;
   showCost(byId("cost"), answer.profile);
   byId("hits").replaceChildren();
   addHits(answer.hits);

@@ -38,8 +38,10 @@ impl Families {
         let mut members_groups = Vec::new();
         for layer in view.layers(attribute, documents)? {
             for place in layer.column.held(layer.column.places(), &layer.documents) {
-                let key =
-                    layer.column.keyword(place).ok_or_else(|| Error::corrupt("a family is no keyword"))?;
+                let key = layer
+                    .column
+                    .keyword(place)
+                    .ok_or_else(|| Error::invalid("families: it must name a `keyword`"))?;
                 let is_wanted = partition.contains(key);
                 let holders = layer.column.holders(place..place + 1);
                 members_groups.clear();

@@ -51,6 +51,8 @@ pub struct TermCounts {
 }
 
 impl TermReport {
+    /// Of all terms together, as they are written.
+    pub const MAX_BYTES: usize = 1 << 20;
     pub const MAX_SPLIT_VALUES: usize = 10_000;
     /// The terms times the values of a split.
     pub const MAX_CELLS: usize = 500_000;
@@ -152,9 +154,9 @@ impl Schema {
             )));
         }
         if let Some(name) = &report.family
-            && self.kind_of(name).map_err(|error| error.within("family"))? != AttributeKind::Keyword
+            && self.kind_of(name).map_err(|error| error.within("families"))? != AttributeKind::Keyword
         {
-            return Err(Error::invalid(format!("family: {name:?} is not a `keyword`")));
+            return Err(Error::invalid(format!("families: {name:?} is not a `keyword`")));
         }
         if let Some(split) = &report.split {
             self.check_split(split).map_err(|error| error.within("split"))?;

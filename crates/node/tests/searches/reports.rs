@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tideline_cutoff::{Frame, Order, Task};
-use tideline_model::{Partition, Report};
+use tideline_model::{ErrorCode, Match, Partition, Report, Subject, TermReport};
 use tideline_search::Options;
 use tideline_wire::decode;
 
@@ -39,4 +39,17 @@ async fn reports_equal_the_reference_at_any_snapshot_also_when_they_take_several
         }
     }
     assert!(partitions.load(Ordering::Relaxed) > 0, "no report was divided");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_report_without_room_is_overloaded_and_runs_once_there_is_some() {
+    let cluster = Cluster::start(0, 2).await;
+    let terms =
+        TermReport { terms: vec![Match::parse("bid").unwrap()], filter: None, family: None, split: None };
+    let report = Report { subject: Subject::Terms(terms), within: None, scope: None, snapshot: None };
+    let ask = || cluster.nodes[0].searcher.report(CASES, report.clone(), Options::default());
+    cluster.nodes.iter().for_each(|node| node.host.memory.set_limit(1));
+    assert_eq!(ask().await.unwrap_err().code, ErrorCode::Overloaded);
+    cluster.nodes.iter().for_each(|node| node.host.memory.set_limit(u64::MAX));
+    ask().await.unwrap();
 }

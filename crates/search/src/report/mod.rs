@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub(crate) use shard::count_terms;
 use tideline_cutoff::Task;
+use tideline_host::{Charge, Host, Purpose};
 use tideline_model::{
     Bucket, Error, ErrorCode, Expandable, Expansion, Facet, Figures, Filter, Match, Partition, Report,
     Reported, Result, ShardTerms, Subject, TallyQuery, TallySource, TermReport, TermShare, TermTable, Value,
@@ -19,6 +20,8 @@ const PATTERNS_A_ROUND: usize = 16;
 /// A shard's answer is one frame on a link that searches share, so however few the shards are, it may
 /// take only this part of what a round may.
 const FEWEST_SHARES: usize = 8;
+/// Decoded and joined, shares take about this many times their size.
+const JOINING_FACTOR: usize = 6;
 
 /// A shard's answer in a round of a term report.
 #[derive(Serialize, Deserialize)]
@@ -85,7 +88,12 @@ impl Coordinator<'_> {
             match most_pieces {
                 Some(pieces) if partition.can_be_divided() => partitions.extend(partition.divided(pieces)),
                 Some(_) => return Err(unreadable()),
-                None => table = self.searcher.host.blocking(move || with_shares(table, &shares)).await?,
+                None => {
+                    let host = &self.searcher.host;
+                    let _memory =
+                        reserve(host, JOINING_FACTOR * shares.iter().map(Bytes::len).sum::<usize>())?;
+                    table = host.blocking(move || with_shares(table, &shares)).await?;
+                }
             }
             asked.report.check_split_values(table.split.keys().flatten().count())?;
         }
@@ -103,6 +111,12 @@ fn with_shares(mut table: TermTable, shares: &[Bytes]) -> Result<TermTable> {
     }
     table.add_families(&segments).ok_or_else(unreadable)?;
     Ok(table)
+}
+
+/// Any number of reports may run at once, so each must find room. It will once others have ended.
+fn reserve(host: &Host, bytes: usize) -> Result<Charge> {
+    let reserved = host.memory.reserve(bytes as u64, Purpose::Report);
+    reserved.map_err(|error| Error::new(ErrorCode::Overloaded, format!("the term report must wait: {error}")))
 }
 
 fn unreadable() -> Error {

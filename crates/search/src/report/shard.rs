@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tideline_host::Host;
-use tideline_index::{TermCounter, TermHits, View};
-use tideline_model::{Result, ShardTerms, TermShare, TermTable};
+use tideline_index::{SegmentView, TermCounter, TermHits, View};
+use tideline_model::{Result, ShardTerms, TermReport, TermShare, TermTable};
 use tideline_postings::{Pace, Steps};
 use tideline_wire::encode;
 
-use super::ShardAnswer;
+use super::{ShardAnswer, reserve};
 
 /// How many threads one shard's terms may keep busy.
 const TURNS_AT_ONCE: usize = 8;
@@ -21,7 +21,11 @@ const TERMS_A_BATCH: usize = 8;
 
 pub(crate) async fn count_terms(host: &Host, view: View, asked: &ShardTerms) -> Result<ShardAnswer> {
     let asked = Arc::new(asked.clone());
-    let counters = counters(host, view, &asked).await?;
+    let is_salvage = asked.is_salvage;
+    let open = move || if is_salvage { view.remains().0 } else { view }.segments().map(<[_]>::to_vec);
+    let segments = host.blocking(open).await?;
+    let _memory = reserve(host, bytes_to_count(&segments, &asked))?;
+    let counters = counters(host, segments, &asked).await?;
     let mut bytes: usize = counters.iter().map(|counter| counter.families().bytes()).sum();
     // It is no use dividing one family.
     let most_pieces = counters.iter().map(|counter| counter.families().len()).max().unwrap_or(0);
@@ -53,9 +57,27 @@ pub(crate) async fn count_terms(host: &Host, view: View, asked: &ShardTerms) -> 
     in_turns(host, share(counters.into_iter().zip(found).collect(), asked.clone())).await
 }
 
-async fn counters(host: &Host, view: View, asked: &Arc<ShardTerms>) -> Result<Vec<Arc<TermCounter>>> {
-    let is_salvage = asked.is_salvage;
-    let open = move || if is_salvage { view.remains().0 } else { view }.segments().map(<[_]>::to_vec);
+/// About the most memory that counting takes, the answer included.
+fn bytes_to_count(segments: &[SegmentView], ShardTerms { report, max_bytes, .. }: &ShardTerms) -> usize {
+    const DOCUMENT_BYTES: usize = 96;
+    const CELL_BYTES: usize = 8;
+    let terms = report.terms.len();
+    let mut bytes = 0;
+    let mut possible_hits = 0;
+    for documents in segments.iter().map(|segment| segment.visible().bounds().len()) {
+        let groups = if report.split.is_some() { documents } else { 1 };
+        bytes += DOCUMENT_BYTES * documents + CELL_BYTES * (groups * terms).min(TermReport::MAX_CELLS);
+        possible_hits += documents * terms;
+    }
+    // A hit in a family takes about a byte, and then another as it is encoded.
+    bytes + if report.family.is_some() { 2 * possible_hits.min(*max_bytes) } else { 0 }
+}
+
+async fn counters(
+    host: &Host,
+    segments: Vec<SegmentView>,
+    asked: &Arc<ShardTerms>,
+) -> Result<Vec<Arc<TermCounter>>> {
     let counter = |segment| {
         let asked = asked.clone();
         in_turns(host, async move {
@@ -65,7 +87,7 @@ async fn counters(host: &Host, view: View, asked: &Arc<ShardTerms>) -> Result<Ve
                 .map(Arc::new)
         })
     };
-    stream::iter(host.blocking(open).await?).map(counter).buffered(TURNS_AT_ONCE).try_collect().await
+    stream::iter(segments).map(counter).buffered(TURNS_AT_ONCE).try_collect().await
 }
 
 async fn count_batch(
