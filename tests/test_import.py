@@ -51,7 +51,8 @@ def test_every_form_gives_what_the_api_gives(cluster, empty, form, width):
     summary = json.loads(
         cluster.run("import", empty.name, *form(records, vectors), "--batch-size=40", "--json")
     )
-    assert summary == {"records": 250, "skipped": 0, "snapshot": empty.describe()["snapshot"]}
+    totals = {"records": 250, "documents": 250, "replaced": 0, "rejected": 0, "skipped": 0}
+    assert summary == totals | {"snapshot": empty.describe()["snapshot"]}
     imported = contents(empty)
     empty.upload(records, vectors)
     assert imported == contents(empty) and len(imported) == 250

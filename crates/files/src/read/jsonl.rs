@@ -46,15 +46,15 @@ impl Lines {
 }
 
 impl Records for Lines {
-    fn next_record(&mut self) -> Result<Option<Record>> {
+    fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         if !self.advance()? {
             return Ok(None);
         }
-        match serde_json::from_slice(self.line.trim_ascii_end()) {
-            Ok(UniqueMap(record)) => Ok(Some(record)),
+        Ok(Some(match serde_json::from_slice(self.line.trim_ascii_end()) {
+            Ok(UniqueMap(record)) => Ok(record),
             // The parser sees one line at a time, so to it each is the first.
             Err(fault) => Err(anyhow!(fault.to_string().replace("at line 1 column", "at column"))),
-        }
+        }))
     }
 
     fn count(&mut self) -> Result<u64> {

@@ -1,58 +1,127 @@
+//! Reading goes in three steps. A format yields *records*, which are named fields. [`Fields`] says which of
+//! them are the id, the text and the vector. The collection's schema then gives the rest their types.
+
+mod cells;
+mod delimited;
+mod family;
 mod fields;
 mod jsonl;
+mod mail;
 mod npy;
 mod parquet;
+mod propose;
+mod text_files;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::fmt;
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+pub use cells::DateOrder;
 pub use fields::Fields;
+pub use propose::Proposal;
+use serde::Serialize;
+use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{Document, Schema};
 
+use self::fields::Untyped;
 use crate::Format;
 
-/// A line or a row, by field.
+/// Leaves room in a write for JSON's escapes, and for the documents that share it.
+const MAX_DOCUMENT_BYTES: usize = MAX_BODY_BYTES / 2;
+
+/// A line, a row or a message, by field.
 type Record = BTreeMap<String, serde_json::Value>;
 
 trait Records: Send {
-    fn next_record(&mut self) -> Result<Option<Record>>;
-    /// How many are left, without parsing them.
-    fn count(&mut self) -> Result<u64>;
+    /// After an inner error, which is of one record, the next can still be read. After an outer one it can't.
+    fn next_record(&mut self) -> Result<Option<Result<Record>>>;
     /// Of the record that was read last, such as `line 12`.
     fn place(&self) -> String;
     /// From 0 to 1.
     fn share_read(&self) -> f64;
+
+    /// How many are left.
+    fn count(&mut self) -> Result<u64> {
+        let mut records = 0;
+        while self.next_record()?.is_some() {
+            records += 1;
+        }
+        Ok(records)
+    }
 }
 
-/// The documents of one file, each known to fit the collection. An error names its file and line.
+/// A file or a folder of mail.
+#[derive(Clone, Debug)]
+pub struct Source {
+    pub path: PathBuf,
+    /// A .npy file with one row for each record.
+    pub vectors: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub fields: Fields,
+    pub date_order: Option<DateOrder>,
+    /// For DAT, CSV and the text files that they name. It is detected if left out.
+    pub encoding: Option<String>,
+    /// For a DAT or CSV file that has no header: the names of its columns.
+    pub columns: Vec<String>,
+    /// The folder that the paths of text files start from, if not the load file's.
+    pub text_root: Option<PathBuf>,
+}
+
+/// A record that can't become a document. The records after it can still be read.
+#[derive(Debug, Serialize)]
+pub struct BadRecord {
+    pub file: String,
+    pub place: String,
+    pub id: Option<String>,
+    pub reason: String,
+}
+
+impl fmt::Display for BadRecord {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}, {}: {}", self.file, self.place, self.reason)
+    }
+}
+
+impl std::error::Error for BadRecord {}
+
+/// The documents of one source, each known to fit the collection.
 pub struct Reader {
     path: PathBuf,
+    format: Format,
     records: Box<dyn Records>,
     vectors: Option<npy::Vectors>,
     fields: Fields,
+    date_order: Option<DateOrder>,
     schema: Schema,
 }
 
 impl Reader {
-    /// `vectors` is a .npy file with one row for each record.
-    pub fn open(path: &Path, vectors: Option<&Path>, fields: Fields, schema: Schema) -> Result<Self> {
-        let open = || -> Result<Box<dyn Records>> {
-            Ok(match Format::of(path)? {
-                Format::Jsonl => Box::new(jsonl::Lines::open(path)?),
-                Format::Parquet => Box::new(parquet::Rows::open(path, &fields.ignored, &schema)?),
-                Format::Csv => bail!("CSV has no types, so it can't be imported; use JSONL or Parquet"),
-            })
-        };
-        let records = open().with_context(|| path.display().to_string())?;
-        let vectors = vectors.map(|vectors| {
-            npy::Vectors::open(vectors, open()?.count()?).with_context(|| vectors.display().to_string())
+    pub fn open(source: &Source, options: &Options, schema: Schema) -> Result<Self> {
+        let path = source.path.clone();
+        let named = || path.display().to_string();
+        let format = Format::of(&path).with_context(named)?;
+        let open = || open_records(source, format, options, &schema).with_context(named);
+        let (records, fields) = open()?;
+        let vectors = source.vectors.as_ref().map(|vectors| {
+            npy::Vectors::open(vectors, open()?.0.count()?).with_context(|| vectors.display().to_string())
         });
-        Ok(Self { path: path.to_owned(), records, vectors: vectors.transpose()?, fields, schema })
+        let vectors = vectors.transpose()?;
+        Ok(Self { path, format, records, vectors, fields, date_order: options.date_order, schema })
     }
 
-    pub fn next_document(&mut self) -> Result<Option<Document>> {
-        self.read().with_context(|| format!("{}, {}", self.path.display(), self.records.place()))
+    /// The outer error is for a source that can't be read any further.
+    pub fn next_document(&mut self) -> Result<Option<Result<Document, BadRecord>>> {
+        Ok(self.next_untyped()?.map(|untyped| match untyped {
+            Ok(untyped) => {
+                let id = untyped.id.clone();
+                self.admit(untyped).map_err(|reason| self.bad_record(Some(id), &reason))
+            }
+            Err(reason) => Err(self.bad_record(None, &reason)),
+        }))
     }
 
     /// From 0 to 1.
@@ -60,15 +129,49 @@ impl Reader {
         self.records.share_read()
     }
 
-    fn read(&mut self) -> Result<Option<Document>> {
-        let Some(record) = self.records.next_record()? else { return Ok(None) };
-        let mut document = self.fields.document(record, &self.schema)?;
-        if let Some(vectors) = &mut self.vectors {
-            ensure!(document.vector.is_none(), "it has a vector of its own, beside the .npy file's");
-            document.vector = Some(vectors.next_row()?);
-        }
+    fn next_untyped(&mut self) -> Result<Option<Result<Untyped>>> {
+        let record = self.records.next_record();
+        let located = || format!("{}, {}", self.path.display(), self.records.place());
+        let Some(record) = record.with_context(located)? else { return Ok(None) };
+        // A bad record takes its row too, or every later document would get its neighbour's vector.
+        let row = self.vectors.as_mut().map(npy::Vectors::next_row).transpose().with_context(located)?;
+        let has_cells = matches!(self.format, Format::Csv | Format::Dat);
+        Ok(Some(record.and_then(|record| self.fields.sort_out(record, has_cells)?.with_vector(row))))
+    }
+
+    fn admit(&self, untyped: Untyped) -> Result<Document> {
+        let document = self.fields.document(untyped, &self.schema, self.date_order)?;
+        ensure!(document.total_bytes() <= MAX_DOCUMENT_BYTES, "it has over {} MiB", MAX_DOCUMENT_BYTES >> 20);
         // A copy, since admission scales the vector, and the node will do that again.
         self.schema.admit_document(document.clone())?;
-        Ok(Some(document))
+        Ok(document)
     }
+
+    fn bad_record(&self, id: Option<String>, reason: &anyhow::Error) -> BadRecord {
+        let file = self.path.display().to_string();
+        BadRecord { file, place: self.records.place(), id, reason: format!("{reason:#}") }
+    }
+}
+
+/// The records, and the fields as this source spells them.
+fn open_records(
+    source: &Source,
+    format: Format,
+    options: &Options,
+    schema: &Schema,
+) -> Result<(Box<dyn Records>, Fields)> {
+    let path = &source.path;
+    let fields = options.fields.clone();
+    Ok(match format {
+        Format::Jsonl => (Box::new(jsonl::Lines::open(path)?), fields),
+        Format::Mail => (Box::new(mail::Messages::open(path, &fields.constants)?), fields),
+        Format::Parquet => {
+            let (rows, fields) = parquet::Rows::open(path, fields)?;
+            (Box::new(rows), fields)
+        }
+        Format::Csv | Format::Dat => {
+            let (rows, fields) = delimited::Rows::open(path, format, options, schema)?;
+            (Box::new(rows), fields)
+        }
+    })
 }

@@ -1,5 +1,6 @@
 //! Rows of Parquet, as the JSON that says the same. Ignored columns are never read.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 
@@ -8,58 +9,82 @@ use parquet::basic::{LogicalType, TimeUnit};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
 use parquet::record::{Field, Row};
-use parquet::schema::types::{Type, TypePtr};
+use parquet::schema::types::Type;
 use serde_json::{Number, Value};
-use tideline_model::{AttributeKind, Date, Schema};
+use tideline_model::Date;
 
-use super::{Record, Records};
+use super::{Fields, Record, Records};
 
 const DAY_MS: i64 = 86_400_000;
+/// How pandas begins the name of a column that holds an index without a name.
+const UNNAMED_INDEX: &str = "__index_level_";
 
 pub struct Rows {
     rows: RowIter<'static>,
+    /// The columns of timestamps that the library gives as plain integers, each with its ticks in a millisecond.
+    timestamps: BTreeMap<String, i64>,
     number: u64,
     total: u64,
-    /// The date attributes whose columns are timestamps in nanoseconds, which the library reads as integers.
-    in_nanoseconds: Vec<String>,
 }
 
 impl Rows {
-    pub fn open(path: &Path, ignored: &[String], collection: &Schema) -> Result<Self> {
+    /// An unnamed index is only a row's old number, and is left out unless it is named in `fields`.
+    pub fn open(path: &Path, mut fields: Fields) -> Result<(Self, Fields)> {
         let file = SerializedFileReader::new(File::open(path)?)?;
         let (schema, total) = {
             let about = file.metadata().file_metadata();
             (about.schema(), about.num_rows().try_into()?)
         };
-        let is_date =
-            |column: &&TypePtr| collection.attributes.get(column.name()) == Some(&AttributeKind::Date);
-        let dates = schema.get_fields().iter().filter(is_date);
-        let in_nanoseconds =
-            dates.filter(|it| counts_nanoseconds(it)).map(|it| it.name().to_owned()).collect();
+        let names = schema.get_fields().iter().map(|column| column.name().to_owned());
+        let is_unused_index = |name: &String| {
+            name.starts_with(UNNAMED_INDEX) && *name != fields.id && !fields.renamed.contains_key(name)
+        };
+        let indexes: Vec<String> = names.filter(is_unused_index).collect();
+        fields.ignored.extend(indexes);
         let wanted =
-            schema.get_fields().iter().filter(|column| !ignored.iter().any(|it| it == column.name()));
+            schema.get_fields().iter().filter(|column| !fields.ignored.iter().any(|it| it == column.name()));
+        let timestamps = wanted
+            .clone()
+            .filter_map(|column| Some((column.name().to_owned(), ticks_a_millisecond(column)?)))
+            .collect();
         let wanted =
             Type::group_type_builder(schema.name()).with_fields(wanted.cloned().collect()).build()?;
-        Ok(Self {
-            rows: RowIter::from_file_into(Box::new(file)).project(Some(wanted))?,
-            number: 0,
-            total,
-            in_nanoseconds,
-        })
+        let rows = RowIter::from_file_into(Box::new(file)).project(Some(wanted))?;
+        Ok((Self { rows, timestamps, number: 0, total }, fields))
+    }
+
+    fn record(&self, row: &Row) -> Result<Record> {
+        let column = |(name, field): (&String, &Field)| {
+            let value = match (field, self.timestamps.get(name)) {
+                (Field::Long(ticks), Some(&ticks_a_millisecond)) => {
+                    date(ticks.div_euclid(ticks_a_millisecond))
+                }
+                // To pandas, NaN is how a column of numbers lacks a value.
+                (Field::Double(number), _) if number.is_nan() => Ok(Value::Null),
+                _ => value(field),
+            };
+            Ok((name.clone(), value.with_context(|| name.clone())?))
+        };
+        row.get_column_iter().map(column).collect()
     }
 }
 
+/// A timestamp without a zone is taken for UTC.
+fn ticks_a_millisecond(column: &Type) -> Option<i64> {
+    let Some(LogicalType::Timestamp(timestamp)) = column.get_basic_info().logical_type_ref() else {
+        return None;
+    };
+    Some(match timestamp.unit {
+        TimeUnit::MILLIS => 1,
+        TimeUnit::MICROS => 1_000,
+        TimeUnit::NANOS => 1_000_000,
+    })
+}
+
 impl Records for Rows {
-    fn next_record(&mut self) -> Result<Option<Record>> {
+    fn next_record(&mut self) -> Result<Option<Result<Record>>> {
         self.number += 1;
-        let Some(row) = self.rows.next() else { return Ok(None) };
-        let mut record: Record = columns(&row?)?;
-        for name in &self.in_nanoseconds {
-            if let Some(nanoseconds) = record.get(name).and_then(Value::as_i64) {
-                record.insert(name.clone(), date(nanoseconds.div_euclid(1_000_000))?);
-            }
-        }
-        Ok(Some(record))
+        Ok(self.rows.next().transpose()?.map(|row| self.record(&row)))
     }
 
     fn count(&mut self) -> Result<u64> {
@@ -75,11 +100,7 @@ impl Records for Rows {
     }
 }
 
-fn counts_nanoseconds(column: &Type) -> bool {
-    matches!(column.get_basic_info().logical_type_ref(), Some(LogicalType::Timestamp(it)) if it.unit == TimeUnit::NANOS)
-}
-
-fn columns<T: FromIterator<(String, Value)>>(row: &Row) -> Result<T> {
+fn columns(row: &Row) -> Result<serde_json::Map<String, Value>> {
     let column =
         |(name, field): (&String, _)| Ok((name.clone(), value(field).with_context(|| name.clone())?));
     row.get_column_iter().map(column).collect()

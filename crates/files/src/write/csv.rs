@@ -33,12 +33,9 @@ impl<W: Write> SafeCsv<W> {
     pub(super) fn cells(&mut self, cells: &[Cell]) -> Result<()> {
         for cell in cells {
             let text = match *cell {
-                Cell::Empty => "".into(),
                 Cell::Text(text) => defused(text),
-                Cell::List(words) => defused(&joined(words)).into_owned().into(),
-                Cell::Integer(number) => number.to_string().into(),
-                Cell::Boolean(flag) => flag.to_string().into(),
-                Cell::Score(score) => score.to_string().into(),
+                Cell::List(_) => defused(&cell.to_string()).into_owned().into(),
+                _ => cell.to_string().into(),
             };
             self.0.write_field(text.as_bytes())?;
         }
@@ -48,12 +45,6 @@ impl<W: Write> SafeCsv<W> {
     pub fn finish(self) -> Result<W> {
         Ok(self.0.into_inner().map_err(|fault| fault.into_error())?)
     }
-}
-
-/// With `;` between the keywords, as load files have them. A `;` or `\` within one gets a `\` before it.
-fn joined(words: &[String]) -> String {
-    let escaped = words.iter().map(|word| word.replace('\\', r"\\").replace(';', r"\;"));
-    escaped.collect::<Vec<_>>().join(";")
 }
 
 /// Some spreadsheets skip blanks and control characters before they look for a formula.

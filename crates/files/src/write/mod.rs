@@ -1,16 +1,19 @@
 mod csv;
+mod dat;
 mod parquet;
 
+use std::fmt;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 pub use csv::SafeCsv;
 use tideline_api::{Attribute, HitBody};
 use tideline_model::AttributeKind;
 
 use crate::Format;
+use crate::load_file::{TEXT_PATH, join_list};
 
 const FIXED_COLUMNS: [&str; 4] = ["rank", "id", "score", "text"];
 
@@ -30,6 +33,7 @@ pub struct Writer {
 
 enum Table {
     Csv(Box<SafeCsv<File>>),
+    Dat(dat::Table),
     Jsonl(BufWriter<File>),
     Parquet(Box<parquet::Table>),
 }
@@ -45,11 +49,28 @@ enum Cell<'a> {
     Score(f64),
 }
 
+impl fmt::Display for Cell<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Cell::Empty => Ok(()),
+            Cell::Text(text) => text.fmt(f),
+            Cell::List(words) => join_list(words).fmt(f),
+            Cell::Integer(number) => number.fmt(f),
+            Cell::Boolean(flag) => flag.fmt(f),
+            Cell::Score(score) => score.fmt(f),
+        }
+    }
+}
+
 impl Writer {
     /// Writes to `file` in the format that `name` ends in.
     pub fn new(file: File, name: &Path, columns: Columns) -> Result<Self> {
         let table = match Format::of(name).with_context(|| name.display().to_string())? {
             Format::Csv => Table::Csv(Box::new(SafeCsv::new(file, &columns.names())?)),
+            Format::Dat => Table::Dat(dat::Table::new(file, name, &columns)?),
+            Format::Mail => {
+                bail!("{}: mail can't be exported; use .dat, .csv, .jsonl or .parquet", name.display())
+            }
             Format::Jsonl => Table::Jsonl(BufWriter::new(file)),
             Format::Parquet => Table::Parquet(Box::new(parquet::Table::new(file, &columns)?)),
         };
@@ -60,6 +81,7 @@ impl Writer {
         let mut rows = hits.iter().zip(self.rows + 1..).map(|(hit, rank)| self.columns.cells(rank, hit));
         match &mut self.table {
             Table::Csv(csv) => rows.try_for_each(|row| csv.cells(&row))?,
+            Table::Dat(table) => rows.try_for_each(|row| table.append(&row))?,
             Table::Parquet(table) => table.append(&rows.collect::<Vec<_>>())?,
             Table::Jsonl(file) => hits.iter().try_for_each(|hit| {
                 serde_json::to_writer(&mut *file, hit)?;
@@ -74,6 +96,7 @@ impl Writer {
     pub fn finish(self) -> Result<()> {
         let file = match self.table {
             Table::Csv(csv) => csv.finish()?,
+            Table::Dat(table) => table.finish()?,
             Table::Jsonl(file) => file.into_inner()?,
             Table::Parquet(table) => table.finish()?,
         };
@@ -85,7 +108,9 @@ impl Columns {
     fn names(&self) -> Vec<String> {
         let [rank, id, score, text] = FIXED_COLUMNS.map(str::to_owned);
         let attributes = self.attributes.iter().map(|(name, _)| {
-            let clashes = FIXED_COLUMNS.contains(&name.as_str()) || name.starts_with("attributes.");
+            let clashes = FIXED_COLUMNS.contains(&name.as_str())
+                || name == TEXT_PATH
+                || name.starts_with("attributes.");
             if clashes { format!("attributes.{name}") } else { name.clone() }
         });
         [rank, id, score].into_iter().chain(attributes).chain(self.text.then_some(text)).collect()

@@ -20,7 +20,7 @@ pub struct Arguments {
     collection: String,
     #[command(flatten)]
     query: Query,
-    /// Ends in .csv, .jsonl or .parquet. The receipts go to FILE.receipts.jsonl
+    /// Ends in .dat, .csv, .jsonl or .parquet. The receipts go to FILE.receipts.jsonl
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
     /// Leave out the documents' text

@@ -9,7 +9,7 @@ mod query;
 mod search;
 mod terms;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use tideline_api::{SearchRequest, SearchResponse};
 use tideline_client::{CollectionBody, Failover};
 use tideline_model::{ErrorCode, Schema};
@@ -21,13 +21,13 @@ pub enum Command {
     /// Create, list, show and drop collections
     #[command(subcommand)]
     Collection(collection::Command),
-    /// Load documents from JSONL or Parquet. Run it again to resume
+    /// Load documents from load files, mail, JSONL or Parquet. Run it again to resume
     Import(import::Arguments),
     /// Change some attributes of documents, chosen by id or by filter
     Patch(patch::Arguments),
     /// Show the best matches
     Search(search::Arguments),
-    /// Write every match to a CSV, JSONL or Parquet file, from one snapshot
+    /// Write every match to a DAT, CSV, JSONL or Parquet file, from one snapshot
     Export(export::Arguments),
     /// Show how an expression is read, and the words that its patterns stand for
     Explain(explain::Arguments),
@@ -56,15 +56,19 @@ struct Remote {
 
 impl Remote {
     async fn open(via: &Via, name: &str) -> Result<Self> {
+        let absent =
+            || format!("there is no collection named {name}; `tideline collection` has `list` and `create`");
+        Self::find(via, name).await?.with_context(absent)
+    }
+
+    async fn find(via: &Via, name: &str) -> Result<Option<Self>> {
         let nodes = via.failover()?;
         let found = nodes.insist(|node| async move { node.collection(name).await }).await;
-        if let Err(failure) = &found
-            && failure.code() == Some(ErrorCode::NotFound)
-        {
-            bail!("{failure}; `tideline collection` has `list` and `create`");
+        if found.as_ref().is_err_and(|failure| failure.code() == Some(ErrorCode::NotFound)) {
+            return Ok(None);
         }
         let CollectionBody { name, dimensions, metric, attributes, cluster_by, .. } = found?;
-        Ok(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by } })
+        Ok(Some(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by } }))
     }
 
     async fn search(&self, request: &SearchRequest) -> tideline_client::Result<SearchResponse> {

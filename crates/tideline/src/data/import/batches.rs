@@ -1,21 +1,21 @@
 //! The records of all files as one sequence, cut in the same places on every run.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
-use tideline_files::{Fields, Reader};
+use tideline_files::{Options, Reader, Source};
 use tideline_model::{Change, Digest, Document, Schema, Write};
 
+use super::totals::Totals;
 use crate::table::progress_bar;
 
 /// Well under the 64 MiB of a body, even if JSON spells each byte with six.
 const BATCH_BYTES: usize = 4 << 20;
 const STEPS_A_FILE: u64 = 1000;
 
-/// A place in the sequence, with a hash of all that came before it.
+/// A place in the sequence of good records, with a hash of all that came before it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
     pub records: u64,
@@ -28,11 +28,11 @@ pub struct Batch {
 }
 
 pub struct Batches {
-    /// Each file, and its .npy if it has one.
-    sources: Vec<(PathBuf, Option<PathBuf>)>,
+    sources: Vec<Source>,
     files_done: usize,
     reader: Option<Reader>,
-    fields: Fields,
+    options: Options,
+    totals: Totals,
     schema: Schema,
     batch_size: usize,
     mark: Mark,
@@ -41,13 +41,24 @@ pub struct Batches {
 
 impl Batches {
     pub fn new(
-        sources: Vec<(PathBuf, Option<PathBuf>)>,
-        fields: Fields,
+        sources: Vec<Source>,
+        options: Options,
+        totals: Totals,
         schema: Schema,
         batch_size: usize,
     ) -> Self {
         let bar = progress_bar(sources.len() as u64 * STEPS_A_FILE);
-        Self { sources, files_done: 0, reader: None, fields, schema, batch_size, mark: Mark::default(), bar }
+        Self {
+            sources,
+            files_done: 0,
+            reader: None,
+            options,
+            totals,
+            schema,
+            batch_size,
+            mark: Mark::default(),
+            bar,
+        }
     }
 
     pub fn mark(&self) -> Mark {
@@ -74,30 +85,42 @@ impl Batches {
         Ok(())
     }
 
-    pub fn finish(self) -> Mark {
+    pub fn finish(self) -> Totals {
         self.bar.finish_and_clear();
-        self.mark
+        self.totals
     }
 
     fn next_document(&mut self) -> Result<Option<Document>> {
-        while let Some((file, vectors)) = self.sources.get(self.files_done) {
-            let open = || Reader::open(file, vectors.as_deref(), self.fields.clone(), self.schema.clone());
+        while let Some(source) = self.sources.get(self.files_done) {
+            let open = || Reader::open(source, &self.options, self.schema.clone());
             let reader = match &mut self.reader {
                 Some(reader) => reader,
                 none => none.insert(open()?),
             };
-            if let Some(document) = reader.next_document()? {
-                let digest = Digest::of_fields([&self.mark.digest.0[..], &document.digest().0]);
-                self.mark = Mark { records: self.mark.records + 1, digest };
-                let step = ((self.files_done as f64 + reader.share_read()) * STEPS_A_FILE as f64) as u64;
-                if step != self.bar.position() {
-                    self.bar.set_position(step);
-                    self.bar.set_message(format!("{} records", self.mark.records));
+            match reader.next_document()? {
+                None => {
+                    self.files_done += 1;
+                    self.reader = None;
                 }
-                return Ok(Some(document));
+                Some(Err(bad_record)) => self.totals.reject(&bad_record)?,
+                Some(Ok(document)) => {
+                    let share_read = reader.share_read();
+                    self.advance_past(&document, share_read);
+                    return Ok(Some(document));
+                }
             }
-            (self.files_done, self.reader) = (self.files_done + 1, None);
         }
         Ok(None)
+    }
+
+    fn advance_past(&mut self, document: &Document, share_of_file: f64) {
+        self.totals.accept(&document.id);
+        let digest = Digest::of_fields([&self.mark.digest.0[..], &document.digest().0]);
+        self.mark = Mark { records: self.mark.records + 1, digest };
+        let step = ((self.files_done as f64 + share_of_file) * STEPS_A_FILE as f64) as u64;
+        if step != self.bar.position() {
+            self.bar.set_position(step);
+            self.bar.set_message(format!("{} records", self.mark.records));
+        }
     }
 }

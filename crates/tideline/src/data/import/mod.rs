@@ -2,19 +2,22 @@
 
 mod batches;
 mod progress;
+mod schema;
+mod totals;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tideline_files::Fields;
+use tideline_files::{DateOrder, Fields, Options, Source};
 use tideline_model::{DocId, Snapshot};
 use tokio::task::JoinHandle;
 
 use self::batches::{Batch, Batches, Mark};
 use self::progress::Progress;
+use self::totals::Totals;
 use super::Remote;
 use crate::table::print_json;
 use crate::via::Via;
@@ -24,9 +27,36 @@ const WRITES_IN_FLIGHT: usize = 4;
 #[derive(clap::Args)]
 pub struct Arguments {
     collection: String,
-    /// .jsonl or .parquet. Of two records with one id, the later counts
+    /// .dat, .csv, .jsonl, .parquet, .mbox, .eml, or a folder of mail such as a maildir. Of two records with one id, the later counts
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// Make the collection as the files need it, or add the attributes that it lacks
+    #[arg(long, conflicts_with = "check")]
+    create: bool,
+    /// With --create, the attribute that most searches will filter on, such as the matter
+    #[arg(long, value_name = "ATTRIBUTE", requires = "create")]
+    cluster_by: Option<String>,
+    /// Set bad records aside in this JSONL file, each with its reason, and go on
+    #[arg(long, value_name = "FILE")]
+    rejects: Option<PathBuf>,
+    /// Give every document this value, such as custodian=lay
+    #[arg(long, value_name = "ATTRIBUTE=VALUE", value_parser = pair)]
+    set: Vec<(String, String)>,
+    /// Put a field into an attribute of another name, such as BEGATTACH=family
+    #[arg(long, value_name = "FIELD=ATTRIBUTE", value_parser = pair)]
+    rename: Vec<(String, String)>,
+    /// How to read a date like 03/04/2001: `month-first` or `day-first`
+    #[arg(long, value_name = "ORDER", value_parser = date_order)]
+    dates: Option<DateOrder>,
+    /// Of a .dat or .csv file and its text files, such as windows-1252. Detected if left out
+    #[arg(long, value_name = "NAME")]
+    encoding: Option<String>,
+    /// The names of the columns of a .dat or .csv file that has no header
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    columns: Vec<String>,
+    /// The folder that a load file's paths of text files start from, if not its own
+    #[arg(long, value_name = "FOLDER")]
+    text_root: Option<PathBuf>,
     /// A .npy matrix with one row for each record. Give it once for each file
     #[arg(long, value_name = "FILE")]
     vectors: Vec<PathBuf>,
@@ -56,7 +86,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let remote = Arc::new(Remote::open(&arguments.via, &arguments.collection).await?);
+    let remote = Arc::new(schema::open_or_create(&arguments).await?);
     let mut batches = arguments.batches(&remote)?;
     let (mut skipped, mut snapshot) = (0, None);
     if arguments.check {
@@ -68,26 +98,73 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;
         snapshot = import.progress.finish()?;
     }
-    let records = batches.finish().records;
+    let totals = batches.finish();
     match snapshot {
-        _ if arguments.json => {
-            print_json(&json!({"records": records, "skipped": skipped, "snapshot": snapshot}))?
-        }
-        Some(snapshot) => println!("Imported {records} records; snapshot {snapshot} shows them all"),
-        None => println!("Read {records} good records, and wrote nothing"),
+        _ if arguments.json => print_json(&json!({
+            "records": totals.records(),
+            "documents": totals.documents(),
+            "replaced": totals.replaced(),
+            "rejected": totals.rejected,
+            "skipped": skipped,
+            "snapshot": snapshot,
+        }))?,
+        Some(snapshot) => println!("Imported {}. Snapshot {snapshot} shows the documents", totals.describe()),
+        None => println!("Read {}. Nothing was written", totals.describe()),
     }
     Ok(())
 }
 
+fn pair(argument: &str) -> Result<(String, String)> {
+    let (name, value) = argument.split_once('=').context("it has no `=`")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
+fn date_order(argument: &str) -> Result<DateOrder> {
+    match argument {
+        "month-first" => Ok(DateOrder::MonthFirst),
+        "day-first" => Ok(DateOrder::DayFirst),
+        _ => bail!("it is `month-first` or `day-first`"),
+    }
+}
+
 impl Arguments {
     fn batches(&self, remote: &Remote) -> Result<Batches> {
+        let totals = Totals::new(self.rejects.as_deref())?;
+        Ok(Batches::new(
+            self.sources()?,
+            self.options(),
+            totals,
+            remote.schema.clone(),
+            self.batch_size as usize,
+        ))
+    }
+
+    fn sources(&self) -> Result<Vec<Source>> {
         let (files, vectors) = (&self.files, &self.vectors);
         ensure!(vectors.is_empty() || vectors.len() == files.len(), "give --vectors once for each file");
-        let sources =
-            files.iter().enumerate().map(|(index, file)| (file.clone(), vectors.get(index).cloned()));
-        let [id, text, vector] = [&self.id_field, &self.text_field, &self.vector_field].map(String::clone);
-        let fields = Fields { id, text, vector, ignored: self.ignore.clone() };
-        Ok(Batches::new(sources.collect(), fields, remote.schema.clone(), self.batch_size as usize))
+        let source = |(place, path): (usize, &PathBuf)| Source {
+            path: path.clone(),
+            vectors: vectors.get(place).cloned(),
+        };
+        Ok(files.iter().enumerate().map(source).collect())
+    }
+
+    fn options(&self) -> Options {
+        let fields = Fields {
+            id: self.id_field.clone(),
+            text: self.text_field.clone(),
+            vector: self.vector_field.clone(),
+            ignored: self.ignore.clone(),
+            renamed: self.rename.iter().cloned().collect(),
+            constants: self.set.iter().cloned().collect(),
+        };
+        Options {
+            fields,
+            date_order: self.dates,
+            encoding: self.encoding.clone(),
+            columns: self.columns.clone(),
+            text_root: self.text_root.clone(),
+        }
     }
 
     /// Not beside the file, since evidence is often mounted read-only.

@@ -1,0 +1,209 @@
+//! Tables of characters: Concordance DAT, and CSV. An empty cell is no value.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Seek};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use serde_json::Value;
+use tideline_api::MAX_BODY_BYTES;
+use tideline_model::Schema;
+
+use super::text_files::{SAMPLE_BYTES, TextFiles, detect_encoding};
+use super::{Fields, Options, Record, Records};
+use crate::Format;
+use crate::load_file::{NEWLINE, QUOTE, SEPARATOR, TEXT_PATH};
+
+/// What review tools call the columns, as [`plain`] spells them. The first that a file has is taken.
+const ID_COLUMNS: [&str; 8] =
+    ["id", "control_number", "docid", "doc_id", "begbates", "beg_bates", "bates_begin", "begdoc"];
+const TEXT_COLUMNS: [&str; 8] =
+    ["text", TEXT_PATH, "textpath", "text_link", "textlink", "extracted_text", "fulltext", "ocrpath"];
+
+/// The file's characters as UTF-8.
+type Decoded = Box<dyn Read + Send>;
+
+enum Table {
+    Csv(Box<csv::Reader<Decoded>>),
+    Dat { lines: BufReader<Decoded>, lines_read: u64 },
+}
+
+pub struct Rows {
+    table: Table,
+    /// Where the last row began.
+    line: u64,
+    columns: Vec<String>,
+    text_column: String,
+    text_files: TextFiles,
+    /// Shares its position with the one that is being read.
+    file: File,
+    total_bytes: u64,
+}
+
+impl Rows {
+    pub fn open(path: &Path, format: Format, options: &Options, schema: &Schema) -> Result<(Self, Fields)> {
+        let label = options.encoding.as_ref();
+        let encoding = label.map(|label| Encoding::for_label(label.as_bytes()).context("unknown --encoding"));
+        let encoding = encoding.transpose()?;
+        let file = File::open(path)?;
+        let decoded = decode(file.try_clone()?, encoding)?;
+        let table = match format {
+            Format::Dat => Table::Dat { lines: BufReader::new(decoded), lines_read: 0 },
+            _ => Table::Csv(
+                csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(decoded).into(),
+            ),
+        };
+        let mut rows = Self {
+            table,
+            line: 0,
+            columns: options.columns.clone(),
+            text_column: String::new(),
+            text_files: TextFiles::beside(path, options.text_root.as_deref(), encoding)?,
+            total_bytes: file.metadata()?.len(),
+            file,
+        };
+        if rows.columns.is_empty() {
+            rows.columns = rows.next_row()?.context("it is empty")?.context("its header")?;
+        }
+        let fields = fitted(&options.fields, &rows.columns, schema)?;
+        rows.text_column = fields.text.clone();
+        Ok((rows, fields))
+    }
+
+    fn next_row(&mut self) -> Result<Option<Result<Vec<String>>>> {
+        match &mut self.table {
+            Table::Csv(csv) => {
+                let mut row = csv::ByteRecord::new();
+                let is_read = csv.read_byte_record(&mut row)?;
+                self.line = row.position().map_or(self.line, csv::Position::line);
+                Ok(is_read.then(|| row.iter().map(|cell| Ok(characters(cell)?.to_owned())).collect()))
+            }
+            Table::Dat { lines, lines_read } => {
+                let mut row = Vec::new();
+                while row.trim_ascii().is_empty() || ends_within_quotes(&row) {
+                    if row.trim_ascii().is_empty() {
+                        row.clear();
+                        self.line = *lines_read + 1;
+                    }
+                    *lines_read += 1;
+                    if lines.by_ref().take(MAX_BODY_BYTES as u64).read_until(b'\n', &mut row)? == 0 {
+                        return Ok((!row.is_empty()).then(|| Err(anyhow!("its last {QUOTE} is missing"))));
+                    }
+                    ensure!(row.len() < MAX_BODY_BYTES, "it is longer than a write may be");
+                }
+                Ok(Some(characters(row.trim_ascii_end()).and_then(dat_cells)))
+            }
+        }
+    }
+
+    fn record(&self, cells: Vec<String>) -> Result<Record> {
+        let expected = self.columns.len();
+        ensure!(cells.len() == expected, "it has {} fields, but there are {expected} columns", cells.len());
+        let mut record = Record::new();
+        for (column, mut cell) in self.columns.iter().zip(cells).filter(|(_, cell)| !cell.is_empty()) {
+            let is_path_column = || ["path", "link"].iter().any(|end| plain(column).ends_with(end));
+            if *column == self.text_column && (is_path_column() || TextFiles::is_named_by(&cell)) {
+                cell = self.text_files.read(&cell).with_context(|| format!("{column}: {cell}"))?;
+            }
+            record.insert(column.clone(), Value::String(cell));
+        }
+        Ok(record)
+    }
+}
+
+impl Records for Rows {
+    fn next_record(&mut self) -> Result<Option<Result<Record>>> {
+        Ok(self.next_row()?.map(|cells| self.record(cells?)))
+    }
+
+    fn place(&self) -> String {
+        format!("line {}", self.line)
+    }
+
+    fn share_read(&self) -> f64 {
+        (&self.file).stream_position().unwrap_or(0) as f64 / self.total_bytes.max(1) as f64
+    }
+}
+
+/// UTF-8 is passed on unchecked, so that a bad byte spoils only its own record, and is not replaced unseen.
+fn decode(mut file: File, encoding: Option<&'static Encoding>) -> Result<Decoded> {
+    let mut sample = Vec::new();
+    file.by_ref().take(SAMPLE_BYTES).read_to_end(&mut sample)?;
+    file.rewind()?;
+    let encoding = encoding.unwrap_or_else(|| detect_encoding(&sample));
+    let mut decoder = DecodeReaderBytesBuilder::new();
+    decoder
+        .encoding(Some(encoding).filter(|&it| it != encoding_rs::UTF_8))
+        .utf8_passthru(true)
+        .strip_bom(true);
+    Ok(Box::new(decoder.build(file)))
+}
+
+fn characters(bytes: &[u8]) -> Result<&str> {
+    str::from_utf8(bytes).ok().context("it is not UTF-8; if the whole file isn't, name its --encoding")
+}
+
+/// Some tools leave real line breaks within a quoted field.
+fn ends_within_quotes(row: &[u8]) -> bool {
+    let mut buffer = [0; 4];
+    let quote = QUOTE.encode_utf8(&mut buffer).as_bytes();
+    let last = row.trim_ascii_end().rsplit(|&byte| byte == SEPARATOR as u8).next().unwrap_or_default();
+    last.strip_prefix(quote).is_some_and(|rest| !rest.ends_with(quote))
+}
+
+fn dat_cells(row: &str) -> Result<Vec<String>> {
+    let unquote = |field: &str| match field.strip_prefix(QUOTE) {
+        Some(rest) => {
+            Ok(rest.strip_suffix(QUOTE).context("a field's quotes are not closed")?.replace(NEWLINE, "\n"))
+        }
+        None => Ok(field.replace(NEWLINE, "\n")),
+    };
+    row.split(SEPARATOR).map(unquote).collect()
+}
+
+/// A column's name in lower case, with `_` for all that is neither a letter nor a digit.
+fn plain(name: &str) -> String {
+    let words = name.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
+    words.collect::<Vec<_>>().join("_").to_lowercase()
+}
+
+/// The fields in the spelling of these columns. Names match if their [`plain`] forms do.
+fn fitted(fields: &Fields, columns: &[String], schema: &Schema) -> Result<Fields> {
+    let mut seen = BTreeSet::new();
+    for column in columns {
+        ensure!(
+            seen.insert(plain(column)),
+            "two columns are named {column:?}; if it has no header, give --columns"
+        );
+    }
+    let find = |name: &str| columns.iter().find(|column| plain(column) == plain(name)).cloned();
+    let ignored: Vec<String> = fields.ignored.iter().filter_map(|name| find(name)).collect();
+    let choose = |given: &str, usual: &[&str]| {
+        let names = if usual.first() == Some(&given) { usual } else { &[given] };
+        names.iter().filter_map(|name| find(name)).find(|column| !ignored.contains(column))
+    };
+    let missing = |name: &str| format!("it has no column {name:?}, only {}", columns.join(", "));
+    let id = choose(&fields.id, &ID_COLUMNS);
+    let id = id.with_context(|| format!("{}; name the id's in --id-field", missing(&fields.id)))?;
+    let text = choose(&fields.text, &TEXT_COLUMNS);
+    ensure!(text.is_some() || fields.text == TEXT_COLUMNS[0], missing(&fields.text));
+    for name in fields.renamed.keys() {
+        find(name).with_context(|| missing(name))?;
+    }
+    let attribute_of = |column: &String| {
+        let given = fields.renamed.iter().find(|(name, _)| plain(name) == plain(column)).map(|(_, new)| new);
+        let known = || schema.attributes.keys().find(|name| plain(name) == plain(column));
+        (column.clone(), given.or_else(known).cloned().unwrap_or_else(|| plain(column)))
+    };
+    Ok(Fields {
+        id,
+        text: text.unwrap_or_else(|| fields.text.clone()),
+        vector: find(&fields.vector).unwrap_or_else(|| fields.vector.clone()),
+        ignored,
+        renamed: columns.iter().map(attribute_of).collect(),
+        constants: fields.constants.clone(),
+    })
+}

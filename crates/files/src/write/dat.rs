@@ -1,0 +1,91 @@
+//! A Concordance load file in UTF-8, with each document's text in a file of its own.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use tempfile::TempDir;
+
+use super::{Cell, Columns};
+use crate::load_file::{NEWLINE, QUOTE, SEPARATOR, TEXT_PATH};
+
+const TEXTS_A_FOLDER: u64 = 1000;
+
+pub struct Table {
+    file: BufWriter<File>,
+    texts: Option<Texts>,
+}
+
+/// The folder of text files. It gets its name only when all are in it.
+struct Texts {
+    draft: TempDir,
+    path: PathBuf,
+    count: u64,
+}
+
+impl Table {
+    pub fn new(file: File, path: &Path, columns: &Columns) -> Result<Self> {
+        let texts = columns.text.then(|| Texts::beside(path)).transpose()?;
+        let mut names = columns.names();
+        if let Some(last) = names.last_mut().filter(|_| columns.text) {
+            *last = TEXT_PATH.to_owned();
+        }
+        let mut table = Self { file: BufWriter::new(file), texts };
+        table.file.write_all("\u{feff}".as_bytes())?;
+        table.write_line(names)?;
+        Ok(table)
+    }
+
+    /// If the table has texts, the last cell is the text.
+    pub fn append(&mut self, cells: &[Cell]) -> Result<()> {
+        let mut fields: Vec<String> = cells.iter().map(|cell| cell.to_string()).collect();
+        if let Some((texts, text)) = self.texts.as_mut().zip(fields.last_mut()) {
+            *text = texts.add(text)?;
+        }
+        self.write_line(fields)
+    }
+
+    pub fn finish(self) -> Result<File> {
+        self.texts.map(Texts::finish).transpose()?;
+        Ok(self.file.into_inner()?)
+    }
+
+    /// The format has no escapes, so a separator within a value becomes a blank.
+    fn write_line(&mut self, fields: Vec<String>) -> Result<()> {
+        let quote = |field: String| {
+            let field = field.replace("\r\n", "\n").replace(['\r', '\n'], &NEWLINE.to_string());
+            format!("{QUOTE}{}{QUOTE}", field.replace(SEPARATOR, " "))
+        };
+        let line = fields.into_iter().map(quote).collect::<Vec<_>>().join(&SEPARATOR.to_string());
+        Ok(write!(self.file, "{line}\r\n")?)
+    }
+}
+
+impl Texts {
+    fn beside(load_file: &Path) -> Result<Self> {
+        let stem = load_file.file_stem().unwrap_or_default().display();
+        let path = std::path::absolute(load_file)?.with_file_name(format!("{stem}_TEXT"));
+        ensure!(!path.exists(), "{} is in the way of this export's texts", path.display());
+        let draft = TempDir::with_suffix_in(".partial", path.parent().unwrap_or(Path::new("/")))?;
+        Ok(Self { draft, path, count: 0 })
+    }
+
+    /// Returns the file's path as the load file gives it. Files are named by rank, since an id may be any string.
+    fn add(&mut self, text: &str) -> Result<String> {
+        let folder = format!("{:04}", self.count / TEXTS_A_FOLDER + 1);
+        self.count += 1;
+        let name = format!("{:08}.txt", self.count);
+        std::fs::create_dir_all(self.draft.path().join(&folder))?;
+        // The mark tells every reader the encoding, even of a text that is all zero bytes.
+        std::fs::write(self.draft.path().join(&folder).join(&name), format!("\u{feff}{text}"))?;
+        Ok(format!(r"{}\{folder}\{name}", self.path.file_name().unwrap_or_default().display()))
+    }
+
+    fn finish(self) -> Result<()> {
+        rustix::fs::syncfs(File::open(self.draft.path())?)?;
+        std::fs::rename(self.draft.path(), &self.path)?;
+        _ = self.draft.keep();
+        Ok(())
+    }
+}

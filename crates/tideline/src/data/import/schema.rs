@@ -1,0 +1,53 @@
+//! Finds the collection to import into, and proposes what it lacks for the files.
+
+use anyhow::{Result, bail};
+use tideline_client::{Client, CollectionSettings};
+use tideline_files::Proposal;
+use tideline_model::Schema;
+
+use super::Arguments;
+use crate::data::Remote;
+
+/// With `--create` it first makes the collection, or adds attributes to it. Without, a collection that
+/// is missing is an error that says what would be made.
+pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
+    let (name, nodes) = (&arguments.collection, arguments.via.failover()?);
+    let known = match Remote::find(&arguments.via, name).await? {
+        Some(remote) if !arguments.create => return Ok(remote),
+        remote => remote.map(|remote| remote.schema),
+    };
+    let schema = known.clone().unwrap_or_default();
+    let proposal = Proposal::new(&arguments.sources()?, &arguments.options(), &schema)?;
+    if !arguments.create {
+        let proposed = described(&proposal);
+        bail!(
+            "there is no collection named {name}. These files need\n\n    tideline collection create {name} {proposed}\n\n\
+             Run that, changed as you like, or give --create to have it made so"
+        );
+    }
+    let attributes = proposal.attributes.clone();
+    if known.is_none() {
+        let cluster_by = arguments.cluster_by.clone();
+        let schema = Schema { dimensions: proposal.dimensions, attributes, cluster_by, ..schema };
+        let settings = &CollectionSettings::new(schema, None, None);
+        nodes.insist(|node: Client| async move { node.create_collection(name, settings).await }).await?;
+        eprintln!("Created {name} with {}", described(&proposal));
+    } else if !attributes.is_empty() {
+        let added = &attributes;
+        nodes.insist(|node: Client| async move { node.add_attributes(name, added.clone()).await }).await?;
+        eprintln!("Added to {name}: {}", described(&Proposal { dimensions: None, attributes }));
+    }
+    Remote::open(&arguments.via, name).await
+}
+
+/// As the options of `collection create`.
+fn described(proposal: &Proposal) -> String {
+    let spell = |(name, kind)| format!("{name}:{}", serde_json::json!(kind).as_str().unwrap_or_default());
+    let attributes = proposal.attributes.iter().map(spell).collect::<Vec<_>>().join(",");
+    // The names come from a file that a stranger may have written, and this line is for pasting into a shell.
+    let printable = attributes.replace(char::is_control, " ");
+    let attributes =
+        (!attributes.is_empty()).then(|| format!("--attribute '{}'", printable.replace('\'', r"'\''")));
+    let dimensions = proposal.dimensions.map(|dimensions| format!("--dimensions {dimensions}"));
+    dimensions.into_iter().chain(attributes).collect::<Vec<_>>().join(" ")
+}
