@@ -231,15 +231,16 @@ impl View {
         Ok(Some(document))
     }
 
+    /// Whether the snapshot has a document with this id, or had until a purge. It reads no file.
+    pub fn has(&self, id: &DocId) -> bool {
+        purge::version_at(&self.0.segments, id.as_str(), self.0.snapshot).is_some()
+    }
+
     /// Whether each id has a document, and if so whether that passes `filter`. It reads no text or vector.
     pub fn presence(&self, ids: &[DocId], filter: Option<&Filter>) -> Result<Vec<Presence>> {
-        let Pinned { segments, snapshot, .. } = &*self.0;
         let Some(filter) = filter else {
-            let exists = |id: &DocId| purge::version_at(segments, id.as_str(), *snapshot).is_some();
-            return Ok(ids
-                .iter()
-                .map(|id| if exists(id) { Presence::Passes } else { Presence::Absent })
-                .collect());
+            let presence = |id| if self.has(id) { Presence::Passes } else { Presence::Absent };
+            return Ok(ids.iter().map(presence).collect());
         };
         let mut presence = vec![Presence::Absent; ids.len()];
         for view in self.segments()? {

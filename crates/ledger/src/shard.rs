@@ -123,8 +123,9 @@ impl Shard {
         self.pending.range(self.pending.partition_point(|pending| pending.link.number <= number)..)
     }
 
-    /// Writes that have left the queue are forgotten, so they may have touched anything.
-    pub(crate) fn may_have_changed(
+    /// Whether a write after `since` may have replaced or deleted one of `ids`, or patched one of `attributes`
+    /// (any, if `None`) in it. Writes that have left the queue are forgotten, so they may have touched anything.
+    pub fn may_have_changed(
         &self,
         ids: IdBits,
         attributes: Option<&BTreeSet<String>>,

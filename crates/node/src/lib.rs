@@ -3,6 +3,7 @@
 
 mod custody;
 mod notary;
+mod preconditions;
 mod writes;
 
 use std::collections::BTreeMap;

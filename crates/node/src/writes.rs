@@ -1,17 +1,14 @@
-//! A client's writes, with what must be looked up before them: that the documents to patch exist,
-//! which ones a patch by filter chooses, and that a key with a filter stays within it.
+//! A client's writes. Patches get their salts here, and a patch by filter becomes patches by id.
 
-use std::collections::BTreeMap;
-
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
-    AdmittedWall, Change, Digest, DocId, Error, ErrorCode, Patch, PatchByFilter, Presence, Result, Search,
-    Snapshot, Wall, Write,
+    Change, Digest, DocId, Error, ErrorCode, Patch, PatchByFilter, Result, Search, Snapshot, Wall, Write,
 };
-use tideline_replication::{Checked, IdempotencyKey};
+use tideline_replication::IdempotencyKey;
 use tideline_search::Options;
 
 use crate::Node;
+use crate::preconditions::Preconditions;
 
 /// The most documents that one patch by filter may choose.
 pub const MAX_PATCHED_DOCUMENTS: u64 = 1 << 20;
@@ -44,15 +41,15 @@ impl Node {
     /// admits each new version, and each that is replaced or deleted.
     pub async fn write(&self, writer: Writer<'_>, write: Write) -> Result<Snapshot> {
         let name = writer.key();
-        if write.patches().next().is_none() {
-            return self.commit_write(writer, write, name.as_deref().map(IdempotencyKey::new)).await;
+        let required: Vec<DocId> = write.patches().map(|patch| patch.id.clone()).collect();
+        if required.is_empty() {
+            return self
+                .commit_write(writer, write, name.as_deref().map(IdempotencyKey::new), required)
+                .await;
         }
         let (write, request) = self.salted(write).await;
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, request));
-        match self.require_patched_documents(writer, &write).await {
-            Ok(()) => self.commit_write(writer, write, key).await,
-            Err(error) => self.first_answer_or(error, writer, key).await,
-        }
+        self.commit_write(writer, write, key, required).await
     }
 
     /// Returns the write's number, and how many documents the filter chose.
@@ -62,7 +59,7 @@ impl Node {
         let number = match self.resolve(writer.collection, patch).await {
             Ok(write) => {
                 let count = write.changes.len() as u64;
-                let number = self.commit_write(writer, write, key).await?;
+                let number = self.commit_write(writer, write, key, Vec::new()).await?;
                 if key.is_none() {
                     return Ok((number, count));
                 }
@@ -88,27 +85,6 @@ impl Node {
             (write, request)
         };
         if is_quick { salt() } else { self.host.blocking(salt).await }
-    }
-
-    /// A document beyond the wall is absent, in the same words as one that is.
-    async fn require_patched_documents(&self, writer: Writer<'_>, write: &Write) -> Result<()> {
-        let ids: Vec<DocId> = write.patches().map(|patch| patch.id.clone()).collect();
-        let filter = match writer.wall {
-            Some(wall) => {
-                Some(wall.under(&self.collection(writer.collection).await?.schema)?.filter().clone())
-            }
-            None => None,
-        };
-        let (_, presence) = self.searcher.presence(writer.collection, &ids, filter.as_ref()).await?;
-        let Some(place) = presence.iter().position(|&presence| presence != Presence::Passes) else {
-            return Ok(());
-        };
-        // If the write is malformed as well, that is the more useful thing to be told.
-        let (schema, write) = (self.collection(writer.collection).await?.schema.clone(), write.clone());
-        self.host.blocking(move || schema.admit_write(write)).await?;
-        let message =
-            format!("patch[{place}]: {} has no document {:?}", writer.collection, ids[place].as_str());
-        Err(Error::new(ErrorCode::NotFound, message))
     }
 
     /// The salted patches of the documents that the filter chooses.
@@ -154,7 +130,7 @@ impl Node {
         }
     }
 
-    /// A look-up can fail on a retry although it passed on the first try, which then took effect.
+    /// Choosing the documents can fail on a retry although it passed on the first try, which then took effect.
     async fn first_answer_or(
         &self,
         error: Error,
@@ -169,64 +145,29 @@ impl Node {
         self.replication.first_answer(writer.collection, key).await.unwrap_or(Err(error))
     }
 
+    /// The documents in `required` must exist.
     async fn commit_write(
         &self,
         writer: Writer<'_>,
         write: Write,
         key: Option<IdempotencyKey<'_>>,
+        required: Vec<DocId>,
     ) -> Result<Snapshot> {
-        let Some(wall) = writer.wall else {
-            return self.replication.write_if(writer.collection, write, key, None).await;
-        };
-        let schema = self.collection(writer.collection).await?.schema.clone();
-        let wall = wall.under(&schema)?;
-        let is_outside = |change: &&Change| matches!(change, Change::Upsert(new) if !wall.admits(new));
-        if let Some(change) = write.changes.iter().find(is_outside) {
-            return Err(outside("the new version of", change.id()));
+        let Writer { collection, wall, .. } = writer;
+        if wall.is_none() && required.is_empty() {
+            return self.replication.write_if(collection, write, key, None).await;
         }
-        let guard = WallGuard::new(self, writer.collection, wall, &write);
-        let check = || guard.check().map(|checked| checked.map_err(as_write_error)).boxed();
-        self.replication.write_if(writer.collection, write, key, Some(&check)).await
-    }
-}
-
-/// What has to hold, at the moment of its commit, for a write by a key with a filter.
-struct WallGuard<'a> {
-    node: &'a Node,
-    collection: &'a str,
-    wall: AdmittedWall<'a>,
-    ids: Vec<DocId>,
-    /// The patches that name an attribute which the wall tests, and so may move a document across it.
-    moving: BTreeMap<DocId, Patch>,
-}
-
-impl<'a> WallGuard<'a> {
-    fn new(node: &'a Node, collection: &'a str, wall: AdmittedWall<'a>, write: &Write) -> Self {
-        let tested = wall.attributes();
-        let may_move = |patch: &&Patch| patch.edit.operations().any(|(name, _)| tested.contains(name));
-        let moving =
-            write.patches().filter(may_move).map(|patch| (patch.id.clone(), patch.clone())).collect();
-        let ids = write.changes.iter().map(|change| change.id().clone()).collect();
-        Self { node, collection, wall, ids, moving }
-    }
-
-    async fn check(&self) -> Result<Checked> {
-        let searcher = &self.node.searcher;
-        let (at, presence) = searcher.presence(self.collection, &self.ids, Some(self.wall.filter())).await?;
-        if let Some(place) = presence.iter().position(|&presence| presence == Presence::Fails) {
-            return Err(outside("the current version of", &self.ids[place]));
-        }
-        // This reads a snapshot no older than `at`. If it differs in what matters, the commit is refused.
-        if !self.moving.is_empty() {
-            let ids: Vec<DocId> = self.moving.keys().cloned().collect();
-            for mut document in searcher.attributes(self.collection, &ids).await?.1 {
-                self.moving[&document.id].edit.apply(&mut document.attributes);
-                if !self.wall.admits(&document) {
-                    return Err(outside("the patched version of", &document.id));
-                }
+        let schema;
+        let wall = match wall {
+            Some(wall) => {
+                schema = self.collection(collection).await?.schema.clone();
+                Some(wall.under(&schema)?)
             }
-        }
-        Ok(Checked { at, attributes: self.wall.attributes() })
+            None => None,
+        };
+        let preconditions = Preconditions::new(self, collection, &write, required, wall)?;
+        let check = |ledger| preconditions.check(ledger).map_err(as_write_error).boxed();
+        self.replication.write_if(collection, write, key, Some(&check)).await
     }
 }
 
@@ -240,9 +181,4 @@ fn as_write_error(error: Error) -> Error {
 
 fn too_large(why: String) -> Error {
     Error::new(ErrorCode::TooLarge, format!("too many documents pass the filter: {why}. Patch them in parts"))
-}
-
-fn outside(which: &str, id: &DocId) -> Error {
-    let id: String = id.as_str().chars().take(DocId::MAX_BYTES).collect();
-    Error::new(ErrorCode::Forbidden, format!("{which} {id:?} is outside this key's filter"))
 }

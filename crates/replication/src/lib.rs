@@ -39,8 +39,8 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_host::Host;
 use tideline_index::{Bases, View};
-use tideline_ledger::{Incarnation, ShardKey};
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_ledger::{Collection, IdBits, Incarnation, ShardKey};
+use tideline_model::{CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_wire::Network;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::timeout;
@@ -196,6 +196,20 @@ impl Replication {
                 .view_at_once(needs, at)
         };
         wanted.map(view).collect()
+    }
+
+    /// Whether this node can tell, with no message and no wait, that the newest snapshot of `collection` has the
+    /// document: its own replica has it, and none of the writes that that has yet to apply may delete it.
+    pub fn surely_has(&self, collection: &Collection, id: &DocId) -> bool {
+        let key = ShardKey { collection: collection.id, shard: id.shard(collection.shard_count()) };
+        let Some((shard, index)) =
+            collection.shard(key.shard).zip(self.replica(key).and_then(|it| it.serving_index()))
+        else {
+            return false;
+        };
+        let applied = index.applied();
+        !shard.may_have_changed(IdBits::of([id]), Some(&BTreeSet::new()), applied)
+            && index.view(applied).has(id)
     }
 
     /// A read found the replica damaged. It stops serving until it has rejoined.

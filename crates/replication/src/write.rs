@@ -23,10 +23,11 @@ const MAX_ROUNDS: usize = 4;
 /// How often a checked write is checked afresh because another write came in between.
 const MAX_CHECKS: u64 = 16;
 
-/// Finds that a write may change what its ids hold now.
-pub type Check<'a> = dyn Fn() -> BoxFuture<'a, Result<Checked>> + Sync + 'a;
+/// Finds that a write may change what its ids hold in a ledger that is no older than the request. It says
+/// what it looked at if that must still be so at the commit.
+pub type Check<'a> = dyn Fn(Arc<Ledger>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
 
-/// What a passed [`Check`] looked at.
+/// No write that may change this comes between a passed [`Check`] and the commit.
 pub struct Checked {
     pub at: Snapshot,
     pub attributes: BTreeSet<String>,
@@ -64,7 +65,7 @@ impl Replication {
         self.write_if(collection, write, key.map(IdempotencyKey::new), None).await
     }
 
-    /// As [`Self::write`], but no write to the same ids comes between a passed `check` and the commit.
+    /// As [`Self::write`], but only if `check` passes.
     pub async fn write_if(
         self: &Arc<Self>,
         collection: &str,
@@ -104,6 +105,7 @@ impl Replication {
                         | ErrorCode::DiskFull
                         | ErrorCode::MemoryFull
                         | ErrorCode::Forbidden
+                        | ErrorCode::NotFound
                 ) =>
             {
                 self.recall(id, &split, key).await.unwrap_or(Err(error))
@@ -153,9 +155,11 @@ impl Replication {
         let Some(check) = check else { return group.commit(&self.log, command(commit)).await };
         let mut checks = 1;
         loop {
-            let Checked { at, attributes } = check().await?;
-            let checked =
-                Commit { checked_at: Some(at), checked_attributes: Some(attributes), ..commit.clone() };
+            // The write began with a read of the log, so only a rival is a reason for another.
+            let ledger = if checks == 1 { self.log.ledger() } else { self.log.fresh().await? };
+            let (checked_at, checked_attributes) =
+                check(ledger).await?.map(|it| (it.at, it.attributes)).unzip();
+            let checked = Commit { checked_at, checked_attributes, ..commit.clone() };
             match group.commit(&self.log, command(checked)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),

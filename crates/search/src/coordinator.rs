@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use tideline_cutoff::{Gather, Goal, Part, Plan, Ranked, Ranker, Target, Task, fuse};
-use tideline_ledger::Collection;
+use tideline_ledger::{Collection, Ledger};
 use tideline_model::{
     Answer, Details, DocId, Error, ErrorCode, Filter, NodeId, Query, RankKey, Ranking, Result, Rrf, Scope,
     Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
@@ -54,6 +54,17 @@ impl<'a> Coordinator<'a> {
         snapshot: Option<Snapshot>,
     ) -> Result<Self> {
         let ledger = timed(Phase::Snapshot, searcher.log.fresh()).await?;
+        Self::in_ledger(searcher, trace, &ledger, name, snapshot)
+    }
+
+    /// For a caller that knows `ledger` to be fresh enough.
+    pub fn in_ledger(
+        searcher: &'a Searcher,
+        trace: &'a Trace,
+        ledger: &Ledger,
+        name: &str,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Self> {
         let collection = ledger.collection(name)?.clone();
         let snapshot = ledger.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();

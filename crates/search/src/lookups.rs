@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use tideline_cutoff::Task;
+use tideline_ledger::Ledger;
 use tideline_model::{DocId, Error, ErrorCode, Filter, Presence, Result, ShardId, Snapshot};
 
 use crate::coordinator::Coordinator;
@@ -14,16 +15,17 @@ use crate::{Options, Searcher, past};
 const IDS_A_ROUND: usize = 16_384;
 
 impl Searcher {
-    /// What a fresh snapshot has under each id, and which snapshot that was. `filter` has been admitted.
+    /// What the newest snapshot in `ledger` has under each id, and which snapshot that was. `filter` has been admitted.
     pub async fn presence(
         &self,
+        ledger: &Ledger,
         collection: &str,
         ids: &[DocId],
         filter: Option<&Filter>,
     ) -> Result<(Snapshot, Vec<Presence>)> {
         let trace = Trace::default();
         let work = async {
-            let coordinator = Coordinator::begin(self, &trace, collection, None).await?;
+            let coordinator = Coordinator::in_ledger(self, &trace, ledger, collection, None)?;
             Ok((coordinator.snapshot, coordinator.ask_about(&Task::Presence(filter.cloned()), ids).await?))
         };
         self.supervise(&trace, Options::default(), work).await.map_err(|error| past::overtaken(error, None))

@@ -238,7 +238,7 @@ impl Replica {
         self.state.borrow().index.clone()
     }
 
-    fn serving_index(&self) -> Option<Arc<Index>> {
+    pub fn serving_index(&self) -> Option<Arc<Index>> {
         let state = self.state.borrow();
         state.index.clone().filter(|_| state.phase == Phase::Serving)
     }

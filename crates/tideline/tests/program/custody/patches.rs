@@ -8,7 +8,7 @@ use tideline_corpus::Adversary;
 use tideline_model::{ErrorCode, Include, Search, Snapshot};
 
 use super::{ask, files_under, require_reruns, small_cluster, tideline, verify};
-use crate::support::{Record, Serve, eventually, insist};
+use crate::support::{Record, Serve, cluster_of, eventually, insist};
 
 async fn create(client: &Client) {
     let attributes = json!({"matter": "keyword", "tags": "keywords", "hot": "boolean", "subject": "text"});
@@ -90,6 +90,23 @@ async fn the_patches_of_reviewers_who_race_all_last() {
     order.sort_by_key(|&n| numbers[n].unwrap());
     let expected = ["x", "y", "x"].map(str::to_owned).into_iter().chain(order.iter().map(usize::to_string));
     assert_eq!(attributes(&clients[1], "a").await["tags"], json!(expected.collect::<Vec<_>>()));
+}
+
+/// A node's own replica puts off applying small writes, so it still has the document when the patch comes.
+#[tokio::test]
+async fn a_patch_sees_every_upsert_and_delete_that_was_acknowledged_before_it() {
+    let (_folder, cluster) = cluster_of(3).await;
+    let clients = cluster.clients();
+    create(&clients[0]).await;
+    let tag = || json!({"patch": [{"id": "a", "add": {"tags": ["hot"]}}]});
+    for round in 0..9 {
+        let (writer, patcher) = (&clients[round % 3], &clients[round / 3]);
+        assert!(attributes(patcher, "a").await.is_object());
+        write(writer, json!({"delete": ["a"]})).await.unwrap();
+        assert_eq!(write(patcher, tag()).await, Err(ErrorCode::NotFound));
+        write(writer, json!({"upsert": [{"id": "a"}]})).await.unwrap();
+        write(patcher, tag()).await.unwrap();
+    }
 }
 
 #[tokio::test]
