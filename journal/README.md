@@ -48,6 +48,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
 - [Overload](overload.md): coordinators that pool their counts, six controllers in a model, and a budget for hedges.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
+- [HTTP/2 on the public port](http2.md): one connection for all requests, and what it took to bound its streams.
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, and what went wrong in them.
 - [A capacity model](capacity.md): costs from the user's own machines, fifteen predictions, and why most missed.

@@ -112,7 +112,7 @@ Searches a second in time. Each is one step of 10 s that begins with no connecti
 | after | 4,466 | 4,916 | 4,947 | 2,375 |
 
 **It can still collapse when the clients are short of cores.** Two more steps at 11,000 served 4,224 and 192. With the nodes on six cores and the load on the other six, 2,800 a second was about the highest
-rate, and 6,500 left 2,955 and 3,026 served, and 11,000 left 2,386. HTTP/2 would avoid the connections altogether. It was not built: it needs new bounds on the streams of strangers, and on answers that a client doesn't take.
+rate, and 6,500 left 2,955 and 3,026 served, and 11,000 left 2,386. HTTP/2 avoids the connections altogether, and [was built later](http2.md).
 
 ## A burst during an overload
 
