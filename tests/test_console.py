@@ -67,6 +67,18 @@ def downloaded(page, button, suffix):
     return download.value.suggested_filename
 
 
+def test_lists_and_dates_can_be_filtered_on_and_exported(visit, cluster):
+    kinds = {"to": "keywords", "sent": "date", "subject": "text"}
+    mail = cluster.client().create_collection("console-mail", attributes=kinds)
+    late = {"id": "late", "to": ["=lay", "a;b"], "sent": "2001-12-07T23:00:00Z", "subject": "bids"}
+    mail.write([late, late | {"id": "next", "sent": "2001-12-08"}, late | {"id": "other", "to": ["c"]}])
+    page = visit(cluster, mail)
+    search(page, to="=lay", **{"sent-to": "2001-12-07"})
+    assert shown(page) == ["late"]
+    with open(downloaded(page, "#export-csv", ".csv"), encoding="utf-8-sig", newline="") as file:
+        assert [row["to"] for row in csv.DictReader(file)] == [r"'=lay;a\;b"]
+
+
 def test_boolean_search_with_filters_gives_the_apis_hits_count_and_highlights(visit, cluster, cases):
     page, match, since = visit(cluster, cases), '"price fixing" OR (bid W/2 rig*)', 2**53 + 1001
     search(page, words="price bid", match=match, custodian="c0; c2", **{"date-from": since})

@@ -62,6 +62,11 @@ impl FacetCount {
         }
     }
 
+    /// Of the values that it holds.
+    pub fn key_bytes(&self) -> usize {
+        self.exact.key_bytes()
+    }
+
     /// `None` if a shard sent a key that is no value's.
     pub fn buckets(&self) -> Option<Vec<Bucket>> {
         let ordered = match self.facet {

@@ -147,12 +147,20 @@ fn page<'a>(rest: impl Iterator<Item = Counted<'a>>, limit: usize) -> Tally {
 }
 
 fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
-    if all.len() <= limit {
-        return Tally { counts: all.into_iter().collect(), withheld: 0 };
+    let mut withheld = 0;
+    if all.len() > limit {
+        withheld = all.select_nth_unstable_by_key(limit, |entry| Reverse(entry.1)).1.1;
+        all.truncate(limit);
+        all.sort_unstable();
     }
-    let (kept, &mut (_, withheld), _) = all.select_nth_unstable_by_key(limit, |entry| Reverse(entry.1));
-    kept.sort_unstable();
-    Tally { counts: kept.iter().copied().collect(), withheld }
+    // If they are too long for one frame, all are withheld, and the coordinator will ask for pages.
+    if all.iter().map(|entry| entry.0.len()).sum::<usize>() > PAGE_BYTES {
+        return Tally {
+            counts: Counts::default(),
+            withheld: all.iter().map(|entry| entry.1).max().unwrap_or(0),
+        };
+    }
+    Tally { counts: all.into_iter().collect(), withheld }
 }
 
 impl Layer<'_> {

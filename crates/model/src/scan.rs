@@ -13,8 +13,12 @@ pub struct Statistics {
     pub holding: Vec<u64>,
     /// The [fingerprint](Filter::related_fingerprint) of the values that the filter's `related` stand for.
     /// It is in no score, but it too is collected from all shards, and the proof holds it to their shares.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub related: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 impl Statistics {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::admit::within_limits;
-use crate::{AttributeKind, Date, Error, Result, Schema};
+use crate::{AttributeKind, Date, Error, ErrorCode, Result, Schema};
 
 /// JSON can't tell a keyword from a date or a text, so every string arrives as a `Keyword`, and
 /// [`Schema::admit_value`] gives it the type of its attribute.
@@ -20,6 +20,8 @@ pub enum Value {
 
 impl Value {
     pub const MAX_KEYWORDS: usize = 65_536;
+    /// A keyword may be as long as a write, so the values that a sort or one facet returns have a limit.
+    pub const MAX_RETURNED_BYTES: usize = 128 << 20;
 
     pub fn kind(&self) -> AttributeKind {
         match self {
@@ -105,6 +107,17 @@ impl Value {
                 bytes
             }
         }
+    }
+}
+
+impl Error {
+    /// For values beyond [`Value::MAX_RETURNED_BYTES`]. `knob` is the field that says how many are wanted.
+    pub fn too_many_values(knob: &str) -> Self {
+        let mib = Value::MAX_RETURNED_BYTES >> 20;
+        Self::new(
+            ErrorCode::TooLarge,
+            format!("the values to return take over {mib} MiB; make `{knob}` smaller"),
+        )
     }
 }
 

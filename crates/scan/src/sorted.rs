@@ -5,7 +5,7 @@
 
 use parking_lot::Mutex;
 use tideline_index::SortedPage;
-use tideline_model::{DocId, RankKey, Result, Sort, SortKey};
+use tideline_model::{DocId, Error, RankKey, Result, Sort, SortKey, Value};
 
 use crate::job::Job;
 use crate::plan::Slice;
@@ -15,6 +15,10 @@ use crate::plan::Slice;
 pub struct SortedTop {
     /// Trimmed to the limit whenever it has doubled.
     found: Vec<Candidate>,
+    /// Of the values in `found`.
+    bytes: usize,
+    /// The first candidates alone took too many bytes, so the job will fail.
+    is_too_large: bool,
     /// The first document that a trim dropped. Nothing that comes after it can be among the first.
     first_dropped: Option<Candidate>,
 }
@@ -55,7 +59,7 @@ pub fn scan(job: &Job, sort: &Sort, slice: &Slice, top: &Mutex<SortedTop>) -> Re
             }
         }
     }
-    Ok(slice.documents.into())
+    if top.lock().is_too_large { Err(Error::too_many_values("k")) } else { Ok(slice.documents.into()) }
 }
 
 impl SortedTop {
@@ -72,12 +76,16 @@ impl SortedTop {
     }
 
     fn offer(&mut self, sort: &Sort, limit: usize, key: SortKey, shard: usize) {
-        if self.first_dropped.as_ref().is_some_and(|dropped| sort.compare(key, dropped.key()).is_gt()) {
+        let is_beaten = |dropped: &Candidate| sort.compare(key, dropped.key()).is_gt();
+        if self.is_too_large || self.first_dropped.as_ref().is_some_and(is_beaten) {
             return;
         }
         self.found.push(Candidate { value: key.value.map(<[u8]>::to_vec), id: key.id.into(), shard });
-        if self.found.len() > 2 * limit {
+        self.bytes += key.value.map_or(0, <[u8]>::len);
+        if self.found.len() > 2 * limit || self.bytes > Value::MAX_RETURNED_BYTES {
             self.trim(sort, limit);
+            self.bytes = self.found.iter().flat_map(|found| &found.value).map(Vec::len).sum();
+            self.is_too_large = self.bytes > Value::MAX_RETURNED_BYTES;
         }
     }
 

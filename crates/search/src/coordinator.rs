@@ -75,9 +75,7 @@ impl<'a> Coordinator<'a> {
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
         let mut search = self.collection.schema.admit_search(search)?;
         self.scope.clone_from(&search.scope);
-        if let Some(filter) = &mut search.filter {
-            self.collect_related(filter).await?;
-        }
+        let _related = self.collect_related(search.filter.as_mut()).await?;
         let (chain, Winners { keys, count, statistics }, facets) =
             futures::try_join!(self.chain(), self.winners(&search), self.facets(&search))?;
         let (keys, sorts) = match search.query.sort() {
@@ -93,7 +91,7 @@ impl<'a> Coordinator<'a> {
         Ok(Answer { snapshot: self.snapshot, chain, hits, count, details, statistics, ..Answer::default() })
     }
 
-    async fn winners(&self, search: &Search) -> Result<Winners> {
+    pub async fn winners(&self, search: &Search) -> Result<Winners> {
         match &search.query {
             Query::Rrf(rrf) => self.fused(rrf, search).await,
             Query::Ranked(ranking) => {

@@ -37,7 +37,7 @@ pub(crate) struct Room {
 }
 
 /// One answer's part of the [`Room`].
-struct Claim {
+pub(crate) struct Claim {
     limit: usize,
     held: OwnedSemaphorePermit,
 }
@@ -56,7 +56,7 @@ impl Room {
         Self { for_one, free, highlighting, quick_highlighting: Semaphore::new(QUICK_HIGHLIGHTING_THREADS) }
     }
 
-    fn claim(&self) -> Claim {
+    pub fn claim(&self) -> Claim {
         Claim {
             limit: self.for_one,
             held: self.free.clone().try_acquire_many_owned(0).expect("it is never closed"),
@@ -73,10 +73,15 @@ impl Claim {
             );
             return Err(Error::new(ErrorCode::TooLarge, message));
         }
+        self.take(bytes)
+    }
+
+    /// For what has a limit of its own.
+    pub fn take(&mut self, bytes: usize) -> Result<()> {
         let more = self.held.semaphore().clone().try_acquire_many_owned(bytes as u32);
-        self.held.merge(
-            more.map_err(|_| Error::new(ErrorCode::Overloaded, "this node is fetching too many documents"))?,
-        );
+        self.held.merge(more.map_err(|_| {
+            Error::new(ErrorCode::Overloaded, "this node holds too many documents and related values")
+        })?);
         Ok(())
     }
 }

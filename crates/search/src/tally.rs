@@ -8,28 +8,37 @@ use tideline_host::Host;
 use tideline_index::View;
 use tideline_model::{
     Bucket, Counts, Error, ErrorCode, Facet, Filter, Query, Related, Result, Search, Tally, TallyColumn,
-    TallyQuery, TallySource,
+    TallyQuery, TallySource, Value,
 };
 
 use crate::coordinator::Coordinator;
+use crate::fetch::Claim;
 use crate::line::Line;
 
 /// Adding up no more values than this takes less time than a change of threads.
 const QUICK_VALUES: usize = 2048;
+/// What a collected value takes beside its key, and how often it is held: in the filter, and encoded for the shards.
+const ENTRY_BYTES: usize = 16;
+const COPIES: usize = 2;
 
 impl Coordinator<'_> {
     /// Puts its values into each `related` of the filter, the innermost first.
     ///
     /// Nothing is proven here. Each shard that later scans with the filter works out its own share of
     /// the values again, and the ranking is served only if those shares add up to what was collected.
-    pub async fn collect_related(&self, filter: &mut Filter) -> Result<()> {
+    ///
+    /// The values count against this node's memory until the claim is dropped.
+    pub async fn collect_related(&self, filter: Option<&mut Filter>) -> Result<Option<Claim>> {
+        let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(None) };
+        let mut claim = self.searcher.room.claim();
         let mut room = Room { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
         while let Some(related) = filter.next_uncollected() {
             let values = self.values_of(related, room).await?;
             room = room.after(&values)?;
+            claim.take(COPIES * (values.key_bytes() + ENTRY_BYTES * values.len()))?;
             related.values = Some(Arc::new(values));
         }
-        Ok(())
+        Ok(Some(claim))
     }
 
     async fn values_of(&self, related: &Related, room: Room) -> Result<Counts> {
@@ -87,6 +96,9 @@ impl Coordinator<'_> {
                     count
                 };
                 let count = self.add_up(tallies, take).await;
+                if count.key_bytes() > Value::MAX_RETURNED_BYTES {
+                    return Err(Error::too_many_values("top"));
+                }
                 match count.next() {
                     Some(_) => open.push((place, count)),
                     None => finished[place] = count.buckets().ok_or_else(unreadable)?,

@@ -8,8 +8,9 @@ pub(crate) use shard::count_terms;
 use tideline_cutoff::Task;
 use tideline_host::{Charge, Host, Purpose};
 use tideline_model::{
-    Bucket, Error, ErrorCode, Expandable, Expansion, Facet, Figures, Filter, Match, Partition, Report,
-    Reported, Result, ShardTerms, Subject, TallyQuery, TallySource, TermReport, TermShare, TermTable, Value,
+    Bucket, Error, ErrorCode, Expandable, Expansion, Facet, Figures, Filter, Match, Partition, Ranking,
+    Report, Reported, Result, Search, ShardTerms, Subject, TallyQuery, TallySource, TermReport, TermShare,
+    TermTable, Value,
 };
 use tideline_wire::decode;
 
@@ -66,8 +67,11 @@ impl Coordinator<'_> {
     }
 
     async fn term_table(&self, mut report: TermReport, within: Option<Filter>) -> Result<TermTable> {
-        if let Some(filter) = &mut report.filter {
-            self.collect_related(filter).await?;
+        let related = self.collect_related(report.filter.as_mut()).await?;
+        if related.is_some() {
+            // Only a ranking's proof vouches for the values, so a listing is made for its sake.
+            self.winners(&Search { filter: report.filter.clone(), ..Search::top(1, Ranking::Listing) })
+                .await?;
         }
         let mut table = TermTable::new(report.terms.len());
         let max_bytes =

@@ -10,6 +10,7 @@ mod durability;
 mod exhaustion;
 mod http;
 mod layouts;
+mod long_keywords;
 mod membership;
 mod readiness;
 mod support;
