@@ -65,7 +65,7 @@ impl Value {
     pub fn key(&self) -> Vec<u8> {
         let ordered = |number: i64| (number ^ i64::MIN).to_be_bytes();
         match self {
-            Value::Keyword(word) => [b"k", word.as_bytes()].concat(),
+            Value::Keyword(word) => Self::key_of_keyword(word),
             Value::Integer(number) => [&b"i"[..], &ordered(*number)].concat(),
             Value::Boolean(flag) => vec![b'b', u8::from(*flag)],
             Value::Date(date) => [&b"d"[..], &ordered(date.milliseconds())].concat(),
@@ -83,6 +83,10 @@ impl Value {
             (b'b', &[flag]) => Some(Value::Boolean(flag != 0)),
             _ => Self::keyword_of_key(key).map(|word| Value::Keyword(word.to_owned())),
         }
+    }
+
+    pub fn key_of_keyword(word: &str) -> Vec<u8> {
+        [b"k", word.as_bytes()].concat()
     }
 
     /// The keyword whose [`Self::key`] this is.

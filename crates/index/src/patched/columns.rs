@@ -8,12 +8,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::{Either, Itertools};
 use parking_lot::Mutex;
 use tideline_model::{Operation, Result, Value};
 use tideline_postings::DocSet;
 
 use super::log::Log;
 use crate::segment::{Column, Segment, keys_of};
+
+/// Searching a key's holders for one document costs about as much as reading this many of them in turn.
+const HOLDERS_PER_PROBE: usize = 16;
 
 /// An attribute's values at one prefix of its log.
 #[derive(Clone)]
@@ -78,29 +82,27 @@ impl Source<'_> {
 
     /// The values of `documents` after the first `seen` operations.
     fn column_of(&self, documents: &DocSet, seen: usize) -> Result<Column> {
-        let mut holders = BTreeMap::<Vec<u8>, Vec<u32>>::new();
-        let mut upserted_keywords = None;
+        let mut decisions = Decisions::default();
+        // Those that keep their upserted values, except where a decision says otherwise.
+        let mut amended = Vec::new();
         for ordinal in documents.iter() {
             let operations = self.log.lock().operations_on(ordinal, seen);
-            let keys = match operations.first() {
-                Some(first) if first.is_absolute() => keys_after(None, &operations),
+            let start = match operations.first() {
+                Some(first) if first.is_absolute() => None,
                 Some(_) if self.may_fill_up(ordinal, &operations) => {
-                    keys_after(self.segment.document(ordinal)?.attributes.remove(self.name), &operations)
+                    self.segment.document(ordinal)?.attributes.remove(self.name)
                 }
                 _ => {
-                    let upserted = upserted_keywords.get_or_insert_with(|| self.upserted_places(documents));
-                    self.keys_after_amending(places_of(upserted, ordinal), &operations)
+                    amended.push(ordinal);
+                    operations.iter().for_each(|operation| decisions.amend(ordinal, operation));
+                    continue;
                 }
             };
-            for key in keys {
-                let holders = holders.entry(key).or_default();
-                // A list may hold a keyword twice.
-                if holders.last() != Some(&ordinal) {
-                    holders.push(ordinal);
-                }
-            }
+            let value = Operation::apply_all(start, operations.iter().map(Arc::as_ref));
+            value.iter().flat_map(keys_of).for_each(|key| decisions.decide(key, ordinal, true));
         }
-        Ok(Column::from_lists(holders.iter().map(|(key, holders)| (&key[..], &holders[..]))))
+        let upserted = self.upserted().filter(|_| !amended.is_empty());
+        Ok(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended))
     }
 
     /// A column knows neither the order of a list nor its duplicates. Which keywords an amended list
@@ -109,38 +111,48 @@ impl Source<'_> {
         let added: usize = operations.iter().map(|operation| operation.values()).sum();
         self.segment.rows.records.bytes(ordinal) + added > Value::MAX_KEYWORDS
     }
-
-    /// Each of `documents` with the place of each value that it was upserted with, in ascending order.
-    fn upserted_places(&self, documents: &DocSet) -> Vec<(u32, usize)> {
-        let Some(column) = self.upserted() else { return Vec::new() };
-        let mut pairs = Vec::new();
-        for place in column.places() {
-            let holders =
-                column.holders(place..place + 1).iter().filter(|&&holder| documents.contains(holder));
-            pairs.extend(holders.map(|&holder| (holder, place)));
-        }
-        pairs.sort_unstable();
-        pairs
-    }
-
-    /// `upserted` is one document's part of [`Self::upserted_places`]. With no operations its values
-    /// stay, whatever their type: a snapshot before a fold may not yet see any patch of the document.
-    fn keys_after_amending(&self, upserted: &[(u32, usize)], operations: &[Arc<Operation>]) -> Vec<Vec<u8>> {
-        let keys = upserted.iter().filter_map(|&(_, place)| Some(self.upserted()?.key(place)));
-        if operations.is_empty() {
-            return keys.map(<[u8]>::to_vec).collect();
-        }
-        let keywords = keys.filter_map(Value::keyword_of_key).map(str::to_owned).collect();
-        keys_after(Some(Value::Keywords(keywords)), operations)
-    }
 }
 
-fn places_of(pairs: &[(u32, usize)], ordinal: u32) -> &[(u32, usize)] {
-    let rest = &pairs[pairs.partition_point(|pair| pair.0 < ordinal)..];
-    &rest[..rest.partition_point(|pair| pair.0 == ordinal)]
-}
+/// For each key, the documents that patches have given it to or taken it from, in ascending order.
+#[derive(Default)]
+struct Decisions(BTreeMap<Vec<u8>, Vec<(u32, bool)>>);
 
-fn keys_after(value: Option<Value>, operations: &[Arc<Operation>]) -> Vec<Vec<u8>> {
-    let value = Operation::apply_all(value, operations.iter().map(Arc::as_ref));
-    value.as_ref().map(keys_of).unwrap_or_default()
+impl Decisions {
+    /// Documents come in ascending order. A later decision on the same key and document replaces the earlier.
+    fn decide(&mut self, key: Vec<u8>, ordinal: u32, holds: bool) {
+        let decided = self.0.entry(key).or_default();
+        decided.pop_if(|last| last.0 == ordinal);
+        decided.push((ordinal, holds));
+    }
+
+    /// For a list that has room: it holds a keyword if the last operation that named it added it.
+    fn amend(&mut self, ordinal: u32, operation: &Operation) {
+        if let Operation::Amend { remove, add } = operation {
+            remove.iter().for_each(|word| self.decide(Value::key_of_keyword(word), ordinal, false));
+            add.iter().for_each(|word| self.decide(Value::key_of_keyword(word), ordinal, true));
+        }
+    }
+
+    /// A column with the values that the ascending `kept` have in `upserted`, as changed by the decisions.
+    fn applied_to(&self, upserted: &Column, kept: &[u32]) -> Column {
+        let kept_set: DocSet = kept.iter().copied().collect();
+        let mut column = Column::default();
+        for either in upserted.lists().merge_join_by(&self.0, |old, new| old.0.cmp(new.0)) {
+            let (old, new) = either.left_and_right();
+            let key = old.map(|old| old.0).or(new.map(|new| &new.0[..])).expect("one of the two has the key");
+            let all = old.map_or(&[][..], |old| old.1);
+            let held = match all.len() > HOLDERS_PER_PROBE * kept.len() {
+                true => Either::Left(kept.iter().filter(|ordinal| all.binary_search(ordinal).is_ok())),
+                false => Either::Right(all.iter().filter(|&&holder| kept_set.contains(holder))),
+            };
+            let decided = new.map_or(&[][..], |new| new.1);
+            let both = held.merge_join_by(decided, |held, decided| (*held).cmp(&decided.0));
+            let holders = both.filter_map(|either| match either.left_and_right() {
+                (_, Some(&(ordinal, holds))) => holds.then_some(ordinal),
+                (held, None) => held.copied(),
+            });
+            column.push(key, holders);
+        }
+        column
+    }
 }

@@ -48,13 +48,6 @@ impl Column {
         column
     }
 
-    /// From keys in ascending order, each with its holders in ascending order.
-    pub fn from_lists<'a>(lists: impl Iterator<Item = (&'a [u8], &'a [u32])>) -> Self {
-        let mut column = Self::default();
-        lists.for_each(|(key, holders)| column.push(key, holders.iter().copied()));
-        column
-    }
-
     /// This column, except that the documents in `replaced` have their values from `other`, which
     /// holds no other documents. It takes one pass over both.
     pub fn overlaid(&self, replaced: &DocSet, other: &Column) -> Self {
@@ -71,7 +64,7 @@ impl Column {
     }
 
     /// Adds a key above all the others, unless it has no holder.
-    fn push(&mut self, key: &[u8], holders: impl Iterator<Item = u32>) {
+    pub fn push(&mut self, key: &[u8], holders: impl Iterator<Item = u32>) {
         let start = self.holders.len();
         self.holders.extend(holders);
         if self.holders.len() > start {
@@ -81,7 +74,8 @@ impl Column {
         }
     }
 
-    fn lists(&self) -> impl Iterator<Item = (&[u8], &[u32])> {
+    /// Each key, ascending, with its holders.
+    pub fn lists(&self) -> impl Iterator<Item = (&[u8], &[u32])> {
         self.places().map(|place| (self.key(place), self.holders(place..place + 1)))
     }
 

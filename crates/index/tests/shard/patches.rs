@@ -26,10 +26,10 @@ fn amendment(remove: &[&str], add: &[&str]) -> Patch {
     Patch::new("a".into(), Edit::new([("tags".to_owned(), Operation::Amend { remove, add })].into()))
 }
 
-fn has_tag(shard: &Shard, snapshot: u64, tag: &str) -> bool {
+fn holders(shard: &Shard, snapshot: u64, tag: &str) -> u32 {
     let filter = Filter::In { attribute: "tags".into(), values: vec![Value::Keyword(tag.into())] };
     let view = shard.view(Snapshot(snapshot));
-    view.segments().unwrap().iter().any(|it| !it.passing(Some(&filter), &|| false).unwrap().is_empty())
+    view.segments().unwrap().iter().map(|it| it.passing(Some(&filter), &|| false).unwrap().len()).sum()
 }
 
 /// Each snapshot starts from whichever fold the ones before it left, newer or older.
@@ -50,13 +50,30 @@ fn patched_attributes_are_right_in_whatever_order_snapshots_are_searched() {
 }
 
 #[test]
+fn one_amended_document_among_many_keeps_its_other_keywords() {
+    let shard = open(&MemoryDisk::default());
+    let attributes = [("tags".to_owned(), Value::Keywords(vec!["common".into(), "cold".into()]))];
+    let upsert = |id: String| {
+        Change::Upsert(Document {
+            id: id.into(),
+            attributes: attributes.clone().into(),
+            ..Document::default()
+        })
+    };
+    let upserts: Vec<Change> = (0..99).map(|n| n.to_string()).chain(["a".to_owned()]).map(upsert).collect();
+    shard.apply(Snapshot(1), prepare(&Schema::default(), &upserts)).unwrap();
+    apply(&shard, 2, Change::Patch(amendment(&["cold"], &["hot"])));
+    assert_eq!(["common", "cold", "hot"].map(|tag| holders(&shard, 2, tag)), [100, 99, 1]);
+}
+
+#[test]
 fn a_list_that_is_full_of_duplicates_takes_no_more_keywords() {
     let shard = open(&MemoryDisk::default());
     apply(&shard, 1, tagged(vec![String::new(); Value::MAX_KEYWORDS - 1]));
     apply(&shard, 2, Change::Patch(amendment(&[], &["fits", "too many"])));
     apply(&shard, 3, Change::Patch(amendment(&["fits"], &["instead", "too many"])));
-    let held = |snapshot| ["fits", "instead", "too many"].map(|tag| has_tag(&shard, snapshot, tag));
-    assert_eq!([held(2), held(3)], [[true, false, false], [false, true, false]]);
+    let held = |snapshot| ["fits", "instead", "too many"].map(|tag| holders(&shard, snapshot, tag));
+    assert_eq!([held(2), held(3)], [[1, 0, 0], [0, 1, 0]]);
     let document = shard.view(Snapshot(3)).document(&"a".into()).unwrap().unwrap();
     assert_eq!(document.attributes["tags"].members().len(), Value::MAX_KEYWORDS);
 }
