@@ -208,7 +208,7 @@ unsafe fn add_piece<const N: usize, const IS_FIRST: bool>(
 /// Keeps instructions in the order written. The compiler's own order needs more registers than there are.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn pinned(mut value: __m256i) -> __m256i {
+pub fn pinned(mut value: __m256i) -> __m256i {
     // SAFETY: it is only a comment.
     unsafe { asm!("/* {0} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
     value

@@ -12,23 +12,16 @@ const RUN: usize = 64;
 const VECTORS_AT_ONCE: usize = 6;
 
 /// One row's entries in one panel.
-type PanelRow = [[f32; LANES]; PANEL_COLUMNS / LANES];
+type PanelRow<T> = [[T; LANES]; PANEL_COLUMNS / LANES];
 
-/// A matrix whose rows and columns are both a multiple of 64 in number.
+/// A matrix whose rows and columns are both a multiple of 64 in number. Its entries are `f32` or `i8`.
 #[derive(Clone, Copy)]
-pub struct Matrix<'a> {
+pub struct Matrix<'a, T = f32> {
     rows: usize,
-    entries: &'a [f32],
+    entries: &'a [T],
 }
 
-impl<'a> Matrix<'a> {
-    /// Each entry is at its [`Self::place`].
-    pub fn new(rows: usize, entries: &'a [f32]) -> Self {
-        let is_whole = rows.is_multiple_of(RUN) && entries.len().is_multiple_of(rows * PANEL_COLUMNS);
-        assert!(is_whole, "a matrix is whole runs and whole panels");
-        Self { rows, entries }
-    }
-
+impl Matrix<'_> {
     /// Entries are stored a panel after another, and within a panel a row after another.
     #[inline]
     pub fn place(rows: usize, row: usize, column: usize) -> usize {
@@ -36,8 +29,17 @@ impl<'a> Matrix<'a> {
     }
 
     /// How often a product is rounded, at most, on its way into a result.
-    pub fn roundings(&self) -> usize {
-        RUN + self.rows / RUN
+    pub fn roundings(rows: usize) -> usize {
+        RUN + rows / RUN
+    }
+}
+
+impl<'a, T: Copy + Into<f32>> Matrix<'a, T> {
+    /// Each entry is at its [`Matrix::place`].
+    pub fn new(rows: usize, entries: &'a [T]) -> Self {
+        let is_whole = rows.is_multiple_of(RUN) && entries.len().is_multiple_of(rows * PANEL_COLUMNS);
+        assert!(is_whole, "a matrix is whole runs and whole panels");
+        Self { rows, entries }
     }
 
     /// Adds `vector × matrix` to the totals, for each of the vectors. Both lie one after another.
@@ -48,18 +50,18 @@ impl<'a> Matrix<'a> {
     }
 }
 
-struct Product<'a> {
-    matrix: Matrix<'a>,
+struct Product<'a, T> {
+    matrix: Matrix<'a, T>,
     columns: usize,
     vectors: &'a [f32],
     totals: &'a mut [f32],
 }
 
-impl Work for Product<'_> {
+impl<T: Copy + Into<f32>> Work for Product<'_, T> {
     #[inline(always)]
     fn run<L: Lanes>(mut self, simd: L) {
         let count = self.vectors.len() / self.matrix.rows;
-        let runs: &[[PanelRow; RUN]] = self.matrix.entries.as_chunks().0.as_chunks().0.as_chunks().0;
+        let runs: &[[PanelRow<T>; RUN]] = self.matrix.entries.as_chunks().0.as_chunks().0.as_chunks().0;
         for (panel, runs) in runs.chunks(self.matrix.rows / RUN).enumerate() {
             // A run of a panel stays in the first-level cache while all vectors pass by.
             for (number, run) in runs.iter().enumerate() {
@@ -86,13 +88,13 @@ struct Corner {
     column: usize,
 }
 
-impl Product<'_> {
+impl<T: Copy + Into<f32>> Product<'_, T> {
     /// Takes `N` vectors from the `first`, and `WIDTH` times 16 columns at a time.
     #[inline(always)]
     fn add_run<L: Lanes, const N: usize, const WIDTH: usize>(
         &mut self,
         simd: L,
-        run: &[PanelRow; RUN],
+        run: &[PanelRow<T>; RUN],
         corner: Corner,
         first: usize,
     ) {
@@ -106,7 +108,11 @@ impl Product<'_> {
             for (row, entries) in run.iter().enumerate() {
                 for (sums, vector) in sums.iter_mut().zip(vectors) {
                     for (sum, &entries) in sums.iter_mut().zip(&entries[offset..]) {
-                        *sum = simd.mul_add(simd.splat(vector[row]), simd.load(entries), *sum);
+                        *sum = simd.mul_add(
+                            simd.splat(vector[row]),
+                            simd.load(std::array::from_fn(|lane| entries[lane].into())),
+                            *sum,
+                        );
                     }
                 }
             }

@@ -3,7 +3,7 @@
 //!     cargo run --release -p tideline-vectors --example bound_rate -- DOCUMENTS.f32 QUERIES.f32 [WORD]
 //!
 //! The files are raw vectors of 768 dimensions, as `benchmarks/embeddings/` makes them. The rows are repeated up
-//! to a million, and each query is given the score of some rank among the distinct ones as its cutoff. Only
+//! to half a million, and each query is given the score of some rank among the distinct ones as its cutoff. Only
 //! lines with the word are run.
 
 use std::cell::LazyCell;
@@ -16,7 +16,7 @@ use tideline_kernels::Isa;
 use tideline_vectors::{BLOCK_ROWS, Basis, Builder, Codes, Request, RotatedQueries};
 
 const DIMENSIONS: usize = 768;
-const ROWS: u32 = 1 << 20;
+const ROWS: u32 = 1 << 19;
 const QUERIES: usize = 48;
 const RANKS: [usize; 2] = [2, 200];
 /// Queries on a pass, and the one row in so many that each wants.

@@ -34,7 +34,7 @@ enum Coded {
     Prefix(Arc<prefix::Probe>),
 }
 
-/// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a block.
+/// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a few blocks in company.
 #[derive(Default)]
 pub struct RotatedQueries(Mutex<Vec<Arc<prefix::Probe>>>);
 
@@ -125,11 +125,7 @@ impl<'a> Block<'a> {
     /// sweeping a few rows whole, if this one is still in cache. Without a vector the score is 0.
     #[inline]
     pub fn close_bounds(&self, probe: &Probe, document: u32) -> [f32; 2] {
-        let row = match self.documents {
-            None => Some(document as usize),
-            Some(documents) => documents.binary_search(&(document as u16)).ok(),
-        };
-        match (self.rows, row) {
+        match (self.rows, self.row_of(document)) {
             (Rows::Whole(rows), Some(row)) => rows.close_bounds(probe.whole(), row),
             (Rows::Prefix(rows), Some(row)) => rows.close_bounds(probe.prefix(), row),
             _ => [0.0; 2],
@@ -146,6 +142,14 @@ impl<'a> Block<'a> {
         are_rows_sane
             && self.documents.is_none_or(|documents| documents.iter().map(|&it| usize::from(it)).eq(present))
             && self.firsts.iter().enumerate().all(|(document, &first)| usize::from(first) <= document)
+    }
+
+    #[inline]
+    pub(crate) fn row_of(&self, document: u32) -> Option<usize> {
+        match self.documents {
+            None => Some(document as usize),
+            Some(documents) => documents.binary_search(&(document as u16)).ok(),
+        }
     }
 
     /// A bit for each row, given one for each document.

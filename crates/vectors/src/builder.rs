@@ -5,8 +5,9 @@ use std::sync::Arc;
 use tideline_kernels::Isa;
 use tideline_model::Digest;
 
+use crate::block::Rows;
 use crate::layout::{BLOCK_ROWS, MAGIC, write_part};
-use crate::{Basis, prefix, whole};
+use crate::{Basis, Codes, prefix, whole};
 
 /// Codes a segment's vectors in the order of its documents, holding one block at a time.
 ///
@@ -43,6 +44,21 @@ impl Builder {
 
     /// Adds the next document, which may lack a vector.
     pub fn push(&mut self, vector: Option<&[f32]>, out: &mut Vec<u8>) {
+        self.add(vector, None, out);
+    }
+
+    /// Likewise, for a vector that is this `document` of other `codes`. If they have the same basis, its code is
+    /// copied, which saves rotating it again.
+    pub fn push_again(&mut self, vector: Option<&[f32]>, codes: &Codes, document: u32, out: &mut Vec<u8>) {
+        let block = codes.basis().map(|_| codes.block(document / BLOCK_ROWS));
+        let coded = block.and_then(|block| match block.rows {
+            Rows::Prefix(rows) => Some((rows, block.row_of(document % BLOCK_ROWS)?)),
+            Rows::None | Rows::Whole(_) => None,
+        });
+        self.add(vector, coded, out);
+    }
+
+    fn add(&mut self, vector: Option<&[f32]>, coded: Option<(prefix::Rows, usize)>, out: &mut Vec<u8>) {
         let document = self.firsts.len();
         self.presence.resize(document / 64 + 1, 0);
         let digest = Digest::of(bytemuck::cast_slice(vector.unwrap_or_default()));
@@ -50,9 +66,12 @@ impl Builder {
         if let Some(vector) = vector {
             self.presence[document / 64] |= 1 << (document % 64);
             self.documents.push(document as u16);
-            match &mut self.rows {
-                Encoder::Whole(rows) => rows.push(vector),
-                Encoder::Prefix(rows) => rows.push(vector),
+            match (&mut self.rows, coded) {
+                (Encoder::Whole(rows), _) => rows.push(vector),
+                (Encoder::Prefix(rows), Some((source, row))) if rows.can_copy_from(&source) => {
+                    rows.copy(&source, row)
+                }
+                (Encoder::Prefix(rows), _) => rows.push(vector),
             }
         }
         if self.firsts.len() == BLOCK_ROWS as usize {

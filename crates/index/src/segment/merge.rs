@@ -169,17 +169,19 @@ impl<'a> Merge<'a> {
         tideline_postings::merge(&inputs.collect::<Vec<_>>())
     }
 
-    /// Codes depend on their neighbours or on the basis, so they are made again from the f32 vectors.
+    /// Codes are made again from the f32 vectors, unless they keep their basis.
     fn write_codes(&self, dimensions: u32, sink: &mut impl Sink) -> Result<()> {
         let sections = self.sections(Section::Vectors);
         let (mut vector, mut codes) = (Vec::new(), Vec::new());
+        let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
         let mut builder = Builder::new(Isa::best(), dimensions, self.basis.clone(), &mut codes);
         for &Source { input, ordinal } in self.upserts() {
             check_open(self.closed)?;
             let segment = &self.inputs[input];
             let read = segment.rows.vectors.read_floats(&sections[input], ordinal, &mut vector);
             read.map_err(|error| segment.blame(error))?;
-            builder.push((!vector.is_empty()).then_some(&vector), &mut codes);
+            let old = readers[input].codes.as_ref().expect("the collection has vectors");
+            builder.push_again((!vector.is_empty()).then_some(&vector), old, ordinal, &mut codes);
             sink.write(&codes)?;
             codes.clear();
         }

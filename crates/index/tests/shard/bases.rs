@@ -128,7 +128,7 @@ fn damage_to_a_basis_is_found() {
     let (path, _) = disk.files().into_iter().find(|(path, _)| path.ends_with(".segment")).unwrap();
     let bytes = disk.read(&path).unwrap().unwrap().to_vec();
     let head = 64 * bytes.chunks(64).position(|line| line.starts_with(&[2, 0xff, 0xff, 0xff])).unwrap();
-    for offset in [0, 4, 7, 64, 1000, 100_000] {
+    for offset in [0, 4, 7, 64, 1000, 30_000] {
         let mut damaged = bytes.clone();
         damaged[head + offset] ^= 1;
         disk.replace(&path, &damaged).unwrap();

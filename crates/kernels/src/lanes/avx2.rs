@@ -10,6 +10,7 @@ use std::arch::x86_64::*;
 use bytemuck::{cast, cast_ref};
 
 use super::{LANES, Lanes, Work};
+use crate::avx2::pinned;
 use crate::planes::{PLANE_DIMENSIONS, QueryPlane};
 use crate::tiles::Line;
 
@@ -114,6 +115,8 @@ impl Lanes for Avx2 {
     #[inline(always)]
     fn products(self, rows: &Self::Rows, query: &QueryPlane) -> Self::Floats {
         let words: &[i32; LANES] = cast_ref(&query.codes);
+        // Left to itself, the compiler takes the rows apart, copies them to unaligned places and runs out of registers.
+        let rows = std::hint::black_box(rows);
         // SAFETY: as above.
         unsafe {
             let mut sums = [_mm256_set1_epi32(query.start); 2];
@@ -126,7 +129,7 @@ impl Lanes for Avx2 {
                     }
                 }
                 for (sum, narrow) in sums.iter_mut().zip(narrow) {
-                    *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(narrow, _mm256_set1_epi16(1)));
+                    *sum = pinned(_mm256_add_epi32(*sum, _mm256_madd_epi16(narrow, _mm256_set1_epi16(1))));
                 }
             }
             [_mm256_cvtepi32_ps(sums[0]), _mm256_cvtepi32_ps(sums[1])]

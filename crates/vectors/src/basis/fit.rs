@@ -30,7 +30,7 @@ impl Basis {
         let mut basis =
             Self::new(&axis, |dimension, column| axes[column * width + dimension].clamp(-1.0, 1.0));
         basis.lines[0].0[0] = basis.cost(isa, &held_out);
-        Self::of_lines(dimensions, basis.lines)
+        Self { dual: basis.dual, ..Self::of_lines(dimensions, basis.lines) }
     }
 }
 
@@ -74,8 +74,6 @@ fn principal_axes(isa: Isa, dimensions: usize, moments: &[f32]) -> Vec<f32> {
         axes = stretched;
         orthonormalize(isa, &mut axes, width);
     }
-    // A second pass takes out what rounding left of the first.
-    orthonormalize(isa, &mut axes, width);
     axes
 }
 

@@ -1,13 +1,18 @@
 //! The rotation that puts most of a vector's length in its first dimensions.
 //!
-//! With `width` the dimensions rounded up to 64, its bytes are all `f32`:
+//! Every search reads the whole matrix to rotate its query, so the matrix is stored in 8 bits. That leaves it about a
+//! percent from orthogonal. Rows make up for it: they are multiplied by its [`Dual`], so that dot products are kept.
 //!
-//! | part   | count         | content                                                                  |
-//! |--------|---------------|--------------------------------------------------------------------------|
-//! | cost   | 16            | [`Basis::fitted_cost`], and zeros                                        |
-//! | axis   | width         | a unit vector that the rows lean along, or zero                          |
-//! | matrix | width × width | the principal axes of what the axis leaves, as the columns of a [`Matrix`] |
+//! With `width` the dimensions rounded up to 64, the bytes are:
+//!
+//! | part   | bytes         | content                                                                           |
+//! |--------|---------------|-----------------------------------------------------------------------------------|
+//! | cost   | 64            | `f32`: [`Basis::fitted_cost`], and zeros                                          |
+//! | axis   | 4 × width     | `f32`: a unit vector that the rows lean along, or zero                            |
+//! | steps  | 4 × width     | `f32`: for each column, the power of two that its entries are multiples of        |
+//! | matrix | width × width | `i8`: the principal axes of what the axis leaves, as the columns of a [`Matrix`] |
 
+mod dual;
 mod fit;
 
 use std::sync::OnceLock;
@@ -16,10 +21,14 @@ use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use tideline_kernels::{Isa, Matrix, PLANE_DIMENSIONS};
 use tideline_model::{Digest, Error, Result};
 
+use dual::Dual;
+
 use crate::layout::width;
 use crate::split::{dot, inverse_or_zero, take_axis};
 
 const LINE_FLOATS: usize = 16;
+const MIN_STEP: f32 = 1.0 / (1 << 20) as f32;
+const MAX_STEP: f32 = 1.0 / 64.0;
 /// A fitted basis has a thirtieth of this.
 const MAX_SOUND_DISTORTION: f64 = 1.0 / 64.0;
 
@@ -32,7 +41,7 @@ pub struct Basis {
     lines: Vec<Line>,
     digest: Digest,
     /// Only coding rows needs it.
-    distortion: OnceLock<f64>,
+    dual: OnceLock<Dual>,
 }
 
 /// A vector that is `along * axis` and a rest, with that rest rotated.
@@ -59,11 +68,19 @@ impl Basis {
         assert!(dimensions <= Self::MAX_DIMENSIONS, "the bound's rounding argument counts on it");
         let width = width(dimensions);
         let mut lines = vec![Line::zeroed(); Self::byte_length(dimensions) / size_of::<Line>()];
-        let (padded_axis, entries) = cast_slice_mut::<_, f32>(&mut lines[1..]).split_at_mut(width);
+        let (floats, entries) = cast_slice_mut::<_, f32>(&mut lines[1..]).split_at_mut(2 * width);
+        let (padded_axis, steps) = floats.split_at_mut(width);
+        let entries: &mut [i8] = cast_slice_mut(entries);
         padded_axis[..dimensions].copy_from_slice(axis);
-        for dimension in 0..dimensions {
-            for column in 0..dimensions {
-                entries[Matrix::place(width, dimension, column)] = entry(dimension, column);
+        steps.fill(MIN_STEP);
+        for (column, step) in steps[..dimensions].iter_mut().enumerate() {
+            let largest = (0..dimensions).map(|dimension| entry(dimension, column).abs()).fold(0.0, f32::max);
+            while *step < MAX_STEP && *step * f32::from(i8::MAX) < largest {
+                *step *= 2.0;
+            }
+            for dimension in 0..dimensions {
+                entries[Matrix::place(width, dimension, column)] =
+                    (entry(dimension, column) / *step).round() as i8;
             }
         }
         Self::of_lines(dimensions, lines)
@@ -74,18 +91,19 @@ impl Basis {
             return Err(Error::corrupt("codes: the basis is of other dimensions"));
         }
         let lines: Vec<Line> = bytes.chunks(size_of::<Line>()).map(bytemuck::pod_read_unaligned).collect();
-        if !cast_slice::<_, f32>(&lines[1..]).iter().all(|x| x.abs() <= 1.0) {
-            return Err(Error::corrupt("codes: malformed basis"));
-        }
-        Ok(Self::of_lines(dimensions, lines))
+        let basis = Self::of_lines(dimensions, lines);
+        let is_step =
+            |step: &f32| (MIN_STEP..=MAX_STEP).contains(step) && step.to_bits().trailing_zeros() >= 23;
+        let is_well_formed = basis.axis().iter().all(|x| x.abs() <= 1.0) && basis.steps().iter().all(is_step);
+        is_well_formed.then_some(basis).ok_or_else(|| Error::corrupt("codes: malformed basis"))
     }
 
     fn of_lines(dimensions: usize, lines: Vec<Line>) -> Self {
-        Self { dimensions, digest: Digest::of(cast_slice(&lines)), lines, distortion: OnceLock::new() }
+        Self { dimensions, digest: Digest::of(cast_slice(&lines)), lines, dual: OnceLock::new() }
     }
 
     pub(crate) fn byte_length(dimensions: usize) -> usize {
-        size_of::<Line>() + width(dimensions) * (1 + width(dimensions)) * size_of::<f32>()
+        size_of::<Line>() + width(dimensions) * (2 * size_of::<f32>() + width(dimensions))
     }
 
     pub(crate) fn bytes(&self) -> &[u8] {
@@ -130,44 +148,28 @@ impl Basis {
         (is_unit || squared_length == 0.0) && self.distortion() <= MAX_SOUND_DISTORTION
     }
 
-    /// How far rotating two vectors can move their dot product, as a share of the product of their lengths.
-    ///
-    /// With `M` the matrix, `(pM)·(rM) − p·r` is `p(MMᵀ − I)rᵀ`. So exact arithmetic would move it by at most `skew`,
-    /// the Frobenius norm of `MMᵀ − I`, and no vector grows by more than `√(1 + skew)`.
-    ///
-    /// A vector is scaled to length 1, rounded to `f32` and multiplied. If no product is rounded more than `n` times,
-    /// a component is off by `n × 2^-24` of the length of its column at most, and a trifle (Higham, "Accuracy and
-    /// stability of numerical algorithms", section 3.1). So the result is off by `n × 2^-24` of the Frobenius norm of `M`.
-    /// One more rounding is for the way to `f32`. Three more are to spare, for that trifle, for underflow, and for the
-    /// errors of `f64` here and in the bound, each of which is smaller by a factor of ten or more.
+    /// How far rotating a query and a row can move their dot product, as a share of the product of their lengths.
     pub(crate) fn distortion(&self) -> f64 {
-        *self.distortion.get_or_init(|| {
-            let isa = Isa::best();
-            let rows: Vec<Vec<f32>> = (0..self.dimensions).map(|dimension| self.row(dimension)).collect();
-            let mut squared_skew = 0.0;
-            let mut squared_norm = 0.0;
-            for (place, row) in rows.iter().enumerate() {
-                let own = isa.exact_dot(row, row);
-                let others: f64 = rows[..place].iter().map(|other| isa.exact_dot(row, other).powi(2)).sum();
-                squared_skew += (own - 1.0).powi(2) + 2.0 * others;
-                squared_norm += own;
-            }
-            let skew = squared_skew.sqrt();
-            let roundings = (self.matrix().roundings() + 4) as f64;
-            let error = roundings * f64::from(f32::EPSILON) / 2.0 * (squared_norm.sqrt() + 1.0);
-            skew + error * (2.0 * (1.0 + skew).sqrt() + error)
-        })
+        self.dual().distortion
     }
 
     /// For rows, whose part along the axis is stored as an `f32`.
     pub(crate) fn rotate(&self, isa: Isa, rows: &[Vec<f32>]) -> Vec<Rotated> {
         let along = |row: &[f32]| f64::from(isa.exact_dot(row, self.axis()) as f32);
-        self.rotate_rests(isa, rows.iter().map(|row| self.split(isa, row, along(row))).collect())
+        let mut rows: Vec<_> = rows.iter().map(|row| self.split(isa, row, along(row))).collect();
+        rotate_rests(isa, self.dual().matrix(), &mut rows);
+        rows
     }
 
     pub(crate) fn rotate_query(&self, isa: Isa, query: &[f32]) -> Rotated {
-        let split = self.split(isa, query, isa.exact_dot(query, self.axis()));
-        self.rotate_rests(isa, vec![split]).swap_remove(0)
+        let mut query = self.split(isa, query, isa.exact_dot(query, self.axis()));
+        rotate_rests(
+            isa,
+            Matrix::new(width(self.dimensions), self.entries()),
+            std::slice::from_mut(&mut query),
+        );
+        query.values.iter_mut().zip(self.steps()).for_each(|(value, &step)| *value *= f64::from(step));
+        query
     }
 
     /// Its values are the rest, and are yet to be rotated.
@@ -184,35 +186,42 @@ impl Basis {
         )
     }
 
-    fn rotate_rests(&self, isa: Isa, mut vectors: Vec<Rotated>) -> Vec<Rotated> {
-        let width = width(self.dimensions);
-        let mut units = Vec::with_capacity(vectors.len() * width);
-        for Rotated { rest, values, .. } in &vectors {
-            let scale = inverse_or_zero(*rest);
-            units.extend(values.iter().map(|value| (value * scale) as f32));
-        }
-        let mut rotated = vec![0.0; units.len()];
-        self.matrix().add_products(isa, &units, &mut rotated);
-        for (Rotated { rest, values, .. }, unit) in vectors.iter_mut().zip(rotated.chunks(width)) {
-            values.iter_mut().zip(unit).for_each(|(value, &unit)| *value = f64::from(unit) * *rest);
-        }
-        vectors
-    }
-
     fn axis(&self) -> &[f32] {
         &cast_slice(&self.lines[1..])[..self.dimensions]
     }
 
-    fn entries(&self) -> &[f32] {
-        &cast_slice(&self.lines[1..])[width(self.dimensions)..]
+    fn steps(&self) -> &[f32] {
+        &cast_slice(&self.lines[1..])[width(self.dimensions)..][..width(self.dimensions)]
     }
 
-    fn matrix(&self) -> Matrix<'_> {
-        Matrix::new(width(self.dimensions), self.entries())
+    fn entries(&self) -> &[i8] {
+        &cast_slice(&self.lines[1..])[2 * width(self.dimensions) * size_of::<f32>()..]
     }
 
-    fn row(&self, dimension: usize) -> Vec<f32> {
-        let width = width(self.dimensions);
-        (0..width).map(|column| self.entries()[Matrix::place(width, dimension, column)]).collect()
+    fn dual(&self) -> &Dual {
+        self.dual.get_or_init(|| {
+            let width = width(self.dimensions);
+            // A byte times a power of two is exact.
+            let entry = |(row, column)| {
+                f32::from(self.entries()[Matrix::place(width, row, column)]) * self.steps()[column]
+            };
+            let places = (0..self.dimensions * width).map(|place| (place / width, place % width));
+            Dual::new(width, &Vec::from_iter(places.map(entry)))
+        })
+    }
+}
+
+/// Each is multiplied at length 1, so that `f32` neither overflows nor loses anything that matters to underflow.
+fn rotate_rests<T: Copy + Into<f32>>(isa: Isa, matrix: Matrix<T>, vectors: &mut [Rotated]) {
+    let Some(width) = vectors.first().map(|vector| vector.values.len()) else { return };
+    let mut units = Vec::with_capacity(vectors.len() * width);
+    for Rotated { rest, values, .. } in &*vectors {
+        let scale = inverse_or_zero(*rest);
+        units.extend(values.iter().map(|value| (value * scale) as f32));
+    }
+    let mut rotated = vec![0.0; units.len()];
+    matrix.add_products(isa, &units, &mut rotated);
+    for (Rotated { rest, values, .. }, unit) in vectors.iter_mut().zip(rotated.chunks(width)) {
+        values.iter_mut().zip(unit).for_each(|(value, &unit)| *value = f64::from(unit) * *rest);
     }
 }

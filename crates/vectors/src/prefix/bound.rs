@@ -9,8 +9,8 @@
 //! and the last term, which only rounding keeps from being 0, is covered by `|q| × slack`, as in `whole`.
 //!
 //! **The rotation.** `y` and `z` are `r` and `p` as the basis rotated them, errors and all. What
-//! [`Basis::distortion`] promises is `|z·y − p·r| ≤ distortion × |p||r|`. That is measured from the matrix,
-//! so nothing below needs it to be orthogonal, or to have anything to do with the rows.
+//! [`Basis::distortion`] promises is `|z·y − p·r| ≤ distortion × |p||r|`. `basis/dual.rs` measures that,
+//! so nothing below needs the basis to be orthogonal, or to have anything to do with the rows.
 //!
 //! **The codes.** `y = ŷ + e` and `z = ẑ + f`, where a hat is a step times integers, with a step for each
 //! plane, and `e` and `f` are what is left, in real numbers. Cut each vector after any plane, into a head
@@ -79,13 +79,13 @@ pub struct Probe {
 }
 
 /// Writes a row to one `lane` of a stripe.
-pub fn encode_row(
+pub fn encode_row<'a>(
     isa: Isa,
     row: &Rotated,
     distortion: f64,
     lane: usize,
     measures: &mut StripeMeasures,
-    planes: &mut [StripePlane],
+    planes: impl DoubleEndedIterator<Item = &'a mut StripePlane> + ExactSizeIterator,
 ) {
     // The squared lengths of `ŷ` and `e`, from the plane at hand on.
     let mut kept = 0.0f64;
@@ -93,7 +93,7 @@ pub fn encode_row(
     isa.vectorize(
         #[inline(always)]
         || {
-            for (plane, values) in planes.iter_mut().zip(row.values.as_chunks::<PLANE_DIMENSIONS>().0).rev() {
+            for (plane, values) in planes.zip(row.values.as_chunks::<PLANE_DIMENSIONS>().0).rev() {
                 let scales = Scales::at_least(round_up(largest(values) / MAX_CODE), round_up(kept.sqrt()));
                 let step = f64::from(scales.step());
                 let mut left = *values;

@@ -56,18 +56,23 @@ impl<'a> Rows<'a> {
 
     #[inline]
     pub fn close_bounds(&self, probe: &Probe, row: usize) -> [f32; 2] {
-        let PlaneRows { measures, planes } = self.planes;
         let stripe = row / STRIPE_ROWS;
-        let planes = planes[stripe..].iter().step_by(measures.len());
-        probe.close_bounds(&measures[stripe], planes, row % STRIPE_ROWS)
+        probe.close_bounds(&self.planes.measures[stripe], self.planes_of(stripe), row % STRIPE_ROWS)
+    }
+
+    #[inline]
+    fn planes_of(&self, stripe: usize) -> impl Iterator<Item = &'a StripePlane> {
+        self.planes.planes[stripe..].iter().step_by(self.planes.measures.len())
     }
 }
 
 pub struct Encoder {
     isa: Isa,
     basis: Arc<Basis>,
-    /// Not yet coded. All rows before them fill whole stripes.
+    rows: usize,
+    /// Vectors that are not coded yet, and the row that each was given.
     batch: Vec<Vec<f32>>,
+    batch_rows: Vec<usize>,
     measures: Vec<StripeMeasures>,
     /// For each plane, its stripes.
     planes: Vec<Vec<StripePlane>>,
@@ -76,13 +81,33 @@ pub struct Encoder {
 impl Encoder {
     pub fn new(isa: Isa, basis: Arc<Basis>) -> Self {
         let planes = vec![Vec::new(); basis.planes()];
-        Self { isa, basis, batch: Vec::new(), measures: Vec::new(), planes }
+        Self { isa, basis, rows: 0, batch: Vec::new(), batch_rows: Vec::new(), measures: Vec::new(), planes }
     }
 
     pub fn push(&mut self, vector: &[f32]) {
+        let row = self.add_row();
         self.batch.push(vector.to_vec());
+        self.batch_rows.push(row);
         if self.batch.len() == BATCH_ROWS {
             self.encode_batch();
+        }
+    }
+
+    pub fn can_copy_from(&self, source: &Rows) -> bool {
+        source.basis.digest() == self.basis.digest()
+    }
+
+    /// A row's code depends only on its vector and the basis.
+    pub fn copy(&mut self, source: &Rows, source_row: usize) {
+        let row = self.add_row();
+        let (stripe, lane) = (row / STRIPE_ROWS, row % STRIPE_ROWS);
+        let (source_stripe, source_lane) = (source_row / STRIPE_ROWS, source_row % STRIPE_ROWS);
+        for (measure, old) in self.measures[stripe].iter_mut().zip(&source.planes.measures[source_stripe]) {
+            measure[lane] = old[source_lane];
+        }
+        for (stripes, old) in self.planes.iter_mut().zip(source.planes_of(source_stripe)) {
+            stripes[stripe].scales[lane] = old.scales[source_lane];
+            stripes[stripe].codes[lane] = old.codes[source_lane];
         }
     }
 
@@ -93,18 +118,35 @@ impl Encoder {
             write_part(stripes, out);
             stripes.clear();
         }
+        self.rows = 0;
+    }
+
+    fn add_row(&mut self) -> usize {
+        if self.rows.is_multiple_of(STRIPE_ROWS) {
+            self.measures.push(StripeMeasures::zeroed());
+            self.planes.iter_mut().for_each(|stripes| stripes.push(StripePlane::zeroed()));
+        }
+        self.rows += 1;
+        self.rows - 1
     }
 
     fn encode_batch(&mut self) {
-        const _: () = assert!(BATCH_ROWS.is_multiple_of(STRIPE_ROWS));
-        for rows in self.basis.rotate(self.isa, &take(&mut self.batch)).chunks(STRIPE_ROWS) {
-            let mut measures = StripeMeasures::zeroed();
-            let mut planes = vec![StripePlane::zeroed(); self.planes.len()];
-            for (lane, row) in rows.iter().enumerate() {
-                bound::encode_row(self.isa, row, self.basis.distortion(), lane, &mut measures, &mut planes);
-            }
-            self.measures.push(measures);
-            self.planes.iter_mut().zip(planes).for_each(|(stripes, plane)| stripes.push(plane));
+        if self.batch.is_empty() {
+            return;
+        }
+        let distortion = self.basis.distortion();
+        let rotated = self.basis.rotate(self.isa, &take(&mut self.batch));
+        for (vector, row) in rotated.iter().zip(self.batch_rows.drain(..)) {
+            let stripe = row / STRIPE_ROWS;
+            let planes = self.planes.iter_mut().map(|stripes| &mut stripes[stripe]);
+            bound::encode_row(
+                self.isa,
+                vector,
+                distortion,
+                row % STRIPE_ROWS,
+                &mut self.measures[stripe],
+                planes,
+            );
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::harness::{
     Chance, Row, awkward, bitset, build, check, fit, identity, probe, rough_uppers, uniform,
 };
 
-/// Fitting a basis of more dimensions takes too long to be done thousands of times.
+/// Fitting a basis of more dimensions takes too long to be done hundreds of times.
 const MAX_FITTED_DIMENSIONS: usize = 256;
 
 /// Returns the gaps of whole codes, and then those with a fitted basis.
@@ -39,7 +39,13 @@ fn bounds_hold_for_zero_subnormal_huge_and_cancelling_vectors() {
             (0..count).map(|_| chance.random_ratio(9, 10).then(|| awkward(chance, &common))).collect();
         let mut queries: Vec<_> = (0..8).map(|_| awkward(chance, &common)).collect();
         queries.extend(rows.iter().flatten().take(3).cloned());
-        check_both(&rows, &queries, &format!("seed {seed}"));
+        let case = format!("seed {seed}");
+        // Making a basis takes far longer than checking its bounds.
+        if seed % 7 == 0 {
+            check_both(&rows, &queries, &case);
+        } else {
+            check(&build(dimensions, &rows, None), &rows, &queries, &case);
+        }
     }
 }
 

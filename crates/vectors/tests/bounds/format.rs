@@ -16,7 +16,7 @@ fn rows(count: usize) -> Vec<Row> {
 #[test]
 fn the_format_is_frozen() {
     let digests = [None, Some(&identity(70))].map(|basis| Digest::of(&encode(70, &rows(300), basis)));
-    assert_eq!(format!("{digests:?}"), "[5b0cd8dfe67b, c56f75e8f909]");
+    assert_eq!(format!("{digests:?}"), "[5b0cd8dfe67b, 97b1645e62cf]");
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn codes_of_the_wrong_length_are_corrupt() {
 fn forged_codes_are_refused_or_do_no_harm() {
     let rows = rows(20);
     let bytes = encode(70, &rows, Some(&identity(70)));
-    let in_matrix = 1024..128 * 128 * 4;
+    let in_matrix = 1280..128 * 128;
     for place in (0..bytes.len()).step_by(4).filter(|place| !in_matrix.contains(place)) {
         for word in [f32::NAN, f32::MAX, -1.0, 1e16, f32::from_bits(19)] {
             let mut forged = bytes.clone();

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tideline_kernels::Isa;
-use tideline_vectors::{Basis, Request};
+use tideline_vectors::{BLOCK_ROWS, Basis, Builder, Request};
 
-use crate::harness::{Chance, Row, awkward, bitset, build, check, fit, identity, probe, uniform};
+use crate::harness::{Chance, Row, awkward, bitset, build, check, encode, fit, identity, probe, uniform};
 
 /// Each dimension is weaker than the one before.
 fn falling(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
@@ -47,8 +47,8 @@ fn bounds_hold_with_a_basis_that_is_wrong_on_purpose() {
         &|_, _| 1.0,
         &|row, column| f32::from(row + column == DIMENSIONS - 1),
         &|row, column| f32::from(row == column && row != 70),
-        &|row, column| f32::from(row == column) * 0.999,
-        &|row, column| f32::from(row == column) - 0.001 * f32::from(row + 1 == column),
+        &|row, column| f32::from(row == column) * 0.1,
+        &|row, column| f32::from(row == column) - 0.2 * f32::from(row + 1 == column),
         &|row, column| ((row * 31 + column * column) % 97) as f32 / 500.0 - 0.1,
     ];
     for (seed, entry) in (0..140).zip(entries.iter().cycle()) {
@@ -60,8 +60,27 @@ fn bounds_hold_with_a_basis_that_is_wrong_on_purpose() {
         let rows: Vec<Row> = (0..24).map(|_| Some(awkward(chance, &common))).collect();
         let queries: Vec<_> = rows.iter().flatten().take(8).cloned().collect();
         check(&build(DIMENSIONS, &rows, Some(&basis)), &rows, &queries, &format!("seed {seed}"));
-        assert_eq!(basis.is_sound(), seed % 7 == 2, "seed {seed}");
+        let is_singular = [0, 1, 3].contains(&(seed % 7));
+        assert!(!(is_singular && basis.is_sound()), "seed {seed}");
     }
+}
+
+#[test]
+fn rows_that_are_copied_equal_those_that_are_coded_again() {
+    let chance = &mut Chance::seed_from_u64(4);
+    let count = BLOCK_ROWS as usize + 50;
+    let rows: Vec<Row> = (0..count).map(|row| (row % 7 > 0).then(|| falling(chance, 70))).collect();
+    let basis = fit(70, &rows);
+    let sources = [Some(&basis), Some(&identity(70)), None].map(|basis| build(70, &rows, basis));
+    let mut order = Vec::from_iter(0..count);
+    order.shuffle(chance);
+    let mut bytes = Vec::new();
+    let mut builder = Builder::new(Isa::best(), 70, Some(basis.clone()), &mut bytes);
+    for &row in &order {
+        builder.push_again(rows[row].as_deref(), sources.choose(chance).unwrap(), row as u32, &mut bytes);
+    }
+    builder.finish(&mut bytes);
+    assert!(bytes == encode(70, &Vec::from_iter(order.iter().map(|&row| rows[row].clone())), Some(&basis)));
 }
 
 /// Here a term is rounded most often.

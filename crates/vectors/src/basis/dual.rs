@@ -1,0 +1,101 @@
+//! The matrix that rows are multiplied by, and how far a dot product can move for it.
+//!
+//! A query `p` becomes `pM`, and a row `r` becomes `rC`, where `C` is meant to be the transpose of `M`'s inverse.
+//! Nothing relies on that: all that follows is measured from the two matrices as they are. So `C` is not stored,
+//! and may differ between processors.
+//!
+//! **In exact arithmetic,** `(pM)·(rC) − p·r` is `p(MCᵀ − I)rᵀ`. Its size is at most `|p||r|` times the *skew*, the
+//! Frobenius norm of `MCᵀ − I`. And a matrix `A` lengthens no vector by more than its *growth*, `√(1 + ‖AAᵀ − I‖)`.
+//!
+//! **Rounding.** A vector is scaled to length 1, rounded to `f32` and multiplied. If no product is rounded more than
+//! `n` times, a component is off by `n × 2^-24` of the length of its column, and a trifle (Higham, "Accuracy and
+//! stability of numerical algorithms", section 3.1). So the whole result is off by `n × 2^-24` of the matrix's Frobenius
+//! norm: its *error*. One more rounding is counted for the way to `f32`. Three more are to spare for that trifle, for
+//! underflow, and for the errors of `f64` here and in the bound, each of which is smaller by a factor of ten or more.
+//!
+//! Each side's error meets the other side, so the distortion is
+//! `skew + error(M) × growth(C) + error(C) × growth(M) + error(M) × error(C)`.
+
+use tideline_kernels::{Isa, Matrix};
+
+/// Each squares the distance from the inverse, which begins well below a half for a fitted basis.
+const NEWTON_ROUNDS: usize = 5;
+/// A larger entry shows that the rounds have diverged, as they do for a matrix that is far from orthogonal.
+const MAX_ENTRY: f32 = 2.0;
+
+pub struct Dual {
+    width: usize,
+    entries: Vec<f32>,
+    pub distortion: f64,
+}
+
+struct Measures {
+    growth: f64,
+    error: f64,
+}
+
+impl Dual {
+    /// `rows` are those of `M`, one after another, each `width` long.
+    pub fn new(width: usize, rows: &[f32]) -> Self {
+        let inverted = invert(width, rows);
+        let dual = if inverted.iter().all(|entry| entry.abs() <= MAX_ENTRY) { &inverted } else { rows };
+        let [of_queries, of_rows] = [rows, dual].map(|rows| Measures::new(width, rows));
+        let distortion = skew(width, rows, dual)
+            + of_queries.error * of_rows.growth
+            + of_rows.error * of_queries.growth
+            + of_queries.error * of_rows.error;
+        Self { width, entries: in_panels(width, dual, |row, column| (row, column)), distortion }
+    }
+
+    pub fn matrix(&self) -> Matrix<'_> {
+        Matrix::new(self.width, &self.entries)
+    }
+}
+
+impl Measures {
+    fn new(width: usize, rows: &[f32]) -> Self {
+        let norm = Isa::best().exact_dot(rows, rows).sqrt();
+        let roundings = (Matrix::roundings(width) + 4) as f64;
+        let error = roundings * f64::from(f32::EPSILON) / 2.0 * (norm + 1.0);
+        Self { growth: (1.0 + skew(width, rows, rows)).sqrt(), error }
+    }
+}
+
+/// The Frobenius norm of `ABᵀ − I`.
+fn skew(width: usize, a: &[f32], b: &[f32]) -> f64 {
+    let isa = Isa::best();
+    let mut squares = 0.0;
+    for (place, row) in a.chunks(width).enumerate() {
+        for (other_place, other) in b.chunks(width).enumerate() {
+            squares += (isa.exact_dot(row, other) - f64::from(place == other_place)).powi(2);
+        }
+    }
+    squares.sqrt()
+}
+
+/// The Newton-Schulz iteration, `C ← 2C − CMᵀC`, from `C = M`.
+fn invert(width: usize, rows: &[f32]) -> Vec<f32> {
+    let isa = Isa::best();
+    let transposed = in_panels(width, rows, |row, column| (column, row));
+    let mut dual = rows.to_vec();
+    for _ in 0..NEWTON_ROUNDS {
+        let mut residual = vec![0.0; dual.len()];
+        Matrix::new(width, &transposed).add_products(isa, &dual, &mut residual);
+        for (place, entry) in residual.iter_mut().enumerate() {
+            *entry = f32::from(place / width == place % width) - *entry;
+        }
+        let before = in_panels(width, &dual, |row, column| (row, column));
+        Matrix::new(width, &before).add_products(isa, &residual, &mut dual);
+    }
+    dual
+}
+
+/// The entries of a square [`Matrix`], with each of `rows` moved to its `target`.
+fn in_panels(width: usize, rows: &[f32], target: impl Fn(usize, usize) -> (usize, usize)) -> Vec<f32> {
+    let mut entries = vec![0.0; width * width];
+    for (place, &entry) in rows.iter().enumerate() {
+        let (row, column) = target(place / width, place % width);
+        entries[Matrix::place(width, row, column)] = entry;
+    }
+    entries
+}
