@@ -13,6 +13,17 @@ tests:
       - {series: 'tideline_errors_total{route="/v1/rerun", code="invalid_request"}', values: 0+50x40}
       - {series: 'tideline_errors_total{route="/readyz", code="no_quorum"}', values: 0+50x40}
       - {series: 'tideline_request_duration_seconds_count{route="/v1/rerun"}', values: 0+100x40}
+      - {series: tideline_disk_free_bytes, values: 9000000000x40}
+      - {series: tideline_memory_used_bytes, values: 60x40}
+      - {series: tideline_memory_limit_bytes, values: 100x40}
+      - {series: 'tideline_background_failures_total{code="disk_full"}', values: 3x40}
+      - {series: tideline_maps, values: 60x40}
+      - {series: tideline_maps_limit, values: 100x40}
+      - {series: 'process_open_fds{job="tideline"}', values: 60x40}
+      - {series: 'process_max_fds{job="tideline"}', values: 100x40}
+      - {series: process_threads, values: 60x40}
+      - {series: tideline_cores, values: 4x40}
+      - {series: tideline_longest_write_queue, values: 4096x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 40m, exp_samples: []}
 
@@ -34,7 +45,19 @@ tests:
         values: 0+100x40
       - series: 'tideline_request_duration_seconds_bucket{route="/v1/collections/{name}/search", le="+Inf"}'
         values: 0+100x40
+      - {series: tideline_disk_free_bytes, values: 9000000000-100000000x40}
+      - {series: tideline_memory_used_bytes, values: 70x40}
+      - {series: tideline_memory_limit_bytes, values: 100x40}
+      - {series: 'tideline_background_failures_total{code="disk_full"}', values: 0+60x40}
+      - {series: tideline_maps, values: 80x40}
+      - {series: tideline_maps_limit, values: 100x40}
+      - {series: 'process_open_fds{job="tideline"}', values: 80x40}
+      - {series: 'process_max_fds{job="tideline"}', values: 100x40}
+      - {series: process_threads, values: 200x40}
+      - {series: tideline_cores, values: 4x40}
+      - {series: tideline_longest_write_queue, values: 14000x40}
+      - {series: 'tideline_errors_total{code="memory_full"}', values: _x35 1x5}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 8}]
+        exp_samples: [{labels: "{}", value: 16}]

@@ -56,3 +56,53 @@ groups:
         for: 10m
         labels: {severity: warning, runbook: slow-or-refused-searches}
         annotations: {summary: "A replica on {{ $labels.instance }} can't keep up with the writes"}
+
+      # The rest warn of what a node can run out of. docs/limits.md has the list.
+      - alert: TidelineDiskFilling
+        expr: predict_linear(tideline_disk_free_bytes[1h], 6 * 3600) < 2^30
+        for: 10m
+        labels: {severity: warning, runbook: a-full-disk}
+        annotations: {summary: "{{ $labels.instance }} will have under 1 GiB of disk left within six hours"}
+
+      - alert: TidelineMemoryFilling
+        expr: tideline_memory_used_bytes / tideline_memory_limit_bytes > 0.65
+        for: 10m
+        labels: {severity: warning, runbook: full-memory}
+        annotations: {summary: "{{ $labels.instance }} will soon have no memory for new documents"}
+
+      - alert: TidelineMemoryFull
+        expr: >
+          increase(tideline_errors_total{code="memory_full"}[10m]) > 0
+          or (tideline_errors_total{code="memory_full"} unless tideline_errors_total offset 10m)
+        labels: {severity: page, runbook: full-memory}
+        annotations: {summary: "Writes through {{ $labels.instance }} were refused for want of memory"}
+
+      - alert: TidelineWaitingForRoom
+        expr: increase(tideline_background_failures_total{code=~"disk_full|memory_full"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning, runbook: a-full-disk}
+        annotations: {summary: "{{ $labels.instance }} can't {{ $labels.task }}: {{ $labels.code }}"}
+
+      - alert: TidelineMapsFilling
+        expr: tideline_maps / tideline_maps_limit > 0.7
+        for: 10m
+        labels: {severity: warning, runbook: other-limits}
+        annotations: {summary: "{{ $labels.instance }} is running out of memory maps"}
+
+      - alert: TidelineDescriptorsFilling
+        expr: process_open_fds{job="tideline"} / process_max_fds > 0.7
+        for: 5m
+        labels: {severity: warning, runbook: other-limits}
+        annotations: {summary: "{{ $labels.instance }} is running out of file descriptors"}
+
+      - alert: TidelineManyThreads
+        expr: process_threads > 100 + 8 * tideline_cores
+        for: 10m
+        labels: {severity: warning, runbook: other-limits}
+        annotations: {summary: "Work on {{ $labels.instance }} is piling up in its threads"}
+
+      - alert: TidelineWriteQueueLong
+        expr: max by (job) (tideline_longest_write_queue) > 13000
+        for: 1m
+        labels: {severity: page, runbook: other-limits}
+        annotations: {summary: "The replicas of a shard are not saving its writes, which will soon be refused"}

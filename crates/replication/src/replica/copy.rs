@@ -26,7 +26,8 @@ const CHUNKS_AHEAD: usize = 3;
 
 impl Follower {
     /// Installs a peer's checkpoint that goes at least `through` a write. The old files stay until
-    /// the new are all here and checked, unless [`Self::make_room`] can do no better. Fails with `corrupt_data` only if no peer has one.
+    /// the new are all here and checked, unless [`Self::make_room`] can do no better.
+    /// Fails with `corrupt_data` only if no peer has one.
     pub(super) async fn copy(&mut self, goal: &Goal, through: Snapshot) -> Result<Arc<Index>> {
         let node = self.node.clone();
         self.supplier = None;
