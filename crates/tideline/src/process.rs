@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::time::Duration;
 
 use anyhow::Result;
+use tideline_host::{Memory, joined};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -12,6 +13,7 @@ const BLOCKING_THREADS_A_CORE: usize = 4;
 const SPARE_BLOCKING_THREADS: usize = 40;
 const DEFAULT_LOG_LEVELS: &str = "info,openraft=off";
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
+const RETURN_SHORT_MEMORY_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -61,13 +63,28 @@ pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) 
 
 /// The allocator gives memory back only while it is being used, so a node that falls idle after a
 /// load or a start would keep what those freed.
-#[allow(unsafe_code)]
 async fn return_free_memory() {
     loop {
         tokio::time::sleep(RETURN_MEMORY_EVERY).await;
-        // SAFETY: any thread may call it at any time.
-        _ = tokio::task::spawn_blocking(|| unsafe { libmimalloc_sys::mi_collect(true) }).await;
+        release_free_pages().await;
     }
+}
+
+/// The allocator keeps what is freed for a second, in case it is needed again. Under a load that is hundreds of
+/// megabytes, which would count against the limit and get writes refused that there is room for.
+pub async fn return_memory_promptly_when_short(memory: Memory) {
+    loop {
+        tokio::time::sleep(RETURN_SHORT_MEMORY_EVERY).await;
+        if memory.used_bytes() > memory.limit_bytes() / 5 * 3 {
+            release_free_pages().await;
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+async fn release_free_pages() {
+    // SAFETY: any thread may call it at any time.
+    joined(tokio::task::spawn_blocking(|| unsafe { libmimalloc_sys::mi_collect(true) })).await;
 }
 
 /// Catches SIGINT and SIGTERM from this call on. The future ends at the first of them.

@@ -7,6 +7,8 @@ use bytesize::ByteSize;
 use tideline_host::{Host, available_memory_bytes};
 use tideline_node::Settings;
 
+use crate::process::return_memory_promptly_when_short;
+
 const LEAST_MEMORY_LIMIT: ByteSize = ByteSize::mb(16);
 
 /// The flags that `serve` and `node` share. None of them can change an answer.
@@ -36,6 +38,7 @@ impl Tuning {
         let host = Host::real(data).with_context(|| format!("can't open {}", data.display()))?;
         host.memory.set_limit(self.memory_limit());
         tokio::spawn(host.memory.clone().keep_measuring());
+        tokio::spawn(return_memory_promptly_when_short(host.memory.clone()));
         Ok(host)
     }
 
