@@ -91,13 +91,11 @@ impl Node {
         let ledger = self.log.fresh().await?;
         if ledger.collection(&spec.name).is_err() {
             spec.schema.attributes.keys().try_for_each(|name| Schema::check_new_name(name))?;
-        }
-        ledger.require_nodes_for(&spec)?;
-        if ledger.collection(&spec.name).is_err() {
             // Every node keeps every collection in its ledger, so this one's memory stands for the others'.
             let shards = u64::from(spec.shards.unwrap_or(1).min(Collection::MAX_SHARDS));
             drop(self.host.memory.reserve(shards * EMPTY_REPLICA_BYTES, Purpose::Growth)?);
         }
+        ledger.require_nodes_for(&spec)?;
         let id = self.commit(Command::CreateCollection { spec, seen: ledger.position() }).await?;
         self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
     }

@@ -81,7 +81,9 @@ impl Notary {
 
     async fn load(&self) -> Option<Arc<SecretKey>> {
         let marks = self.marks.clone();
-        let seed = self.host.blocking(move || marks.read(FILE).ok()??[..].try_into().ok()).await?;
+        let read = self.host.blocking(move || marks.read(FILE)).await;
+        let saved = read.inspect_err(|error| tracing::warn!(%error, "can't read the signing key")).ok()??;
+        let seed = saved[..].try_into().ok()?;
         Some(Arc::new(SecretKey::from_seed(&seed)))
     }
 

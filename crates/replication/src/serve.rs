@@ -85,7 +85,11 @@ impl Replication {
 
     async fn supply_part(&self, name: Digest) -> Supply<Bytes> {
         let Some(parts) = self.parts.get() else { return Supply::Unknown };
-        parts.get(name).await.map_or(Supply::Absent, |part| Supply::Here(part.bytes))
+        match parts.get(name).await {
+            Ok(Some(part)) => Supply::Here(part.bytes),
+            Ok(None) => Supply::Absent,
+            Err(_) => Supply::Unknown,
+        }
     }
 
     async fn export(&self, to: NodeId, key: ShardKey, through: Snapshot) -> Supply<Listing> {

@@ -31,7 +31,8 @@ pub(crate) fn listen(listener: TcpListener, credentials: &Credentials, inbound: 
     let service = PeerServer::new(inbound).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE));
     let incoming = incoming.then(|accepted| async {
-        if accepted.is_err() {
+        if let Err(error) = &accepted {
+            tracing::warn!(%error, "can't accept a connection from a peer");
             tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
         }
         accepted

@@ -99,12 +99,14 @@ impl PartFiles {
     }
 
     /// `None` if the part is absent or damaged.
-    pub fn read(&self, name: Digest) -> Option<Part> {
+    pub fn read(&self, name: Digest) -> io::Result<Option<Part>> {
         let entry = || self.catalog.lock().entries.get(&name).copied();
-        let first = entry()?;
-        let read = |entry| self.read_entry(name, entry).ok().flatten();
+        let Some(first) = entry() else { return Ok(None) };
+        if let Some(part) = self.read_entry(name, first)? {
+            return Ok(Some(part));
+        }
         // A collection may have moved it meanwhile.
-        read(first).or_else(|| read(entry().filter(|now| *now != first)?))
+        entry().filter(|now| *now != first).map_or(Ok(None), |moved| self.read_entry(name, moved))
     }
 
     pub fn extend(&self, name: Digest, lease: Lease) {

@@ -1,7 +1,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tideline_host::Host;
+use tideline_host::{Host, is_shortage};
 use tideline_ledger::Ledger;
 use tideline_model::{Digest, Error, Result, Snapshot};
 use tokio::sync::{mpsc, oneshot};
@@ -47,10 +47,14 @@ impl PartStore {
             .unwrap_or_else(|_| Err(Error::disk("storing parts", &io::ErrorKind::Interrupted.into())))
     }
 
-    /// `None` if the part is absent or damaged.
-    pub async fn get(&self, name: Digest) -> Option<Part> {
+    /// `None` if the part is absent, damaged or unreadable. It fails if the node is only short of descriptors or memory.
+    pub async fn get(&self, name: Digest) -> Result<Option<Part>> {
         let files = self.files.clone();
-        self.host.blocking(move || files.read(name)).await
+        self.host.blocking(move || files.read(name)).await.or_else(|cause| {
+            let error = Error::disk("reading a part", &cause);
+            self.host.failures.report("read_part", &error);
+            if is_shortage(&cause) { Err(error) } else { Ok(None) }
+        })
     }
 
     /// Lets the part go as soon as its write is trimmed, which may be long before it would expire.

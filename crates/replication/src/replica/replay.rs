@@ -113,7 +113,7 @@ impl Follower {
         if let Some(prepared) = self.node.prepared.take(write.part).await {
             return Ok(Supply::Here((None, prepared)));
         }
-        let (from, part) = match self.node.parts().get(write.part).await {
+        let (from, part) = match self.node.parts().get(write.part).await? {
             Some(part) => (None, part),
             None => match self.seek(goal, write).await {
                 Supply::Here((peer, part)) => (Some(peer), part),

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use tideline_host::Fault;
 use tideline_ledger::Command;
 use tideline_model::{Change, Document, ErrorCode, NodeId, Write};
-use tideline_replication::Settings;
-use tideline_wire::Service::Copy;
+use tideline_replication::{Phase, Settings};
+use tideline_wire::Service::{Copy, Replication};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, sample, until};
@@ -212,5 +213,25 @@ async fn a_replica_with_less_memory_than_its_peers_falls_behind_until_it_has_mor
     assert!(cluster.view(3, 0).await.is_err());
     memory.set_limit(u64::MAX);
     sleep(Duration::from_secs(10)).await;
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_peers_have_no_descriptor_to_read_is_not_taken_for_lost() {
+    let mut cluster = Cluster::new().await;
+    cluster.check().await;
+    cluster.hold(SPARE, [3], Replication);
+    cluster.hold(3, [1, 2], Replication);
+    cluster.write(1).await;
+    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::NoDescriptors));
+    cluster.release(3, [1, 2], Replication);
+    for _ in 0..200 {
+        sleep(Duration::from_millis(50)).await;
+        let replicas = cluster.node(3).replication.status().replicas;
+        assert!(!replicas.iter().any(|replica| matches!(replica.phase, Phase::Lost(_))));
+    }
+    assert!(has_failed(&cluster, 1, "read_part", ErrorCode::Overloaded));
+    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::None));
+    sleep(Duration::from_secs(2)).await;
     cluster.check().await;
 }

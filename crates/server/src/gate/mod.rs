@@ -123,8 +123,8 @@ impl Visit<'_> {
         };
         match (timed(Phase::Audit, audit.append(&self.entry, stage)).await, &self.caller) {
             (Ok(()), _) => Ok(()),
-            (Err(_), Caller::Root) => {
-                tracing::warn!("the root key was used, and the audit log could not record it");
+            (Err(error), Caller::Root) => {
+                tracing::warn!(%error, "the root key was used, and the audit log could not record it");
                 Ok(())
             }
             (Err(error), _) => Err(error),

@@ -20,7 +20,7 @@ fn open(disk: &MemoryDisk) -> PartFiles {
 }
 
 fn readable(files: &PartFiles) -> Vec<u8> {
-    (0..10).filter(|&fill| files.read(part(fill, 1).0.name).is_some()).collect()
+    (0..10).filter(|&fill| files.read(part(fill, 1).0.name).unwrap().is_some()).collect()
 }
 
 #[test]
