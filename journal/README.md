@@ -36,6 +36,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 
 - [The write path](write-path.md): indexing before the commit, and one log of parts for each node.
 - [Group commit](group-commit.md): small writes share their calls, and replicas index them only when they are read.
+- [Parts that never get a commit](abandoned-parts.md): expiring them through the log, and purges that expire nothing.
+- [Running out of things](exhaustion.md): one account of memory, reservations of disk, small files without maps, and catching up in pieces.
 - [The ledger](ledger.md): state in place of events, and commands that may arrive twice.
 - [The log's store](log-store.md): torn or damaged, and disks that fail or are slow.
 - [Voter recovery](voter-recovery.md): Raft with voters that forget, and the tree of followers.
