@@ -209,7 +209,113 @@ def related(node, mail):
         measure(node, f"{name}, with families", with_families(inner))
 
 
-ROWS = {row.__name__: row for row in (sort, facets, related)}
+def scope(node, mail):
+    """Each search is timed with a scope and with the same value as a filter, before and after 5% are rewritten."""
+
+    def within(matter, is_scope, least, most):
+        def draw(rng):
+            words = rng.integers(least, most, size=3)
+            where = {"scope": f"m{matter}"} if is_scope else {"filter": {"eq": {"matter": f"m{matter}"}}}
+            inside = mail.words[mail.matter == matter]
+            holding = [int((inside == word).any(axis=1).sum()) for word in sorted(set(words), key=str)]
+
+            def is_right(answer):
+                stated = answer["receipt"]["statistics"]
+                has_own_statistics = stated == {"documents": len(inside), "tokens": inside.size, "holding": holding}
+                return (mail.matter[numbers(answer)] == matter).all() and has_own_statistics == is_scope
+
+            return {"text": " ".join(f"w{word}" for word in words), **where}, is_right
+
+        return draw
+
+    for state in ("", ", rewritten"):
+        for matter in (0, 10):
+            for words, limits in (("common", (0, 30)), ("rare", (1000, 5000))):
+                for way in ("filter", "scope"):
+                    name = f"{words} words, {way} of {np.mean(mail.matter == matter):.0%}{state}"
+                    measure(node, name, within(matter, way == "scope", *limits))
+        if not state:
+            for batch in np.array_split(np.arange(0, mail.size, 20), 5):
+                ask(node, "POST", "/write", {"upsert": [mail.document(n) for n in batch.tolist()]})
+            node.wait_for_merges()
+
+
+def draw_term(mail, rng):
+    """A word, a wildcard, a phrase, two words near each other or an AND, and which documents it hits."""
+
+    def word(most):
+        number = int(10 * (most / 10) ** rng.random())
+        return f"w{number}", mail.words == number
+
+    def prefix():
+        digits = str(rng.integers(10, 3000))
+        fits = np.char.startswith(np.arange(VOCABULARY).astype(str), digits)
+        return f"w{digits}*", fits[mail.words]
+
+    def before(first, second, distance):
+        return np.any([(first[:, :-gap] & second[:, gap:]).any(axis=1) for gap in range(1, distance + 1)], axis=0)
+
+    form = rng.choice(["word", "prefix", "phrase", "near", "and"])
+    (a, at_a), (b, at_b) = (
+        prefix() if form in ("prefix", "near") else word(20_000 if form == "word" else 300),
+        word(300),
+    )
+    if form == "phrase":
+        return f'"{a} {b}"', before(at_a, at_b, 1)
+    if form == "near":
+        return f"{a} W/5 {b}", before(at_a, at_b, 5) | before(at_b, at_a, 5)
+    if form == "and":
+        return f"{a} AND {b}", at_a.any(axis=1) & at_b.any(axis=1)
+    return a, at_a.any(axis=1)
+
+
+def terms(node, mail):
+    """One list of 500 terms. Its target is for eight cores, so give `--cores`."""
+    with ThreadPoolExecutor() as pool:
+        drawn = list(pool.map(lambda rng: draw_term(mail, rng), np.random.default_rng().spawn(500)))
+    hits = [hit for _, hit in drawn]
+    times_hit = sum(hit.astype(np.int16) for hit in hits)
+    sizes = np.bincount(mail.family)
+
+    def counts(hit):
+        with_families = sizes[np.bincount(mail.family[hit], minlength=len(sizes)) > 0].sum()
+        return hit.sum(), with_families, (hit & (times_hit == 1)).sum()
+
+    expected = [counts(hit) for hit in [*hits, times_hit > 0]]
+
+    def is_right(answer):
+        names = ("hits", "hits_with_families", "unique_hits")
+        served = [tuple(row[name] for name in names) for row in [*answer["terms"], answer["total"]]]
+        groups = answer.get("split", [answer])
+        return served == expected and sum(it["total"]["hits_with_families"] for it in groups) == expected[-1][1]
+
+    request = {"terms": [term for term, _ in drawn], "families": "family"}
+    print(f"the terms hit {times_hit.sum():,} times")
+    for name, split in (("", {}), (", by 300 custodians", {"split": {"by": "custodian"}})):
+        measure(node, f"500 terms with families{name}", lambda _, split=split: (request | split, is_right), "/terms")
+
+
+def explain(node, mail):
+    rows = np.sort(mail.words)
+    holding = np.bincount(rows[np.diff(rows, prepend=-1) != 0], minlength=VOCABULARY)
+
+    def prefix(least, most):
+        def draw(rng):
+            start = f"w{rng.integers(least, most)}"
+            fitting = [
+                (f"w{word}", count) for word, count in enumerate(holding.tolist()) if f"w{word}".startswith(start)
+            ]
+            commonest = sorted((it for it in fitting if it[1]), key=lambda it: (-it[1], it[0]))[:1000]
+            expected = {f"{start}*": [{"token": token, "count": count} for token, count in commonest]}
+            return {"match": f"{start}*"}, lambda answer: answer["expansions"] == expected
+
+        return draw
+
+    measure(node, "explain a wildcard of 111 words", prefix(100, 1000), "/explain")
+    measure(node, "explain a wildcard of 11,111 words", prefix(1, 10), "/explain")
+
+
+ROWS = {row.__name__: row for row in (sort, facets, related, explain, terms, scope)}
 
 
 def main():
