@@ -17,11 +17,13 @@ const LEAST_BATCH_PLACES: usize = 1 << 19;
 /// Each batch opens every term's list anew, so a word of many terms gets larger batches, up to a limit.
 const BATCH_PLACES_PER_TERM: usize = 1 << 13;
 const MOST_BATCH_PLACES: usize = 1 << 23;
+/// `NOT W/n` lists occurrences, and cannot pause in the middle of a list.
+const MOST_LISTED_PLACES: usize = 1 << 20;
 
 impl Arrangement {
     /// The candidates in which the words lie so.
     pub async fn holders(&self, postings: &Postings, candidates: &DocSet, pace: &mut Pace) -> Result<DocSet> {
-        let places = (self.terms() * BATCH_PLACES_PER_TERM).clamp(LEAST_BATCH_PLACES, MOST_BATCH_PLACES);
+        let places = self.batch_places();
         let (mut found, mut next) = (Marks::new(candidates.bounds()), 0);
         while let Some(first) = candidates.next_from(next) {
             let batch = Batch::first_of(postings, &candidates.within(first..u32::MAX), places);
@@ -39,11 +41,12 @@ impl Arrangement {
         Ok(found.into_set())
     }
 
-    fn terms(&self) -> usize {
-        match self {
-            Arrangement::Occurs(side) => side.terms(),
-            Arrangement::NotNear { left, right, .. } => left.terms() + right.terms(),
-        }
+    fn batch_places(&self) -> usize {
+        let (terms, most) = match self {
+            Arrangement::Occurs(side) => (side.terms(), MOST_BATCH_PLACES),
+            Arrangement::NotNear { left, right, .. } => (left.terms() + right.terms(), MOST_LISTED_PLACES),
+        };
+        (terms * BATCH_PLACES_PER_TERM).clamp(LEAST_BATCH_PLACES, most)
     }
 }
 

@@ -12,7 +12,7 @@ use super::batch::Batch;
 use crate::Pace;
 
 /// To handle one [`Ending`], as [`Pace::spend`] counts it.
-const ENDING_EFFORT: usize = 15;
+const ENDING_EFFORT: usize = 20;
 
 /// A document's ordinal and a position in it, in one number that sorts by both. Two documents are
 /// further apart than any distance. No segment has the 2^30 documents at which this would overflow.
@@ -54,8 +54,7 @@ pub async fn holders_not_near(
         return Ok(Vec::new());
     }
     let rights = Neighbours::new(endings(batch, right, Start::Anywhere, pace).await?, distance);
-    // The shortest occurrence with an end has the fewest neighbours.
-    let mut alone = Vec::from_iter(lefts.iter().filter(|it| !rights.any_near(it)).map(|it| it.end));
+    let mut alone = rights.far_from(&lefts);
     pace.spend(ENDING_EFFORT * lefts.len()).await;
 
     // An occurrence is also alone if its only neighbour is itself. So `left` is tried from the start of
@@ -90,20 +89,28 @@ impl Neighbours {
         Self { endings, first_starts, distance: distance.into() }
     }
 
-    /// Whether one overlaps the shortest of these occurrences, or is within the distance of it.
-    fn any_near(&self, ending: &Ending) -> bool {
-        let too_early = self.endings.partition_point(|it| it.end < ending.last_start - self.distance);
-        self.first_starts[too_early] <= ending.end + self.distance
+    /// The ends of those `others` whose shortest occurrence none of these overlaps or is near. Of the
+    /// occurrences with one end, the shortest has the fewest neighbours.
+    fn far_from(&self, others: &[Ending]) -> Vec<Point> {
+        let mut later = 0;
+        let is_far = |other: &&Ending| {
+            later += self.endings[later..].iter().take_while(|it| it.end <= other.end).count();
+            self.is_far_between(later, later, other)
+        };
+        others.iter().filter(is_far).map(|other| other.end).collect()
+    }
+
+    /// Whether the endings before `earlier` and those from `later` on are all far from the shortest
+    /// occurrence of `other`. The former end no later than it, and the latter end later.
+    fn is_far_between(&self, earlier: usize, later: usize, other: &Ending) -> bool {
+        self.endings[..earlier].last().is_none_or(|before| before.end < other.last_start - self.distance)
+            && self.first_starts[later] > other.end + self.distance
     }
 
     /// Those that no other is near. Each is the only occurrence with its end.
     fn isolated(&self) -> impl Iterator<Item = Ending> {
         let is_isolated = |&(place, it): &(usize, &Ending)| {
-            it.first_start == it.last_start
-                && self.endings[..place]
-                    .last()
-                    .is_none_or(|before| before.end < it.last_start - self.distance)
-                && self.first_starts[place + 1] > it.end + self.distance
+            it.first_start == it.last_start && self.is_far_between(place, place + 1, it)
         };
         self.endings.iter().enumerate().filter(is_isolated).map(|(_, &ending)| ending)
     }
@@ -132,6 +139,7 @@ async fn endings(batch: &Batch<'_>, side: &Side, start: Start<'_>, pace: &mut Pa
                 let earlier = Box::pin(endings(batch, earlier, start, pace)).await?;
                 let both = Box::pin(endings(batch, later, Start::After(&earlier, *distance), pace)).await?;
                 found = merged(found, both);
+                pace.spend(ENDING_EFFORT * found.len()).await;
             }
         }
         Side::Or(sides) => {
