@@ -23,6 +23,11 @@ impl Sieve<'_> {
     pub async fn passing(&self, filter: &Filter, within: &DocSet, pace: &mut Pace) -> Result<DocSet> {
         match filter {
             Filter::In { attribute, values } if attribute == Filter::ID => Ok(self.with_ids(values, within)),
+            Filter::In { attribute, values }
+                if let Some(run) = self.in_one_cluster(attribute, values, within) =>
+            {
+                Ok(run)
+            }
             Filter::In { attribute, values } => {
                 self.holding(attribute, within, |column| Ok(one_by_one(column.places_of(values))))
             }
@@ -54,6 +59,12 @@ impl Sieve<'_> {
             all = all.or(&marked(places.map(|place| column.holders(place..place + 1)), &documents));
         }
         Ok(all)
+    }
+
+    /// `cluster_by` can't be patched, so its values are the same at every snapshot.
+    fn in_one_cluster(&self, attribute: &str, values: &[Value], within: &DocSet) -> Option<DocSet> {
+        let [value] = values else { return None };
+        self.view.segment.clusters.get()?.as_ref()?.holders(attribute, &value.key(), within)
     }
 
     /// The members of `within` that hold one of the values that `choose` picks in a column.

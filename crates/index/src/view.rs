@@ -15,7 +15,7 @@ use tideline_vectors::Codes;
 use crate::Settings;
 use crate::history::Visible;
 use crate::purge::{self, Numbered};
-use crate::segment::{Readers, Segment};
+use crate::segment::{Clusters, Readers, Segment};
 
 /// Pins the segments that it was made from, so writes and merges never change it. Cheap to clone.
 #[derive(Clone)]
@@ -116,6 +116,7 @@ impl View {
             unerased.for_each(|it| visible.withhold(rows, it.2));
             let visible = removals.narrowed(rows, visible, run, settings.common_term_documents)?;
             if visible.documents > 0 {
+                segment.clusters.get_or_init(|| Clusters::new(rows, self.0.schema.cluster_by.as_ref()?));
                 views.push(SegmentView {
                     segment: segment.clone(),
                     readers: segment.readers()?,

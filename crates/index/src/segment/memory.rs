@@ -3,8 +3,8 @@
 use tideline_host::SMALL_FILE_BYTES;
 use tideline_vectors::Codes;
 
-use super::Segment;
 use super::file::{Mapped, Section};
+use super::{Clusters, Segment};
 
 /// The structs of a segment, however little it holds.
 const FIXED_BYTES: u64 = 2 << 10;
@@ -42,6 +42,7 @@ impl Segment {
     }
 
     fn rows_bytes(&self, file: &Mapped) -> u64 {
-        file.section_bytes(Section::Rows) + UNPACKED_BYTES_PER_ROW * u64::from(self.rows.changes())
+        let clusters = self.clusters.get().into_iter().flatten().map(Clusters::heap_bytes).sum::<u64>();
+        clusters + file.section_bytes(Section::Rows) + UNPACKED_BYTES_PER_ROW * u64::from(self.rows.changes())
     }
 }

@@ -4,6 +4,7 @@
 //! they have postings, codes and content. Deletes, purges and erased changes follow, and patches come last.
 
 mod build;
+mod clusters;
 mod column;
 mod content;
 mod dots;
@@ -15,8 +16,8 @@ mod patch_rows;
 mod rows;
 mod vectors;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -28,6 +29,7 @@ use tideline_vectors::{Basis, Codes};
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, Prepared, prepare};
+pub(crate) use clusters::Clusters;
 pub(crate) use column::{Column, keys_of};
 pub(crate) use file::{Draft, Mapped, Memory};
 pub(crate) use members::Members;
@@ -56,6 +58,8 @@ pub(crate) struct Segment {
     /// The same, unless its text repeats itself. That takes next to nothing, but a merge unpacks every token.
     pub merge_bytes: u64,
     pub id_descents: Box<[u32]>,
+    /// Set by the first view, which knows the schema.
+    pub clusters: OnceLock<Option<Clusters>>,
     /// When a basis was last sought for it in vain: see [`crate::Shard::file_to_rotate`].
     pub basis_round: AtomicU64,
     ids: IdTable,
@@ -112,6 +116,7 @@ impl Segment {
             bytes,
             merge_bytes,
             id_descents,
+            clusters: OnceLock::new(),
             basis_round: AtomicU64::new(0),
             ids,
             vectors,

@@ -1,0 +1,58 @@
+//! Where each value of `cluster_by` lies in a segment.
+//!
+//! Most searches are inside one such value, and ask every segment where it is. The column knows, but takes
+//! a dozen cache misses to say so, each of which must wait for the last. This table takes two.
+
+use foldhash::HashMap;
+use tideline_postings::DocSet;
+
+use super::Rows;
+
+/// The length of a name or key, and then its bytes. Longer ones are left to the column.
+type Inline = [u8; 40];
+
+fn inline(bytes: &[u8]) -> Option<Inline> {
+    let mut inline = [0; _];
+    inline.get_mut(1..=bytes.len())?.copy_from_slice(bytes);
+    inline[0] = bytes.len() as u8;
+    Some(inline)
+}
+
+/// With more values, the table would take more memory than it is worth.
+const MAX_VALUES: usize = 4096;
+
+pub(crate) struct Clusters {
+    attribute: Inline,
+    /// The first and the last ordinal of each key that fits.
+    runs: HashMap<Inline, (u32, u32)>,
+}
+
+impl Clusters {
+    /// `None` if the column is better asked, or is not in the order of the rows.
+    pub fn new(rows: &Rows, cluster_by: &str) -> Option<Self> {
+        let column = rows.columns.get(cluster_by).filter(|column| column.places().len() <= MAX_VALUES)?;
+        let mut runs = HashMap::default();
+        for place in column.places() {
+            let holders = column.holders(place..place + 1);
+            let (&first, &last) = holders.first().zip(holders.last())?;
+            if (last - first) as usize + 1 != holders.len() {
+                return None;
+            }
+            runs.extend(inline(column.key(place)).map(|key| (key, (first, last))));
+        }
+        Some(Self { attribute: inline(cluster_by.as_bytes())?, runs })
+    }
+
+    /// The members of `within` that have this key of the attribute, if the table knows.
+    pub fn holders(&self, attribute: &str, key: &[u8], within: &DocSet) -> Option<DocSet> {
+        if inline(attribute.as_bytes())? != self.attribute {
+            return None;
+        }
+        let run = self.runs.get(&inline(key)?);
+        Some(run.map_or_else(DocSet::default, |&(first, last)| within.within(first..last + 1)))
+    }
+
+    pub fn heap_bytes(&self) -> u64 {
+        (self.runs.capacity() * size_of::<(Inline, (u32, u32))>()) as u64
+    }
+}
