@@ -2,7 +2,7 @@
 //! don't update the expectation.
 
 use tideline_model::analyzer::{for_each_token, tokens};
-use tideline_model::{Change, Digest, DocId, Document, Snapshot, Value, Write};
+use tideline_model::{Change, Digest, DocId, Document, Edit, Operation, Patch, Salt, Snapshot, Value, Write};
 
 #[test]
 fn tokens_of_examples() {
@@ -65,6 +65,26 @@ fn digests() {
     let write = Write { changes: vec![Change::Upsert(document), Change::Delete("ABC-002".into())] };
     let chain = Digest::default().then(Snapshot(42), write.digest());
     assert_eq!(chain.to_string(), "56be95ffe0849e271d640c5ff4feaccf162dcf64c3055b97ce02fd07c7b6f557");
+}
+
+/// Spelled out as `docs/reruns.md` has it.
+#[test]
+fn the_digest_of_a_patch() {
+    let operations = [
+        ("hot", Operation::Set(Value::Boolean(true))),
+        ("note", Operation::Unset),
+        ("tags", Operation::Amend { remove: Vec::new(), add: vec!["ab".into()] }),
+    ];
+    let edit = Edit::new(operations.map(|(name, operation)| (name.to_owned(), operation)).into());
+    let patch = Change::Patch(Patch { salt: Salt([7; 16]), ..Patch::new("ABC-001".into(), edit) });
+    let fields: [[&[u8]; 4]; 3] = [
+        [b"hot", b"set", b"b\x01", b""],
+        [b"note", b"unset", b"", b""],
+        [b"tags", b"amend", b"l", b"l\x02\0\0\0\0\0\0\0ab"],
+    ];
+    let content = Digest::of_fields([&[7; 16][..], &Digest::of_fields(fields.into_iter().flatten()).0]);
+    let expected = Digest::of_fields([&b"patch"[..], b"ABC-001", &content.0]);
+    assert_eq!([patch.digest(), patch.erased(None).digest()], [expected; 2]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A client's writes. Patches get their salts here, and a patch by filter becomes patches by id.
 
 use futures::{FutureExt, TryFutureExt};
+use tideline_host::{Charge, Purpose};
 use tideline_model::{
     Change, Digest, DocId, Error, ErrorCode, Patch, PatchByFilter, Result, Search, Snapshot, Wall, Write,
 };
@@ -16,6 +17,9 @@ pub const MAX_PATCHED_DOCUMENTS: u64 = 1 << 20;
 const MAX_PATCHED_ID_BYTES: usize = 128 << 20;
 /// The most values that it may give them in all, since replicas hold each one in memory.
 const MAX_PATCHED_VALUES: u64 = 32 * MAX_PATCHED_DOCUMENTS;
+/// What a patch takes on its coordinator, beside its id: as a change, and again in its shard's share and part.
+const BYTES_PER_PATCH: usize = 384;
+const COPIES_OF_AN_ID: usize = 3;
 /// Hashing a write of no more changes than this takes less time than a change of threads.
 const QUICK_CHANGES: usize = 16;
 
@@ -57,7 +61,7 @@ impl Node {
         let name = writer.key();
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, patch.request));
         let number = match self.resolve(writer.collection, patch).await {
-            Ok(write) => {
+            Ok((write, _memory)) => {
                 let count = write.changes.len() as u64;
                 let number = self.commit_write(writer, write, key, Vec::new()).await?;
                 if key.is_none() {
@@ -87,12 +91,12 @@ impl Node {
         if is_quick { salt() } else { self.host.blocking(salt).await }
     }
 
-    /// The salted patches of the documents that the filter chooses.
-    async fn resolve(&self, collection: &str, patch: PatchByFilter) -> Result<Write> {
+    /// The salted patches of the documents that the filter chooses, and the memory for coordinating them.
+    async fn resolve(&self, collection: &str, patch: PatchByFilter) -> Result<(Write, Vec<Charge>)> {
         let edit = self.collection(collection).await?.schema.admit_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
         let most = MAX_PATCHED_DOCUMENTS.min(MAX_PATCHED_VALUES / values.max(1) as u64);
-        let ids = self.list(collection, patch.listing, most).await?;
+        let (ids, memory) = self.list(collection, patch.listing, most).await?;
         let seed = self.replication.salt();
         let patches = move || {
             if ids.iter().map(DocId::json_bytes).sum::<usize>() > MAX_PATCHED_ID_BYTES {
@@ -101,16 +105,17 @@ impl Node {
             let changes = ids.into_iter().map(|id| Change::Patch(Patch::new(id, patch.edit.clone())));
             let mut write = Write { changes: changes.collect() };
             write.salt(seed);
-            Ok(write)
+            Ok((write, memory))
         };
         self.host.blocking(patches).await
     }
 
     /// All ids of a listing, from one snapshot, unless there are more than `most`.
-    async fn list(&self, collection: &str, listing: Search, most: u64) -> Result<Vec<DocId>> {
+    async fn list(&self, collection: &str, listing: Search, most: u64) -> Result<(Vec<DocId>, Vec<Charge>)> {
         let is_fresh = listing.snapshot.is_none();
         let mut page = Search { k: Search::MAX_K, count: true, ..listing };
         let mut ids = Vec::new();
+        let mut memory = Vec::new();
         loop {
             let answer = self.searcher.search(collection, page.clone(), Options::default()).await;
             let answer = answer.map_err(|error| match error.code {
@@ -121,11 +126,15 @@ impl Node {
             if count > most {
                 return Err(too_large(format!("there are {count}, and this patch can take {most}")));
             }
+            // A request of a hundred bytes can grow to hundreds of megabytes here.
+            let bytes =
+                answer.hits.iter().map(|hit| BYTES_PER_PATCH + COPIES_OF_AN_ID * hit.key.id.as_str().len());
+            memory.push(self.host.memory.reserve(bytes.sum::<usize>() as u64, Purpose::Growth)?);
             page.snapshot = Some(answer.snapshot);
             page.after = answer.hits.last().map(|hit| hit.key.clone());
             ids.extend(answer.hits.into_iter().map(|hit| hit.key.id));
             if ids.len() as u64 >= count || page.after.is_none() {
-                return Ok(ids);
+                return Ok((ids, memory));
             }
         }
     }

@@ -61,3 +61,26 @@ async fn nothing_outside_the_scopes_can_be_fetched_or_changed() {
         assert_eq!(guarded.send(&guarded.root, "PUT /v1/keys/bad", settings).await.status, 400);
     }
 }
+
+#[tokio::test]
+async fn a_patch_reaches_nothing_outside_the_scopes() {
+    let (guarded, key) = start().await;
+    guarded
+        .ok(&guarded.root, "PATCH /v1/collections/matters", json!({"attributes": {"tags": "keywords"}}))
+        .await;
+    let add = json!({"tags": ["hot"]});
+    let by_filter = async |scope: Value| {
+        let body = json!({"filter": {"and": []}, "scope": scope, "add": add});
+        guarded.send(&key, "POST /v1/collections/matters/patch", body).await
+    };
+    assert_eq!((by_filter(Value::Null).await.status, by_filter(json!("m3")).await.status), (403, 403));
+    assert_eq!(by_filter(json!("m1")).await.body["count"], 1);
+    for (id, status) in [("b", 200), ("c", 404)] {
+        assert_eq!(
+            guarded.send(&key, WRITE, json!({"patch": [{"id": id, "add": add}]})).await.status,
+            status
+        );
+    }
+    let tagged = guarded.ok(&guarded.root, SEARCH, json!({"filter": {"eq": {"tags": "hot"}}})).await;
+    assert_eq!(Vec::from_iter(tagged["hits"].as_array().unwrap().iter().map(|hit| &hit["id"])), ["a", "b"]);
+}

@@ -110,6 +110,19 @@ async fn a_patch_sees_every_upsert_and_delete_that_was_acknowledged_before_it() 
 }
 
 #[tokio::test]
+async fn a_patch_by_filter_takes_more_documents_than_one_search_returns_but_not_any_number_of_values() {
+    let (_folder, serve) = Serve::fresh().await;
+    create(&serve.client).await;
+    let documents: Vec<Value> = (0..Search::MAX_K).map(|n| json!({"id": n.to_string()})).collect();
+    write(&serve.client, json!({"upsert": documents})).await.unwrap();
+    let adding = |tags: u32| json!({"filter": {"and": []}, "add": {"tags": Vec::from_iter((0..tags).map(|n| n.to_string()))}});
+    assert_eq!(patch(&serve.client, adding(400)).await, Err(ErrorCode::TooLarge));
+    assert_eq!(patch(&serve.client, adding(1)).await.unwrap().count, u64::from(Search::MAX_K) + 3);
+    let untagged = json!({"filter": {"not": {"eq": {"tags": "0"}}}, "unset": ["tags"]});
+    assert_eq!(patch(&serve.client, untagged).await.unwrap().count, 0);
+}
+
+#[tokio::test]
 async fn a_write_with_a_bad_patch_is_refused_whole() {
     let (_folder, serve) = Serve::fresh().await;
     create(&serve.client).await;
