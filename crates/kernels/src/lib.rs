@@ -21,7 +21,7 @@ mod tiles;
 pub use matrix::Matrix;
 pub use planes::{
     MEASURES, PLANE_DIMENSIONS, PlaneQuery, PlaneRequest, PlaneRows, QueryPlane, STRIPE_ROWS, Scales,
-    StripeMeasures, StripePlane, Survivor, round_up,
+    StripeMeasures, StripePlane, Survivors, round_up,
 };
 pub use query::Query;
 pub use reading::{READ_ROWS, Reading};

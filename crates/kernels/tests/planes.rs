@@ -79,7 +79,9 @@ fn check_scan(isa: Isa, rows: PlaneRows, requests: &[PlaneRequest]) {
     }
     let mut seen = BTreeMap::new();
     isa.scan_planes(rows, requests, &mut |it| {
-        assert_eq!(seen.insert((it.request, it.row), it.bound), None, "{isa:?}: a row was shown twice");
+        for (row, bound) in it.iter() {
+            assert_eq!(seen.insert((it.request, row), bound), None, "{isa:?}: a row was shown twice");
+        }
         requests[it.request].least
     });
     assert_eq!(seen, expected, "{isa:?}");

@@ -13,7 +13,8 @@ use std::cmp::Ordering;
 use tideline_model::Score;
 
 /// Tightening or pruning a shorter list would cost more than it saves.
-const MIN_TIGHTENED: usize = 64;
+const MIN_TIGHTENED: usize = 8;
+const MIN_PRUNED: usize = 64;
 
 #[derive(Clone, Copy)]
 pub struct Survivor {
@@ -102,7 +103,7 @@ impl Shortlist {
             self.tighten();
         }
         self.survivors.append(&mut other.survivors);
-        if self.survivors.len() > MIN_TIGHTENED + 2 * self.pruned_len {
+        if self.survivors.len() > MIN_PRUNED + 2 * self.pruned_len {
             self.prune();
         }
     }
@@ -191,12 +192,12 @@ pub mod tests {
     fn the_cutoff_rises_to_what_one_more_than_the_limit_surely_score() {
         let mut list = Shortlist::new(10, NO_CUTOFF);
         let mut rises = Vec::new();
-        for ordinal in 0..200 {
+        for ordinal in 0..40 {
             let before = list.least();
             list.push(survivor(ordinal, ordinal as f32, 1000.0));
             rises.extend((list.least() != before).then_some((ordinal, list.least())));
         }
-        assert_eq!(rises, [(79, 69.0), (148, 138.0)]);
+        assert_eq!(rises, [(23, 13.0), (36, 26.0)]);
     }
 
     #[test]

@@ -23,108 +23,146 @@ const WINDOW_DOCUMENTS: u32 = 4096;
 const DOCUMENTS_PER_SECOND_SWEEP: u32 = 128;
 
 /// What a sweep has shown of the vector scores of a slice.
-pub struct VectorBounds {
+pub enum VectorBounds {
     /// By ordinal from the slice's first. Minus infinity where there is no wanted vector, and past the end.
-    uppers: Vec<f32>,
-    /// The bound of every row that the sweep drops, if it drops any. Those that it shows have higher ones.
-    dropped: Option<f32>,
+    All(Vec<f32>),
+    /// Some ordinals with their bounds. Any other vector scores `dropped` at most, which is not negative.
+    Some { shown: Vec<(u32, f32)>, dropped: f32 },
 }
 
 impl VectorBounds {
     /// For a sweep that is about to begin, when a sum must reach `least`.
     pub fn new(rider: &Rider, least: f32) -> Self {
-        let ordinals = rider.slice.passing.bounds();
         let needed = rider.block.is_pruned().then(|| vector_needed(rider, rider.job.ordinary_text(), least));
-        let Some(needed) = needed.flatten() else {
-            return Self { uppers: Vec::with_capacity(ordinals.len()), dropped: None };
-        };
-        let dropped = needed.next_down();
-        let mut uppers = vec![dropped; ordinals.len()];
-        let rows = ordinals.start - rider.base..ordinals.end - rider.base;
-        for (first, &word) in (0..).step_by(64).zip(&rider.wanted).skip(rows.start as usize / 64) {
-            let mut unwanted = !word;
-            while unwanted != 0 {
-                let row = first + unwanted.trailing_zeros();
-                if rows.contains(&row) {
-                    uppers[(row - rows.start) as usize] = f32::NEG_INFINITY;
-                }
-                unwanted &= unwanted - 1;
-            }
+        match needed.flatten() {
+            Some(needed) => Self::Some { shown: Vec::new(), dropped: needed.next_down() },
+            None => Self::All(Vec::with_capacity(rider.slice.passing.bounds().len())),
         }
-        Self { uppers, dropped: Some(dropped) }
     }
 
     /// The sweep may leave out a vector that scores below this.
     pub fn least(&self) -> f32 {
-        self.dropped.map_or(f32::NEG_INFINITY, f32::next_up)
+        match self {
+            Self::All(_) => f32::NEG_INFINITY,
+            Self::Some { dropped, .. } => dropped.next_up(),
+        }
     }
 
     pub fn take(&mut self, uppers: &Uppers, rider: &Rider) {
-        uppers.copy_to(&mut self.uppers, rider.slice.passing.bounds().start - rider.base);
+        let least = self.least();
+        match self {
+            Self::All(all) => uppers.copy_to(all, rider.slice.passing.bounds().start - rider.base),
+            Self::Some { shown, .. } => {
+                uppers.reaching(least, |row, upper| shown.push((rider.base + row, upper)))
+            }
+        }
     }
 }
 
 pub fn scan(mut scorer: Scorer, bounds: VectorBounds, rider: &Rider, shortlist: &mut Shortlist) {
-    let VectorBounds { mut uppers, dropped } = bounds;
     let Range { start: first, end } = rider.slice.passing.bounds();
-    uppers.resize((end - first) as usize, f32::NEG_INFINITY);
-    let mut undecided = Vec::new();
     let length = (end - first).div_ceil(rider.slice.documents.div_ceil(WINDOW_DOCUMENTS));
-    for window in (first..end).step_by(length as usize).map(|start| start..end.min(start + length)) {
-        let least = Score::new(shortlist.least());
-        let in_window = &uppers[(window.start - first) as usize..][..window.len()];
-        scan_window(&mut scorer, window, in_window, least, rider, |ordinal, text| {
-            match uppers[(ordinal - first) as usize] {
-                f32::NEG_INFINITY => rider.consider(ordinal, text, 0.0, shortlist),
-                upper if Some(upper) != dropped => rider.consider(ordinal, text, upper, shortlist),
-                upper if rider.job.blend(text, upper) >= least => undecided.push((ordinal, text)),
-                _ => {}
+    let windows = (first..end).step_by(length as usize).map(|start| start..end.min(start + length));
+    match bounds {
+        VectorBounds::All(mut uppers) => {
+            uppers.resize((end - first) as usize, f32::NEG_INFINITY);
+            for (window, uppers) in windows.zip(uppers.chunks(length as usize)) {
+                scan_all(&mut scorer, window, uppers, rider, shortlist);
             }
-        });
+        }
+        VectorBounds::Some { mut shown, dropped } => {
+            shown.sort_unstable_by_key(|&(ordinal, _)| ordinal);
+            let mut undecided = Vec::new();
+            for window in windows {
+                let [start, end] =
+                    [window.start, window.end].map(|edge| shown.partition_point(|it| it.0 < edge));
+                undecided.extend(scan_some(
+                    &mut scorer,
+                    window,
+                    &shown[start..end],
+                    dropped,
+                    rider,
+                    shortlist,
+                ));
+            }
+            sweep_again(undecided, rider, shortlist);
+        }
     }
-    sweep_again(undecided, rider, shortlist);
 }
 
-/// Calls `visit` with each document whose sum may reach `least`, and its text score.
-#[inline]
-fn scan_window(
+/// `uppers` are by ordinal from the window's first.
+fn scan_all(
     scorer: &mut Scorer,
     window: Range<u32>,
     uppers: &[f32],
-    least: Score,
     rider: &Rider,
-    mut visit: impl FnMut(u32, Score),
+    shortlist: &mut Shortlist,
 ) {
+    let least = shortlist.least();
     let ceiling = rider.isa.vectorize(
         #[inline(always)]
         || highest_or_zero(uppers),
     );
-    let needed = least_enough(|text| rider.job.blend(text, ceiling) >= least);
+    let needed = text_needed(rider, ceiling, least);
     let texts = scorer.reaching(&rider.slice.passing, window.clone(), least_units(needed));
-    texts.iter().for_each(|&Scored { ordinal, units }| visit(ordinal, score::text(units)));
+    let mut consider = |ordinal: u32, text| {
+        let upper = uppers[(ordinal - window.start) as usize];
+        rider.consider(ordinal, text, if upper > f32::NEG_INFINITY { upper } else { 0.0 }, shortlist);
+    };
+    texts.iter().for_each(|&Scored { ordinal, units }| consider(ordinal, score::text(units)));
     // A document that the scorer leaves out falls short, unless no text is needed: then it has none.
     if needed == Score::ZERO {
-        let enough = vector_needed(rider, Score::ZERO, least.value()).unwrap_or(f32::MIN);
         let mut texts = texts.iter().peekable();
-        rider.isa.reaching(uppers, enough, |place| {
+        rider.isa.reaching(uppers, vector_needed(rider, Score::ZERO, least).unwrap_or(f32::MIN), |place| {
             let ordinal = window.start + place as u32;
             while texts.next_if(|text| text.ordinal < ordinal).is_some() {}
             if texts.peek().is_none_or(|text| text.ordinal != ordinal) {
-                visit(ordinal, Score::ZERO);
+                consider(ordinal, Score::ZERO);
             }
         });
     }
 }
 
-/// For the documents, each with its text score, that the first sweep dropped too early.
-fn sweep_again(mut undecided: Vec<(u32, Score)>, rider: &Rider, shortlist: &mut Shortlist) {
+/// Returns the documents that the sweep dropped and whose text may still save them, each with its text score.
+fn scan_some(
+    scorer: &mut Scorer,
+    window: Range<u32>,
+    shown: &[(u32, f32)],
+    dropped: f32,
+    rider: &Rider,
+    shortlist: &mut Shortlist,
+) -> Vec<(u32, Score)> {
+    let ceiling = shown.iter().map(|&(_, upper)| upper).fold(dropped, f32::max);
+    let needed = text_needed(rider, ceiling, shortlist.least());
+    let texts = scorer.reaching(&rider.slice.passing, window, least_units(needed));
+    for &(ordinal, upper) in shown {
+        // As above, one that the scorer leaves out falls short or has no text.
+        match texts.binary_search_by_key(&ordinal, |text| text.ordinal) {
+            Ok(place) => rider.consider(ordinal, score::text(texts[place].units), upper, shortlist),
+            Err(_) if needed == Score::ZERO => rider.consider(ordinal, Score::ZERO, upper, shortlist),
+            Err(_) => {}
+        }
+    }
+    let saving = least_units(text_needed(rider, dropped, shortlist.least()));
+    let mut undecided = Vec::new();
+    for &Scored { ordinal, units } in texts.iter().filter(|text| text.units >= saving) {
+        if !rider.block.has_vector(ordinal - rider.base) {
+            rider.consider(ordinal, score::text(units), 0.0, shortlist);
+        } else if shown.binary_search_by_key(&ordinal, |it| it.0).is_err() {
+            undecided.push((ordinal, score::text(units)));
+        }
+    }
+    undecided
+}
+
+/// For the documents, each with its text score, that the first sweep dropped too early. They ascend.
+fn sweep_again(undecided: Vec<(u32, Score)>, rider: &Rider, shortlist: &mut Shortlist) {
     let Some(best_text) = undecided.iter().map(|&(_, text)| text).max() else { return };
     let allowed = (rider.slice.documents / DOCUMENTS_PER_SECOND_SWEEP) as usize;
     if undecided.len() > allowed.max(1) {
         let mut texts: Vec<f32> = undecided.iter().map(|(_, text)| text.value()).collect();
         rider.job.raise_ordinary_text(Score::new(nth_highest(&mut texts, allowed.max(1))));
     }
-    undecided.sort_unstable();
     let mut wanted = vec![0; rider.wanted.len()];
     for row in undecided.iter().map(|(ordinal, _)| ordinal - rider.base) {
         wanted[row as usize / 64] |= 1 << (row % 64);
@@ -137,6 +175,11 @@ fn sweep_again(mut undecided: Vec<(u32, Score)>, rider: &Rider, shortlist: &mut 
         });
         least
     });
+}
+
+/// The lowest text score whose sum with `vector` reaches `least`.
+fn text_needed(rider: &Rider, vector: f32, least: f32) -> Score {
+    least_enough(|text| rider.job.blend(text, vector).value() >= least)
 }
 
 /// The lowest vector score whose sum with `text` reaches `least`. `None` if 0 would do.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tideline_kernels::{Isa, Survivor};
+use tideline_kernels::{Isa, STRIPE_ROWS, Survivors};
 
 use crate::{prefix, whole};
 
@@ -55,7 +55,7 @@ pub struct Uppers<'a> {
 
 enum Bounds<'a> {
     Whole(whole::Uppers<'a>),
-    Prefix(Survivor),
+    Prefix(Survivors<'a>),
 }
 
 impl<'a> Block<'a> {
@@ -114,8 +114,8 @@ impl<'a> Block<'a> {
             }
             Rows::Prefix(rows) => {
                 let requests = requests.map(|(it, wanted)| it.probe.prefix().request(wanted, it.least));
-                isa.scan_planes(rows.planes, &Vec::from_iter(requests), &mut |survivor| {
-                    visit(survivor.request, Uppers { bounds: Bounds::Prefix(survivor), documents })
+                isa.scan_planes(rows.planes, &Vec::from_iter(requests), &mut |survivors| {
+                    visit(survivors.request, Uppers { bounds: Bounds::Prefix(survivors), documents })
                 });
             }
         }
@@ -189,21 +189,29 @@ impl Uppers<'_> {
             |row: u32, upper| visit(self.documents.map_or(row, |it| it[row as usize].into()), upper);
         match &self.bounds {
             Bounds::Whole(uppers) => uppers.reaching(least, visit),
-            Bounds::Prefix(survivor) if survivor.bound >= least => visit(survivor.row, survivor.bound),
-            Bounds::Prefix(_) => {}
+            Bounds::Prefix(survivors) => {
+                survivors
+                    .iter()
+                    .filter(|&(_, upper)| upper >= least)
+                    .for_each(|(row, upper)| visit(row, upper));
+            }
         }
     }
 
     /// Puts each document's bound in `out[document - first]`. It makes room by adding minus infinities.
     pub fn copy_to(&self, out: &mut Vec<f32>, first: u32) {
-        if let (Bounds::Whole(uppers), None) = (&self.bounds, self.documents) {
-            return uppers.copy_to(out, first);
+        let mut put = |document: u32, uppers: &[f32]| {
+            let places = (document - first) as usize..(document - first) as usize + uppers.len();
+            out.resize(out.len().max(places.end), f32::NEG_INFINITY);
+            out[places].copy_from_slice(uppers);
+        };
+        match (&self.bounds, self.documents) {
+            (Bounds::Whole(uppers), None) => uppers.copy_to(out, first),
+            (Bounds::Prefix(it), None) if it.rows == u16::MAX => {
+                put((it.stripe * STRIPE_ROWS) as u32, it.bounds)
+            }
+            _ => self.reaching(f32::NEG_INFINITY, |document, upper| put(document, &[upper])),
         }
-        self.reaching(f32::NEG_INFINITY, |document, upper| {
-            let place = (document - first) as usize;
-            out.resize(out.len().max(place + 1), f32::NEG_INFINITY);
-            out[place] = upper;
-        });
     }
 }
 

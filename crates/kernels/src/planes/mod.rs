@@ -128,14 +128,25 @@ pub struct PlaneRequest<'a> {
     pub least: f32,
 }
 
-/// A wanted row whose bound for one request reached that request's least after every plane.
+/// Wanted rows of one stripe whose bounds for one request reached that request's least after every plane.
 #[derive(Clone, Copy)]
-pub struct Survivor {
+pub struct Survivors<'a> {
     /// Its place among the requests.
     pub request: usize,
-    pub row: u32,
-    /// After the last plane.
-    pub bound: f32,
+    pub stripe: usize,
+    /// A bit for each of those rows.
+    pub rows: u16,
+    /// After the last plane. Those of other rows mean nothing.
+    pub bounds: &'a [f32; STRIPE_ROWS],
+}
+
+impl Survivors<'_> {
+    /// Each row's number and bound.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (u32, f32)> {
+        scan::places(self.rows.into())
+            .map(|lane| ((self.stripe * STRIPE_ROWS + lane) as u32, self.bounds[lane]))
+    }
 }
 
 impl Isa {
@@ -145,14 +156,14 @@ impl Isa {
         self,
         rows: PlaneRows,
         requests: &[PlaneRequest],
-        visit: &mut dyn FnMut(Survivor) -> f32,
+        visit: &mut dyn FnMut(Survivors) -> f32,
     ) {
         if requests.is_empty() || rows.measures.is_empty() {
             return;
         }
         let together = requests.len().div_ceil(requests.len().div_ceil(MAX_REQUESTS));
         for (first, requests) in (0..).step_by(together).zip(requests.chunks(together)) {
-            let mut visit = |it: Survivor| visit(Survivor { request: first + it.request, ..it });
+            let mut visit = |it: Survivors| visit(Survivors { request: first + it.request, ..it });
             self.run(Scan::new(rows, requests, &mut visit));
         }
     }

@@ -1,7 +1,7 @@
 //! Finishes the last few (row, request) pairs of each stripe one by one, which is cheaper than a plane of all its rows.
 
 use super::scan::Inputs;
-use super::{STRIPE_ROWS, Survivor};
+use super::{STRIPE_ROWS, Survivors};
 use crate::lanes::Lanes;
 use crate::prefetch;
 
@@ -59,11 +59,7 @@ impl Pairs {
             |pair| {
                 let is_done = usize::from(pair.plane) == inputs.planes;
                 match is_done {
-                    true => inputs.report(Survivor {
-                        request: pair.request.into(),
-                        row: pair.row,
-                        bound: pair.sum,
-                    }),
+                    true => pair.report(inputs),
                     false => pair.fetch(inputs),
                 }
                 !is_done
@@ -73,6 +69,12 @@ impl Pairs {
 }
 
 impl Pair {
+    fn report(&self, inputs: &mut Inputs) {
+        let (stripe, lane) = (self.row as usize / STRIPE_ROWS, self.row as usize % STRIPE_ROWS);
+        let bounds = &[self.sum; STRIPE_ROWS];
+        inputs.report(Survivors { request: self.request.into(), stripe, rows: 1 << lane, bounds });
+    }
+
     #[inline(always)]
     fn fetch(&self, inputs: &Inputs) {
         let plane = inputs.plane(self.plane.into(), self.row as usize / STRIPE_ROWS);

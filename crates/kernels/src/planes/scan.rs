@@ -13,7 +13,7 @@ use std::array;
 use std::hint::select_unpredictable;
 
 use super::pairs::{Pair, Pairs};
-use super::{MEASURES, PlaneRequest, PlaneRows, QueryPlane, STRIPE_ROWS, StripePlane, Survivor};
+use super::{MEASURES, PlaneRequest, PlaneRows, QueryPlane, STRIPE_ROWS, StripePlane, Survivors};
 use crate::lanes::{Lanes, Work};
 use crate::prefetch;
 use crate::tiles::Line;
@@ -42,7 +42,7 @@ pub struct Inputs<'a> {
     /// The first plane of every request, then the second of every request, and so on.
     query_planes: Vec<QueryPlane>,
     pub leasts: Vec<f32>,
-    visit: &'a mut dyn FnMut(Survivor) -> f32,
+    visit: &'a mut dyn FnMut(Survivors) -> f32,
 }
 
 struct Request<'a> {
@@ -88,8 +88,8 @@ impl<'a> Inputs<'a> {
     }
 
     #[inline(never)]
-    pub fn report(&mut self, survivor: Survivor) {
-        self.leasts[survivor.request] = (self.visit)(survivor);
+    pub fn report(&mut self, survivors: Survivors) {
+        self.leasts[survivors.request] = (self.visit)(survivors);
     }
 }
 
@@ -111,7 +111,7 @@ impl<'a> Scan<'a> {
     pub fn new(
         rows: PlaneRows<'a>,
         requests: &[PlaneRequest<'a>],
-        visit: &'a mut dyn FnMut(Survivor) -> f32,
+        visit: &'a mut dyn FnMut(Survivors) -> f32,
     ) -> Self {
         let planes = rows.planes.len() / rows.measures.len();
         assert!(requests.iter().all(|it| it.query.planes.len() == planes), "queries are as long as rows");
@@ -211,15 +211,17 @@ impl<'a> Scan<'a> {
     #[inline(always)]
     fn hand_over(&mut self, cursor: &Cursor) {
         for request in places(cursor.left.requests) {
-            for lane in places(cursor.rows[request].into()) {
-                let row = (cursor.stripe * STRIPE_ROWS + lane) as u32;
-                let sum = cursor.sums[request].0[lane % STRIPE_ROWS];
-                if cursor.plane == self.inputs.planes {
-                    self.inputs.report(Survivor { request, row, bound: sum });
-                } else {
-                    let pair = Pair { row, request: request as u16, plane: cursor.plane as u16, sum };
-                    self.pairs.push(pair, &self.inputs);
-                }
+            let bounds = &cursor.sums[request].0;
+            let left = Survivors { request, stripe: cursor.stripe, rows: cursor.rows[request], bounds };
+            if cursor.plane == self.inputs.planes {
+                self.inputs.report(left);
+                continue;
+            }
+            for (row, sum) in left.iter() {
+                self.pairs.push(
+                    Pair { row, request: request as u16, plane: cursor.plane as u16, sum },
+                    &self.inputs,
+                );
             }
         }
     }
@@ -277,7 +279,7 @@ impl Work for Scan<'_> {
 
 /// The places of the bits that are set.
 #[inline(always)]
-fn places(mut bits: u64) -> impl Iterator<Item = usize> {
+pub fn places(mut bits: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(
         #[inline(always)]
         move || {
