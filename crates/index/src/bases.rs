@@ -23,6 +23,8 @@ const FIT_VECTORS: usize = 16_384;
 /// copy of the basis, and that share to have one fitted on it.
 const ROTATED_FILE_SHARE: usize = 32;
 const FITTED_FILE_SHARE: usize = 16;
+/// With fewer, a fit would find mostly the noise of its sample.
+const MIN_VECTORS_PER_DIMENSION: usize = 2;
 /// After a fit that was not used, the next waits for this many times as many vectors as that setting.
 const WAIT_AFTER_USELESS_FIT: usize = 8;
 /// With a [`Basis::cost`] above this, whole codes are swept as fast.
@@ -32,11 +34,15 @@ const NOTABLE_RATIO: f32 = 1.25;
 
 /// What a node's shards of one collection share.
 #[derive(Default)]
-pub struct Bases(Mutex<Shared>);
+pub struct Bases {
+    /// Held during a fit, so that other merges wait for its result and don't make their own.
+    fitting: Mutex<()>,
+    shared: Mutex<Shared>,
+}
 
 #[derive(Default)]
 struct Shared {
-    /// The one that was chosen last.
+    /// The one that was fitted last, or else the first that was chosen since the start.
     latest: Option<Arc<Basis>>,
     fits_used: u64,
     vectors_before_next_fit: usize,
@@ -64,52 +70,71 @@ impl Shard {
         Self { bases, ..self }
     }
 
-    /// `None` if the vectors are better left as they are.
-    pub(crate) fn choose_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
+    /// The best of the bases at hand, or `None` if the vectors are better left as they are.
+    pub(crate) fn known_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
+        Ok(self.best_known(vectors)?.map(|best| best.basis))
+    }
+
+    /// Likewise, but it fits one if none suits. That takes a second at 768 dimensions and twenty times as long at 2,048.
+    /// So only merges do it, which no write waits for.
+    pub(crate) fn known_or_fitted_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
         let least = self.settings.min_vectors_for_basis;
+        let in_shard: usize = self.state().segments.iter().map(|segment| segment.vector_count()).sum();
+        let is_large = |dimensions: &usize| {
+            in_shard >= least
+                && vectors.len() >= (least / FITTED_FILE_SHARE).max(MIN_VECTORS_PER_DIMENSION * dimensions)
+        };
+        let Some(dimensions) = self.dimensions_to_rotate().filter(is_large) else {
+            return self.known_basis(vectors);
+        };
+        let _fitting = self.bases.fitting.lock();
+        let best = self.best_known(vectors)?;
+        if best.as_ref().is_some_and(Candidate::suits) || self.bases.postpones_fit(vectors.len()) {
+            return Ok(best.map(|best| best.basis));
+        }
+        let fresh = Basis::fit(Isa::best(), dimensions, vectors.sample(FIT_VECTORS)?);
+        let cost = fresh.fitted_cost();
+        let is_better = best.as_ref().is_none_or(|best| cost * NOTABLE_RATIO < best.cost);
+        let mut shared = self.bases.shared.lock();
+        if !(is_better && cost <= MAX_USEFUL_COST && fresh.is_sound()) {
+            shared.vectors_before_next_fit = WAIT_AFTER_USELESS_FIT * least;
+            return Ok(best.map(|best| best.basis));
+        }
+        tracing::info!(cost, vectors = vectors.len(), "fitted a basis");
+        shared.fits_used += 1;
+        shared.latest = Some(intern(Arc::new(fresh)));
+        Ok(shared.latest.clone())
+    }
+
+    fn best_known(&self, vectors: &Vectors) -> Result<Option<Candidate>> {
         let Some(dimensions) = self.dimensions_to_rotate() else { return Ok(None) };
-        if vectors.len() < least.div_ceil(ROTATED_FILE_SHARE) {
+        let least = (self.settings.min_vectors_for_basis / ROTATED_FILE_SHARE).max(dimensions);
+        let mut known = Vec::from_iter(self.bases.shared.lock().latest.clone());
+        known.extend(self.state().segments.iter().filter_map(|segment| segment.basis()));
+        if known.is_empty() || vectors.len() < least {
             return Ok(None);
         }
-        let segments = self.state().segments;
-        let trial = vectors.sample(TRIAL_VECTORS)?;
-        // Held during a fit, so that the other shards wait for its result and don't make their own.
-        let mut shared = self.bases.0.lock();
-        let known = segments.iter().filter_map(|segment| segment.basis()).chain(shared.latest.clone());
-        let mut best = best_of(known, &trial);
-        let is_large = segments.iter().map(|segment| segment.vector_count()).sum::<usize>() >= least
-            && vectors.len() >= least.div_ceil(FITTED_FILE_SHARE);
-        let may_fit = is_large && shared.vectors_before_next_fit == 0;
-        shared.vectors_before_next_fit = shared.vectors_before_next_fit.saturating_sub(vectors.len());
-        if may_fit && !best.as_ref().is_some_and(Candidate::suits) {
-            let fresh = Basis::fit(Isa::best(), dimensions, vectors.sample(FIT_VECTORS)?);
-            let cost = fresh.fitted_cost();
-            let is_better = best.as_ref().is_none_or(|best| cost * NOTABLE_RATIO < best.cost);
-            if is_better && cost <= MAX_USEFUL_COST && fresh.is_sound() {
-                tracing::info!(cost, vectors = vectors.len(), "fitted a basis");
-                best = Some(Candidate { basis: intern(Arc::new(fresh)), cost });
-                shared.fits_used += 1;
-            } else {
-                shared.vectors_before_next_fit = WAIT_AFTER_USELESS_FIT * least;
-            }
-        }
+        let best = best_of(known, &vectors.sample(TRIAL_VECTORS)?);
         if let Some(best) = &best {
-            shared.latest = Some(best.basis.clone());
+            self.bases.shared.lock().latest.get_or_insert_with(|| best.basis.clone());
         }
-        Ok(best.map(|best| best.basis))
+        Ok(best)
     }
 
     /// A file of present documents that has no basis, and would get one if it were written again. It may be
-    /// from before the shard grew large, or from an older release. A file is tried once after each new basis.
+    /// from before the shard grew large, of a new model, or from an older release. A file is tried once after each new basis.
     pub(crate) fn file_to_rotate(&self) -> Result<Option<Arc<Segment>>> {
         let Some(_) = self.dimensions_to_rotate() else { return Ok(None) };
-        let round = self.bases.0.lock().fits_used + 1;
+        let round = self.bases.shared.lock().fits_used + 1;
         for segment in self.state().segments.iter() {
             let is_unrotated =
                 segment.file.is_some() && !segment.removals.is_history() && segment.basis().is_none();
             if is_unrotated && segment.basis_round.load(Relaxed) != round {
                 let sources = (0..segment.rows.documents()).map(|ordinal| Source { input: 0, ordinal });
-                if self.choose_basis(&Vectors::new(std::slice::from_ref(segment), sources))?.is_some() {
+                if self
+                    .known_or_fitted_basis(&Vectors::new(std::slice::from_ref(segment), sources))?
+                    .is_some()
+                {
                     return Ok(Some(segment.clone()));
                 }
                 segment.basis_round.store(round, Relaxed);
@@ -124,6 +149,15 @@ impl Shard {
     }
 }
 
+impl Bases {
+    /// Counts the vectors of a file that would otherwise have had a fit.
+    fn postpones_fit(&self, vectors: usize) -> bool {
+        let mut shared = self.shared.lock();
+        shared.vectors_before_next_fit = shared.vectors_before_next_fit.saturating_sub(vectors);
+        shared.vectors_before_next_fit > 0
+    }
+}
+
 impl Candidate {
     /// Whether a fresh fit would do little better.
     fn suits(&self) -> bool {
@@ -132,8 +166,9 @@ impl Candidate {
 }
 
 /// Among those that are of any use for the `trial` vectors.
-fn best_of(known: impl Iterator<Item = Arc<Basis>>, trial: &[Vec<f32>]) -> Option<Candidate> {
-    let distinct: BTreeMap<Digest, Arc<Basis>> = known.map(|basis| (basis.digest(), basis)).collect();
+fn best_of(known: Vec<Arc<Basis>>, trial: &[Vec<f32>]) -> Option<Candidate> {
+    let distinct: BTreeMap<Digest, Arc<Basis>> =
+        known.into_iter().map(|basis| (basis.digest(), basis)).collect();
     let tried = distinct.into_values().map(|basis| Candidate { cost: basis.cost(Isa::best(), trial), basis });
     let useful = tried.filter(|it| (it.cost <= MAX_USEFUL_COST || it.suits()) && it.basis.is_sound());
     useful.min_by(|a, b| a.cost.total_cmp(&b.cost))

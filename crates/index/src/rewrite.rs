@@ -8,10 +8,11 @@ use std::sync::atomic::Ordering;
 
 use tideline_model::{Result, Snapshot};
 use tideline_postings::{DROPPED, DocSet};
+use tideline_vectors::Basis;
 
 use crate::folder::{DRAFT, PART};
 use crate::policy::{self, Size};
-use crate::segment::{Draft, Memory, Merge, Segment, Source, check_open};
+use crate::segment::{Draft, Memory, Merge, Segment, Source, Vectors, check_open};
 use crate::shard::State;
 use crate::{Needs, Shard};
 
@@ -47,7 +48,7 @@ impl Shard {
         for inputs in
             policy::batches(&claim.segments.clone(), |it| it.merge_bytes, self.settings.max_segment_bytes)
         {
-            outputs.push(claim.write(inputs, sources(inputs).collect(), &[])?);
+            outputs.push(claim.write(inputs, sources(inputs).collect(), &[], Self::known_basis)?);
         }
         claim.commit(outputs, state.applied)?;
         self.folder.sweep(|name| name.ends_with(PART));
@@ -82,7 +83,7 @@ impl Shard {
             sources(&inputs).partition(|source| live[source.input].contains(source.ordinal));
         let mut outputs = Vec::new();
         for part in [present, past].into_iter().filter(|part: &Vec<Source>| !part.is_empty()) {
-            outputs.push(claim.write(&inputs, part, &[])?);
+            outputs.push(claim.write(&inputs, part, &[], Self::known_or_fitted_basis)?);
         }
         claim.commit(outputs, Snapshot::default()).map(|()| true)
     }
@@ -98,7 +99,7 @@ impl Shard {
             return Ok(());
         }
         let purged: Vec<Source> = purged.iter().map(|&ordinal| Source { input: 0, ordinal }).collect();
-        let output = claim.write(&inputs, sources(&inputs).collect(), &purged)?;
+        let output = claim.write(&inputs, sources(&inputs).collect(), &purged, Self::known_basis)?;
         claim.commit(vec![output], Snapshot::default())
     }
 
@@ -163,12 +164,18 @@ impl State {
 }
 
 impl Claim<'_> {
-    fn write(&mut self, inputs: &[Arc<Segment>], sources: Vec<Source>, purged: &[Source]) -> Result<Output> {
+    fn write(
+        &mut self,
+        inputs: &[Arc<Segment>],
+        sources: Vec<Source>,
+        purged: &[Source],
+        choose_basis: fn(&Shard, &Vectors) -> Result<Option<Arc<Basis>>>,
+    ) -> Result<Output> {
         let shard = self.shard;
         let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));
         self.drafts.push(path.clone());
         let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed).erasing(purged)?;
-        let basis = shard.choose_basis(&merge.vectors())?;
+        let basis = choose_basis(shard, &merge.vectors())?;
         let merge = merge.rotating(basis);
         let mut output = Output::new(merge.write(Draft::create(&shard.folder, &path)?)?, inputs, &merge);
         output.carry_logs(shard.applied());

@@ -31,10 +31,12 @@ fn save(shard: &Shard, changes: &[Change]) {
     shard.checkpoint().unwrap();
 }
 
+/// Each is followed by the merges that are due. These files are too few and too large to be joined.
 fn save_files(shard: &Shard, corpus: &Corpus, files: Range<u64>) {
-    files.for_each(|file| {
-        save(shard, &corpus.write(file * FILE_DOCUMENTS..(file + 1) * FILE_DOCUMENTS).changes)
-    });
+    for file in files {
+        save(shard, &corpus.write(file * FILE_DOCUMENTS..(file + 1) * FILE_DOCUMENTS).changes);
+        while shard.merge_once().unwrap() {}
+    }
 }
 
 /// Of each segment, oldest first.
@@ -51,12 +53,13 @@ fn digests(shard: &Shard) -> Vec<Option<Digest>> {
 fn a_shard_gets_a_basis_once_it_is_large_and_its_older_files_follow() {
     let shard = open(&MemoryDisk::default(), 4000).unwrap();
     save_files(&shard, &corpus(1, Shape::Embedding), 0..2);
-    assert!(!shard.merge_once().unwrap());
-    save_files(&shard, &corpus(1, Shape::Embedding), 2..4);
-    let fitted = digests(&shard)[2];
-    assert!(fitted.is_some() && digests(&shard) == [None, None, fitted, fitted]);
+    assert_eq!(digests(&shard), [None; 2]);
+    save(&shard, &corpus(1, Shape::Embedding).write(10_000..11_500).changes);
+    assert_eq!(digests(&shard), [None; 3], "a checkpoint doesn't wait for a fit");
     while shard.merge_once().unwrap() {}
-    assert_eq!(digests(&shard), [fitted; 4]);
+    save(&shard, &corpus(1, Shape::Embedding).write(20_000..21_500).changes);
+    let fitted = digests(&shard)[0];
+    assert!(fitted.is_some() && digests(&shard) == [fitted; 4]);
 }
 
 #[test]

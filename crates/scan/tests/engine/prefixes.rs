@@ -1,5 +1,7 @@
 //! Searches of files whose vectors are rotated, against the reference.
 
+use std::collections::BTreeSet;
+
 use tideline_corpus::{Adversary, Corpus, Dice, Kind, Mix, Shape};
 use tideline_model::{Change, Document, Filter, Metric, Query, Ranking, Schema, Search, Snapshot, Write};
 use tideline_scan::{Engine, Settings};
@@ -42,13 +44,14 @@ fn twin() -> Twin {
     twin.write(&schema().admit_write(corpus(1).write(0..FILE_DOCUMENTS)).unwrap());
     for (model, first) in [(1, FILE_DOCUMENTS), (2, 2 * FILE_DOCUMENTS), (2, FILE_DOCUMENTS / 2)] {
         twin.shard.checkpoint().unwrap();
+        while twin.shard.merge_once().unwrap() {}
         twin.write(&spoil(corpus(model).write(first..first + FILE_DOCUMENTS), &mut dice));
     }
     twin.reopen();
     twin.write(&spoil(corpus(1).write(0..100), &mut dice));
     let view = twin.shard.view(Snapshot(WRITES));
     let bases = view.segments().unwrap().iter().filter_map(|it| Some(it.codes()?.basis()?.digest()));
-    assert_eq!((bases.clone().count(), std::collections::BTreeSet::from_iter(bases).len()), (4, 2));
+    assert_eq!(BTreeSet::from_iter(bases).len(), 2, "one for each model");
     twin
 }
 

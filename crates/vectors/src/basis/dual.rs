@@ -19,7 +19,11 @@
 use tideline_kernels::{Isa, Matrix};
 
 /// Each squares the distance from the inverse, which begins well below a half for a fitted basis.
-const NEWTON_ROUNDS: usize = 5;
+const MAX_NEWTON_ROUNDS: usize = 6;
+/// Rounding leaves entries of the residual about this large, however many rounds there are.
+const CONVERGED: f32 = 1e-6;
+/// So many rows of one matrix stay in cache while the other's pass by.
+const CACHED_ROWS: usize = 16;
 /// A larger entry shows that the rounds have diverged, as they do for a matrix that is far from orthogonal.
 const MAX_ENTRY: f32 = 2.0;
 
@@ -65,9 +69,11 @@ impl Measures {
 fn skew(width: usize, a: &[f32], b: &[f32]) -> f64 {
     let isa = Isa::best();
     let mut squares = 0.0;
-    for (place, row) in a.chunks(width).enumerate() {
+    for (first, rows) in (0..).step_by(CACHED_ROWS).zip(a.chunks(CACHED_ROWS * width)) {
         for (other_place, other) in b.chunks(width).enumerate() {
-            squares += (isa.exact_dot(row, other) - f64::from(place == other_place)).powi(2);
+            for (place, row) in (first..).zip(rows.chunks(width)) {
+                squares += (isa.exact_dot(row, other) - f64::from(place == other_place)).powi(2);
+            }
         }
     }
     squares.sqrt()
@@ -78,11 +84,14 @@ fn invert(width: usize, rows: &[f32]) -> Vec<f32> {
     let isa = Isa::best();
     let transposed = in_panels(width, rows, |row, column| (column, row));
     let mut dual = rows.to_vec();
-    for _ in 0..NEWTON_ROUNDS {
+    for _ in 0..MAX_NEWTON_ROUNDS {
         let mut residual = vec![0.0; dual.len()];
         Matrix::new(width, &transposed).add_products(isa, &dual, &mut residual);
         for (place, entry) in residual.iter_mut().enumerate() {
             *entry = f32::from(place / width == place % width) - *entry;
+        }
+        if residual.iter().all(|entry| entry.abs() <= CONVERGED) {
+            break;
         }
         let before = in_panels(width, &dual, |row, column| (row, column));
         Matrix::new(width, &before).add_products(isa, &residual, &mut dual);

@@ -24,17 +24,22 @@ fn winning_by_its_tail(chance: &mut Chance, query: &[f32]) -> Vec<f32> {
 
 #[test]
 fn a_row_that_wins_only_by_its_last_dimensions_is_shown() {
+    let bases = [65, 128, 200, 256].map(|dimensions| {
+        let chance = &mut Chance::seed_from_u64(0);
+        let usual: Vec<Row> = (0..300).map(|_| Some(falling(chance, dimensions))).collect();
+        [identity(dimensions), fit(dimensions, &usual)]
+    });
     for seed in 0..200 {
         let chance = &mut Chance::seed_from_u64(seed);
-        let dimensions = *[65, 128, 200, 256].choose(chance).unwrap();
+        let bases = bases.choose(chance).unwrap();
+        let dimensions = bases[0].dimensions();
         // These are coded without loss, which leaves only rounding between bound and score.
         let signs = (0..dimensions).map(|_| *[-127.0, 127.0].choose(chance).unwrap()).collect();
         let queries = [signs, uniform(chance, dimensions), falling(chance, dimensions)];
         let rows: Vec<Row> =
             (0..24).map(|row| Some(winning_by_its_tail(chance, &queries[row % 3]))).collect();
-        let usual: Vec<Row> = (0..300).map(|_| Some(falling(chance, dimensions))).collect();
-        for basis in [identity(dimensions), fit(dimensions, &usual)] {
-            check(&build(dimensions, &rows, Some(&basis)), &rows, &queries, &format!("seed {seed}"));
+        for basis in bases {
+            check(&build(dimensions, &rows, Some(basis)), &rows, &queries, &format!("seed {seed}"));
         }
     }
 }
