@@ -49,6 +49,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [A thousand nodes](a-thousand-nodes.md): a load that was lowered and is back, and a curve that nobody chose.
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.
 - [Overload](overload.md): coordinators that pool their counts, six controllers in a model, and a budget for hedges.
+- [Separate machines](separate-machines.md): why they served a third of what one machine did, by phase and by thread.
+- [One scheduler](one-scheduler.md): fair shares of CPU time, admission by one measured wait, and what they replaced.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
 - [HTTP/2 on the public port](http2.md): one connection for all requests, and what it took to bound its streams.
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.

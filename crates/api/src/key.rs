@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{Error, Grant, Result, Role, Syntax, Value, Wall};
@@ -24,12 +25,16 @@ pub struct KeySettings {
     /// documents that have one of them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scopes: Option<Vec<Attribute>>,
+    /// Its share of a busy cluster's time, against those of other keys. 1 if left out.
+    #[schema(value_type = Option<u16>, minimum = 1)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weight: Option<NonZeroU16>,
 }
 object!(KeySettings);
 
 impl KeySettings {
     pub fn into_grant(self) -> Result<Grant> {
-        let Self { role, collections, filter, scopes } = self;
+        let Self { role, collections, filter, scopes, weight } = self;
         if role == Role::Admin && filter.is_some() {
             return Err(Error::invalid("filter: an admin key can drop a collection, so no filter binds it"));
         }
@@ -46,7 +51,7 @@ impl KeySettings {
         }
         let wall =
             filter.map(|filter| Wall::new(filter.into_filter("filter", Syntax::Tideline)?)).transpose()?;
-        Ok(Grant { role, collections, wall, scopes })
+        Ok(Grant { role, collections, wall, scopes, weight })
     }
 }
 
@@ -60,6 +65,9 @@ pub struct KeyBody {
     pub filter: Option<FilterBody>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scopes: Option<Vec<Attribute>>,
+    #[schema(value_type = Option<u16>, minimum = 1)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weight: Option<NonZeroU16>,
 }
 
 impl KeyBody {
@@ -67,7 +75,14 @@ impl KeyBody {
         let (name, filter) = (name.map(str::to_owned), grant.wall.as_ref().map(|wall| wall.filter().into()));
         let scopes =
             grant.scopes.as_ref().map(|scopes| scopes.iter().cloned().map(Attribute::from).collect());
-        Self { name, role: grant.role, collections: grant.collections.clone(), filter, scopes }
+        Self {
+            name,
+            role: grant.role,
+            collections: grant.collections.clone(),
+            filter,
+            scopes,
+            weight: grant.weight,
+        }
     }
 }
 

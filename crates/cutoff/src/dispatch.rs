@@ -50,6 +50,14 @@ pub trait Round {
     }
 }
 
+/// Which of the nodes that have yet to answer are given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hedge {
+    /// Those that leave a probe unanswered, as a node that is only busy doesn't.
+    Unresponsive,
+    All,
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub round: RoundId,
@@ -191,12 +199,10 @@ impl Dispatch {
 
     /// Moves the shards that are still at their first replica to their second. That can't change
     /// the answer, and happens to a shard only once, so it can't keep a round from ending.
-    ///
-    /// A patient round moves them only from nodes that leave a probe unanswered, as a busy one doesn't.
-    pub fn hedge(&mut self) {
+    pub fn hedge(&mut self, hedge: Hedge) {
         let spared = self.shards.iter().filter(|(_, it)| it.replicas.has_untried_spare());
         let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
-        let unanswered = self.is_patient.then_some(PROBE_TICKS);
+        let unanswered = (hedge == Hedge::Unresponsive).then_some(PROBE_TICKS);
         self.abandon(|it| it.open.is_subset(&spared) && it.probed_ticks() >= unanswered, &Fault::Slow);
     }
 

@@ -36,7 +36,7 @@ mod spread;
 
 pub use batch::Batch;
 pub use desk::{Desk, Job};
-pub use dispatch::{Dispatch, Plan, Round, TICK, Target};
+pub use dispatch::{Dispatch, Hedge, Plan, Round, TICK, Target};
 pub use facet::{FacetCount, TallySizes, add_page, first_page};
 pub use frame::{
     Ask, AttemptId, Basis, Client, Ending, Frame, Order, Part, Progress, Pruning, Reply, RoundId, Spent, Task,

@@ -1,10 +1,11 @@
-//! Threads that give way to all others, so that loading and merging leave searches their cores.
+//! Threads that give way to all others, so that checkpoints and merges leave searches their cores.
 
 use std::ops::Deref;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use tideline_scheduler::give_way;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
@@ -23,13 +24,6 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     let pool = Builder::new_current_thread().thread_name("bulk").on_thread_start(give_way).build();
     pool.expect("a runtime without drivers needs nothing of the system")
 });
-
-/// A tenth of an ordinary thread's share of a busy core: enough that searches can't stop a checkpoint.
-/// Only Linux has a priority for each thread.
-fn give_way() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(10);
-}
 
 /// Keeps bulk work that begins in the next moments off most cores.
 pub fn expect_searches() {

@@ -5,7 +5,6 @@
 
 mod account;
 mod bulk;
-mod core_time;
 mod disk;
 mod failures;
 mod maps;
@@ -20,10 +19,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tideline_scheduler::{Lane, Scheduler};
 
 pub use account::{Account, Charge};
 pub use bulk::{BULK_BYTES, expect_searches, spawn_sized};
-pub use core_time::{CoreClock, CoreTime};
 pub use disk::{Disk, File, is_shortage};
 pub use failures::Failures;
 pub use maps::{Maps, SMALL_FILE_BYTES};
@@ -32,6 +31,9 @@ pub use memory_disk::{Fault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;
 
+/// Work on more bytes than this can take longer than a short turn should.
+const SHORT_TURN_BYTES: u64 = 256 << 10;
+
 #[derive(Clone)]
 pub struct Host {
     pub disk: Arc<dyn Disk>,
@@ -39,6 +41,7 @@ pub struct Host {
     pub memory: Memory,
     pub failures: Failures,
     chance: Arc<Mutex<ChaCha8Rng>>,
+    scheduler: Option<Scheduler>,
     simulated: bool,
 }
 
@@ -55,14 +58,46 @@ impl Host {
 
     fn new(disk: Arc<dyn Disk>, chance: ChaCha8Rng, simulated: bool) -> Self {
         let chance = Arc::new(Mutex::new(chance));
-        Self { disk, memory: Memory::default(), failures: Failures::default(), chance, simulated }
+        Self {
+            disk,
+            memory: Memory::default(),
+            failures: Failures::default(),
+            chance,
+            scheduler: None,
+            simulated,
+        }
+    }
+
+    pub fn with_scheduler(self, scheduler: Scheduler) -> Self {
+        Self { scheduler: Some(scheduler), ..self }
     }
 
     pub fn random(&self) -> u64 {
         self.chance.lock().next_u64()
     }
 
-    /// Runs disk IO or long computation off the async threads. Once polled, `work` may go on to
+    /// Runs CPU work on about so many bytes as one turn of the current request, which is charged for it.
+    /// It is skipped if the caller stops waiting before its turn.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.compute_in(if bytes > SHORT_TURN_BYTES { Lane::Long } else { Lane::Short }, work).await
+    }
+
+    /// Likewise, for work whose bytes don't tell how long it takes.
+    pub async fn compute_in<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let Some(scheduler) = &self.scheduler else { return self.blocking(work).await };
+        self.let_others_come_between().await;
+        scheduler.run(lane, work).await
+    }
+
+    /// Runs disk IO, or upkeep that no request pays for, off the async threads. Once polled, `work` may go on to
     /// its end even if the caller stops waiting.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.blocking_on(0, work).await
@@ -74,17 +109,21 @@ impl Host {
         bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if self.simulated {
-            // Mostly prompt and now and then slow, so that other tasks and crashes come between.
-            let draw = self.random();
-            let delay_ms = if draw.is_multiple_of(16) { (draw >> 8) % 40 } else { 0 };
-            match delay_ms {
-                0 => tokio::task::yield_now().await,
-                _ => tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await,
-            }
-            return work();
+        self.let_others_come_between().await;
+        if self.simulated { work() } else { joined(spawn_sized(bytes, work)).await }
+    }
+
+    /// A simulated thread is mostly prompt and now and then slow, so that tasks and crashes come between.
+    async fn let_others_come_between(&self) {
+        if !self.simulated {
+            return;
         }
-        joined(spawn_sized(bytes, work)).await
+        let draw = self.random();
+        let delay_ms = if draw.is_multiple_of(16) { (draw >> 8) % 40 } else { 0 };
+        match delay_ms {
+            0 => tokio::task::yield_now().await,
+            _ => tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await,
+        }
     }
 }
 

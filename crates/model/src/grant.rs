@@ -1,6 +1,7 @@
 //! What an API key may do. `docs/access.md` says it for users.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU16;
 use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
@@ -26,10 +27,13 @@ pub struct Grant {
     pub wall: Option<Wall>,
     /// The values of `cluster_by` of which each search must name one. `None` for a key that needs no scope.
     pub scopes: Option<BTreeSet<Value>>,
+    /// Its share of a busy cluster's time, against those of other keys. `None` counts as 1.
+    pub weight: Option<NonZeroU16>,
 }
 
 impl Grant {
-    pub const EVERYTHING: Self = Self { role: Role::Admin, collections: None, wall: None, scopes: None };
+    pub const EVERYTHING: Self =
+        Self { role: Role::Admin, collections: None, wall: None, scopes: None, weight: None };
 
     pub fn names(&self, collection: &str) -> bool {
         self.collections.as_ref().is_none_or(|names| names.contains(collection))

@@ -63,6 +63,7 @@ impl Node {
     /// Returns at once. The caller hands the node to its network, and it catches up from there.
     pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Node> {
         let Config { me, seeds, voters, marks, engine, settings } = config;
+        let host = host.with_scheduler(engine.scheduler().clone());
         let log_config =
             tideline_consensus::Config { me, seeds, voters, marks: marks.clone(), settings: settings.log };
         let log = Log::start(host.clone(), network.clone(), log_config);
@@ -160,7 +161,7 @@ impl Handler for Node {
         match service {
             Service::Log => self.log.handle(from, request).await,
             Service::Replication | Service::Copy => self.replication.handle(from, request).await,
-            Service::Search => self.searcher.handle(from, &request),
+            Service::Search => self.searcher.handle(&request),
         }
     }
 

@@ -6,6 +6,7 @@ use tideline_model::{
     Change, Digest, DocId, Error, ErrorCode, Patch, PatchByFilter, Result, Search, Snapshot, Wall, Write,
 };
 use tideline_replication::IdempotencyKey;
+use tideline_scheduler::Lane;
 use tideline_search::Options;
 
 use crate::Node;
@@ -88,7 +89,7 @@ impl Node {
             write.salt(seed);
             (write, request)
         };
-        if is_quick { salt() } else { self.host.blocking(salt).await }
+        if is_quick { salt() } else { self.host.compute_in(Lane::Long, salt).await }
     }
 
     /// The salted patches of the documents that the filter chooses, and the memory for coordinating them.
@@ -107,7 +108,7 @@ impl Node {
             write.salt(seed);
             Ok((write, memory))
         };
-        self.host.blocking(patches).await
+        self.host.compute_in(Lane::Long, patches).await
     }
 
     /// All ids of a listing, from one snapshot, unless there are more than `most`.

@@ -6,6 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tideline_ledger::{Shard, ShardKey};
 use tideline_model::{Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Write};
+use tideline_scheduler::{Account, Lane, RequestContext};
 
 use crate::Replication;
 use crate::messages::Request;
@@ -22,6 +23,8 @@ pub(crate) struct Stretch {
     after: Snapshot,
     through: Snapshot,
     bytes: u64,
+    #[serde(default)]
+    pub account: Account,
 }
 
 impl Replication {
@@ -31,11 +34,12 @@ impl Replication {
         let collection = ledger.collection(collection)?;
         let through = ledger.snapshot_for(collection, Some(through))?;
         let bytes = self.settings.chunk_bytes * CHUNKS_A_PAGE / u64::from(collection.shard_count());
+        let account = RequestContext::current().account;
         let touched = collection.keyed_shards().filter(|(_, shard)| shard.last_write() > after);
         let asks = touched.map(|(key, shard)| {
             self.ask_replicas(
                 shard,
-                Stretch { shard: key, needs: shard.needed_for(through), after, through, bytes },
+                Stretch { shard: key, needs: shard.needed_for(through), after, through, bytes, account },
             )
         });
         let asks: Vec<_> = asks.collect();
@@ -64,8 +68,8 @@ impl Replication {
 
     pub(crate) async fn read_history(&self, stretch: Stretch, asker: NodeId) -> Result<HistoryPage> {
         let view = self.view(stretch.shard, stretch.needs, stretch.through, asker).await?;
-        let page = self
-            .in_turn(&self.turns.checking, 0, move || view.history(stretch.after, stretch.bytes as usize));
+        let page =
+            self.host.compute_in(Lane::Long, move || view.history(stretch.after, stretch.bytes as usize));
         page.await.inspect_err(|_| self.report_damage(stretch.shard))
     }
 }

@@ -90,7 +90,7 @@ impl Replication {
     }
 
     async fn index(&self, admitted: Admitted) -> Result<Ready> {
-        let turns = if admitted.is_bulk() { &self.turns.bulk_indexing } else { &self.turns.indexing };
+        let is_bulk = admitted.is_bulk();
         let Admitted { schema, shares, part_bytes, mut memory } = admitted;
         let index_share = move |share: Share| {
             schema.check_changes(&share.changes)?;
@@ -101,6 +101,6 @@ impl Replication {
             memory.resize(shares.iter().map(|(_, prepared)| prepared.heap_bytes()).sum());
             Ok(Ready { shares: Shares::Indexed(shares), memory })
         };
-        self.in_turn(turns, part_bytes, index).await
+        self.host.compute(if is_bulk { BULK_BYTES } else { part_bytes }, index).await
     }
 }

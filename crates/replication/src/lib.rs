@@ -97,9 +97,6 @@ struct Roster {
 
 /// Bounds each kind of heavy work, however many replicas want it.
 struct Turns {
-    indexing: Semaphore,
-    /// Apart, so that a small write does not queue behind a load.
-    bulk_indexing: Semaphore,
     applying: Semaphore,
     checking: Semaphore,
     checkpoints: Semaphore,
@@ -143,8 +140,6 @@ impl Replication {
             // A write goes to three replicas or so, and the slowest may get it after its commit.
             sending: Shares::new(settings.memory_bytes / 2, 4 * settings.memory_bytes),
             turns: Turns {
-                indexing: Semaphore::new(settings.cores),
-                bulk_indexing: Semaphore::new(settings.cores),
                 applying: Semaphore::new(settings.cores.max(2)),
                 checking: Semaphore::new(settings.cores),
                 checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),

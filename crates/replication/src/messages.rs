@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_ledger::ShardKey;
 use tideline_model::{Digest, Schema, Snapshot};
+use tideline_scheduler::Account;
 use tideline_wire::Service;
 
 use crate::history::Stretch;
@@ -36,6 +37,8 @@ pub(crate) struct Store {
     pub parts: Vec<Part>,
     /// The whole write is small, so its parts are indexed only after the commit, together with others.
     pub is_small: bool,
+    /// Who is charged for indexing a large write.
+    pub account: Option<Account>,
 }
 
 impl Store {

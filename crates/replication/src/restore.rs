@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tideline_ledger::{Collection, Command, Key, Link, Restore};
 use tideline_model::{Change, Digest, Error, ErrorCode, Result, ShardId, Snapshot, Write};
+use tideline_scheduler::Lane;
 
 use crate::Replication;
 use crate::group::Group;
@@ -40,7 +41,7 @@ impl Replication {
         }
         let (id, after, salt) = (collection.id, collection.chain, self.salt());
         let divide = move || Ok::<_, Error>(Run::new(&collection, writes)?.split(&collection, salt));
-        let (split, head, shard_heads) = self.host.blocking(divide).await?;
+        let (split, head, shard_heads) = self.host.compute_in(Lane::Long, divide).await?;
         if head.chain != chain {
             return Err(Error::new(
                 ErrorCode::Conflict,

@@ -6,6 +6,7 @@ use futures::future::{join, join_all, try_join_all};
 use tideline_index::Listing;
 use tideline_ledger::{Incarnation, ShardKey};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_scheduler::{Lane, RequestContext};
 use tideline_wire::{decode, encode};
 use tokio::time::{sleep_until, timeout};
 
@@ -33,20 +34,25 @@ impl Replication {
                 self.host.blocking(move || encode(&chunk)).await
             }
             Request::History(stretch) => {
-                let page = self.read_history(stretch, from).await;
-                self.host.blocking(move || encode(&page)).await
+                let answer = async {
+                    let page = self.read_history(stretch, from).await;
+                    self.host.compute_in(Lane::Long, move || encode(&page)).await
+                };
+                RequestContext::new(stretch.account).scope(answer).await
             }
         })
     }
 
     /// Each write succeeds or fails alone, but they reach the disk together and so share a sync.
     pub(crate) async fn keep_all(&self, stores: Vec<Store>) -> Vec<Result<Incarnation>> {
-        join_all(stores.into_iter().map(|store| self.keep(store))).await
+        let keep =
+            |store: Store| RequestContext::new(store.account.unwrap_or_default()).scope(self.keep(store));
+        join_all(stores.into_iter().map(keep)).await
     }
 
     /// Syncs the parts, and indexes those of a large write. A bulk load thus waits for its own
     /// indexing, and searches don't.
-    async fn keep(&self, Store { schema, expires, parts, is_small }: Store) -> Result<Incarnation> {
+    async fn keep(&self, Store { schema, expires, parts, is_small, .. }: Store) -> Result<Incarnation> {
         let all_bytes = parts.iter().map(Part::size).sum();
         let _loan = self.storing.lend(all_bytes)?;
         let incarnation = self.await_incarnation().await?;

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryFutureExt};
 use tideline_host::BULK_BYTES;
 use tideline_ledger::{Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Snapshot, Write};
+use tideline_scheduler::RequestContext;
 use tokio::sync::oneshot;
 
 use crate::Replication;
@@ -85,7 +86,7 @@ impl Replication {
         let (id, salt) = (collection.id, self.salt());
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
-        let split = if is_small { split() } else { self.host.blocking_on(bytes, split).await }?;
+        let split = if is_small { split() } else { self.host.compute(bytes, split).await }?;
         let split = Split { fingerprint: key.and_then(|key| key.fingerprint), ..split };
         let _loan = self.coordinating.lend(split.bytes())?;
         let Some(key) = key.map(|key| Key::chosen(id, key.name)) else {
@@ -193,12 +194,13 @@ impl Replication {
         let expires = ledger.expiry_after(self.settings.part_lifetime);
         let mut tally = Tally::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
         let is_small = split.bytes() < self.settings.small_write_bytes;
+        let account = (!is_small).then(|| RequestContext::current().account);
         let mut replies = FuturesUnordered::new();
         let mut calls = Vec::new();
         for (&node, shards) in tally.shares() {
             let parts = split.parts.iter().map(|(part, _)| part);
             let parts = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
-            let store = Store { schema: collection.schema.clone(), expires, parts, is_small };
+            let store = Store { schema: collection.schema.clone(), expires, parts, is_small, account };
             let (reply, replied) = oneshot::channel();
             calls.push(StoreCall { node, store, reply });
             replies.push(replied.map_ok(move |reply| (node, reply)));

@@ -4,22 +4,21 @@ use std::time::Duration;
 use tideline_index::View;
 use tideline_kernels::Isa;
 use tideline_model::{Advisor, Error, ErrorCode, Result, ShardHits, ShardQuery};
+use tideline_scheduler::Scheduler;
 use tideline_vectors::BLOCK_ROWS;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::job::{Job, Next};
-use crate::pool::Pools;
 use crate::shards::Shards;
+use crate::turns::Turns;
 
-/// Without threads, a search lets time pass before this many of its turns, so that simulated
-/// messages can reach it while it scans.
-const PAUSED_TURNS: u32 = 3;
+/// What a turn takes on the simulated clock of an engine without threads.
+const SIMULATED_TURN: Duration = Duration::from_micros(10);
 
 /// None of these changes an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// For light searches, and as many again for heavy ones. With none, a search runs in its
-    /// caller's task.
+    /// The cores to use. With none, the scheduler is a simulated one, and searches share no sweeps.
     pub threads: usize,
     pub isa: Isa,
     /// The rows whose vectors a thread scans before the next search has its turn. A power of two.
@@ -46,7 +45,7 @@ impl Settings {
 #[derive(Clone)]
 pub struct Engine {
     settings: Settings,
-    pool: Option<Arc<Pools>>,
+    turns: Arc<Turns>,
     places: Arc<Semaphore>,
 }
 
@@ -61,9 +60,22 @@ impl Engine {
     }
 
     pub fn with_settings(settings: Settings) -> Self {
+        let scheduler = match settings.threads {
+            0 => Scheduler::simulated(1, SIMULATED_TURN),
+            threads => Scheduler::new(threads),
+        };
+        Self::on(scheduler, settings)
+    }
+
+    pub fn on(scheduler: Scheduler, settings: Settings) -> Self {
         assert!(BLOCK_ROWS.is_multiple_of(settings.slice_rows), "a slice lies within one block of codes");
-        let pool = (settings.threads > 0).then(|| Arc::new(Pools::start(settings.threads)));
-        Self { settings, pool, places: Arc::new(Semaphore::new(settings.max_searches)) }
+        let turns = Turns::new(scheduler, settings.threads);
+        Self { settings, turns, places: Arc::new(Semaphore::new(settings.max_searches)) }
+    }
+
+    /// All of a node's other CPU work runs on it too.
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.turns.scheduler
     }
 
     /// The best `query.limit` documents of `view` that `advisor` did not rule out.
@@ -92,28 +104,16 @@ impl Engine {
         };
         let (reply, answer) = oneshot::channel();
         let job = Job::new(Shards::new(views), query, advisor, self.settings, place, reply);
-        match &self.pool {
-            Some(_) if job.is_tiny() => {
+        if self.settings.threads > 0 && job.is_tiny() {
+            let whole = move || {
                 while job.take_turn() != Next::Turns(0) {}
                 job.finish();
-            }
-            Some(pool) => pool.submit(job),
-            None => run_inline(job).await,
+            };
+            self.scheduler().run_tiny(whole).await;
+        } else {
+            tideline_host::expect_searches();
+            self.turns.submit(Arc::new(job));
         }
         answer.await.unwrap_or_else(|_| Err(Error::new(ErrorCode::Incomplete, "the scan was abandoned")))
     }
-}
-
-async fn run_inline(job: Job) {
-    for turn in 0.. {
-        if job.take_turn() == Next::Turns(0) {
-            break;
-        }
-        if turn < PAUSED_TURNS {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        } else {
-            tokio::task::yield_now().await;
-        }
-    }
-    job.finish();
 }

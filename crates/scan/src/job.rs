@@ -10,7 +10,9 @@ use tideline_model::{
     Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, ShardHits, ShardQuery, TextQuery,
 };
 use tideline_postings::{Scorer, look_up};
+use tideline_scheduler::{Lane, RequestContext};
 use tideline_vectors::RotatedQueries;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::collector::Collector;
@@ -29,16 +31,17 @@ const MAX_TINY_ROWS: u64 = 1 << 16;
 /// Or this many, for terms that no more documents hold than that.
 const MAX_TINY_ROWS_FOR_RARE_TERMS: u64 = 1 << 18;
 const MAX_TINY_VALUES: usize = 256;
-/// A search for more hits than this, or with more terms, is heavy.
-const MAX_LIGHT_LIMIT: u32 = 1000;
+/// With more terms, a search takes too long to be tiny, or to share a sweep with others.
 const MAX_LIGHT_TERMS: usize = 32;
+/// With more, one slice takes too long for a short turn.
+const MAX_SHORT_TURN_TERMS: usize = 256;
 
 /// What a job needs after a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
     /// So many more turns could begin at once. With 0, this thread is done with the job.
     Turns(usize),
-    /// Its slices are to be swept on the shard's circuit.
+    /// Its slices are to be swept in company.
     Ride,
 }
 
@@ -46,6 +49,9 @@ pub struct Job {
     pub query: Arc<ShardQuery>,
     pub shards: Arc<Shards>,
     pub settings: Settings,
+    pub context: Arc<RequestContext>,
+    /// Of the task that waits for the answer.
+    pub runtime: Handle,
     pub backlog: Mutex<Backlog>,
     pub rotated: RotatedQueries,
     advisor: Arc<dyn Advisor>,
@@ -82,6 +88,8 @@ impl Job {
             top: Mutex::new(Top::new(query.limit)),
             sorted: Mutex::default(),
             matches: shards.views.iter().map(|_| AtomicU64::new(0)).collect(),
+            context: RequestContext::current(),
+            runtime: Handle::current(),
             query,
             shards,
             advisor,
@@ -110,8 +118,9 @@ impl Job {
             && views.iter().all(View::is_in_memory)
     }
 
-    pub fn is_heavy(&self) -> bool {
-        self.query.limit > MAX_LIGHT_LIMIT || self.has_many_terms()
+    pub fn lane(&self) -> Lane {
+        let terms = self.query.ranking.text().map_or(0, |text| text.terms.len());
+        if terms > MAX_SHORT_TURN_TERMS { Lane::Long } else { Lane::Short }
     }
 
     /// Does a bounded amount of work. The first turn must end before another begins.

@@ -43,7 +43,7 @@ impl Slice {
 
 /// A slice's place on a circle, the same for every search of these rows. Any arc of the circle is
 /// spread over all the shard, so the part of a scan that is done is a fair sample wherever it began.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stop {
     angle: u32,
     segment_identity: usize,

@@ -2,10 +2,12 @@
 //!
 //! It is a task-local value, so code in between need not pass it on.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tideline_model::Digest;
 use tokio::time::Instant;
 
@@ -16,7 +18,7 @@ tokio::task_local! {
 }
 
 /// Who is charged for a request. Only hashes of the names travel between nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Account {
     pub key: u64,
     pub user: u64,
@@ -47,8 +49,13 @@ pub struct RequestContext {
     pub account: Account,
     /// When the request reached its coordinator, by this node's clock.
     pub arrived: Instant,
-    deadline: OnceLock<Instant>,
+    deadline: Mutex<Option<Instant>>,
+    /// It has been admitted as a write, so the searches that it needs are not shed apart from it.
+    pub(crate) is_write: AtomicBool,
     nanoseconds: [AtomicU64; Phase::ALL.len()],
+    /// Its CPU time on this node, and the part of that which the scheduler has yet to charge.
+    local_cpu_ns: AtomicU64,
+    uncharged_ns: AtomicU64,
 }
 
 impl RequestContext {
@@ -60,7 +67,15 @@ impl RequestContext {
     pub fn aged(account: Account, age: Duration) -> Arc<Self> {
         let now = Instant::now();
         let arrived = now.checked_sub(age).unwrap_or(now);
-        Arc::new(Self { account, arrived, deadline: OnceLock::new(), nanoseconds: Default::default() })
+        Arc::new(Self {
+            account,
+            arrived,
+            deadline: Mutex::default(),
+            is_write: AtomicBool::new(false),
+            local_cpu_ns: AtomicU64::new(0),
+            nanoseconds: Default::default(),
+            uncharged_ns: AtomicU64::new(0),
+        })
     }
 
     /// That of the running task. Outside any request, it is a new one of the default account.
@@ -73,23 +88,32 @@ impl RequestContext {
         CURRENT.scope(self, work)
     }
 
-    /// The first call counts.
+    /// A request that makes several searches sets it anew for each.
     pub fn set_timeout(&self, timeout: Duration) {
-        if let Some(deadline) = Instant::now().checked_add(timeout) {
-            _ = self.deadline.set(deadline);
-        }
+        *self.deadline.lock() = Instant::now().checked_add(timeout);
     }
 
     pub fn time_left(&self) -> Option<Duration> {
-        self.deadline.get().map(|deadline| deadline.saturating_duration_since(Instant::now()))
-    }
-
-    pub fn has_expired(&self) -> bool {
-        self.time_left() == Some(Duration::ZERO)
+        self.deadline.lock().map(|deadline| deadline.saturating_duration_since(Instant::now()))
     }
 
     pub fn add(&self, phase: Phase, time: Duration) {
         self.nanoseconds[phase as usize].fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+
+    /// For time that is spent on this node. It is charged at the end of the request's next turn.
+    pub(crate) fn add_cpu(&self, time: Duration) {
+        self.add(Phase::Cpu, time);
+        self.local_cpu_ns.fetch_add(time.as_nanos() as u64, Relaxed);
+        self.uncharged_ns.fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+
+    pub(crate) fn local_cpu(&self) -> Duration {
+        Duration::from_nanos(self.local_cpu_ns.load(Relaxed))
+    }
+
+    pub(crate) fn take_uncharged(&self) -> Duration {
+        Duration::from_nanos(self.uncharged_ns.swap(0, Relaxed))
     }
 
     pub fn time_in(&self, phase: Phase) -> Duration {
@@ -112,6 +136,18 @@ pub fn inherit<F: Future>(work: F) -> impl Future<Output = F::Output> {
 pub async fn timed<F: Future>(phase: Phase, work: F) -> F::Output {
     let _timer = Timer { context: RequestContext::current(), phase, began: Instant::now() };
     work.await
+}
+
+/// Runs work that is too short to be worth a turn on the caller's thread, and counts its time.
+pub fn charged<T>(work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = work();
+    let took = began.elapsed();
+    _ = CURRENT.try_with(|context| {
+        context.add(Phase::Work, took);
+        context.add_cpu(took);
+    });
+    result
 }
 
 struct Timer {

@@ -1,7 +1,19 @@
-//! Knows whose request a piece of work is for, and where that request's time has gone.
+//! Shares a node's cores among keys and users, and sheds the load that the cluster can't carry.
+//!
+//! A [`RequestContext`] says whose request a piece of work is for. The [`Scheduler`] runs that work in
+//! turns, and charges each turn's CPU time. [`Admission`] decides at the coordinator which requests
+//! begin at all. The policies (`fair_queue`, `admission::policy`) do no IO, and the simulation runs
+//! the same ones. `docs/load.md` explains the whole.
 
+mod admission;
 mod context;
+mod fair_queue;
 mod phase;
+mod scheduler;
+mod turn;
 
-pub use context::{Account, RequestContext, inherit, timed};
+pub use admission::{Admission, Demand, Permit};
+pub use context::{Account, RequestContext, charged, inherit, timed};
 pub use phase::Phase;
+pub use scheduler::{Lane, Scheduler, give_way};
+pub use turn::Turn;

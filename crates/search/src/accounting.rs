@@ -4,7 +4,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_cutoff::{Client, Spent};
-use tideline_scheduler::{Account, Phase, RequestContext};
+use tideline_scheduler::{Account, Permit, Phase, RequestContext};
+use tokio::time::Instant;
+
+use crate::rounds::Trace;
+
+/// A search that has been admitted. However it ends, admission learns how long it had to wait.
+pub(crate) struct Admitted<'a> {
+    permit: Permit,
+    trace: &'a Trace,
+    context: Arc<RequestContext>,
+    began: Instant,
+    pub is_served: bool,
+}
+
+impl<'a> Admitted<'a> {
+    pub fn new(permit: Permit, trace: &'a Trace) -> Self {
+        Self { permit, trace, context: RequestContext::current(), began: Instant::now(), is_served: false }
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        // One that failed for want of a shard says nothing of the load, and must not keep others out.
+        if self.is_served || self.trace.profile().failovers == 0 {
+            self.permit.report(&self.context, self.began.elapsed(), self.is_served);
+        }
+    }
+}
 
 /// What a node is told with each attempt. Times are relative, so clocks need not agree.
 pub(crate) fn client_of(context: &RequestContext) -> Client {

@@ -4,11 +4,11 @@ use foldhash::{HashMap, HashMapExt};
 use tideline_cutoff::Target;
 use tideline_model::{NodeId, Ranking, ShardQuery};
 
-/// A node's own price counts this much for a shard whose home it is.
+/// A node's own load counts this much for a shard whose home it is.
 const HOME_DISCOUNT: f32 = 0.25;
 /// A coordinator knows all of its own load and little of others', so it takes its own lightly.
 const OWN_DISCOUNT: f32 = 0.25;
-/// The sweeps of a node that is in doubt are shared by about this many others.
+/// The sweeps of an unhealthy node are shared by about this many others.
 const LONGEST_RELIEF: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,24 +19,22 @@ pub(crate) enum Aim {
     Homes,
 }
 
-/// Why a node is asked only if no other will do. The gravest is last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Doubt {
-    Slow,
-    /// It has refused, or has not answered in time.
-    Unready,
-    /// The log has not heard of it lately.
-    Missing,
-    /// It is unready, and has said nothing since.
-    Mute,
+/// The best is first. A node is asked only if no healthier one will do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    #[default]
+    Healthy,
+    /// It has refused, or has spoken again after it was down, and has yet to pass a check.
+    Suspect,
+    /// It was late or silent and has said nothing since, or the log has not heard of it lately.
+    Down,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(crate) struct Standing {
-    /// No price makes up for one.
-    pub doubt: Option<Doubt>,
-    /// Of asking the node at all.
-    pub price: f32,
+    pub health: Health,
+    /// Its load score: what asking the node at all is expected to cost.
+    pub load: f32,
 }
 
 /// Who holds which of a round's targets. A node is known by its place in `nodes`.
@@ -108,7 +106,7 @@ impl Holders {
         for (number, (target, chosen)) in targets.iter_mut().zip(choices).enumerate() {
             places.extend(choice.replicas(number));
             let rank = |&place: &usize| (Some(place) != chosen, standings[place]);
-            places.sort_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("prices are numbers"));
+            places.sort_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("loads are numbers"));
             target.replicas.iter_mut().zip(places.drain(..)).for_each(|(node, at)| *node = self.nodes[at]);
         }
     }
@@ -121,25 +119,25 @@ struct Choice<'a> {
 }
 
 impl Choice<'_> {
-    /// Covers the shards as if no node were in doubt, and then mends the holes. Going round a lost
+    /// Covers the shards as if no node were unhealthy, and then mends the holes. Going round a lost
     /// node would bring all covers in step, and load two of its neighbours by half as much again.
     fn few_nodes(&self, me: NodeId) -> Vec<Option<usize>> {
         let is_me = |place: usize| self.holders.nodes[place] == me;
         let standing = |place: usize| self.standings[place].discounted(is_me(place), OWN_DISCOUNT);
-        let prices = self.standings.iter().filter(|it| !it.is_doubted()).map(|it| it.price);
-        let mean = prices.clone().sum::<f32>() / prices.count().max(1) as f32;
-        let stand_in = Standing { doubt: None, price: mean };
+        let loads = self.standings.iter().filter(|it| !it.is_unhealthy()).map(|it| it.load);
+        let mean = loads.clone().sum::<f32>() / loads.count().max(1) as f32;
+        let stand_in = Standing { health: Health::Healthy, load: mean };
         let mut chosen =
-            self.cover(|place| if standing(place).is_doubted() { stand_in } else { standing(place) });
+            self.cover(|place| if standing(place).is_unhealthy() { stand_in } else { standing(place) });
         for (target, choice) in chosen.iter_mut().enumerate() {
-            if choice.is_some_and(|place| standing(place).is_doubted()) {
+            if choice.is_some_and(|place| standing(place).is_unhealthy()) {
                 *choice = best(self.replicas(target), standing);
             }
         }
         chosen
     }
 
-    /// A weighted set cover, solved greedily: a shard goes to the node with the lowest price for
+    /// A weighted set cover, solved greedily: a shard goes to the node with the lowest load for
     /// each shard that it could take, and that node takes them all.
     ///
     /// It begins at any shard. From a fixed one, nearly all covers would use the same third of the nodes.
@@ -166,7 +164,7 @@ impl Choice<'_> {
         let choose = |target| {
             let home = *replicas.get(target).iter().min_by_key(|&&place| dealt[place])?;
             dealt[home] += 1;
-            homeless.extend(self.standings[home].is_doubted().then_some(target));
+            homeless.extend(self.standings[home].is_unhealthy().then_some(target));
             best(self.replicas(target), |place| {
                 self.standings[place].discounted(place == home, HOME_DISCOUNT)
             })
@@ -192,7 +190,7 @@ impl Choice<'_> {
             let is_full = |place| given(place) >= given(giver);
             let bid = |place: usize| self.standings[place];
             let can_take =
-                |&place: &usize| !chain.contains(&place) && !bid(place).is_doubted() && !is_full(place);
+                |&place: &usize| !chain.contains(&place) && !bid(place).is_unhealthy() && !is_full(place);
             let mut own =
                 holdings.get(giver).iter().filter(|&&held| held != target && chosen[held] == Some(giver));
             let step = own.find_map(|&held| Some((held, best(self.replicas(held).filter(can_take), bid)?)));
@@ -228,12 +226,12 @@ impl Aim {
 }
 
 impl Standing {
-    fn is_doubted(self) -> bool {
-        self.doubt.is_some()
+    fn is_unhealthy(self) -> bool {
+        self.health != Health::Healthy
     }
 
     fn discounted(self, applies: bool, share: f32) -> Self {
-        Self { price: if applies { self.price * share } else { self.price }, ..self }
+        Self { load: if applies { self.load * share } else { self.load }, ..self }
     }
 }
 
@@ -247,7 +245,7 @@ mod tests {
 
     use super::*;
 
-    const FINE: Standing = Standing { doubt: None, price: 1.0 };
+    const FINE: Standing = Standing { health: Health::Healthy, load: 1.0 };
 
     /// The node asked for each of as many shards as there are nodes, dealt out three at a time.
     fn choices(aim: Aim, nodes: u32, standing: impl Fn(u32) -> Standing, chance: u64) -> Vec<u32> {
@@ -265,13 +263,13 @@ mod tests {
         choices(aim, nodes, standing, 0).into_iter().collect()
     }
 
-    /// The most shards that one of a hundred nodes gets in the mean, if prices differ by chance.
+    /// The most shards that one of a hundred nodes gets in the mean, if loads differ by chance.
     fn heaviest_load(aim: Aim, lost: Option<u32>) -> f32 {
         let (host, mut shards) = (Host::simulated(Arc::new(MemoryDisk::default()), 1), [0; 100]);
         for _ in 0..4000 {
             let standing = |node| Standing {
-                doubt: (Some(node) == lost).then_some(Doubt::Mute),
-                price: 10.0 + (host.random() % 300) as f32 / 100.0,
+                health: if Some(node) == lost { Health::Down } else { Health::Healthy },
+                load: 10.0 + (host.random() % 300) as f32 / 100.0,
             };
             choices(aim, 100, standing, host.random())
                 .into_iter()
@@ -303,14 +301,14 @@ mod tests {
         assert_eq!(asked(Aim::Homes, 399, |_| FINE).len(), 399);
         assert_eq!(asked(Aim::Homes, 400, |_| FINE).len(), 400);
         assert!(
-            !asked(Aim::Homes, 400, |node| Standing { price: if node == 30 { 5.0 } else { 1.0 }, ..FINE })
+            !asked(Aim::Homes, 400, |node| Standing { load: if node == 30 { 5.0 } else { 1.0 }, ..FINE })
                 .contains(&30)
         );
     }
 
     #[test]
-    fn a_dear_or_doubtful_node_is_left_out() {
-        for bad in [Standing { price: 4.0, ..FINE }, Standing { doubt: Some(Doubt::Missing), price: 0.0 }] {
+    fn a_loaded_or_unhealthy_node_is_left_out() {
+        for bad in [Standing { load: 4.0, ..FINE }, Standing { health: Health::Down, load: 0.0 }] {
             let asked = asked(Aim::FewNodes, 400, |node| if node == 30 { bad } else { FINE });
             assert!(!asked.contains(&30) && asked.len() <= 136, "{}", asked.len());
         }

@@ -113,7 +113,7 @@ impl<'a> Coordinator<'a> {
         let constant = rrf.constant;
         let is_quick = text.keys.len() + vector.keys.len() <= QUICK_FUSION_HITS;
         let fusion = move || fuse(constant, text.keys, vector.keys);
-        let mut keys = if is_quick { fusion() } else { self.searcher.host.blocking(fusion).await };
+        let mut keys = if is_quick { fusion() } else { self.searcher.host.compute(0, fusion).await };
         let count = search.count.then_some(keys.len() as u64);
         keys.retain(|key| search.after.as_ref().is_none_or(|after| key > after));
         keys.truncate(search.k as usize);
@@ -234,17 +234,21 @@ impl<'a> Coordinator<'a> {
             Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
         };
         let mut targets: Vec<Target> = shards.map(target).collect();
-        for node in self.searcher.rounds.prefer_replicas(self.trace, &mut targets, aim, self.chance) {
-            self.rehearse(node, &targets);
+        for node in self.searcher.rounds.prefer_replicas(&mut targets, aim, self.chance) {
+            self.check(node, &targets);
         }
         targets
     }
 
     /// Asks `node` alone for the cheapest thing that needs its replicas to have caught up.
-    fn rehearse(&self, node: NodeId, targets: &[Target]) {
+    fn check(&self, node: NodeId, targets: &[Target]) {
         let held = targets.iter().filter(|target| target.replicas.contains(&node));
         let alone = held.map(|target| Target { part: target.part.clone(), replicas: vec![node] });
-        tokio::spawn(self.searcher.rounds.clone().rehearse(node, self.plan(&Task::Chain, alone.collect())));
+        tokio::spawn(self.searcher.rounds.clone().check(
+            node,
+            self.plan(&Task::Chain, alone.collect()),
+            self.trace.is_patient,
+        ));
     }
 
     fn plan(&self, task: &Task, targets: Vec<Target>) -> Plan {

@@ -5,7 +5,7 @@ use tideline_model::Profile;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     pub running_searches: usize,
-    /// Those of them that wait at the door for room.
+    /// Those of them that wait for admission.
     pub waiting_searches: usize,
     /// Shards of this node that are at work for some coordinator.
     pub running_scans: usize,

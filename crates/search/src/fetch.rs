@@ -10,7 +10,7 @@ use tideline_index::View;
 use tideline_model::{
     DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
 };
-use tideline_scheduler::{Phase, timed};
+use tideline_scheduler::{Lane, Phase, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::coordinator::Coordinator;
@@ -20,20 +20,16 @@ use crate::coordinator::Coordinator;
 const IDS_A_SHARD_AND_ROUND: usize = 512;
 /// A highlight's range, and what the reply adds to it.
 const HIGHLIGHT_BYTES: usize = 64;
-/// Highlighting may take minutes, on the same blocking threads that writes need for the disk.
-const HIGHLIGHTING_THREADS: usize = 12;
-/// So that such work can't hold up a page of ordinary hits, short texts are first tried on threads
-/// of their own, for some milliseconds' worth of steps.
-const QUICK_HIGHLIGHTING_THREADS: usize = 4;
-const QUICK_TEXT_BYTES: usize = 1 << 20;
-const QUICK_STEPS: u64 = 1 << 20;
+/// A short turn of highlighting ends after this much text, or after some milliseconds' worth of steps.
+const TURN_TEXT_BYTES: usize = 256 << 10;
+const TURN_STEPS: u64 = 1 << 20;
 
 /// The memory and the threads for the documents that a coordinator collects.
 pub(crate) struct Room {
     for_one: usize,
     free: Arc<Semaphore>,
-    highlighting: Semaphore,
-    quick_highlighting: Semaphore,
+    /// One text can take minutes to highlight, and writes need the threads for long turns too.
+    long_highlighting: Semaphore,
 }
 
 /// One answer's part of the [`Room`].
@@ -52,8 +48,8 @@ struct Highlighting {
 
 impl Room {
     pub fn new(for_one: usize) -> Self {
-        let (free, highlighting) = (Semaphore::new(2 * for_one).into(), Semaphore::new(HIGHLIGHTING_THREADS));
-        Self { for_one, free, highlighting, quick_highlighting: Semaphore::new(QUICK_HIGHLIGHTING_THREADS) }
+        let free = Semaphore::new(2 * for_one).into();
+        Self { for_one, free, long_highlighting: Semaphore::new(Lane::SPARE_LONG_THREADS) }
     }
 
     pub fn claim(&self) -> Claim {
@@ -87,34 +83,49 @@ impl Claim {
 }
 
 impl Highlighting {
-    /// Goes on until all are done, or for so many `steps`.
-    async fn go_on(mut self, host: &Host, threads: &Semaphore, steps: u64) -> Result<Self> {
-        let _turn = threads.acquire().await.expect("it is never closed");
-        // A blocking thread outlives a search that is dropped.
+    /// A long turn does the next hit. A short one does as many as it can, which may be none.
+    async fn take_turn(mut self, host: &Host, lane: Lane) -> Result<Self> {
+        // A turn that has begun outlives a search that is dropped.
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
+        let (max_steps, end) = match lane {
+            Lane::Short | Lane::Batch => (TURN_STEPS, self.done + self.hits_for_short_turn()),
+            Lane::Long => (u64::MAX, self.done + 1),
+        };
         let work = move || {
-            let taken = Cell::new(0);
-            let must_stop = || taken.replace(taken.get() + 1) >= steps || waiter.strong_count() == 0;
-            while let Some(hit) = self.hits.get_mut(self.done)
+            let steps = Cell::new(0);
+            let must_stop = || steps.replace(steps.get() + 1) >= max_steps || waiter.strong_count() == 0;
+            while let Some(hit) = self.hits[..end].get_mut(self.done)
                 && let Ok(marked) = highlights(text_of(hit), &self.search, &must_stop)
             {
                 self.claim.grow(HIGHLIGHT_BYTES * marked.len())?;
-                (hit.highlights, self.done) = (marked, self.done + 1);
+                hit.highlights = marked;
+                self.done += 1;
             }
             Ok(self)
         };
-        host.blocking(work).await
+        host.compute_in(lane, work).await
+    }
+
+    fn hits_for_short_turn(&self) -> usize {
+        let mut bytes = 0;
+        let fits = |hit: &&Hit| {
+            bytes += text_of(hit).len();
+            bytes <= TURN_TEXT_BYTES
+        };
+        self.hits[self.done..].iter().take_while(fits).count()
     }
 
     async fn finish(mut self, host: &Host, room: &Room) -> Result<Vec<Hit>> {
-        if self.hits.iter().map(|hit| text_of(hit).len()).sum::<usize>() <= QUICK_TEXT_BYTES {
-            self = self.go_on(host, &room.quick_highlighting, QUICK_STEPS).await?;
+        while self.done < self.hits.len() {
+            let done_before = self.done;
+            self = self.take_turn(host, Lane::Short).await?;
+            if self.done == done_before {
+                let _place = room.long_highlighting.acquire().await.expect("it is never closed");
+                self = self.take_turn(host, Lane::Long).await?;
+                assert!(self.done > done_before, "highlighting stopped while its search was waiting");
+            }
         }
-        if self.done < self.hits.len() {
-            self = self.go_on(host, &room.highlighting, u64::MAX).await?;
-        }
-        assert_eq!(self.done, self.hits.len(), "highlighting stopped while its search was waiting");
         Ok(self.hits)
     }
 }

@@ -6,24 +6,23 @@
 //! cluster it also passes on the frames of others (`relay`, by the ways of `routes`).
 
 mod accounting;
-mod admission;
-mod budget;
 mod choice;
 mod coordinator;
 mod counters;
 mod fetch;
+mod health;
 mod line;
 mod lookups;
 mod outbox;
 mod past;
-mod peers;
 mod relay;
 mod report;
 mod requests;
+mod retry_budget;
 mod rounds;
 mod routes;
+mod stragglers;
 mod tally;
-mod trust;
 mod worker;
 
 use std::sync::Arc;
@@ -39,10 +38,10 @@ use tideline_model::{
 };
 use tideline_replication::Replication;
 use tideline_scan::Engine;
-use tideline_scheduler::{Phase, RequestContext, timed};
+use tideline_scheduler::{Admission, Demand, RequestContext};
 use tideline_wire::{Network, decode, decode_first, encode};
 
-use admission::Admission;
+use accounting::Admitted;
 use coordinator::Coordinator;
 pub use counters::Counters;
 use counters::Totals;
@@ -133,7 +132,8 @@ pub struct Searcher {
     network: Arc<dyn Network>,
     log: Arc<Log>,
     requests: Requests,
-    admission: Arc<Admission>,
+    /// Writes and backups that this node coordinates pass it too.
+    pub admission: Arc<Admission>,
     room: fetch::Room,
     rounds: Arc<Rounds>,
     relay: Relay,
@@ -155,7 +155,7 @@ impl Searcher {
         Arc::new(Self {
             room: fetch::Room::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
-            admission: Admission::start(settings.latency_goal, network.clone(), log.clone()),
+            admission: Admission::new(settings.latency_goal),
             rounds: Arc::new(Rounds::new(host.random(), network.clone(), log.clone())),
             relay: Relay::new(network.clone()),
             worker: Worker::start(host.clone(), network.clone(), log.clone(), replication, engine, &settings),
@@ -197,14 +197,15 @@ impl Searcher {
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
         let mut trace = Trace::default();
-        (trace.is_watched, trace.is_in_overload) = (options.is_watched, self.admission.is_shedding());
+        (trace.is_watched, trace.is_patient) = (options.is_watched, self.admission.is_overloaded());
         let wall = options.wall.take();
         let work = async {
-            let mut place = timed(Phase::Admission, self.admission.admit(self.host.random())).await?;
+            self.admission.set_cluster_size(self.log.grid().nodes().len());
+            let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.salvage = salvage;
             coordinator.wall = wall.as_ref();
-            coordinator.answer(search).await.inspect(|_| place.is_served = true)
+            coordinator.answer(search).await.inspect(|_| admitted.is_served = true)
         };
         let answer = self.supervise(&trace, options, work).await;
         let profile = trace.into_profile();
@@ -237,12 +238,14 @@ impl Searcher {
         options: Options,
         salvage: Option<&Salvage>,
     ) -> Result<Reported> {
-        let trace = Trace::default();
+        let mut trace = Trace::default();
+        trace.is_patient = true;
         let work = async {
-            let mut place = timed(Phase::Admission, self.admission.admit(self.host.random())).await?;
+            // A report takes seconds by nature, so its time says nothing of the load.
+            let _permit = self.admission.admit(Demand::Read).await?;
             let mut coordinator = Coordinator::begin(self, &trace, collection, report.snapshot).await?;
             coordinator.salvage = salvage;
-            coordinator.report(report).await.inspect(|_| place.is_served = true)
+            coordinator.report(report).await
         };
         self.supervise(&trace, options, work).await
     }
@@ -280,25 +283,19 @@ impl Searcher {
         requests::cancel_everywhere(&self.log, self.network.me(), request_id).await
     }
 
-    /// The time within which searches are meant to be answered.
-    pub fn latency_goal(&self) -> Duration {
-        self.admission.goal
-    }
-
     pub fn counters(&self) -> Counters {
         Counters {
             running_searches: self.requests.running(),
-            waiting_searches: self.admission.waiting(),
+            waiting_searches: self.admission.waiting(Demand::Read),
             running_scans: self.worker.running(),
             ..self.totals.read()
         }
     }
 
     /// Answers a call to `Service::Search`.
-    pub fn handle(&self, from: NodeId, request: &[u8]) -> Option<Bytes> {
+    pub fn handle(&self, request: &[u8]) -> Option<Bytes> {
         Some(match decode(request)? {
             Call::Cancel { request_id } => encode(&self.requests.cancel(&request_id)),
-            Call::Report(report) => encode(&self.admission.take_report(from, report)),
         })
     }
 

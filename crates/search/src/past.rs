@@ -11,6 +11,7 @@ use tideline_model::{
     Statistics, TextQuery,
 };
 use tideline_scan::Engine;
+use tideline_scheduler::Lane;
 
 use crate::coordinator::{Coordinator, Winners};
 
@@ -127,7 +128,7 @@ pub(crate) async fn scan_remains(
         let (view, purged) = view.remains();
         view.statistics(&text).map(|share| (view, share, purged))
     };
-    let (view, share, purged) = host.blocking(survey).await?;
+    let (view, share, purged) = host.compute_in(Lane::Long, survey).await?;
     Ok(Remains { found: engine.search(view, query, Arc::new(NoAdvice)).await?, share, purged })
 }
 

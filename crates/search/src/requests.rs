@@ -12,8 +12,6 @@ use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_wire::{Service, decode, encode};
 use tokio_util::sync::CancellationToken;
 
-use crate::admission::Report;
-
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The calls of `Service::Search`.
@@ -21,8 +19,6 @@ const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) enum Call {
     /// The reply is whether such a search was running.
     Cancel { request_id: String },
-    /// The reply is the rule of admission.
-    Report(Report),
 }
 
 pub(crate) struct Requests {

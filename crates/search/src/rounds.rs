@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
 use tideline_cutoff::{
-    AttemptId, Batch, Fault, Gather, Order, Plan, Reply, Round, RoundId, Spent, TICK, Target,
+    AttemptId, Batch, Fault, Gather, Hedge, Order, Plan, Reply, Round, RoundId, Spent, TICK, Target,
 };
 use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
 use tideline_scheduler::{Phase, RequestContext};
@@ -17,16 +17,17 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::accounting::{client_of, explain_round};
-use crate::budget::Budget;
 use crate::choice::{Aim, Holders};
+use crate::health::Peers;
 use crate::outbox::Outbox;
-use crate::peers::{Debts, Peers, Verdict};
+use crate::retry_budget::RetryBudget;
 use crate::routes::Way;
+use crate::stragglers::Stragglers;
 
 /// A frame that finds its round's inbox full is lost, like any other.
 const INBOX_EVENTS: usize = 65_536;
 const EVENTS_A_STEP: usize = 256;
-const REHEARSAL_LIMIT: Duration = Duration::from_secs(2);
+const CHECK_LIMIT: Duration = Duration::from_secs(2);
 
 enum Event {
     Reply {
@@ -54,15 +55,16 @@ pub(crate) struct Rounds {
     outbox: Outbox,
     log: Arc<Log>,
     peers: Peers,
-    budget: Budget,
+    budget: RetryBudget,
     inboxes: Mutex<BTreeMap<RoundId, mpsc::Sender<Event>>>,
 }
 
 /// What a search's rounds leave behind, also when they are dropped halfway.
 pub(crate) struct Trace {
     pub is_watched: bool,
-    /// It came while others were being refused. Then shards are late from load, so only those of mute nodes move.
-    pub is_in_overload: bool,
+    /// It came while searches were waiting long, or is long by nature. Then a node that is late is most
+    /// likely only busy, so only the shards of silent nodes move.
+    pub is_patient: bool,
     began: Instant,
     profile: Mutex<Profile>,
     abandoned: Mutex<BTreeSet<ShardId>>,
@@ -72,7 +74,7 @@ pub(crate) struct Trace {
 struct Running<'a, R: Round> {
     rounds: &'a Rounds,
     trace: &'a Trace,
-    debts: Debts<'a>,
+    stragglers: Stragglers<'a>,
     round: R,
     /// By attempt. All its frames take one way, so a probe's answer doesn't overtake an ending.
     paths: Vec<Path>,
@@ -98,7 +100,7 @@ impl Rounds {
             outbox: Outbox::new(network, log.clone()),
             log,
             peers: Peers::default(),
-            budget: Budget::default(),
+            budget: RetryBudget::default(),
             inboxes: Mutex::default(),
         }
     }
@@ -107,42 +109,41 @@ impl Rounds {
         RoundId { life: self.life, number: self.begun.fetch_add(1, Ordering::Relaxed) }
     }
 
-    /// Puts each target's live, serving and cheapest replica first. Returns the nodes to rehearse with.
-    pub fn prefer_replicas(
-        &self,
-        trace: &Trace,
-        targets: &mut [Target],
-        aim: Aim,
-        chance: u64,
-    ) -> Vec<NodeId> {
-        let (holders, seems_alive) = (Holders::of(targets), |node| self.log.seems_alive(node));
-        let Verdict { standings, to_probe, to_rehearse } =
-            self.peers.judge(&holders.nodes, seems_alive, trace.is_in_overload, chance);
+    /// Puts each target's healthiest and least loaded replica first. Returns the nodes to [check](Self::check).
+    pub fn prefer_replicas(&self, targets: &mut [Target], aim: Aim, chance: u64) -> Vec<NodeId> {
+        let holders = Holders::of(targets);
+        let (standings, to_check) = self.peers.judge(&holders.nodes, |node| self.log.seems_alive(node));
         holders.choose(targets, &standings, aim, self.me, chance);
-        self.probe(&to_probe);
-        to_rehearse
+        self.probe(&to_check);
+        to_check
     }
 
-    /// A round that no search waits for, to learn whether a node that has failed is fit for one. That
-    /// it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
-    pub async fn rehearse(self: Arc<Self>, node: NodeId, plan: Plan) {
+    /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.
+    /// That it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
+    /// In an overload that has to do for one that was only late, since rounds would add to the load.
+    pub async fn check(self: Arc<Self>, node: NodeId, plan: Plan, is_in_overload: bool) {
         if !self.peers.await_word(node).await {
-            return self.peers.rehearsed(node, None);
+            return self.peers.checked(node, None);
+        }
+        if is_in_overload && !self.peers.has_refused(node) {
+            return self.peers.checked(node, Some(Duration::ZERO));
         }
         // Patient, as in an overload: asking again would tell nothing, and add to any queue.
-        let (trace, began) = (Trace { is_in_overload: true, ..Trace::default() }, Instant::now());
-        let answers = timeout(REHEARSAL_LIMIT, self.run(&trace, Gather::new(plan))).await;
-        self.peers.rehearsed(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
+        let trace = Trace { is_patient: true, ..Trace::default() };
+        let began = Instant::now();
+        let answers = timeout(CHECK_LIMIT, self.run(&trace, Gather::new(plan))).await;
+        self.peers.checked(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
     }
 
-    /// Sends the probes that no search waits for: to `mute` nodes, and along ways that failed.
-    fn probe(&self, mute: &[NodeId]) {
+    /// Sends the probes that no search waits for: to those of `nodes` that are down, and along ways that failed.
+    fn probe(&self, nodes: &[NodeId]) {
+        let down = Vec::from_iter(nodes.iter().copied().filter(|&node| self.peers.is_down(node)));
         let (mut routes, now) = (self.outbox.routes(), Instant::now());
         let [trial, nobodys] = [self.new_id(), self.new_id()].map(|round| AttemptId { round, number: 0 });
         let trials =
             routes.trials(trial.round, now).into_iter().filter(|&(node, _)| self.log.seems_alive(node));
         let mut probes = Vec::from_iter(trials.map(|(node, way)| (way, node, trial, Order::Probe)));
-        for &node in mute {
+        for node in down {
             routes.still_mute(node, now);
             probes.push((routes.way_to(node), node, nobodys, Order::Probe));
         }
@@ -157,7 +158,7 @@ impl Rounds {
         let mut running = Running {
             rounds: self,
             trace,
-            debts: self.peers.debts(),
+            stragglers: Stragglers::new(&self.peers),
             round,
             paths: Vec::new(),
             context: RequestContext::current(),
@@ -207,7 +208,7 @@ impl Rounds {
 
     pub fn unreachable(&self, node: NodeId, way: Way) {
         if self.outbox.routes().way_to(node) == way {
-            self.blame(node, Some(way), &Fault::Unreachable);
+            self.blame(node, Some(way), &Fault::Unreachable, false);
         }
         self.tell_all(|| Event::Unreachable(node, way));
     }
@@ -219,12 +220,12 @@ impl Rounds {
     }
 
     /// There is no telling a relay's silence from that of a node behind it, so both are doubted.
-    fn blame(&self, node: NodeId, way: Option<Way>, fault: &Fault) {
+    fn blame(&self, node: NodeId, way: Option<Way>, fault: &Fault, is_in_overload: bool) {
         if let (Some(way), Fault::Slow | Fault::Silent | Fault::Unreachable) = (way, fault) {
-            let may_go_direct = *fault != Fault::Slow && self.peers.is_mute(node);
+            let may_go_direct = *fault != Fault::Slow && self.peers.is_down(node);
             self.outbox.routes().failed(node, way, may_go_direct, Instant::now());
         }
-        self.peers.blame(node, fault);
+        self.peers.blame(node, fault, is_in_overload);
     }
 }
 
@@ -258,17 +259,21 @@ impl<R: Round> Running<'_, R> {
 
     fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
         if matches!(reply, Reply::Ended(..) | Reply::Answer(..) | Reply::Refused(..)) {
-            self.debts.answered(from, attempt.number);
+            self.stragglers.answered(from, attempt.number);
         }
         self.round.receive(from, attempt, reply);
     }
 
     fn tick(&mut self) {
         let (budget, before) = (&self.rounds.budget, self.round.dispatch().failovers());
-        self.round.dispatch().set_patient(budget.is_spent() || self.trace.is_in_overload);
+        self.round
+            .dispatch()
+            .set_patient(budget.is_spent() || self.trace.is_patient || self.stragglers.awaits_most());
         self.round.tick();
-        if self.debts.has_stragglers() && budget.allows_a_hedge() {
-            self.round.dispatch().hedge();
+        // Moving work that is merely slow is a luxury. Leaving a node that is silent is not.
+        let may_move_any = budget.allows_a_hedge() && !self.trace.is_patient;
+        if let Some(hedge) = self.stragglers.hedge().filter(|_| !budget.is_spent()) {
+            self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive });
         }
         budget.spend(self.round.dispatch().failovers() - before);
     }
@@ -282,7 +287,7 @@ impl<R: Round> Running<'_, R> {
         faults.dedup();
         for (node, fault) in faults {
             tracing::debug!(%node, ?fault, "a replica gave no answer");
-            self.rounds.blame(node, self.latest_way_to(node), &fault);
+            self.rounds.blame(node, self.latest_way_to(node), &fault, self.trace.is_patient);
         }
         let orders = self.round.dispatch().take_orders();
         if !orders.is_empty() {
@@ -292,8 +297,8 @@ impl<R: Round> Running<'_, R> {
 
     fn send(&mut self, mut orders: Vec<(NodeId, AttemptId, Order)>) {
         let outbox = &self.rounds.outbox;
-        self.debts.asked(orders.iter().filter_map(|(node, _, order)| match order {
-            Order::Ask(ask) => Some((*node, ask.parts.len() as u32)),
+        self.stragglers.asked(orders.iter().filter_map(|(node, _, order)| match order {
+            Order::Ask(ask) => Some((*node, ask.parts.len() as i32)),
             _ => None,
         }));
         let routes = outbox.routes();
@@ -316,7 +321,7 @@ impl<R: Round> Running<'_, R> {
 
     /// Otherwise the nodes behind a slow relay would take the blame, and lose their shards.
     fn leave_late_relays(&self) {
-        let late = self.debts.were_late().zip(&self.paths);
+        let late = self.stragglers.were_late().zip(&self.paths);
         let ways = late.filter_map(|(was_late, path)| Some((path.way?, was_late)));
         self.rounds.outbox.routes().leave_late_relays(ways, Instant::now());
     }
@@ -343,7 +348,7 @@ impl Default for Trace {
     fn default() -> Self {
         Self {
             is_watched: false,
-            is_in_overload: false,
+            is_patient: false,
             began: Instant::now(),
             profile: Mutex::default(),
             abandoned: Mutex::default(),

@@ -10,6 +10,7 @@ use tideline_model::{
     Bucket, Counts, Error, ErrorCode, Facet, Filter, Query, Related, Result, Search, Tally, TallyColumn,
     TallyQuery, TallySource, Value,
 };
+use tideline_scheduler::Lane;
 
 use crate::coordinator::Coordinator;
 use crate::fetch::Claim;
@@ -129,7 +130,7 @@ impl Coordinator<'_> {
     ) -> T {
         match tallies.iter().map(|tally| tally.counts.len()).sum::<usize>() <= QUICK_VALUES {
             true => add(&tallies),
-            false => self.searcher.host.blocking(move || add(&tallies)).await,
+            false => self.searcher.host.compute(0, move || add(&tallies)).await,
         }
     }
 
@@ -183,7 +184,7 @@ pub(crate) async fn tally(
         let view = if query.is_salvage { view.remains().0 } else { view };
         view.tally(&query, &|| line.is_cancelled())
     };
-    host.blocking(count).await
+    host.compute_in(Lane::Long, count).await
 }
 
 /// A shard's share of the fingerprint of the filter's `related` values. It is 0 if there are none.
@@ -195,5 +196,5 @@ pub(crate) async fn related_share(
 ) -> Result<u64> {
     let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
     let (line, view, filter) = (line.clone(), view.clone(), filter.clone());
-    host.blocking(move || view.related_share(&filter, &|| line.is_cancelled())).await
+    host.compute_in(Lane::Long, move || view.related_share(&filter, &|| line.is_cancelled())).await
 }

@@ -16,7 +16,7 @@ use tideline_ledger::ShardKey;
 use tideline_model::{Error, ErrorCode, Filter, RankKey, Result, ShardQuery, Statistics, TextQuery};
 use tideline_replication::Replication;
 use tideline_scan::Engine;
-use tideline_scheduler::{Phase, RequestContext, timed};
+use tideline_scheduler::{Phase, RequestContext, charged, timed};
 use tideline_wire::{Network, decode, encode};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -136,10 +136,10 @@ impl Worker {
 
     async fn statistics(&self, view: &View, text: &TextQuery) -> Result<Statistics> {
         if is_quick(view, text) {
-            return view.statistics(text);
+            return charged(|| view.statistics(text));
         }
         let (view, text) = (view.clone(), text.clone());
-        self.host.blocking(move || view.statistics(&text)).await
+        self.host.compute(0, move || view.statistics(&text)).await
     }
 
     async fn statistics_within(
@@ -151,7 +151,7 @@ impl Worker {
         let is_quick = is_quick(view, text) && matches!(filter, Filter::In { .. });
         let (view, text, filter) = (view.clone(), text.clone(), filter.clone());
         let count = move || Ok((view.statistics(&text)?, view.terms_within(&text, &filter)?));
-        if is_quick { count() } else { self.host.blocking(count).await }
+        if is_quick { charged(count) } else { self.host.compute(0, count).await }
     }
 }
 
@@ -225,15 +225,15 @@ impl Shift {
             Task::Lifetimes => {
                 let ids = part.ids.clone();
                 let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
-                encode(&worker.host.blocking(lifetimes).await)
+                encode(&worker.host.compute(0, lifetimes).await)
             }
             Task::Tally(query) => encode(&tally::tally(&worker.host, &self.line, view, query.clone()).await?),
             Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids, None)?),
             Task::Presence(filter) => {
                 let (ids, filter) = (part.ids.clone(), filter.clone());
-                encode(&worker.host.blocking(move || view.presence(&ids, filter.as_ref())).await?)
+                encode(&worker.host.compute(0, move || view.presence(&ids, filter.as_ref())).await?)
             }
-            Task::WriteSize => encode(&worker.host.blocking(move || view.changes_in_last_write()).await),
+            Task::WriteSize => encode(&worker.host.compute(0, move || view.changes_in_last_write()).await),
             Task::Terms(asked) => encode(&report::count_terms(&worker.host, view, asked).await?),
             Task::Chain => encode(&view.chain()),
             Task::Salvage(query) => {
@@ -241,7 +241,7 @@ impl Shift {
             }
             &Task::Fetch(include) => {
                 let (ids, bytes) = (part.ids.clone(), worker.settings.fetch_bytes);
-                encode(&worker.host.blocking(move || fetch::page(&view, &ids, include, bytes)).await?)
+                encode(&worker.host.compute(0, move || fetch::page(&view, &ids, include, bytes)).await?)
             }
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
         })

@@ -6,7 +6,7 @@ use axum::body::Bytes;
 use axum::response::Response;
 use tideline_host::Memory;
 use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search};
-use tideline_scheduler::{Phase, timed};
+use tideline_scheduler::{Phase, Scheduler, timed};
 use tokio::sync::{OwnedSemaphorePermit as Share, Semaphore};
 
 use crate::body::{sized, within_limit};
@@ -23,6 +23,7 @@ pub struct Answers {
     free: Arc<Semaphore>,
     /// Every legal answer must get out, and the largest must leave room for ordinary ones.
     max_share_bytes: usize,
+    scheduler: Scheduler,
 }
 
 /// The bytes of a response. The share is given back when the connection drops them.
@@ -38,9 +39,9 @@ impl AsRef<[u8]> for Held {
 }
 
 impl Answers {
-    pub fn new(memory: &Memory) -> Self {
+    pub fn new(memory: &Memory, scheduler: Scheduler) -> Self {
         let bytes = within_limit(BUDGET_BYTES, memory);
-        Self { free: Arc::new(Semaphore::new(bytes)), max_share_bytes: bytes / 4 * 3 }
+        Self { free: Arc::new(Semaphore::new(bytes)), max_share_bytes: bytes / 4 * 3, scheduler }
     }
 
     /// For the candidates of a search, while it runs.
@@ -60,7 +61,7 @@ impl Answers {
             drop(share.split(share.num_permits().saturating_sub(json.len())));
             encoded(Bytes::from_owner(Held { json, _share: share }))
         };
-        Ok(timed(Phase::Encode, sized(bytes, write)).await)
+        Ok(timed(Phase::Encode, sized(&self.scheduler, bytes, write)).await)
     }
 
     fn charge(&self, bytes: usize) -> Result<Share> {
@@ -91,7 +92,11 @@ mod tests {
 
     #[tokio::test]
     async fn an_answer_keeps_its_share_until_its_bytes_are_dropped() {
-        let answers = Answers { free: Arc::new(Semaphore::new(2500)), max_share_bytes: 2500 };
+        let answers = Answers {
+            free: Arc::new(Semaphore::new(2500)),
+            max_share_bytes: 2500,
+            scheduler: Scheduler::new(1),
+        };
         let send = || answers.send(1000, || vec![b' '; 1000]);
         let unsent = axum::body::to_bytes(send().await.unwrap().into_body(), usize::MAX).await.unwrap();
         assert_eq!(send().await.unwrap_err().code, ErrorCode::Overloaded);

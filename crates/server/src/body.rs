@@ -9,7 +9,7 @@ use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_host::{BULK_BYTES, Charge, Memory, Purpose, joined, spawn_sized};
 use tideline_model::{Error, ErrorCode, Result};
-use tideline_scheduler::{Phase, timed};
+use tideline_scheduler::{Lane, Phase, Scheduler, charged, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -20,6 +20,8 @@ const RECEIVE_WITHIN: Duration = Duration::from_secs(120);
 const DISCARD_WITHIN: Duration = Duration::from_secs(10);
 /// Up to here, reading or writing JSON takes less than a hand-over to another thread is worth.
 const INLINE_BYTES: usize = 32 << 10;
+/// Up to here, it takes a few milliseconds.
+const SHORT_TURN_BYTES: usize = 1 << 20;
 /// A chunk of one byte may keep a whole buffer of the connection alive.
 const MAX_LOOSE_CHUNKS: usize = 16;
 
@@ -40,6 +42,7 @@ pub struct Budget {
     /// Guesses what a chunk of JSON will come to. `journal/http-api.md` has the measurements.
     weigh: fn(&[u8]) -> usize,
     max_body_bytes: usize,
+    scheduler: Scheduler,
 }
 
 /// A body's part of the budget. Hold it for as long as anything made from the body lives.
@@ -50,7 +53,7 @@ pub struct Share {
 
 impl Budget {
     /// Text and vectors stay about their size. Many tiny strings and objects don't.
-    pub fn for_writes(memory: &Memory) -> Self {
+    pub fn for_writes(memory: &Memory, scheduler: Scheduler) -> Self {
         let weigh = |json: &[u8]| {
             // In counts that fit a byte, which the compiler takes many at a time.
             let count_few = |few: &[u8], wanted| few.iter().map(|&byte| u8::from(byte == wanted)).sum::<u8>();
@@ -58,18 +61,25 @@ impl Budget {
                 |wanted| json.chunks(192).map(|few| usize::from(count_few(few, wanted))).sum::<usize>();
             2 * json.len() + 64 * count(b'"') + 256 * count(b'{')
         };
-        Self { memory: Some(memory.clone()), ..Self::new(memory, weigh) }
+        Self { memory: Some(memory.clone()), ..Self::new(memory, scheduler, weigh) }
     }
 
     /// Here text too is taken apart, into terms and expressions.
-    pub fn for_searches_and_settings(memory: &Memory) -> Self {
-        Self::new(memory, |json| 40 * json.len())
+    pub fn for_searches_and_settings(memory: &Memory, scheduler: Scheduler) -> Self {
+        Self::new(memory, scheduler, |json| 40 * json.len())
     }
 
-    fn new(memory: &Memory, weigh: fn(&[u8]) -> usize) -> Self {
+    fn new(memory: &Memory, scheduler: Scheduler, weigh: fn(&[u8]) -> usize) -> Self {
         let bytes = within_limit(BUDGET_BYTES, memory);
         let free = Arc::new(Semaphore::new(bytes));
-        Self { free, max_share_bytes: bytes / 4 * 3, memory: None, weigh, max_body_bytes: MAX_BODY_BYTES }
+        Self {
+            free,
+            max_share_bytes: bytes / 4 * 3,
+            memory: None,
+            weigh,
+            max_body_bytes: MAX_BODY_BYTES,
+            scheduler,
+        }
     }
 
     /// The same memory, for larger bodies.
@@ -85,10 +95,7 @@ impl Budget {
         let (bytes, share) = timed(Phase::Body, self.receive(body)).await?;
         // The share goes along, since parsing goes on even if the client hangs up.
         let (length, work) = (bytes.len(), move || Ok((parse(&bytes)?, share)));
-        timed(Phase::Body, async {
-            if length <= INLINE_BYTES { work() } else { joined(spawn_sized(length as u64, work)).await }
-        })
-        .await
+        timed(Phase::Body, sized(&self.scheduler, length, work)).await
     }
 
     /// Bytes are charged as they arrive, so a length that is only claimed costs others nothing.
@@ -178,9 +185,16 @@ pub async fn discard(chunks: &mut BodyDataStream) {
     timeout(DISCARD_WITHIN, async { while let Some(Ok(_)) = chunks.next().await {} }).await.ok();
 }
 
-/// Runs `work` on about `bytes` of JSON, off the async threads unless it is small.
-pub async fn sized<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if bytes <= INLINE_BYTES { work() } else { joined(tokio::task::spawn_blocking(work)).await }
+/// Runs `work` on about `bytes` of JSON, as a turn of the current request unless it is small.
+pub async fn sized<T: Send + 'static>(
+    scheduler: &Scheduler,
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if bytes <= INLINE_BYTES {
+        return charged(work);
+    }
+    scheduler.run(if bytes <= SHORT_TURN_BYTES { Lane::Short } else { Lane::Long }, work).await
 }
 
 #[cfg(test)]
@@ -193,7 +207,10 @@ mod tests {
         for chunk_bytes in [1000, 700_000] {
             let chunks: Vec<Result<_>> = sent.chunks(chunk_bytes).map(|chunk| Ok(chunk.to_vec())).collect();
             let body = Body::from_stream(futures::stream::iter(chunks));
-            assert!(Budget::for_writes(&Memory::default()).receive(body).await.unwrap().0 == sent);
+            assert!(
+                Budget::for_writes(&Memory::default(), Scheduler::new(1)).receive(body).await.unwrap().0
+                    == sent
+            );
         }
     }
 
@@ -202,15 +219,20 @@ mod tests {
         let memory = Memory::new(1 << 30);
         let _full = memory.charge(1 << 30);
         let body = |bytes| Body::from(vec![b' '; bytes]);
-        let writes = Budget::for_writes(&memory);
+        let writes = Budget::for_writes(&memory, Scheduler::new(1));
         assert!(writes.receive(body(1 << 20)).await.is_ok());
         assert_eq!(writes.receive(body(3 << 20)).await.err().unwrap().code, ErrorCode::MemoryFull);
-        assert!(Budget::for_searches_and_settings(&memory).receive(body(3 << 20)).await.is_ok());
+        assert!(
+            Budget::for_searches_and_settings(&memory, Scheduler::new(1))
+                .receive(body(3 << 20))
+                .await
+                .is_ok()
+        );
     }
 
     #[tokio::test]
     async fn a_heavy_body_keeps_out_other_heavy_ones_but_not_light_ones() {
-        let budget = Budget::new(&Memory::default(), |json| json.len() << 20);
+        let budget = Budget::new(&Memory::default(), Scheduler::new(1), |json| json.len() << 20);
         let receive = |bytes| budget.receive(Body::from(vec![b' '; bytes]));
         let held = receive(5000).await.unwrap();
         assert_eq!(receive(5000).await.err().unwrap().code, ErrorCode::Overloaded);

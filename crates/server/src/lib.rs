@@ -11,7 +11,7 @@ mod observe;
 mod port;
 mod reply;
 mod routes;
-mod write_turns;
+mod shedding;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +27,6 @@ use crate::body::Budget;
 use crate::metrics::Metrics;
 use crate::observe::SlowLog;
 pub use crate::port::Port;
-use crate::write_turns::WriteTurns;
 
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 
@@ -44,7 +43,6 @@ struct App {
     write_bodies: Budget,
     other_bodies: Budget,
     answers: Answers,
-    write_turns: WriteTurns,
     /// Writes run as tasks of their own, to their end even if the client hangs up.
     writes: TaskTracker,
 }
@@ -63,18 +61,18 @@ pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<
     let Door { port, root_key_hash, monitor_key_hash, audit } = door;
     let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
     let host = node.host.clone();
+    let scheduler = node.engine.scheduler().clone();
     let app = App {
         name,
-        slow_log: SlowLog::new(node.searcher.latency_goal()),
+        slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         node,
         root_key_hash,
         monitor_key_hash,
         audit,
         metrics: Metrics::new(),
-        write_bodies: Budget::for_writes(&host.memory),
-        other_bodies: Budget::for_searches_and_settings(&host.memory),
-        answers: Answers::new(&host.memory),
-        write_turns: WriteTurns::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        write_bodies: Budget::for_writes(&host.memory, scheduler.clone()),
+        other_bodies: Budget::for_searches_and_settings(&host.memory, scheduler.clone()),
+        answers: Answers::new(&host.memory, scheduler),
         writes: tasks.clone(),
     };
     tokio::select! {

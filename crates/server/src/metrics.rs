@@ -12,7 +12,7 @@ use tideline_host::Maps;
 use tideline_model::ErrorCode;
 use tideline_node::Node;
 use tideline_replication::Phase;
-use tideline_scheduler::RequestContext;
+use tideline_scheduler::{Demand, RequestContext};
 
 const LATENCY_BUCKETS_SECONDS: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0];
@@ -166,6 +166,16 @@ impl Page {
             "Searches that this node coordinates",
         );
         self.put("tideline_searches_waiting", counters.waiting_searches, "Those of them that wait for room");
+        let admission = &node.searcher.admission;
+        let waiting_writes = admission.waiting(Demand::Write { bytes: 0 });
+        self.put("tideline_writes_waiting", waiting_writes, "Writes that wait for room");
+        let wait = admission.mean_wait().as_secs_f64();
+        self.put("tideline_search_wait_seconds", wait, "The mean wait that admission steers by");
+        self.put(
+            "tideline_turns_waiting",
+            node.engine.scheduler().waiting_turns(),
+            "In the scheduler's queue",
+        );
         self.put("tideline_scan_queue_depth", counters.running_scans, "Shard scans waiting or running here");
         self.put("tideline_repairs_total", counters.repairs, "Shards asked again because the proof failed");
         self.put("tideline_failovers_total", counters.failovers, "Shards asked of another replica");

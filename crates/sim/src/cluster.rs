@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use tideline_corpus::Dice;
 use tideline_model::NodeId;
 use tideline_node::Settings;
+use tideline_scan::Engine;
 
 use crate::machine::Machine;
 use crate::network::SimulatedNetwork;
 use crate::{Resources, shortages};
 
 /// Also the least time that a message takes.
-const STEP_MS: u64 = 5;
+pub const STEP_MS: u64 = 5;
 
 pub struct Cluster {
     pub now_ms: u64,
@@ -19,6 +20,7 @@ pub struct Cluster {
     pub network: SimulatedNetwork,
     seeds: BTreeMap<NodeId, String>,
     settings: Settings,
+    engine: fn() -> Engine,
     dice: Dice,
 }
 
@@ -27,21 +29,33 @@ impl Cluster {
         let shapes = [((1, 1), 1), ((3, 3), 6), ((4, 3), 6), ((5, 3), 2), ((5, 5), 4), ((6, 5), 3)];
         let (nodes, voters) = dice.weighted(&shapes);
         tracing::info!(nodes, voters, "cluster");
-        let seeds = (1..=voters).map(|id| (NodeId(id), format!("n{id}"))).collect();
         let mut network = SimulatedNetwork::new(Dice::new(&[dice.roll()]));
         let mut settings = Settings::small();
         if resources == Resources::Scarce {
             network.max_log_reply_bytes = shortages::MAX_LOG_REPLY_BYTES;
             settings = shortages::settings();
         }
-        let mut cluster = Self { now_ms: 0, machines: BTreeMap::new(), network, seeds, settings, dice };
+        Self::of(nodes, voters, network, settings, Engine::inline, dice)
+    }
+
+    pub fn of(
+        nodes: u32,
+        voters: u32,
+        network: SimulatedNetwork,
+        settings: Settings,
+        engine: fn() -> Engine,
+        dice: Dice,
+    ) -> Self {
+        let seeds = (1..=voters).map(|id| (NodeId(id), format!("n{id}"))).collect();
+        let mut cluster =
+            Self { now_ms: 0, machines: BTreeMap::new(), network, seeds, settings, engine, dice };
         (0..nodes).for_each(|_| cluster.add_machine());
         cluster
     }
 
     pub fn add_machine(&mut self) {
         let id = NodeId(self.machines.len() as u32 + 1);
-        self.machines.insert(id, Machine::new(id, self.settings.clone()));
+        self.machines.insert(id, Machine::new(id, self.settings.clone(), self.engine));
         self.start(id);
     }
 

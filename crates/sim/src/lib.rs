@@ -9,6 +9,7 @@ mod cluster;
 mod custodian;
 mod faults;
 mod links;
+mod load;
 mod machine;
 mod network;
 mod shortages;
@@ -23,6 +24,7 @@ use crate::cluster::Cluster;
 use crate::custodian::Custodian;
 use crate::faults::Faults;
 pub use crate::links::run_with_broken_links;
+pub use crate::load::{BusyCluster, Outcomes, Pace, Senders};
 use crate::shortages::Shortages;
 
 /// The share of runs that also restore and purge.

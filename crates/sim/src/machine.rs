@@ -26,6 +26,7 @@ pub struct Machine {
     /// Time that has passed but is less than the millisecond that timers count in.
     owed_us: u64,
     settings: Settings,
+    engine: fn() -> Engine,
     memory_limit_bytes: u64,
 }
 
@@ -36,7 +37,7 @@ pub struct Process {
 }
 
 impl Machine {
-    pub fn new(id: NodeId, settings: Settings) -> Self {
+    pub fn new(id: NodeId, settings: Settings, engine: fn() -> Engine) -> Self {
         let name = format!("n{id}");
         let zone = format!("z{}", id.0 % 3);
         let spec =
@@ -51,6 +52,7 @@ impl Machine {
             clock_rate: 100,
             owed_us: 0,
             settings,
+            engine,
             memory_limit_bytes: u64::MAX,
         }
     }
@@ -73,7 +75,7 @@ impl Machine {
             voters: seeds.len(),
             seeds,
             marks: Arc::new(self.marks.clone()),
-            engine: Engine::inline(),
+            engine: (self.engine)(),
             settings,
         };
         let host = Host::simulated(Arc::new(self.disk.clone()), seed);

@@ -1,3 +1,4 @@
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -39,18 +40,21 @@ pub struct Create {
     /// as such unless they are in double quotes
     #[arg(long, value_delimiter = ',')]
     scopes: Option<Vec<String>>,
+    /// Its share of a busy cluster's time, against those of other keys [default: 1]
+    #[arg(long)]
+    weight: Option<NonZeroU16>,
     #[command(flatten)]
     via: Via,
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Create(Create { name, role, collections, filter, scopes, via }) => {
+        Command::Create(Create { name, role, collections, filter, scopes, weight, via }) => {
             let settings = json!({"role": role, "collections": collections}).to_string();
             let filter = filter.map(|filter| parse(filter.as_bytes())).transpose().context("--filter")?;
             let scope = |text: String| parse(text.as_bytes()).unwrap_or(Attribute::Keyword(text));
             let scopes = scopes.map(|scopes| scopes.into_iter().map(scope).collect());
-            let settings = KeySettings { filter, scopes, ..parse(settings.as_bytes())? };
+            let settings = KeySettings { filter, scopes, weight, ..parse(settings.as_bytes())? };
             println!("{}", via.client()?.create_key(&name, &settings).await?.expose());
         }
         Command::List(via) => via.client()?.keys().await?.iter().for_each(|key| println!("{}", json!(key))),

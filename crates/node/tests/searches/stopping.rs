@@ -97,6 +97,27 @@ async fn a_deadline_stops_every_scan() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shards_keep_a_deadline_although_they_hear_no_more_from_the_coordinator() {
+    let mut cluster = Cluster::start(1, 3).await;
+    let endings = Arc::new(AtomicU32::new(0));
+    let counter = endings.clone();
+    cluster.tamper(move |packet| match packet.content() {
+        Frame::Order(_, Order::Ask(_)) => packet.pass(),
+        Frame::Order(..) => Vec::new(),
+        frame => {
+            counter.fetch_add(matches!(frame, Frame::Reply(_, Reply::Ended(..))).into(), Ordering::Relaxed);
+            packet.pass()
+        }
+    });
+    let search = cluster.vector_search();
+    let options = Options { timeout: MS, ..Options::default() };
+    let error = cluster.nodes[0].searcher.search(CASES, search, options).await.unwrap_err();
+    assert_eq!((error.code, error.shards.len()), (ErrorCode::Incomplete, SHARDS as usize));
+    sleep(100 * MS).await;
+    assert_eq!((cluster.running_scans(), endings.load(Ordering::Relaxed)), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_hangs_up_stops_every_scan() {
     let mid_scan = MidScan::reach(Options::default()).await;
     mid_scan.search.abort();

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_corpus::{Corpus, Shape};
-use tideline_model::{Advisor, ErrorCode, NoAdvice, RankKey, Ranking, Score, Search, Snapshot};
+use tideline_model::{Advisor, ErrorCode, NoAdvice, RankKey, Ranking, Score, Search, Snapshot, TextQuery};
 use tideline_scan::{Engine, Settings};
+use tideline_scheduler::Scheduler;
 use tokio::sync::Notify;
 
 use crate::twin::{Case, Twin, engines};
@@ -97,6 +99,11 @@ fn case(twin: &Twin, k: u32, snapshot: u64) -> Case {
     twin.case(&search, Snapshot(snapshot)).unwrap()
 }
 
+fn with_many_terms(twin: &Twin) -> Case {
+    let words = Vec::from_iter((0..300).map(|number| format!("w{number}"))).join(" ");
+    twin.case(&Search::top(5, Ranking::Text(TextQuery::new(&words))), Snapshot(1)).unwrap()
+}
+
 fn one_thread() -> Engine {
     Engine::with_settings(Settings { threads: 1, ..Settings::small() })
 }
@@ -135,26 +142,28 @@ async fn a_cancelled_search_is_incomplete_however_late() {
     }
 }
 
-#[tokio::test]
+/// Both are one user's, and the long one is the older.
+#[tokio::test(start_paused = true)]
 async fn a_short_search_does_not_wait_for_a_long_one() {
-    let (twin, engine) = (twin(), one_thread());
-    let (long, gate, long_reports) = start_blocked(&engine, case(&twin, 5, 2)).await;
-    let (short, seen) = (case(&twin, 5, 1), Arc::new(AtomicU32::new(0)));
-    let (reports, noted) = (long_reports.clone(), seen.clone());
-    let advisor = watcher(move |_| {
-        noted.store(reports.load(SeqCst), SeqCst);
-        false
-    });
-    let (answer, ()) =
-        tokio::join!(biased; engine.search(short.view, short.query, advisor), async { drop(gate) });
-    assert!(answer.is_ok() && long.await.unwrap());
-    assert!(seen.load(SeqCst) < long_reports.load(SeqCst) / 4);
+    const TURN: Duration = Duration::from_millis(1);
+    let twin = twin();
+    let engine = Engine::on(Scheduler::simulated(1, TURN), Settings { threads: 1, ..Settings::small() });
+    let began = tokio::time::Instant::now();
+    let ended = async |case: Case, after| {
+        tokio::time::sleep(after).await;
+        let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;
+        assert_eq!(answer.unwrap(), case.unadvised());
+        began.elapsed()
+    };
+    let (long, short) =
+        tokio::join!(ended(case(&twin, 5, 2), Duration::ZERO), ended(case(&twin, 5, 1), 5 * TURN));
+    assert!(short < long / 4, "{short:?} beside {long:?}");
 }
 
 #[tokio::test]
 async fn a_light_search_does_not_wait_for_a_heavy_one_to_end_its_turn() {
     let (twin, engine) = (twin(), one_thread());
-    let (heavy, gate, _) = start_blocked(&engine, case(&twin, 10_000, 1)).await;
+    let (heavy, gate, _) = start_blocked(&engine, with_many_terms(&twin)).await;
     let light = case(&twin, 5, 2);
     let answer = engine.search(light.view.clone(), light.query.clone(), Arc::new(NoAdvice)).await;
     assert_eq!(answer.unwrap(), light.unadvised());

@@ -12,6 +12,7 @@ use tideline_model::{
     Report, Reported, Result, Search, ShardTerms, Subject, TallyQuery, TallySource, TermReport, TermShare,
     TermTable, Value,
 };
+use tideline_scheduler::Lane;
 use tideline_wire::decode;
 
 use crate::coordinator::Coordinator;
@@ -96,7 +97,7 @@ impl Coordinator<'_> {
                     let host = &self.searcher.host;
                     let _memory =
                         reserve(host, JOINING_FACTOR * shares.iter().map(Bytes::len).sum::<usize>())?;
-                    table = host.blocking(move || with_shares(table, &shares)).await?;
+                    table = host.compute_in(Lane::Long, move || with_shares(table, &shares)).await?;
                 }
             }
             asked.report.check_split_values(table.split.keys().flatten().count())?;

@@ -23,7 +23,7 @@ pub(crate) async fn count_terms(host: &Host, view: View, asked: &ShardTerms) -> 
     let asked = Arc::new(asked.clone());
     let is_salvage = asked.is_salvage;
     let open = move || if is_salvage { view.remains().0 } else { view }.segments().map(<[_]>::to_vec);
-    let segments = host.blocking(open).await?;
+    let segments = host.compute(0, open).await?;
     let _memory = reserve(host, bytes_to_count(&segments, &asked))?;
     let counters = counters(host, segments, &asked).await?;
     let mut bytes: usize = counters.iter().map(|counter| counter.families().bytes()).sum();
@@ -124,7 +124,7 @@ async fn in_turns<T: Send + 'static>(host: &Host, work: impl Future<Output = T> 
     let mut steps = Steps::new(work);
     loop {
         let turn = move || (0..STEPS_A_TURN).find_map(|_| steps.step()).ok_or(steps);
-        match host.blocking(turn).await {
+        match host.compute(0, turn).await {
             Ok(result) => return result,
             Err(unfinished) => steps = unfinished,
         }

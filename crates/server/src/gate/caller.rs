@@ -16,7 +16,7 @@ const MAX_USER_BYTES: usize = 256;
 
 static EVERYTHING: Grant = Grant::EVERYTHING;
 static NO_COLLECTION: Grant =
-    Grant { role: Role::Read, collections: Some(BTreeSet::new()), wall: None, scopes: None };
+    Grant { role: Role::Read, collections: Some(BTreeSet::new()), wall: None, scopes: None, weight: None };
 
 #[derive(Clone)]
 pub enum Caller {
@@ -112,7 +112,8 @@ impl Caller {
 
     /// Who is charged for the request. A key's requests that name no user count as one user's.
     pub(super) fn account(&self, user: Option<&str>) -> Account {
-        Account::new(self.name().unwrap_or_default(), user.unwrap_or_default(), 1)
+        let weight = self.grant().weight.map_or(1, |weight| weight.get().into());
+        Account::new(self.name().unwrap_or_default(), user.unwrap_or_default(), weight)
     }
 
     pub fn grant(&self) -> &Grant {

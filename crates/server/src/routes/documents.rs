@@ -28,14 +28,14 @@ pub async fn write(
     Path(name): Path<String>,
     body: Body,
 ) -> Reply {
-    let read = |json: &[u8]| Ok((parse::<WriteRequest>(json)?.into_parts()?, json.len()));
-    let (((write, key), bytes), share) = app.write_bodies.read(body, read).await?;
-    let turn = app.write_turns.writing(bytes).await;
+    let parse = |json: &[u8]| parse::<WriteRequest>(json)?.into_parts();
+    let (((write, key), share), permit) =
+        app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
     caller.confirm(&app).await?;
     let wall = caller.wall_in(&name, &app.node.log.ledger())?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
-        let _held = (share, turn);
+        let _held = (share, permit);
         let writer = Writer { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
         node.write(writer, write).await
     };
@@ -56,14 +56,15 @@ pub async fn patch(
 ) -> Reply {
     let search_wall = caller.search_wall().cloned();
     let read = move |json: &[u8]| parse::<PatchRequest>(json)?.into_parts(search_wall.as_ref());
-    let ((patch, key), share) = app.write_bodies.read(body, read).await?;
+    let (((patch, key), share), permit) =
+        app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
     let candidates = app.answers.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     caller.confirm(&app).await?;
     let wall = caller.wall_in(&name, &app.node.log.ledger())?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
-        let _held = (share, candidates);
+        let _held = (share, permit, candidates);
         let writer = Writer { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
         node.patch_by_filter(writer, patch).await
     };

@@ -10,6 +10,7 @@ use tideline_api::{
 };
 use tideline_ledger::{CollectionSpec, Origin};
 use tideline_model::{Error, HistoryPage, Result, Snapshot};
+use tideline_scheduler::Demand;
 use utoipa::IntoParams;
 
 use super::Shared;
@@ -63,6 +64,7 @@ pub struct Stretch {
 #[utoipa::path(get, path = "/v1/collections/{name}/history", operation_id = "history",
     params(("name" = String, Path), Stretch), responses((status = 200, body = HistoryBody)))]
 pub async fn read(State(app): Shared, Path(name): Path<String>, Query(stretch): Query<Stretch>) -> Reply {
+    let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
     let HistoryPage { writes, through, purged } =
         app.node.replication.history(&name, Snapshot(stretch.after), Snapshot(stretch.through)).await?;
     let changes = writes.iter().flat_map(|(_, write)| &write.changes);
@@ -115,7 +117,8 @@ pub async fn restore(
         let RestoreRequest { writes, chain } = parse(json)?;
         Ok((writes.into_iter().map(ArchivedWrite::into_parts).collect::<Result<_>>()?, chain.parse()?))
     };
-    let ((writes, chain), _share) = app.write_bodies.allowing(MAX_RESTORE_BYTES).read(body, read).await?;
+    let bodies = app.write_bodies.allowing(MAX_RESTORE_BYTES);
+    let (((writes, chain), _share), _permit) = app.admit_write(body, |body| bodies.read(body, read)).await?;
     caller.confirm(&app).await?;
     app.node.replication.restore(&name, writes, chain).await?;
     Ok(json(&Done {}))

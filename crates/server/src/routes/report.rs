@@ -52,6 +52,7 @@ async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: 
         let mut request = wall.iter().try_fold(ReportRequest::parse(kind, json)?, ReportRequest::within)?;
         Ok((request.take_timeout()?, request.report()?, request))
     };
+    let body = app.shed_search(body).await?;
     let ((timeout, report, request), _share) = app.other_bodies.read(body, read).await?;
     caller.grant().check_scope(report.scope.as_ref())?;
     let options = Options { timeout: timeout.unwrap_or(Options::default().timeout), ..Options::default() };

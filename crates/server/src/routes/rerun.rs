@@ -30,6 +30,7 @@ enum Asked {
 #[utoipa::path(post, path = "/v1/rerun", request_body = RerunRequest,
     responses((status = 200, body = RerunResponse)))]
 pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, body: Body) -> Reply {
+    let body = app.shed_search(body).await?;
     let read = |json: &[u8]| {
         let request = parse::<RerunRequest>(json)?;
         let signer = request.receipt.check()?;

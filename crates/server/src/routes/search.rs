@@ -28,6 +28,7 @@ pub async fn search(
     body: Body,
 ) -> Reply {
     let asked_at = SystemTime::now();
+    let body = app.shed_search(body).await?;
     let asker = caller.clone();
     let read = move |json: &[u8]| {
         let request = asker.search_wall().into_iter().try_fold(parse(json)?, SearchRequest::within)?;
@@ -41,7 +42,6 @@ pub async fn search(
     let include = search.include;
     let options = Options { timeout, request_id, is_watched, wall: caller.search_wall().cloned() };
     let _candidates = app.answers.reserve(&search)?;
-    let _searching = app.write_turns.searching();
     let mut answer = app.node.searcher.search(&name, search, options).await?;
     if asked.profile {
         answer.profile.ms = milliseconds_by_phase(&RequestContext::current());

@@ -15,7 +15,7 @@ fn files_under(path: &Path) -> Vec<PathBuf> {
     files
 }
 
-fn audit_of(guarded: &Guarded) -> String {
+pub(super) fn audit_of(guarded: &Guarded) -> String {
     let files = files_under(&guarded.folder.path().join("n1/audit"));
     files.iter().map(|file| fs::read_to_string(file).unwrap()).collect()
 }

@@ -10,6 +10,7 @@ mod reports;
 mod revocation;
 mod scopes;
 mod table;
+mod users;
 mod wall;
 
 use std::fs;

@@ -14,15 +14,15 @@ const MOST_MOVES: u32 = 512;
 const RESERVED_MOVES: u32 = MOST_MOVES / 2;
 
 /// Counts in shards asked about.
-pub(crate) struct Budget(AtomicU32);
+pub(crate) struct RetryBudget(AtomicU32);
 
-impl Default for Budget {
+impl Default for RetryBudget {
     fn default() -> Self {
         Self(AtomicU32::new(MOST_MOVES * SHARDS_A_MOVE))
     }
 }
 
-impl Budget {
+impl RetryBudget {
     pub fn earn(&self, shards: u32) {
         self.change(|saved| (saved + shards).min(MOST_MOVES * SHARDS_A_MOVE));
     }
@@ -55,7 +55,7 @@ mod tests {
 
     #[test]
     fn when_every_round_has_stragglers_a_twentieth_of_the_shards_move() {
-        let (budget, mut moved) = (Budget::default(), 0);
+        let (budget, mut moved) = (RetryBudget::default(), 0);
         for _ in 0..1000 {
             budget.earn(400);
             if budget.allows_a_hedge() {

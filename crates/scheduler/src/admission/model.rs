@@ -1,18 +1,18 @@
-//! The gates and pools in virtual time, before a cluster that shares its cores among all searches.
+//! Admission in virtual time, on up to 400 coordinators, before a cluster that shares its cores among all searches.
 //! It gets more done with a queue, as sweeps do, and less once the queue is over a second long.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use tideline_corpus::Dice;
-use tideline_model::NodeId;
 use tokio::time::Instant;
 
-use super::REPORT_PACE;
-use super::gate::{Gate, Turn};
-use super::pool::{Pool, fellows};
+use super::REVIEW_INTERVAL;
+use super::policy::{Decision, Demand, Policy, Request};
+use crate::Account;
+use crate::fair_queue::Place;
 
 const GOAL: Duration = Duration::from_secs(1);
 const STEP: Duration = Duration::from_millis(2);
@@ -40,6 +40,8 @@ struct Run {
     /// Nothing is done for this long, from the sixth second on.
     stall: f64,
     delay: f64,
+    /// The delay is the search's own work, as the shards report it, and not time in the network.
+    is_delay_work: bool,
     /// The delay is this much less during the lead-in.
     slowdown: f64,
     seconds: f64,
@@ -53,21 +55,26 @@ struct Search {
     came: u64,
     began: u64,
     cost: u64,
-    gate: usize,
+    coordinator: usize,
     number: u64,
+}
+
+impl Search {
+    fn request(self) -> Request {
+        Request { account: Account::default(), demand: Demand::Read, number: self.number }
+    }
 }
 
 struct World {
     run: Run,
     start: Instant,
     dice: Dice,
-    /// Each with its pool, and when it may report next.
-    gates: Vec<(Gate, usize, Instant)>,
-    pools: Vec<Pool>,
+    policies: Vec<Policy<Search>>,
     /// The work that each search has been given so far, in millionths of a mean search.
     given: f64,
-    /// By when each asks again.
-    waiting: BinaryHeap<Reverse<(Instant, Search)>>,
+    /// By when each looks again.
+    waiting: BinaryHeap<Reverse<(Instant, Search, Place)>>,
+    unadmitted: BTreeSet<Search>,
     /// By the work given at which each ends.
     scanning: BinaryHeap<Reverse<(u64, Search)>>,
     ending: VecDeque<(f64, Search)>,
@@ -82,14 +89,18 @@ struct World {
 
 impl World {
     fn new(run: Run) -> Self {
-        let (start, nodes) = (Instant::now(), Vec::from_iter((0..run.coordinators as u32).map(NodeId)));
-        let gate = |&me| (Gate::new(GOAL, start), fellows(me, &nodes).next().unwrap().0 as usize, start);
+        let start = Instant::now();
+        let policy = |_| {
+            let mut policy = Policy::new(GOAL, start);
+            policy.coordinators = run.coordinators;
+            policy
+        };
         Self {
             run,
             start,
             dice: Dice::new(&[1]),
-            gates: nodes.iter().map(gate).collect(),
-            pools: nodes.iter().map(|_| Pool::new(GOAL, start)).collect(),
+            policies: (0..run.coordinators).map(policy).collect(),
+            unadmitted: BTreeSet::new(),
             given: 0.0,
             waiting: BinaryHeap::new(),
             scanning: BinaryHeap::new(),
@@ -110,45 +121,76 @@ impl World {
     }
 
     fn offer(&mut self, second: f64, now: Instant) {
-        let (gate, spread) = (self.offered % self.gates.len(), self.run.spread);
+        let coordinator = self.offered % self.policies.len();
+        let spread = self.run.spread;
         let cost = 1e6 * (1.0 - spread + spread * self.dice.exponential());
         self.offered += 1;
         self.counted += usize::from(second >= LEAD_IN);
-        let luck = self.dice.fraction() as f32;
-        let search =
-            Search { came: micros(second), began: micros(second), cost: cost as u64, gate, number: 0 };
+        let search = Search {
+            came: micros(second),
+            began: micros(second),
+            cost: cost as u64,
+            coordinator,
+            number: self.offered as u64,
+        };
         if !self.run.may_refuse {
-            self.scanning.push(Reverse((self.given as u64 + search.cost, search)));
-        } else if self.gates[gate].0.take_in(now, luck) {
-            self.waiting.push(Reverse((now, search)));
-        } else {
-            self.refuse(search);
+            return self.begin(search, second);
+        }
+        self.review(coordinator, second, now);
+        let policy = &mut self.policies[coordinator];
+        policy.load.note_arrival(search.request().account, now);
+        match policy.decide(search.request(), now) {
+            Decision::Run => {
+                policy.begin(search.request(), now);
+                self.begin(search, second);
+            }
+            Decision::Wait => {
+                self.waiting.push(Reverse((
+                    now + REVIEW_INTERVAL,
+                    search,
+                    policy.enqueue(search.request(), search, now),
+                )));
+                self.unadmitted.insert(search);
+            }
+            Decision::Refuse => self.refuse(search, now),
         }
     }
 
-    fn refuse(&mut self, search: Search) {
+    fn begin(&mut self, search: Search, second: f64) {
+        if second >= LEAD_IN && ((search.cost % 100) as f64) < 100.0 * self.run.stuck {
+            self.stuck.push_back((second + STUCK_FOR, search));
+        } else {
+            let search = Search { began: micros(second), ..search };
+            self.scanning.push(Reverse((self.given as u64 + search.cost, search)));
+        }
+    }
+
+    fn review(&mut self, coordinator: usize, second: f64, now: Instant) {
+        while let Some(search) = self.policies[coordinator].admit_next(now) {
+            self.unadmitted.remove(&search);
+            self.begin(search, second);
+        }
+    }
+
+    fn refuse(&mut self, search: Search, now: Instant) {
+        self.policies[search.coordinator].load.note_refused(now);
         self.refused += usize::from(search.came >= micros(LEAD_IN) || self.run.lead_in <= 1.0);
     }
 
     fn let_in(&mut self, second: f64, now: Instant) {
         while self.waiting.peek().is_some_and(|first| first.0.0 <= now) {
-            let Reverse((_, search)) = self.waiting.pop().unwrap();
-            let (gate, began) = (&mut self.gates[search.gate].0, micros(second));
-            match gate.turn(now, Duration::from_micros(began - search.came)) {
-                Turn::Begin(number)
-                    if second >= LEAD_IN && ((search.cost % 100) as f64) < 100.0 * self.run.stuck =>
-                {
-                    self.stuck.push_back((second + STUCK_FOR, Search { number, ..search }))
-                }
-                Turn::Begin(number) => self
-                    .scanning
-                    .push(Reverse((self.given as u64 + search.cost, Search { began, number, ..search }))),
-                Turn::Wait(time) => self.waiting.push(Reverse((now + time, search))),
-                Turn::Refused => {
-                    gate.give_up();
-                    self.refuse(search);
-                    self.refused_late += usize::from(search.came >= micros(LEAD_IN));
-                }
+            let Reverse((_, search, place)) = self.waiting.pop().unwrap();
+            self.review(search.coordinator, second, now);
+            if !self.unadmitted.contains(&search) {
+                continue;
+            }
+            let policy = &mut self.policies[search.coordinator];
+            if now - place.since < policy.longest_wait(Demand::Read, now) {
+                self.waiting.push(Reverse((now + REVIEW_INTERVAL, search, place)));
+            } else {
+                policy.dequeue(search.request(), place);
+                self.refuse(search, now);
+                self.refused_late += usize::from(search.came >= micros(LEAD_IN));
             }
         }
     }
@@ -164,26 +206,23 @@ impl World {
             let delay = self.run.delay - if second < LEAD_IN { self.run.slowdown } else { 0.0 };
             self.ending.push_back((second + delay, search));
         }
-        while let Some((_, Search { gate, number, .. })) = self.stuck.pop_front_if(|(end, _)| *end <= second)
-        {
-            self.gates[gate].0.end(now, number, None);
+        while let Some((_, search)) = self.stuck.pop_front_if(|(end, _)| *end <= second) {
+            self.policies[search.coordinator].end(search.number);
         }
-        while self.ending.front().is_some_and(|(end, _)| *end <= second) {
-            let (_, Search { came, began, gate, number, .. }) = self.ending.pop_front().unwrap();
+        while let Some((_, Search { came, began, coordinator, number, .. })) =
+            self.ending.pop_front_if(|(end, _)| *end <= second)
+        {
             let since = |then| Duration::from_micros(micros(second) - then);
             if self.run.may_refuse {
-                self.gates[gate].0.end(now, number, Some(since(began)));
+                let own_work =
+                    Duration::from_secs_f64(if self.run.is_delay_work { self.run.delay } else { 0.0 });
+                let policy = &mut self.policies[coordinator];
+                policy.note_wait(since(began).saturating_sub(own_work), now);
+                policy.load.note_served(now);
+                policy.end(number);
+                self.review(coordinator, second, now);
             }
             self.in_time += usize::from(since(came) <= GOAL && came >= micros(LEAD_IN));
-        }
-    }
-
-    fn report(&mut self, now: Instant) {
-        for (node, (gate, pool, due)) in self.gates.iter_mut().enumerate().filter(|(_, it)| it.2 <= now) {
-            if let Some(report) = gate.take_report(now) {
-                gate.take_rule(now, self.pools[*pool].take_report(now, NodeId(node as u32), report));
-                *due = now + REPORT_PACE;
-            }
         }
     }
 }
@@ -205,7 +244,6 @@ fn play(run: Run) -> World {
         }
         world.let_in(second, now);
         world.work(second, now);
-        world.report(now);
     }
     world
 }
@@ -224,6 +262,7 @@ fn at_highest_rate((spread, delay): (f64, f64)) -> Run {
         seconds: 15.0,
         stuck: 0.0,
         delay,
+        is_delay_work: false,
     };
     let holds = |&rate: &u32| {
         let world = play(Run { highest: rate.into(), ..run });
@@ -245,7 +284,8 @@ fn worst(change: impl Fn(Run) -> Run) -> (f64, f64) {
             let served = 100.0 * in_time as f64 / (run.highest * run.seconds);
             let late = 100.0 * refused_late as f64 / counted as f64;
             println!(
-                "{coordinators} at {run:?}: {refused:.2}% refused ({late:.1}% after a wait), {served:.0}% served"
+                "{coordinators} coordinators, spread {}, delay {}: {refused:.2}% refused ({late:.1}% after a wait), {served:.0}% served",
+                run.spread, run.delay
             );
             worst = (refused.max(worst.0), served.min(worst.1));
         }
@@ -270,7 +310,8 @@ fn a_little_too_much_is_no_collapse() {
 #[test]
 fn the_highest_rate_with_its_bursts_is_admitted() {
     for lead_in in [0.1, 0.7] {
-        assert_eq!(worst(|run| Run { lead_in, ..run }).0, 0.0);
+        // One in a hundred is late at this rate. A few of those, which could not even begin in time, are refused.
+        assert!(worst(|run| Run { lead_in, ..run }).0 < 0.05);
     }
 }
 
@@ -286,16 +327,21 @@ fn a_load_that_begins_on_an_idle_cluster_is_admitted() {
 }
 
 #[test]
-fn the_backlog_of_a_stall_is_served() {
-    for stall in [0.5, 1.5] {
-        assert_eq!(worst(|run| Run { load: 0.7, stall, ..run }).0, 0.0);
-    }
+fn the_backlog_of_a_short_stall_is_served() {
+    assert_eq!(worst(|run| Run { load: 0.7, stall: 0.5, ..run }).0, 0.0);
+}
+
+/// Its backlog can't be served in time. No more are refused than came during the stall and the goal after it.
+#[test]
+fn a_stall_that_is_longer_than_the_goal_costs_only_its_own_searches() {
+    let (refused, served) = worst(|run| Run { load: 0.7, stall: 1.5, ..run });
+    assert!(refused <= 100.0 * 2.5 / 15.0 && served >= 50.0);
 }
 
 #[test]
 fn slow_searches_on_an_idle_cluster_are_admitted() {
-    assert_eq!(worst(|run| Run { highest: 2.0, delay: 3.0, ..run }).0, 0.0);
-    assert_eq!(worst(|run| Run { highest: 300.0, delay: 0.6, ..run }).0, 0.0);
+    assert_eq!(worst(|run| Run { highest: 2.0, delay: 3.0, is_delay_work: true, ..run }).0, 0.0);
+    assert_eq!(worst(|run| Run { highest: 300.0, delay: 0.6, is_delay_work: true, ..run }).0, 0.0);
 }
 
 #[test]

@@ -1,0 +1,182 @@
+//! Lets vector searches of the same rows share one sweep of them. No IO: the caller brings the time.
+//!
+//! A search *joins* by waiting at each of its slices. In its own turns it *leads*: it takes the slices
+//! that it still lacks, and with each one those who wait there, whatever their filter or snapshot. So
+//! the longer searches wait for their turns, the more of them share a sweep, and the less each costs.
+//!
+//! Left at that, sweeps for one or two searches would use every core that is free. So while searches
+//! overlap, a new one is *held* for a moment, which keeps the fetching of rows to a share of the cores.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_scheduler::{Phase, RequestContext};
+use tokio::time::Instant;
+
+use crate::job::Job;
+use crate::plan::Stop;
+
+/// More searches gain nothing from sharing a sweep, since their queries no longer fit the cache.
+const SEATS: usize = 64;
+/// Fetching rows costs about as much as scoring them for this many searches.
+const FETCH_COST_IN_SEARCHES: f64 = 16.0;
+/// The share of the threads' time that may go to fetching rows before searches are held.
+const FETCH_SHARE: f64 = 0.125;
+const LONGEST_HOLD: Duration = Duration::from_millis(50);
+/// For how long the most searches that were seen at once are remembered.
+const PEAK_MEMORY: Duration = Duration::from_secs(1);
+
+/// Names a search from when it joins until it has had all its slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MemberId(u64);
+
+/// A job, and the place in its plan of the slice to sweep.
+pub type Seat = (Arc<Job>, usize);
+
+pub enum Joined {
+    Leads,
+    /// If there is a time, the caller must call [`SharedScans::release`] then.
+    IsHeld(Option<Instant>),
+}
+
+pub struct SharedScans {
+    threads: usize,
+    members: BTreeMap<MemberId, Member>,
+    /// Who waits for which rows, the oldest first. It is never iterated over, so a simulation replays.
+    waiting: HashMap<Stop, Vec<(MemberId, usize)>>,
+    joined: u64,
+    held: Vec<(MemberId, Instant)>,
+    /// By then the sweeps so far have been paid for out of [`FETCH_SHARE`].
+    paid_at: Instant,
+    /// The most members lately, and when.
+    peak: (usize, Instant),
+}
+
+struct Member {
+    job: Arc<Job>,
+    /// For each slice of its plan.
+    lacks: Vec<bool>,
+    lacking: usize,
+    /// The slice that it led to last.
+    cursor: Option<usize>,
+}
+
+impl SharedScans {
+    pub fn new(threads: usize, now: Instant) -> Self {
+        Self {
+            threads,
+            members: BTreeMap::new(),
+            waiting: HashMap::new(),
+            joined: 0,
+            held: Vec::new(),
+            paid_at: now,
+            peak: (0, now),
+        }
+    }
+
+    /// The job's plan has at least one slice.
+    pub fn join(&mut self, job: Arc<Job>, now: Instant) -> (MemberId, Joined) {
+        let id = MemberId(self.joined);
+        self.joined += 1;
+        let slices = &job.plan().slices;
+        for (place, slice) in slices.iter().enumerate() {
+            self.waiting.entry(slice.stop).or_default().push((id, place));
+        }
+        let lacking = slices.len();
+        self.members.insert(id, Member { job, lacks: vec![true; lacking], lacking, cursor: None });
+        // Clients who each wait for their last answer can't be joined by more than there are of them.
+        let is_everyone_here = self.members.len() >= self.peak.0;
+        if is_everyone_here || now > self.peak.1 + PEAK_MEMORY {
+            self.peak = (self.members.len(), now);
+        }
+        if now >= self.paid_at || is_everyone_here || self.members.len() >= SEATS {
+            return (id, Joined::Leads);
+        }
+        self.held.push((id, now));
+        (id, Joined::IsHeld((self.held.len() == 1).then_some(self.paid_at)))
+    }
+
+    /// The members that were held and have yet to be swept. Each now needs turns to lead in.
+    pub fn release(&mut self, now: Instant) -> Vec<(MemberId, Arc<RequestContext>)> {
+        let released = self.held.drain(..).filter_map(|(id, since)| {
+            let context = self.members.get(&id)?.job.context.clone();
+            context.add(Phase::Queue, now - since);
+            Some((id, context))
+        });
+        released.collect()
+    }
+
+    /// The seats of the next sweep that `leader` needs, and how many more it needs after that.
+    pub fn next_sweep(&mut self, leader: MemberId) -> Option<(Vec<Seat>, usize)> {
+        let stop = self.next_stop(leader)?;
+        let mut seated = self.waiting.remove(&stop).expect("a member waits at each slice that it lacks");
+        if seated.len() > SEATS {
+            let standing = self.deal_seats(leader, &mut seated);
+            self.waiting.insert(stop, standing);
+        }
+        let seats = seated.into_iter().map(|(id, place)| self.take_seat(id, place)).collect();
+        Some((seats, self.members.get(&leader).map_or(0, |member| member.lacking)))
+    }
+
+    pub fn leave_if_unwanted(&mut self, id: MemberId) -> Option<Arc<Job>> {
+        let job = &self.members.get(&id)?.job;
+        if job.or_fail(job.check_wanted()).is_some() {
+            return None;
+        }
+        let Member { job, lacks, .. } = self.members.remove(&id)?;
+        for (slice, _) in job.plan().slices.iter().zip(lacks).filter(|&(_, is_lacking)| is_lacking) {
+            let waiting =
+                self.waiting.get_mut(&slice.stop).expect("a member waits at each slice that it lacks");
+            waiting.retain(|&(other, _)| other != id);
+            if waiting.is_empty() {
+                self.waiting.remove(&slice.stop);
+            }
+        }
+        Some(job)
+    }
+
+    pub fn note_sweep(&mut self, searches: usize, began: Instant, now: Instant) {
+        let fetching = FETCH_COST_IN_SEARCHES / (FETCH_COST_IN_SEARCHES + searches as f64);
+        let price = (now - began).mul_f64(fetching / (FETCH_SHARE * self.threads as f64));
+        self.paid_at = (self.paid_at.max(began) + price).min(now + LONGEST_HOLD);
+    }
+
+    /// A leader begins where most wait, and goes round its plan from there, as those ahead of it do.
+    fn next_stop(&mut self, leader: MemberId) -> Option<Stop> {
+        let Member { job, lacks, cursor, .. } = self.members.get_mut(&leader)?;
+        let slices = &job.plan().slices;
+        let start = cursor.unwrap_or(0);
+        let mut lacked = (start..slices.len()).chain(0..start).filter(|&place| lacks[place]);
+        let place = match cursor {
+            Some(_) => lacked.next()?,
+            None => lacked.min_by_key(|&place| std::cmp::Reverse(self.waiting[&slices[place].stop].len()))?,
+        };
+        *cursor = Some(place);
+        Some(slices[place].stop)
+    }
+
+    /// Keeps the leader in `seated`, then one search of each user, then the oldest. Returns the rest.
+    fn deal_seats(&self, leader: MemberId, seated: &mut Vec<(MemberId, usize)>) -> Vec<(MemberId, usize)> {
+        let mut users = BTreeSet::new();
+        seated.sort_by_cached_key(|&(id, _)| {
+            let account = self.members[&id].job.context.account;
+            let is_first_of_user = users.insert((account.key, account.user));
+            (id != leader, !is_first_of_user)
+        });
+        let mut standing = seated.split_off(SEATS);
+        standing.sort_unstable();
+        standing
+    }
+
+    fn take_seat(&mut self, id: MemberId, place: usize) -> Seat {
+        let member = self.members.get_mut(&id).expect("only members wait");
+        let job = member.job.clone();
+        member.lacks[place] = false;
+        member.lacking -= 1;
+        if member.lacking == 0 {
+            self.members.remove(&id);
+        }
+        (job, place)
+    }
+}

@@ -1,0 +1,125 @@
+//! Runs jobs as turns of the node's scheduler. Whoever lets go of a job last finishes it.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tideline_scheduler::{Lane, RequestContext, Scheduler, Turn};
+use tokio::time::{Instant, sleep_until};
+
+use crate::job::{Job, Next};
+use crate::shared_scans::{Joined, MemberId, Seat, SharedScans};
+use crate::sweep::sweep;
+
+/// A job that has used a whole turn, and has more that could run at once, wakes this many idle threads.
+/// Each of them does the same. So a lone search soon uses every core, and a busy node wakes none.
+const HELPERS_A_TURN: usize = 4;
+
+pub struct Turns {
+    pub scheduler: Scheduler,
+    shared_scans: Mutex<SharedScans>,
+}
+
+impl Turns {
+    pub fn new(scheduler: Scheduler, threads: usize) -> Arc<Self> {
+        Arc::new(Self { scheduler, shared_scans: Mutex::new(SharedScans::new(threads, Instant::now())) })
+    }
+
+    pub fn submit(self: &Arc<Self>, job: Arc<Job>) {
+        let turns = self.clone();
+        self.scheduler.spawn(job.context.clone(), job.lane(), move |turn| turns.work(job, turn));
+    }
+
+    fn work(self: Arc<Self>, job: Arc<Job>, turn: &mut Turn) {
+        loop {
+            match guard(&job, || job.take_turn()) {
+                None | Some(Next::Turns(0)) => return let_go(job, turn),
+                Some(Next::Ride) => return self.join(job, turn),
+                Some(Next::Turns(at_once)) if turn.is_over() => {
+                    (0..self.helpers(job.lane(), at_once)).for_each(|_| self.submit(job.clone()));
+                    return turn.continue_with(job.lane(), move |turn| self.work(job, turn));
+                }
+                Some(Next::Turns(_)) => {}
+            }
+        }
+    }
+
+    fn helpers(&self, lane: Lane, turns_at_once: usize) -> usize {
+        match (turns_at_once - 1).min(HELPERS_A_TURN) {
+            0 => 0,
+            wanted => wanted.min(self.scheduler.idle_threads(lane)),
+        }
+    }
+
+    fn join(self: Arc<Self>, job: Arc<Job>, turn: &mut Turn) {
+        let (context, runtime) = (job.context.clone(), job.runtime.clone());
+        let (member, joined) = self.shared_scans.lock().join(job, Instant::now());
+        match joined {
+            Joined::Leads => turn.continue_with(Lane::Batch, move |turn| self.lead(member, context, turn)),
+            Joined::IsHeld(None) => {}
+            Joined::IsHeld(Some(until)) => _ = runtime.spawn(self.release_at(until)),
+        }
+    }
+
+    async fn release_at(self: Arc<Self>, time: Instant) {
+        sleep_until(time).await;
+        let released = self.shared_scans.lock().release(Instant::now());
+        released.into_iter().for_each(|(member, context)| self.submit_lead(member, context));
+    }
+
+    fn submit_lead(self: &Arc<Self>, member: MemberId, context: Arc<RequestContext>) {
+        let turns = self.clone();
+        self.scheduler.spawn(context.clone(), Lane::Batch, move |turn| turns.lead(member, context, turn));
+    }
+
+    /// Sweeps the slices that `member` lacks, for it and for all who wait there.
+    fn lead(self: Arc<Self>, member: MemberId, context: Arc<RequestContext>, turn: &mut Turn) {
+        loop {
+            let unwanted = self.shared_scans.lock().leave_if_unwanted(member);
+            if let Some(job) = unwanted {
+                return let_go(job, turn);
+            }
+            let Some((seats, lacking)) = self.shared_scans.lock().next_sweep(member) else { return };
+            self.sweep(seats, turn);
+            if lacking > 0 && turn.is_over() {
+                (0..self.helpers(Lane::Batch, lacking))
+                    .for_each(|_| self.submit_lead(member, context.clone()));
+                return turn.continue_with(Lane::Batch, move |turn| self.lead(member, context, turn));
+            }
+        }
+    }
+
+    fn sweep(self: &Arc<Self>, seats: Vec<Seat>, turn: &mut Turn) {
+        let began = Instant::now();
+        let (seats, unwanted): (Vec<_>, Vec<_>) =
+            seats.into_iter().partition(|(job, _)| job.or_fail(job.check_wanted()).is_some());
+        let slices: Vec<_> = seats.iter().map(|(job, place)| (&**job, &job.plan().slices[*place])).collect();
+        let mut need_turns = Vec::new();
+        match catch_unwind(AssertUnwindSafe(|| sweep(&slices))) {
+            Err(_) => seats.iter().for_each(|(job, _)| job.abandon()),
+            Ok(riders) => {
+                for ((job, _), (rider, catch)) in seats.iter().zip(riders) {
+                    if guard(job, || job.or_fail(rider.alight(catch))) == Some(Some(true)) {
+                        need_turns.push(job.clone());
+                    }
+                }
+            }
+        }
+        turn.share_among(seats.iter().map(|(job, _)| &*job.context));
+        self.shared_scans.lock().note_sweep(seats.len(), began, Instant::now());
+        seats.into_iter().chain(unwanted).for_each(|(job, _)| let_go(job, turn));
+        need_turns.into_iter().for_each(|job| self.submit(job));
+    }
+}
+
+/// Where a panic unwinds, the job's other threads must not answer without this part.
+fn guard<T>(job: &Job, work: impl FnOnce() -> T) -> Option<T> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|_| job.abandon()).ok()
+}
+
+fn let_go(job: Arc<Job>, turn: &mut Turn) {
+    if let Some(job) = Arc::into_inner(job) {
+        turn.count_time();
+        _ = catch_unwind(AssertUnwindSafe(|| job.finish()));
+    }
+}

@@ -1,0 +1,183 @@
+//! The admission queue of a coordinator. It keeps no more requests running than can end in time.
+//! The others wait here, or are refused before they have cost any shard anything.
+
+mod load;
+#[cfg(test)]
+mod model;
+mod occupancy;
+mod policy;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tideline_model::{Error, ErrorCode, Result};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+pub use policy::Demand;
+use policy::{Decision, Policy, Request};
+
+use crate::fair_queue::Place;
+use crate::{Phase, RequestContext, timed};
+
+/// The limits also rise as old waits are forgotten, so those who wait look again this often.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// How much longer a refusal is held back for each one that there is to a search served.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(2);
+
+pub struct Admission {
+    goal: Duration,
+    requests: AtomicU64,
+    policy: Mutex<Policy<oneshot::Sender<()>>>,
+}
+
+/// One request's place among those that wait or run, until it is dropped.
+pub struct Permit {
+    admission: Arc<Admission>,
+    request: Request,
+    waits_at: Option<Place>,
+}
+
+impl Admission {
+    pub fn new(latency_goal: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            goal: latency_goal,
+            requests: AtomicU64::new(0),
+            policy: Mutex::new(Policy::new(latency_goal, Instant::now())),
+        })
+    }
+
+    /// The time within which searches are meant to be answered.
+    pub fn latency_goal(&self) -> Duration {
+        self.goal
+    }
+
+    pub fn set_cluster_size(&self, nodes: usize) {
+        self.policy.lock().coordinators = nodes.max(1);
+    }
+
+    /// Fails with `overloaded` if [`Self::admit`] would at once. Call it before reading a search's body.
+    pub fn shed(&self) -> Result<()> {
+        let request = Request { account: RequestContext::current().account, demand: Demand::Read, number: 0 };
+        let mut policy = self.lock_and_review();
+        match policy.decide(request, Instant::now()) {
+            Decision::Run | Decision::Wait => Ok(()),
+            Decision::Refuse => {
+                policy.load.note_arrival(request.account, Instant::now());
+                drop(policy);
+                Err(self.refuse(request))
+            }
+        }
+    }
+
+    /// Waits until there is room for the current request, or fails with `overloaded`.
+    pub async fn admit(self: &Arc<Self>, demand: Demand) -> Result<Permit> {
+        let context = RequestContext::current();
+        let request =
+            Request { account: context.account, demand, number: self.requests.fetch_add(1, Relaxed) };
+        if context.is_write.fetch_or(demand != Demand::Read, Relaxed) {
+            self.policy.lock().begin(request, Instant::now());
+            return Ok(Permit { admission: self.clone(), request, waits_at: None });
+        }
+        let (waker, mut admitted) = oneshot::channel();
+        let mut permit = self.enter(request, waker).ok_or_else(|| self.refuse(request))?;
+        if let Some(place) = permit.waits_at {
+            let wait = async {
+                while timeout(REVIEW_INTERVAL, &mut admitted).await.is_err() {
+                    let longest_wait = self.lock_and_review().longest_wait(demand, Instant::now());
+                    if admitted.is_empty() && place.since.elapsed() >= longest_wait {
+                        return Err(self.refuse(request));
+                    }
+                }
+                Ok(())
+            };
+            timed(Phase::Admission, wait).await?;
+            permit.waits_at = None;
+        }
+        Ok(permit)
+    }
+
+    /// How long to hold a refusal back. It is a few milliseconds in any overload of real users, and
+    /// grows when a client sends again as soon as it is refused, which would take all the cores.
+    pub fn refusal_pause(&self) -> Duration {
+        REFUSAL_PAUSE.mul_f64(self.policy.lock().load.refusal_ratio(Instant::now())).min(self.goal)
+    }
+
+    /// Whether searches wait so long that a node which is late is more likely busy than broken.
+    pub fn is_overloaded(&self) -> bool {
+        self.mean_wait() > self.goal / 5
+    }
+
+    pub fn waiting(&self, demand: Demand) -> usize {
+        self.policy.lock().waiting(demand)
+    }
+
+    /// Of the searches that have ended lately.
+    pub fn mean_wait(&self) -> Duration {
+        self.policy.lock().load.mean_wait(Instant::now())
+    }
+
+    fn enter(self: &Arc<Self>, request: Request, waker: oneshot::Sender<()>) -> Option<Permit> {
+        let mut policy = self.lock_and_review();
+        let now = Instant::now();
+        if request.demand == Demand::Read {
+            policy.load.note_arrival(request.account, now);
+        }
+        let waits_at = match policy.decide(request, now) {
+            Decision::Run => {
+                policy.begin(request, now);
+                None
+            }
+            Decision::Wait => Some(policy.enqueue(request, waker, now)),
+            Decision::Refuse => return None,
+        };
+        Some(Permit { admission: self.clone(), request, waits_at })
+    }
+
+    /// Those who wait are let in first, so that no newcomer takes their place.
+    fn lock_and_review(&self) -> MutexGuard<'_, Policy<oneshot::Sender<()>>> {
+        let mut policy = self.policy.lock();
+        while let Some(waker) = policy.admit_next(Instant::now()) {
+            _ = waker.send(());
+        }
+        policy
+    }
+
+    fn refuse(&self, request: Request) -> Error {
+        if request.demand != Demand::Read {
+            return Error::new(ErrorCode::Overloaded, "too many writes are waiting on this node");
+        }
+        self.policy.lock().load.note_refused(Instant::now());
+        let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
+        Error::new(ErrorCode::Overloaded, message)
+    }
+}
+
+impl Permit {
+    /// Tells admission how a search fared. `took` is its time since it was admitted.
+    ///
+    /// All of that but its own work counts as waiting.
+    pub fn report(&self, context: &RequestContext, took: Duration, is_served: bool) {
+        let mut policy = self.admission.policy.lock();
+        let now = Instant::now();
+        let wait = took.saturating_sub(context.time_in(Phase::Work));
+        policy.note_wait(wait, now);
+        policy.load.note_user(context.account, context.time_in(Phase::Cpu), wait, now);
+        if is_served {
+            policy.load.note_served(now);
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut policy = self.admission.policy.lock();
+        if self.waits_at.and_then(|place| policy.dequeue(self.request, place)).is_none() {
+            policy.end(self.request.number);
+        }
+        drop(policy);
+        drop(self.admission.lock_and_review());
+    }
+}

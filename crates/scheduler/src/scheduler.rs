@@ -1,0 +1,271 @@
+//! A node's threads for CPU work. They take turns from a [`FairQueue`], and charge each turn to it.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::fair_queue::{ALLOWANCE, FairQueue, Length};
+use crate::turn::{Turn, Work};
+use crate::{Phase, RequestContext, charged};
+
+/// A backlog is thus made of batches, which it fills, and cheap requests get past it.
+const BATCH_DELAY: Duration = Duration::from_millis(150);
+/// A simulated thread that wakes lets a millisecond pass after this many turns, however cheap they
+/// are, so that messages can reach a search while it scans.
+const PAUSED_TURNS: u32 = 3;
+
+/// A turn can't be interrupted, so long ones have threads of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// For work that takes a few milliseconds at most, or that stops when [`Turn::is_over`].
+    Short,
+    /// For short turns that get cheaper by waiting, since they serve all who have come meanwhile. They
+    /// run on the same threads, and count as [`BATCH_DELAY`] younger.
+    Batch,
+    /// For any other, such as indexing a large write. The operating system prefers all other threads.
+    Long,
+}
+
+impl Lane {
+    /// The long lane has so many more threads than cores. Callers whose turns can take minutes keep to them.
+    pub const SPARE_LONG_THREADS: usize = 4;
+}
+
+/// Clones share the threads, which end with the last.
+#[derive(Clone)]
+pub struct Scheduler(Arc<Lanes>);
+
+struct Lanes([Arc<Pool>; 2]);
+
+/// The threads of one lane.
+struct Pool {
+    state: Mutex<State>,
+    has_work: Condvar,
+    /// What each turn is taken to cost, if the threads are only tasks on a simulated clock.
+    simulated_cost: Option<Duration>,
+    /// These two change only under the lock.
+    idle_threads: AtomicUsize,
+    is_backlogged: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    queue: FairQueue<Task>,
+    is_closed: bool,
+}
+
+struct Task {
+    context: Arc<RequestContext>,
+    lane: Lane,
+    queued_at: Instant,
+    work: Work,
+}
+
+impl Scheduler {
+    /// Starts the threads for so many cores.
+    pub fn new(threads: usize) -> Self {
+        Self(Arc::new(Lanes([(Lane::Short, "turns"), (Lane::Long, "long-turns")].map(|(lane, name)| {
+            let threads = threads + if lane == Lane::Long { Lane::SPARE_LONG_THREADS } else { 0 };
+            let pool = Pool::new(threads, None);
+            for _ in 0..threads {
+                let pool = pool.clone();
+                let thread = std::thread::Builder::new().name(name.into());
+                thread.spawn(move || pool.run_thread(lane)).expect("a node can start its threads");
+            }
+            pool
+        }))))
+    }
+
+    /// The same policy with no real thread, and the same on every run. Each turn takes `turn_cost`.
+    pub fn simulated(threads: usize, turn_cost: Duration) -> Self {
+        Self(Arc::new(Lanes([(); 2].map(|()| Pool::new(threads, Some(turn_cost))))))
+    }
+
+    /// Queues one turn for a request. `work` runs even if the request has ended, and should look first.
+    pub fn spawn(
+        &self,
+        context: Arc<RequestContext>,
+        lane: Lane,
+        work: impl FnOnce(&mut Turn) + Send + 'static,
+    ) {
+        let pool = self.pool(lane);
+        let mut state = pool.state.lock();
+        state.push(context, lane, Box::new(work));
+        if pool.idle_threads.load(Relaxed) == 0 {
+            return;
+        }
+        match pool.simulated_cost {
+            None => {
+                drop(state);
+                pool.has_work.notify_one();
+            }
+            Some(turn_cost) => {
+                pool.idle_threads.fetch_sub(1, Relaxed);
+                tokio::spawn(pool.clone().run_simulated_thread(turn_cost));
+            }
+        }
+    }
+
+    /// Runs `work` as one turn of the current request. It is skipped if the caller has stopped
+    /// waiting by then, as it does at the request's deadline.
+    pub async fn run<T: Send + 'static>(&self, lane: Lane, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.spawn(RequestContext::current(), lane, move |turn| {
+            if !sender.is_closed() {
+                let result = catch_unwind(AssertUnwindSafe(work));
+                turn.count_time();
+                _ = sender.send(result);
+            }
+        });
+        match result.await {
+            Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+            // A simulated thread's runtime is shutting down, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// For work that costs less than a change of threads. It runs at once on the caller's thread, and
+    /// is charged all the same. While others have to wait long, it takes its turn among them.
+    pub async fn run_tiny<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let pool = self.pool(Lane::Short);
+        if pool.is_backlogged.load(Relaxed) || pool.simulated_cost.is_some() {
+            return self.run(Lane::Short, work).await;
+        }
+        let result = charged(work);
+        let context = RequestContext::current();
+        pool.state.lock().charge(&context);
+        result
+    }
+
+    /// How many turns could begin at once. It may be out of date by the time that it returns.
+    pub fn idle_threads(&self, lane: Lane) -> usize {
+        let pool = self.pool(lane);
+        match pool.idle_threads.load(Relaxed) {
+            0 => 0,
+            idle => idle.saturating_sub(pool.state.lock().queue.len()),
+        }
+    }
+
+    pub fn waiting_turns(&self) -> usize {
+        self.0.0.iter().map(|pool| pool.state.lock().queue.len()).sum()
+    }
+
+    fn pool(&self, lane: Lane) -> &Arc<Pool> {
+        &self.0.0[usize::from(lane == Lane::Long)]
+    }
+}
+
+impl Drop for Lanes {
+    fn drop(&mut self) {
+        for pool in &self.0 {
+            pool.state.lock().is_closed = true;
+            pool.has_work.notify_all();
+        }
+    }
+}
+
+impl State {
+    fn push(&mut self, context: Arc<RequestContext>, lane: Lane, work: Work) {
+        let delay = if lane == Lane::Batch { BATCH_DELAY } else { Duration::ZERO };
+        let since = context.arrived + delay;
+        self.queue.push(
+            context.account,
+            length_of(&context),
+            since,
+            Task { context, lane, queued_at: Instant::now(), work },
+        );
+    }
+
+    fn charge(&mut self, context: &RequestContext) {
+        self.queue.charge(context.account, length_of(context), context.take_uncharged());
+    }
+
+    fn settle(&mut self, (context, next): (Arc<RequestContext>, Option<(Lane, Work)>)) {
+        self.charge(&context);
+        if let Some((lane, work)) = next {
+            self.push(context, lane, work);
+        }
+    }
+}
+
+fn length_of(context: &RequestContext) -> Length {
+    if context.local_cpu() > ALLOWANCE { Length::Long } else { Length::Short }
+}
+
+impl Pool {
+    fn new(threads: usize, simulated_cost: Option<Duration>) -> Arc<Self> {
+        assert!(threads > 0, "work needs a thread");
+        Arc::new(Self {
+            state: Mutex::default(),
+            has_work: Condvar::new(),
+            simulated_cost,
+            idle_threads: AtomicUsize::new(if simulated_cost.is_some() { threads } else { 0 }),
+            is_backlogged: AtomicBool::new(false),
+        })
+    }
+
+    fn next_task(&self, state: &mut State) -> Option<Task> {
+        let task = state.queue.pop();
+        let waited = task.as_ref().map_or(Duration::ZERO, |task| task.queued_at.elapsed());
+        let was_postponed = task.as_ref().is_some_and(|task| task.lane == Lane::Batch);
+        let is_backlogged = waited > ALLOWANCE + if was_postponed { BATCH_DELAY } else { Duration::ZERO };
+        self.is_backlogged.store(is_backlogged, Relaxed);
+        task.inspect(|task| task.context.add(Phase::Queue, waited))
+    }
+
+    fn run_thread(&self, lane: Lane) {
+        if lane == Lane::Long {
+            give_way();
+        }
+        let mut state = self.state.lock();
+        loop {
+            if let Some(Task { context, work, .. }) = self.next_task(&mut state) {
+                let ended = MutexGuard::unlocked(&mut state, || {
+                    let mut turn = Turn::real(context);
+                    // The program ends at a panic. Where one unwinds instead, it must not cost a thread.
+                    _ = catch_unwind(AssertUnwindSafe(|| work(&mut turn)));
+                    turn.end()
+                });
+                state.settle(ended);
+            } else if state.is_closed {
+                return;
+            } else {
+                self.idle_threads.fetch_add(1, Relaxed);
+                self.has_work.wait(&mut state);
+                self.idle_threads.fetch_sub(1, Relaxed);
+            }
+        }
+    }
+
+    /// It lives for as long as there is work.
+    async fn run_simulated_thread(self: Arc<Self>, turn_cost: Duration) {
+        // Timers count in whole milliseconds, so cheaper turns are added up.
+        const TICK: Duration = Duration::from_millis(1);
+        let mut unspent = Duration::ZERO;
+        for turns in 0.. {
+            let Some(Task { context, work, .. }) = self.next_task(&mut self.state.lock()) else { break };
+            let mut turn = Turn::simulated(context, turn_cost);
+            work(&mut turn);
+            unspent += if turns < PAUSED_TURNS { turn_cost.max(TICK) } else { turn_cost };
+            if unspent >= TICK {
+                tokio::time::sleep(std::mem::take(&mut unspent)).await;
+            } else {
+                tokio::task::yield_now().await;
+            }
+            self.state.lock().settle(turn.end());
+        }
+        self.idle_threads.fetch_add(1, Relaxed);
+    }
+}
+
+/// Leaves this thread a tenth of an ordinary one's share of a busy core. That is little enough for
+/// searches not to notice, and enough that they can't stop it. Only Linux has a priority for each thread.
+pub fn give_way() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
+}

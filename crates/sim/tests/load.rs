@@ -1,0 +1,86 @@
+//! Fair shares and overload, on the real scheduler and admission in simulated time.
+
+use rayon::prelude::*;
+use tideline_sim::{BusyCluster, Outcomes, Pace, Senders};
+
+const LAWYERS: Senders =
+    Senders { key: "firm", weight: 1, users: (1, 500), are_heavy: false, pace: Pace::InFlight(200) };
+const GREEDY: Senders = Senders { users: (0, 0), are_heavy: true, pace: Pace::InFlight(300), ..LAWYERS };
+
+/// Of the capacity. Sweeps are thinner at that rate, so it takes over half of the cores.
+const LIGHT_LOAD: f64 = 0.25;
+
+/// Gives `check` a cluster, and the ordinary searches that it can do in a second.
+fn on_some_seeds(check: impl Fn(&mut BusyCluster, f64) + Sync) {
+    (0..3).into_par_iter().for_each(|seed| {
+        let mut cluster = BusyCluster::start(seed);
+        let capacity = cluster.run(4, &[LAWYERS])[0].served_meanwhile as f64 / 4.0;
+        check(&mut cluster, capacity);
+    });
+}
+
+fn lawyers(rate: f64) -> Senders {
+    Senders { pace: Pace::PerSecond(rate), ..LAWYERS }
+}
+
+fn percentile(ascending: &[u64], percent: usize) -> u64 {
+    ascending[ascending.len() * percent / 100]
+}
+
+fn assert_undisturbed(outcomes: &Outcomes) {
+    let p99 = percentile(&outcomes.served_after_ms, 99);
+    assert!(outcomes.missed() == 0 && p99 < 300, "{} missed, and p99 was {p99} ms", outcomes.missed());
+}
+
+#[test]
+fn a_greedy_user_harms_no_other_and_gets_what_they_leave() {
+    on_some_seeds(|cluster, capacity| {
+        let alone = cluster.run(10, &[GREEDY])[0].served_meanwhile;
+        let beside = cluster.run(10, &[lawyers(capacity * LIGHT_LOAD), GREEDY]);
+        assert_undisturbed(&beside[0]);
+        assert!(beside[1].served_meanwhile >= alone / 4, "{} of {alone}", beside[1].served_meanwhile);
+    });
+}
+
+#[test]
+fn a_user_who_floods_the_cluster_is_the_one_who_is_refused() {
+    on_some_seeds(|cluster, capacity| {
+        let flood = Senders { users: (0, 0), ..lawyers(5.0 * capacity) };
+        let outcomes = cluster.run(10, &[lawyers(capacity * LIGHT_LOAD), flood]);
+        assert_eq!(outcomes[0].missed(), 0);
+        // It gets what the others leave. Those of its searches that came before any had to wait are late.
+        let served = outcomes[1].served_after_ms.len();
+        assert!(served as f64 > 10.0 * capacity / 4.0 && outcomes[1].in_time() > served / 2, "{served}");
+    });
+}
+
+#[test]
+fn keys_share_by_weight_however_many_users_they_have() {
+    on_some_seeds(|cluster, _| {
+        let crowd = Senders { pace: Pace::InFlight(200), ..LAWYERS };
+        let outcomes = cluster.run(10, &[crowd, Senders { key: "court", weight: 3, users: (0, 0), ..crowd }]);
+        let ratio = outcomes[1].served_meanwhile as f64 / outcomes[0].served_meanwhile as f64;
+        assert!((2.5..3.5).contains(&ratio), "{ratio}");
+    });
+}
+
+#[test]
+fn an_overload_is_served_at_capacity_refused_promptly_and_leaves_no_trace() {
+    on_some_seeds(|cluster, capacity| {
+        for times in [2.0, 5.0] {
+            let overload = cluster.run(15, &[lawyers(times * capacity)]).remove(0);
+            let served = overload.in_time() as f64 / 15.0 / capacity;
+            let refused_within = percentile(&overload.refused_after_ms, 90);
+            assert!(served > 0.85 && refused_within < 50, "{times} times: {served}, {refused_within} ms");
+            assert_undisturbed(&cluster.run(5, &[lawyers(capacity / 2.0)])[0]);
+        }
+    });
+}
+
+#[test]
+fn a_burst_on_an_idle_cluster_is_not_refused() {
+    on_some_seeds(|cluster, capacity| {
+        cluster.run(10, &[]);
+        assert_eq!(cluster.run(1, &[lawyers(1.4 * capacity)])[0].refused_after_ms.len(), 0);
+    });
+}
