@@ -31,7 +31,7 @@ good message and never a wrong answer. The classes come from the Unicode tables 
 |---|---|
 | Flags in the new parser | Every later change to it could move an old receipt. |
 | Rewrite the old text into the new syntax, and parse that | Added parentheses and quotes can take it past the limits on size and depth. |
-| Keep the old parser, frozen | Chosen. It is 170 lines, and shares only the tree and its limits. |
+| Keep the old parser, frozen | Chosen. It is about 210 lines, and shares only the tree and its limits. |
 
 The receipt's `syntax` is signed only when it is present, so old signatures stay good, and removing it from a new receipt breaks
 that one's. The console hides *Show more* and the exports after a rerun of an old expression, since those would be new searches.
