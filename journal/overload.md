@@ -1,6 +1,6 @@
 # Overload with any number of coordinators
 
-The pools are still there. [The door](the-door.md) has since replaced the throttle described here.
+[The door](the-door.md) replaced the throttle described here, and [one scheduler](one-scheduler.md) then replaced the door and the pools.
 
 **Problem.** [The first admission](load.md#admission) let each coordinator judge from its own searches, and always
 admitted 16. With 392 coordinators that was four seconds of work, and the cluster collapsed. At four searches a second a

@@ -1,5 +1,7 @@
 # Searches wait at the door
 
+[One scheduler](one-scheduler.md) has since replaced all of this.
+
 **Problem.** [Pooled admission](overload.md) passed its model, but served 75% at twice the rate on 400 machines, and
 [30% just past the highest rate](baseline.md) on three nodes. We had blamed the load generator for the second. With the generator on
 cores of its own it was worse: three nodes of two cores, whose highest rate was about 4,300, served 67% of that in time at 1.2 times the rate,

@@ -19,8 +19,10 @@ impl App {
     pub(crate) async fn shed_search(&self, body: Body) -> Result<Body> {
         let admission = &self.node.searcher.admission;
         let Err(refusal) = admission.shed() else { return Ok(body) };
-        let pause = timed(Phase::Admission, sleep(admission.refusal_pause()));
-        futures::join!(pause, discard_whole(body));
+        discard_whole(body).await;
+        if let Some(pause) = admission.refusal_pause() {
+            timed(Phase::Admission, sleep(pause)).await;
+        }
         Err(refusal)
     }
 

@@ -24,7 +24,8 @@ use crate::{Phase, RequestContext, timed};
 
 /// The limits also rise as old waits are forgotten, so those who wait look again this often.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
-/// How much longer a refusal is held back for each one that there is to a search served.
+/// Up to so many refusals for each search served are prompt. Each further one holds them all back a little.
+const PROMPT_REFUSAL_RATIO: f64 = 10.0;
 const REFUSAL_PAUSE: Duration = Duration::from_millis(2);
 
 pub struct Admission {
@@ -99,10 +100,11 @@ impl Admission {
         Ok(permit)
     }
 
-    /// How long to hold a refusal back. It is a few milliseconds in any overload of real users, and
-    /// grows when a client sends again as soon as it is refused, which would take all the cores.
-    pub fn refusal_pause(&self) -> Duration {
-        REFUSAL_PAUSE.mul_f64(self.policy.lock().load.refusal_ratio(Instant::now())).min(self.goal)
+    /// How long to hold a refusal back, if at all. A client that sends again as soon as it is refused
+    /// would otherwise spend all the cores on refusals.
+    pub fn refusal_pause(&self) -> Option<Duration> {
+        let excess = self.policy.lock().load.refusal_ratio(Instant::now()) - PROMPT_REFUSAL_RATIO;
+        (excess > 0.0).then(|| REFUSAL_PAUSE.mul_f64(excess).min(self.goal))
     }
 
     /// Whether searches wait so long that a node which is late is more likely busy than broken.
@@ -179,5 +181,51 @@ impl Drop for Permit {
         }
         drop(policy);
         drop(self.admission.lock_and_review());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+    use crate::Account;
+
+    const GOAL: Duration = Duration::from_secs(1);
+
+    /// One whose searches have been waiting for the whole goal.
+    async fn congested() -> Arc<Admission> {
+        let admission = Admission::new(GOAL);
+        for took in [Duration::ZERO].into_iter().chain([GOAL; 20]) {
+            admission.admit(Demand::Read).await.unwrap().report(&RequestContext::current(), took, true);
+        }
+        admission
+    }
+
+    async fn is_admitted_at_once(admission: &Arc<Admission>, user: &str, demand: Demand) -> Option<Permit> {
+        let admit = RequestContext::new(Account::new("key", user, 1)).scope(admission.admit(demand));
+        timeout(Duration::ZERO, admit).await.ok()?.ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_write_waits_only_while_searches_do_and_holds_up_no_other_user() {
+        let large = Demand::Write { bytes: 8 << 20 };
+        let admission = congested().await;
+        let _first = is_admitted_at_once(&admission, "loader", large).await.unwrap();
+        assert!(is_admitted_at_once(&admission, "loader", large).await.is_none());
+        assert!(is_admitted_at_once(&admission, "lawyer", Demand::Write { bytes: 100 }).await.is_some());
+        advance(10 * GOAL).await;
+        assert!(is_admitted_at_once(&admission, "loader", large).await.is_some());
+        assert_eq!(admission.waiting(large), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusals_are_held_back_only_if_they_far_outnumber_the_answers() {
+        let admission = congested().await;
+        let refuse = || admission.policy.lock().load.note_refused(Instant::now());
+        (0..300).for_each(|_| refuse());
+        assert_eq!(admission.refusal_pause(), None);
+        (0..3000).for_each(|_| refuse());
+        assert!(admission.refusal_pause().is_some());
     }
 }
