@@ -55,7 +55,7 @@ CORPORA = {
     "gaussian": Corpus("plain", 300_000, ("10", "alone", "dates"), has_files=True),
     "hard": Corpus("hard", 300_000, ("10", "alone", "1000", "mix", "matter", "dates")),
     "plain": Corpus("plain", 200_000, ("10", "alone", "1000", "sum", "mix", "matter", "dates")),
-    "small": Corpus("embedding", 60_000, ("10", "alone", "mix", "matter")),
+    "small": Corpus("embedding", 100_000, ("10", "alone", "mix", "matter")),
 }
 
 
@@ -117,6 +117,7 @@ def main():
     parser.add_argument("--program", type=Path, default=CLIENT)
     parser.add_argument("--work", type=Path, required=True)
     parser.add_argument("--real", type=Path)
+    parser.add_argument("--core", type=int, help="measure on this core alone, one corpus after another")
     arguments = parser.parse_intermixed_args()
     names = arguments.corpora or [name for name in CORPORA if name != "real" or arguments.real]
     arguments.work.mkdir(parents=True, exist_ok=True)
@@ -126,10 +127,11 @@ def main():
 
     def run(place, name):
         rig = Rig(arguments.work, arguments.program, None, CORPORA[name].documents, cores[-CLIENT_CORES:])
-        figures = steps[arguments.step](name, rig, cores[place * stride % len(cores)], arguments)
+        core = cores[place * stride % len(cores)] if arguments.core is None else arguments.core
+        figures = steps[arguments.step](name, rig, core, arguments)
         return {label: float(f"{figure:.4g}") for label, figure in figures}
 
-    with ThreadPoolExecutor(len(names)) as pool:
+    with ThreadPoolExecutor(len(names) if arguments.core is None else 1) as pool:
         print(json.dumps(dict(zip(names, pool.map(run, range(len(names)), names), strict=True))))
 
 
