@@ -34,6 +34,8 @@
 //! the distortion has more than that to spare for the second. A length is rounded up when it becomes an `f32`, or
 //! half of one. Steps are rounded before the codes are chosen, so their rounding is part of `e` and `f`. The *close*
 //! bounds are then computed in `f64`, enclose the `f64` that the score is rounded from, and are rounded as it is.
+//! Only their `ẑ·ŷ` is added up in `f32`. Within a plane that is exact, and a term is then rounded at most 32 times,
+//! so `2^-17 × rest × kept` covers it. Every term is a multiple of the least `f32`, so none is lost to underflow.
 //!
 //! **Rounding in `f32`.** A sweep computes the *rough* bound in `f32`, from exact integer products. There are at
 //! most 32 planes, so a term is rounded at most 40 times, `α`'s own rounding included, and the error is below
@@ -44,8 +46,8 @@
 //! score's `f64`, and as rounding is monotone, it is at least the score.
 
 use tideline_kernels::{
-    CODE_BIAS, Isa, PLANE_DIMENSIONS, PlaneQuery, PlaneRequest, QueryPlane, Scales, StripeMeasures,
-    StripePlane, round_up,
+    CODE_BIAS, Isa, PLANE_DIMENSIONS, PlaneQuery, PlaneRequest, QueryPlane, STRIPE_ROWS, Scales,
+    StripeMeasures, StripePlane, round_up,
 };
 use tideline_model::Digest;
 
@@ -56,6 +58,8 @@ use crate::split::{
 };
 
 const ROUGH_ROUNDING: f64 = 1.0 / (1u64 << 18) as f64;
+/// A close product is added up in so many sums, side by side.
+const SUMS: usize = 16;
 const _: () = assert!(Basis::MAX_DIMENSIONS / PLANE_DIMENSIONS <= 32, "the rounding argument counts on it");
 
 /// A row's measures, in their stored order. All but the first are rounded up.
@@ -75,7 +79,7 @@ pub struct Probe {
     whole: f64,
     rest: f64,
     rough: PlaneQuery,
-    close: QueryCode<Vec<i16>>,
+    close: QueryCode<Vec<f32>>,
 }
 
 /// Writes a row to one `lane` of a stripe.
@@ -141,7 +145,9 @@ impl Probe {
         factors[Measure::Kept as usize] = round_up(lost.sqrt() + 5.0 * ROUGH_ROUNDING * rest);
         factors[Measure::Slack as usize] = round_up(whole * (1.0 + ROUGH_ROUNDING));
         let rough = PlaneQuery { constant: ROUGH_UNDERFLOW, factors, planes };
-        Self { basis: basis.digest(), isa, along, whole, rest, rough, close: close_code(isa, &values) }
+        let QueryCode { integers, step, lost } = close_code(isa, &values);
+        let close = QueryCode { integers: integers.into_iter().map(f32::from).collect(), step, lost };
+        Self { basis: basis.digest(), isa, along, whole, rest, rough, close }
     }
 
     /// `wanted` has a bit for each row.
@@ -157,16 +163,42 @@ impl Probe {
         planes: impl Iterator<Item = &'a StripePlane>,
         lane: usize,
     ) -> [f32; 2] {
-        let mut product = 0.0;
-        for (plane, integers) in planes.zip(self.close.integers.as_chunks::<PLANE_DIMENSIONS>().0) {
-            let sum = self.isa.code_dot(&plane.codes[lane], integers);
-            product += f64::from(plane.scales[lane].step()) * f64::from(sum);
-        }
+        let product = self.isa.vectorize(
+            #[inline(always)]
+            || self.close_product(planes, lane),
+        );
         let measure = |measure: Measure| f64::from(measures[measure as usize][lane]);
         let estimate = self.along * measure(Measure::Along) + self.close.step * product;
         let radius = self.rest * measure(Measure::Lost)
-            + self.close.lost * measure(Measure::Kept)
+            + (self.close.lost + 2.0 * ROUGH_ROUNDING * self.rest) * measure(Measure::Kept)
             + self.whole * measure(Measure::Slack);
         [(estimate - radius) as f32, (estimate + radius) as f32]
     }
+
+    /// The row's steps times its codes, times the query's close integers.
+    #[inline(always)]
+    fn close_product<'a>(&self, planes: impl Iterator<Item = &'a StripePlane>, lane: usize) -> f64 {
+        let mut sums = [0.0f32; SUMS];
+        for (plane, integers) in planes.zip(self.close.integers.as_chunks::<PLANE_DIMENSIONS>().0) {
+            let codes = &plane.codes[lane % STRIPE_ROWS];
+            let step = plane.scales[lane % STRIPE_ROWS].step();
+            let mut products = [0.0; SUMS];
+            for (codes, integers) in codes.as_chunks::<SUMS>().0.iter().zip(integers.as_chunks::<SUMS>().0) {
+                for i in 0..SUMS {
+                    products[i] += f32::from((codes[i] ^ CODE_BIAS) as i8) * integers[i];
+                }
+            }
+            for i in 0..SUMS {
+                sums[i] += step * products[i];
+            }
+        }
+        total(sums)
+    }
+}
+
+/// Apart, or the compiler adds the sums of the loop above one by one.
+#[inline(never)]
+fn total(sums: [f32; SUMS]) -> f64 {
+    let half = |sums: &[f32]| sums.iter().map(|&sum| f64::from(sum)).sum::<f64>();
+    half(&sums[..SUMS / 2]) + half(&sums[SUMS / 2..])
 }

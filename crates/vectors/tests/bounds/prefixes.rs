@@ -88,6 +88,16 @@ fn rows_that_are_copied_equal_those_that_are_coded_again() {
     assert!(bytes == encode(70, &Vec::from_iter(order.iter().map(|&row| rows[row].clone())), Some(&basis)));
 }
 
+/// What such a row has along the axis is too small for an `f32` to hold well, so much of it stays in the rest.
+#[test]
+fn bounds_hold_for_subnormal_rows_and_a_query_along_the_axis() {
+    let axis = [(1.0f32 / 130.0).sqrt(); 130];
+    let basis = Arc::new(Basis::new(&axis, |row, column| f32::from(row == column)));
+    let row = |count: usize| Some((0..130).map(|place| f32::from_bits(u32::from(place < count))).collect());
+    let rows: Vec<Row> = (1..24).map(row).collect();
+    check(&build(130, &rows, Some(&basis)), &rows, &[vec![1e12; 130], vec![-1e12; 130]], "subnormal");
+}
+
 /// Here a term is rounded most often.
 #[test]
 fn bounds_hold_with_the_most_planes() {
