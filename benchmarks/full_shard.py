@@ -70,7 +70,9 @@ def main():
                 report = bench(node, *options, "--checks", 32 if (run, name) == (0, "new") else 0)
                 (arguments.work / f"{name}-{run}.txt").write_text(closed + report)
                 rate = re.search(r"([\d.]+) searches/s per core", report)
-                print(name, f"{float(rate[1]) * SEARCHES_A_REQUEST:.1f} a second per core" if rate else report, flush=True)
+                print(
+                    name, f"{float(rate[1]) * SEARCHES_A_REQUEST:.1f} a second per core" if rate else report, flush=True
+                )
 
 
 if __name__ == "__main__":

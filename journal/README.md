@@ -73,6 +73,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The HTTP API](http-api.md): strict reading, and a bound on memory that at first was none.
 - [Import and export](import-and-export.md): imports that resume, and exports that are never short.
 - [Load files and mail](load-files-and-mail.md): ids for messages, a proposed schema, and what is never guessed.
+- [Search by meaning](search-by-meaning.md): a model in another program, and receipts that hold the vector.
 - [File formats](file-formats.md): Parquet without Arrow, .npy, and CSV that is safe to open.
 - [The console](console.md): one offline page that shows hostile text.
 - [First use](first-use.md): where we stumbled as newcomers, and a search term that silently found less.

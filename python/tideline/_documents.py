@@ -64,6 +64,8 @@ def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[
 
 def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
     if hasattr(documents, "iloc"):
+        if "id" in documents.index.names and "id" not in documents.columns:
+            documents = documents.reset_index("id")
         for start in range(0, len(documents), ROWS_AT_A_TIME):
             yield from documents.iloc[start : start + ROWS_AT_A_TIME].to_dict("records")
     elif hasattr(documents, "to_batches"):

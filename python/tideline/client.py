@@ -54,10 +54,11 @@ class Client:
         replicas: int | None = None,
         attributes: Mapping[str, AttributeKind] | None = None,
         cluster_by: str | None = None,
+        model: str | None = None,
     ) -> Collection:
         """Fine if it was created with these settings or has them now; `Conflict` if with others."""
         schema = given(dimensions=dimensions, metric=metric, attributes=attributes, cluster_by=cluster_by)
-        body = schema | given(shards=shards, replicas=replicas)
+        body = schema | given(model=model, shards=shards, replicas=replicas)
         self._transport.change("PUT", path_of("collections", name), body, repeatable=True)
         return self.collection(name)
 
@@ -76,7 +77,9 @@ class Client:
         """The answer that came with `receipt`, computed again and checked against it."""
         if "kind" in receipt:
             raise TypeError("this is the receipt of a report, which `rerun_report` takes")
-        return Answer.from_json(self._rerun(receipt, timeout_ms))
+        return Answer.from_json(
+            self._rerun(receipt, timeout_ms), self.collection(receipt["collection"]).describe
+        )
 
     def rerun_report(self, receipt: Receipt, *, timeout_ms: int | None = None) -> Explanation | TermReport:
         """The same for the receipt of `Collection.explain` or `Collection.terms`."""

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import base64
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 
-from numpy.typing import ArrayLike
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from ._documents import batches, document_body, packed, records
 from ._transport import Transport, given, path_of
@@ -19,6 +21,7 @@ if TYPE_CHECKING:
     import pyarrow
 
 DEFAULT_RRF_WINDOW = 1000
+TEXTS_A_CALL = 32
 
 AttributeKind = Literal["keyword", "keywords", "integer", "date", "boolean", "text"]
 
@@ -28,6 +31,7 @@ class Query(TypedDict, total=False):
 
     text: str | None
     vector: ArrayLike | None
+    sentence: str | None
     fusion: Mapping[str, Mapping[str, float]] | None
     filter: Mapping[str, Any] | None
     scope: str | int | bool | None
@@ -109,14 +113,30 @@ class Collection:
         vectors: ArrayLike | None = None,
         *,
         batch_size: int = 1000,
+        embed: bool = False,
     ) -> int:
         """Upserts any number of documents, in order, and returns a snapshot that shows them all.
 
-        `vectors` has one row for each document. Each batch is atomic, but the whole is not.
+        `vectors` has one row for each document. With `embed`, the collection's model gives a vector to
+        each that has a text and no vector. Each batch is atomic, but the whole is not.
         """
         all_batches = batches(records(documents, vectors), batch_size)
+        if embed:
+            all_batches = map(self._with_vectors, all_batches)
         snapshots = (int(self._change("write", {"upsert": batch}, None)["snapshot"]) for batch in all_batches)
         return max(snapshots, default=None) or int(self.describe()["snapshot"])
+
+    def embed(
+        self, texts: Sequence[str], role: Literal["query", "document"] = "query"
+    ) -> NDArray[np.float32]:
+        """A row for each text, from the collection's model."""
+        if isinstance(texts, str):
+            raise TypeError("`embed` takes a list of texts, not one")
+        rows: list[str] = []
+        for start in range(0, len(texts), TEXTS_A_CALL):
+            body = {"texts": list(texts[start : start + TEXTS_A_CALL]), "as": role}
+            rows += self._transport.read("POST", self._path("embed"), body)["vectors"]
+        return np.array([np.frombuffer(base64.b64decode(row), "<f4") for row in rows], np.float32)
 
     def search(
         self,
@@ -145,12 +165,15 @@ class Collection:
         if after is not None:
             place = {"sort": after.sort} if "sort" in body else {"score_bits": after.score_bits}
             body["after"] = place | {"id": after.id}
-        return Answer.from_json(self._transport.read("POST", self._path("search"), body))
+        return Answer.from_json(self._transport.read("POST", self._path("search"), body), self.describe)
 
     def ranking(
         self, *, snapshot: int | None = None, page_size: int = 10_000, **query: Unpack[Query]
     ) -> Ranking:
         """All matches, best first, from one snapshot however long they take to read."""
+        # A model may not give the same vector twice, and all pages must rank by one.
+        if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
+            query["vector"] = self.embed([sentence])[0]
         fusion = query.get("fusion") or {"rrf": {}}
         if query.get("text") is not None and query.get("vector") is not None and "rrf" in fusion:
             # `k` may not exceed the window, and a wider window would be another ranking.
@@ -181,6 +204,14 @@ class Collection:
     def document(self, id: str, *, snapshot: int | None = None) -> Document:
         path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")
         return Document.from_json(self._transport.read("GET", path))
+
+    def _with_vectors(self, batch: list[dict[str, Any]]) -> list[dict[str, Any]]:
+        missing = [it for it in batch if "vector" not in it and it.get("text", "").strip()]
+        for document, vector in zip(
+            missing, self.embed([it["text"] for it in missing], "document"), strict=True
+        ):
+            document["vector"] = packed(vector)
+        return batch
 
     def _change(self, route: str, body: dict[str, Any], key: str | None) -> Any:
         """There is always a key, so that it is safe to send again."""

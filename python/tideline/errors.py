@@ -63,6 +63,12 @@ class NoQuorum(Error):
     code, retryable = "no_quorum", True
 
 
+class ModelUnavailable(Error):
+    """The endpoint of the collection's embedding model is down or slow."""
+
+    code, retryable = "model_unavailable", True
+
+
 class OutcomeUnknown(Error):
     """The change may have taken effect. A write can be sent again with `idempotency_key`."""
 

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import cache
 from typing import TYPE_CHECKING, Any, Self, TypeAlias
 
 import numpy as np
@@ -22,6 +24,7 @@ Attribute: TypeAlias = Value | list[str]
 Receipt: TypeAlias = dict[str, Any]
 
 FIXED_COLUMNS = ("id", "score", "text", "vector", "highlights")
+RETURNED_DATE = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z")
 
 
 @dataclass(frozen=True)
@@ -78,11 +81,16 @@ class Hit:
 
 
 class _Hits(Iterable[Hit]):
+    #: Fetches the collection's settings, which alone tell a date from a keyword that looks like one.
+    _describe: Callable[[], Mapping[str, Any]]
+
     def to_pandas(self) -> pandas.DataFrame:
-        """One row for each hit, best first, and one column for each attribute."""
+        """One row for each hit, best first, and a column for each attribute. Dates are timestamps in UTC."""
         import pandas
 
-        def series(name: str, values: list[Any]) -> Any:
+        def series(name: str, values: Any) -> Any:
+            if isinstance(values, np.ndarray):
+                return pandas.Series(values).dt.tz_localize("UTC")
             if name in ("vector", "highlights") or any(isinstance(value, list) for value in values):
                 return pandas.Series(values, dtype=object)
             # Left to itself, pandas would round integers to floats in a column with a gap.
@@ -95,18 +103,24 @@ class _Hits(Iterable[Hit]):
         import pyarrow
 
         types = {"id": pyarrow.string(), "score": pyarrow.float32()}
-        return pyarrow.table(
-            {name: pyarrow.array(it, types.get(name)) for name, it in self._columns().items()}
-        )
+        columns = self._columns()
+        types |= {
+            name: pyarrow.timestamp("ms", "UTC") for name, it in columns.items() if isinstance(it, np.ndarray)
+        }
+        return pyarrow.table({name: pyarrow.array(it, types.get(name)) for name, it in columns.items()})
 
-    def _columns(self) -> dict[str, list[Any]]:
+    def _columns(self) -> dict[str, Any]:
+        """Each is a list, except that one of dates is an array."""
         hits = list(self)
-        columns: dict[str, list[Any]] = {"id": [hit.id for hit in hits], "score": [hit.score for hit in hits]}
+        describe = cache(self._describe)
+        columns: dict[str, Any] = {"id": [hit.id for hit in hits], "score": [hit.score for hit in hits]}
         for name in sorted({name for hit in hits for name in hit.attributes or ()}):
             clashes = name in FIXED_COLUMNS or name.startswith("attributes.")
-            columns[f"attributes.{name}" if clashes else name] = [
-                (it.attributes or {}).get(name) for it in hits
-            ]
+            values: Any = [(it.attributes or {}).get(name) for it in hits]
+            may_be_dates = all(RETURNED_DATE.fullmatch(str(value)) for value in values if value is not None)
+            if may_be_dates and describe()["attributes"].get(name) == "date":
+                values = np.array([value and value.removesuffix("Z") for value in values], "datetime64[ms]")
+            columns[f"attributes.{name}" if clashes else name] = values
         content: dict[str, list[Any]] = {
             "text": [hit.text for hit in hits],
             "vector": [hit.vector for hit in hits],
@@ -126,15 +140,24 @@ class Answer(_Hits):
     profile: dict[str, Any] | None
     #: For each facet that was asked for, its values in order, and how many matches have each.
     facets: dict[str, dict[Value, int]] = field(default_factory=dict)
+    _describe: Callable[[], Mapping[str, Any]] = field(kw_only=True, repr=False, compare=False)
 
     @classmethod
-    def from_json(cls, body: Mapping[str, Any]) -> Self:
+    def from_json(cls, body: Mapping[str, Any], describe: Callable[[], Mapping[str, Any]]) -> Self:
         hits = [Hit.from_json(hit) for hit in body["hits"]]
         facets = {
             name: {it["value"]: it["count"] for it in buckets}
             for name, buckets in body.get("facets", {}).items()
         }
-        return cls(body["snapshot"], hits, body.get("count"), body["receipt"], body.get("profile"), facets)
+        return cls(
+            body["snapshot"],
+            hits,
+            body.get("count"),
+            body["receipt"],
+            body.get("profile"),
+            facets,
+            _describe=describe,
+        )
 
     def __iter__(self) -> Iterator[Hit]:
         return iter(self.hits)
@@ -147,6 +170,7 @@ class Ranking(_Hits):
         self._search = search
         self._page_size = page_size
         self._first = self._page(snapshot=snapshot, count=True)
+        self._describe = self._first._describe
         assert self._first.count is not None
         self.snapshot: int = self._first.snapshot
         self.count: int = self._first.count

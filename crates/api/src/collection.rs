@@ -24,6 +24,9 @@ pub struct CollectionSettings {
     pub attributes: UniqueMap<AttributeKind>,
     /// The attribute that most searches filter on. It changes speed only.
     pub cluster_by: Option<String>,
+    /// An embedding model that the nodes are configured for. With it, `dimensions` may be left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
 }
 object!(CollectionSettings);
 
@@ -39,13 +42,13 @@ object!(AddAttributes);
 
 impl CollectionSettings {
     pub fn new(schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Self {
-        let Schema { dimensions, metric, attributes, cluster_by } = schema;
-        Self { dimensions, metric, shards, replicas, attributes: UniqueMap(attributes), cluster_by }
+        let Schema { dimensions, metric, attributes, cluster_by, model } = schema;
+        Self { dimensions, metric, shards, replicas, attributes: UniqueMap(attributes), cluster_by, model }
     }
 
     pub fn into_schema(self) -> Schema {
-        let Self { dimensions, metric, attributes, cluster_by, .. } = self;
-        Schema { dimensions, metric, attributes: attributes.0, cluster_by }
+        let Self { dimensions, metric, attributes, cluster_by, model, .. } = self;
+        Schema { dimensions, metric, attributes: attributes.0, cluster_by, model }
     }
 }
 
@@ -60,6 +63,8 @@ pub struct CollectionBody {
     #[schema(value_type = BTreeMap<String, String>)]
     pub attributes: BTreeMap<String, AttributeKind>,
     pub cluster_by: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
     /// The number of its last write, or of its creation.
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,

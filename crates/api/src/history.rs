@@ -165,14 +165,18 @@ impl Seal {
 
     /// The numbers of shards and replicas are only a reminder, and are not signed.
     fn message(&self) -> Digest {
-        let CollectionSettings { dimensions, metric, attributes, cluster_by, .. } = &self.settings;
+        let CollectionSettings { dimensions, metric, attributes, cluster_by, model, .. } = &self.settings;
         let Self {
             collection, created, last_write, through, chain, holds, signers, sealed_at, signer, ..
         } = self;
         let schema = (dimensions, metric, attributes, cluster_by);
         let values =
             (collection, schema, created, last_write, through, chain, holds, signers, sealed_at, signer);
-        Digest::of_fields([&b"tideline seal"[..], &serde_json::to_vec(&values).expect("plain data")])
+        let values = serde_json::to_vec(&values).expect("plain data");
+        // A field of its own, so that seals without a model are signed as they always were.
+        Digest::of_fields(
+            [&b"tideline seal"[..], &values].into_iter().chain(model.as_deref().map(str::as_bytes)),
+        )
     }
 }
 

@@ -8,6 +8,7 @@ mod answer;
 mod cluster;
 mod collection;
 mod document;
+mod embed;
 mod error;
 mod filter;
 mod findings;
@@ -30,6 +31,7 @@ pub use cluster::{
 };
 pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings};
 pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
+pub use embed::{EmbedRequest, EmbedResponse, TextRole};
 pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody, RelatedBody};
 pub use findings::{

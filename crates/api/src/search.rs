@@ -22,6 +22,9 @@ pub struct SearchRequest {
     pub text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector: Option<Vector>,
+    /// In place of `vector`: words that the collection's model turns into one. The receipt holds that vector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sentence: Option<String>,
     /// Only with both `text` and `vector`. Reciprocal rank fusion if left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fusion: Option<Fusion>,
@@ -169,6 +172,7 @@ impl SearchRequest {
         Self {
             text: search.query.text().map(spelled_out),
             vector: vector.cloned().map(Vector::Packed),
+            sentence: None,
             fusion,
             filter: search.filter.as_ref().map(FilterBody::from),
             scope: search.scope.clone().map(|scope| scope.value.into()),
@@ -193,6 +197,17 @@ impl SearchRequest {
         Self { vector, timeout_ms: None, profile: false, watch: false, request_id: None, ..copy }
     }
 
+    /// Removes the sentence, for the caller to put its vector in its place.
+    pub fn take_sentence(&mut self) -> Result<Option<String>> {
+        match (self.sentence.take(), &self.vector, &self.after) {
+            (Some(_), Some(_), _) => Err(Error::invalid("sentence: give it or `vector`, not both")),
+            (Some(_), _, Some(_)) => Err(Error::invalid(
+                "sentence: a model may not give the same vector twice, so later pages need the `vector` of the first's receipt",
+            )),
+            (sentence, ..) => Ok(sentence),
+        }
+    }
+
     /// The same search, of only what `wall` admits.
     pub fn within(self, wall: &Wall) -> Result<Self> {
         Ok(Self { filter: Some(FilterBody::within(self.filter, wall)?), ..self })
@@ -205,6 +220,9 @@ impl SearchRequest {
 
     /// The same, with each `match` read in `syntax`.
     pub(crate) fn into_parts_as(self, syntax: Syntax) -> Result<(Search, SearchOptions)> {
+        if self.sentence.is_some() {
+            return Err(Error::invalid("sentence: only a vector can stand here"));
+        }
         if self.timeout_ms == Some(0) {
             return Err(Error::invalid("timeout_ms: must be at least 1"));
         }

@@ -10,6 +10,7 @@ mod protocol;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tideline_api::{EmbedRequest, EmbedResponse};
 
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
@@ -179,6 +180,10 @@ impl Client {
         request: &SearchRequest,
     ) -> Result<SearchResponse> {
         read(self.request(Method::POST, &["v1", "collections", collection, "search"]).json(request)).await
+    }
+
+    pub async fn embed(&self, collection: &str, request: &EmbedRequest) -> Result<EmbedResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "embed"]).json(request)).await
     }
 
     pub async fn explain(&self, collection: &str, request: &ExplainRequest) -> Result<ExplainResponse> {

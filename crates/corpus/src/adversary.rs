@@ -90,6 +90,7 @@ impl Adversary {
     pub fn with_limits(seed: u64, limits: Limits) -> Self {
         let mut dice = Dice::new(&[seed]);
         let schema = Schema {
+            model: None,
             dimensions: Some(*dice.pick(&[1, 2, 3, 8, 16, 17, 33, 64, 70])),
             metric: *dice.pick(&[Metric::Dot, Metric::Cosine]),
             attributes: ATTRIBUTES.map(|(name, kind)| (name.to_owned(), kind)).into(),

@@ -145,6 +145,7 @@ impl Corpus {
             metric: if self.settings.shape == Shape::Hard { Metric::Dot } else { Metric::Cosine },
             attributes: attributes.map(|(name, kind)| (name.to_owned(), kind)).into(),
             cluster_by: Some("matter".to_owned()),
+            model: None,
         }
     }
 

@@ -158,6 +158,7 @@ impl ClusterFolder {
             peer_listen: site.listen(site.peer_port),
             threads: site.threads,
             access,
+            embeddings: Vec::new(),
             node,
             seeds,
         };

@@ -2,12 +2,14 @@
 //! [`LocalCluster`] runs such a folder as processes on this machine.
 
 mod access;
+mod embeddings;
 mod folder;
 mod local;
 mod node_file;
 mod ports;
 
 pub use access::Access;
+pub use embeddings::Embeddings;
 pub use folder::{ClusterFolder, Security, Site, write_new_secret};
 pub use local::{Listing, LocalCluster, LocalNode, raise_open_file_limit};
 pub use node_file::{Member, NodeFile, Seed};

@@ -81,9 +81,15 @@ impl LocalCluster {
     }
 
     /// Founds a cluster whose first node has `port`, unless that is taken.
-    pub async fn found_on(program: &Path, folder: &Path, nodes: usize, port: u16) -> Result<Self> {
+    pub async fn found_on(
+        program: &Path,
+        flags: &[&str],
+        folder: &Path,
+        nodes: usize,
+        port: u16,
+    ) -> Result<Self> {
         let (folder, reservations) = found(folder, nodes, Security::Loopback, Some(port))?;
-        Self::launch_all(program, &[], folder, reservations).await
+        Self::launch_all(program, flags, folder, reservations).await
     }
 
     async fn launch_all(

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 use tideline_wire::tls::Credentials;
 
-use crate::Access;
+use crate::{Access, Embeddings};
 
 /// A node's `node.toml`. Relative paths in it start from its own folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct NodeFile {
     pub threads: Option<NonZeroUsize>,
     #[serde(default)]
     pub access: Access,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub embeddings: Vec<Embeddings>,
     pub node: Member,
     /// The first voters, the same on every node. They found the cluster; others join through them.
     pub seeds: Vec<Seed>,
@@ -62,6 +64,9 @@ impl NodeFile {
             *path = folder.join(&path);
         }
         file.access.start_paths_from(folder);
+        for path in file.embeddings.iter_mut().filter_map(|model| model.key_file.as_mut()) {
+            *path = folder.join(&path);
+        }
         Ok(file)
     }
 

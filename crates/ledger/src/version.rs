@@ -17,6 +17,11 @@ impl Command {
             Command::Commit(commit) if commit.patched.is_some() || commit.fingerprint.is_some() => {
                 Version::V2
             }
+            Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
+                if spec.schema.model.is_some() =>
+            {
+                Version::V2
+            }
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)

@@ -21,6 +21,9 @@ impl Schema {
         if let Some(dimensions) = self.dimensions {
             within_limits("dimensions", dimensions, 1, Self::MAX_DIMENSIONS)?;
         }
+        if let Some(model) = &self.model {
+            within_limits("model: its length in bytes", model.len(), 1, Self::MAX_NAME_BYTES)?;
+        }
         within_limits("the number of attributes", self.attributes.len(), 0, Self::MAX_ATTRIBUTES)?;
         for name in self.attributes.keys() {
             within_limits("attributes: a name's length in bytes", name.len(), 1, Self::MAX_NAME_BYTES)?;

@@ -28,6 +28,7 @@ pub enum ErrorCode {
     CorruptData,
     DiskFull,
     MemoryFull,
+    ModelUnavailable,
 }
 
 impl ErrorCode {
@@ -44,6 +45,7 @@ impl ErrorCode {
                 | Incomplete
                 | DiskFull
                 | MemoryFull
+                | ModelUnavailable
         )
     }
 }

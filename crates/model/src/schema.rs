@@ -13,6 +13,8 @@ pub struct Schema {
     pub attributes: BTreeMap<String, AttributeKind>,
     /// The attribute that segments are ordered by. Its values are the scopes that a search may name.
     pub cluster_by: Option<String>,
+    /// The name of the embedding model that its vectors are from, if texts can be embedded for it.
+    pub model: Option<String>,
 }
 
 impl Schema {

@@ -5,7 +5,7 @@ use tideline_model::{
 
 fn schema() -> Schema {
     let attributes = [("matter".into(), AttributeKind::Keyword), ("date".into(), AttributeKind::Integer)];
-    Schema { dimensions: Some(2), metric: Metric::Cosine, attributes: attributes.into(), cluster_by: None }
+    Schema { dimensions: Some(2), metric: Metric::Cosine, attributes: attributes.into(), ..Schema::default() }
 }
 
 fn upsert(id: &str, vector: &[f32]) -> Change {

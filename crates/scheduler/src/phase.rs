@@ -8,6 +8,8 @@ pub enum Phase {
     Admission,
     /// Receiving and parsing the body.
     Body,
+    /// Waiting for an embedding model.
+    Embed,
     /// Reading the log, to learn which snapshot is the newest.
     Snapshot,
     Statistics,
@@ -35,9 +37,10 @@ pub enum Phase {
 
 impl Phase {
     /// In the order of the variants.
-    pub const ALL: [(Phase, &str); 16] = [
+    pub const ALL: [(Phase, &str); 17] = [
         (Phase::Admission, "admission"),
         (Phase::Body, "body"),
+        (Phase::Embed, "embed"),
         (Phase::Snapshot, "snapshot"),
         (Phase::Statistics, "statistics"),
         (Phase::Scan, "scan"),

@@ -32,7 +32,9 @@ export function openSearch() {
 }
 
 function chooseCollection() {
-  const { attributes, cluster_by } = collections[byId("collection").selectedIndex];
+  const { attributes, cluster_by, model } = collections[byId("collection").selectedIndex];
+  byId("meaning-label").hidden = !model;
+  byId("meaning").checked &&= Boolean(model);
   readFilters = showFilters(byId("filters"), attributes);
   readScope = showScope(byId("scope-label"), cluster_by, attributes[cluster_by]);
   setLike(null);
@@ -60,11 +62,14 @@ async function search(signal) {
   // A failed search must not leave the last one's hits looking like its own.
   byId("results").hidden = true;
   const [words, match, snapshot] = ["words", "match", "snapshot"].map((id) => byId(id).value.trim());
-  const typed = like ? "" : words;
+  const collection = byId("collection").value;
+  const sentence = !like && byId("meaning").checked ? words : "";
+  const typed = like || sentence ? "" : words;
   const isExpression = looksLikeExpression(typed);
   const conditions = [...(isExpression ? [{ match: typed }] : []), ...readFilters(), ...(match ? [{ match }] : [])];
   const request = {
     ...(like ?? (typed && !isExpression && { text: typed })),
+    ...(sentence && { vector: await embed(collection, sentence, signal) }),
     filter: conditions.length > 1 ? { and: conditions } : conditions[0],
     scope: readScope(),
     snapshot: snapshot ? BigInt(snapshot) : undefined,
@@ -74,11 +79,16 @@ async function search(signal) {
     watch: true,
     include: ["text", "attributes", "highlights"],
   };
-  const collection = byId("collection").value;
   const path = conditions.length > 1 ? "filter.and[0].match: " : "filter.match: ";
   const answer = pageAfter(collection, request, undefined, signal);
   show(collection, request, await (isExpression ? answer.catch((error) => blameFirstBox(error, path)) : answer), "Exact");
-  byId("asked").textContent = reading(typed);
+  byId("asked").textContent = sentence ? `Read as a sentence, and ranked by meaning: ${sentence}` : reading(typed);
+}
+
+// The page keeps the vector, so that later pages and exports rank by the very same one.
+async function embed(collection, sentence, signal) {
+  const { vectors } = await call(`${collectionPath(collection)}/embed`, { texts: [sentence], as: "query" }, signal);
+  return vectors[0];
 }
 
 async function rerun(file, signal) {

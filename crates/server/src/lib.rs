@@ -7,6 +7,7 @@ mod body;
 mod extract;
 mod gate;
 mod metrics;
+mod models;
 mod observe;
 mod port;
 mod reply;
@@ -25,6 +26,7 @@ use crate::answers::Answers;
 pub use crate::audit::Audit;
 use crate::body::Budget;
 use crate::metrics::Metrics;
+pub use crate::models::{Endpoint, Models};
 use crate::observe::SlowLog;
 pub use crate::port::Port;
 
@@ -34,6 +36,7 @@ const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 struct App {
     name: String,
     node: Arc<Node>,
+    models: Models,
     root_key_hash: Option<Digest>,
     monitor_key_hash: Option<Digest>,
     audit: Option<Audit>,
@@ -57,7 +60,13 @@ pub struct Door {
 }
 
 /// Answers until `stop` ends. Then it closes the port and lets running requests finish, for a while.
-pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<Output = ()>) {
+pub async fn serve(
+    door: Door,
+    name: String,
+    node: Arc<Node>,
+    models: Models,
+    stop: impl Future<Output = ()>,
+) {
     let Door { port, root_key_hash, monitor_key_hash, audit } = door;
     let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
     let host = node.host.clone();
@@ -66,6 +75,7 @@ pub async fn serve(door: Door, name: String, node: Arc<Node>, stop: impl Future<
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         node,
+        models,
         root_key_hash,
         monitor_key_hash,
         audit,

@@ -74,7 +74,9 @@ fn status_of(code: ErrorCode) -> StatusCode {
         SnapshotPurged => StatusCode::GONE,
         TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,
-        ShardUnavailable | ShardRejoining | NoQuorum | OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
+        ShardUnavailable | ShardRejoining | NoQuorum | OutcomeUnknown | ModelUnavailable => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
         Incomplete => StatusCode::GATEWAY_TIMEOUT,
         CorruptData => StatusCode::INTERNAL_SERVER_ERROR,
         DiskFull | MemoryFull => StatusCode::INSUFFICIENT_STORAGE,

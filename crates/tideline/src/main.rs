@@ -8,6 +8,7 @@ mod data;
 mod demo;
 mod door;
 mod key;
+mod models;
 mod node;
 mod process;
 mod serve;

@@ -10,6 +10,7 @@ use tideline_scan::Engine;
 use tideline_wire::TlsNetwork;
 
 use crate::door;
+use crate::models::ModelFlags;
 use crate::process::{block_on, stop_signal};
 use crate::tuning::Tuning;
 
@@ -24,19 +25,22 @@ pub struct Arguments {
     #[command(flatten)]
     tuning: Tuning,
     #[command(flatten)]
+    models: ModelFlags,
+    #[command(flatten)]
     access: Access,
 }
 
-pub fn run(Arguments { config, listen, mut tuning, access }: Arguments) -> Result<()> {
+pub fn run(Arguments { config, listen, mut tuning, models, access }: Arguments) -> Result<()> {
     let mut file = NodeFile::load(&config)?;
     file.listen = listen.unwrap_or(file.listen);
     file.access = access.or(file.access);
     tuning.threads = tuning.threads.or(file.threads);
-    block_on(Some(tuning.threads()), start(file, config.parent().unwrap_or(Path::new("")), tuning))
+    block_on(Some(tuning.threads()), start(file, config.parent().unwrap_or(Path::new("")), tuning, models))
 }
 
-async fn start(file: NodeFile, home: &Path, tuning: Tuning) -> Result<()> {
+async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) -> Result<()> {
     let stop = stop_signal()?;
+    let models = models.open(file.embeddings.clone())?;
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
     let host = tuning.host(&file.data)?;
     let marks = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
@@ -56,6 +60,6 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning) -> Result<()> {
     };
     let node = Node::start(host, network.clone(), config);
     network.serve(node.clone())?;
-    tideline_server::serve(door, name, node, stop).await;
+    tideline_server::serve(door, name, node, models, stop).await;
     Ok(())
 }

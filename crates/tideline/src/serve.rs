@@ -11,6 +11,7 @@ use tideline_scan::Engine;
 use tideline_wire::LocalHub;
 
 use crate::door;
+use crate::models::ModelFlags;
 use crate::process::{block_on, stop_signal};
 use crate::tuning::Tuning;
 
@@ -24,12 +25,15 @@ pub struct Arguments {
     #[command(flatten)]
     tuning: Tuning,
     #[command(flatten)]
+    models: ModelFlags,
+    #[command(flatten)]
     access: Access,
 }
 
-pub fn run(Arguments { data, listen, tuning, access }: Arguments) -> Result<()> {
+pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Result<()> {
     block_on(Some(tuning.threads()), async {
         let stop = stop_signal()?;
+        let models = models.open(Vec::new())?;
         let door = door::open(&listen, access, &data).await?;
         let (id, name, url) = (NodeId(1), "n1".to_owned(), door.port.url()?);
         let host = tuning.host(&data)?;
@@ -46,7 +50,7 @@ pub fn run(Arguments { data, listen, tuning, access }: Arguments) -> Result<()> 
         network.serve(node.clone());
         println!("Tideline {} at {url}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
         println!("Next, open that for the console, or run: tideline collection create cases --url {url}");
-        tideline_server::serve(door, name, node, stop).await;
+        tideline_server::serve(door, name, node, models, stop).await;
         Ok(())
     })
 }

@@ -55,8 +55,8 @@ fn may_get(request: &Request, code: ErrorCode) -> bool {
         // Whether a purge explains it is judged in `purges`.
         Incomplete | SnapshotPurged => is_read,
         NotFound => matches!(request, Fetch { .. } | Cancel { .. }),
-        // No run is short of memory.
-        MemoryFull => false,
+        // No run is short of memory, or has a model.
+        MemoryFull | ModelUnavailable => false,
         InvalidRequest | Unauthorized | Forbidden | Conflict | TooLarge | CorruptData => false,
     }
 }
@@ -72,7 +72,7 @@ fn status_of(code: ErrorCode) -> u16 {
         TooLarge => 413,
         Overloaded => 429,
         CorruptData => 500,
-        ShardUnavailable | ShardRejoining | NoQuorum | OutcomeUnknown => 503,
+        ShardUnavailable | ShardRejoining | NoQuorum | OutcomeUnknown | ModelUnavailable => 503,
         Incomplete => 504,
         DiskFull | MemoryFull => 507,
     }

@@ -12,6 +12,8 @@ use tideline_model::{AttributeKind, Document, Metric, Schema, Value, analyzer};
 
 use crate::Dice;
 
+/// What the demo calls [`embed`].
+pub const MODEL: &str = "stand-in-word-list";
 const DIMENSIONS: usize = 128;
 /// How much more a word's meaning counts than its spelling.
 const CONCEPT_WEIGHT: f32 = 4.0;
@@ -31,6 +33,7 @@ pub fn schema() -> Schema {
         metric: Metric::Cosine,
         attributes: attributes.map(|(name, kind)| (name.to_owned(), kind)).into(),
         cluster_by: Some("matter".to_owned()),
+        model: Some(MODEL.to_owned()),
     }
 }
 

@@ -17,7 +17,7 @@ pub enum Need {
 
 /// Whether the route reads the log itself before it does anything, and changes nothing.
 pub fn is_search(route: &str) -> bool {
-    matches!(route.strip_prefix("/v1/collections/{name}/"), Some("search" | "explain" | "terms"))
+    matches!(route.strip_prefix("/v1/collections/{name}/"), Some("search" | "explain" | "terms" | "embed"))
 }
 
 /// A route that is not listed is for the cluster's admins, so forgetting one opens nothing.

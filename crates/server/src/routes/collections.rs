@@ -1,7 +1,9 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, Secret, parse};
+use tideline_api::{
+    AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, Secret, TextRole, parse,
+};
 use tideline_ledger::{Collection, CollectionSpec};
 use tideline_model::{Error, Result};
 
@@ -39,7 +41,12 @@ pub async fn create(
     caller.confirm(&app).await?;
     check_name(&name)?;
     let (shards, replicas) = (settings.shards, settings.replicas);
-    let spec = CollectionSpec { name, schema: settings.into_schema(), shards, replicas };
+    let mut schema = settings.into_schema();
+    if schema.model.is_some() && schema.dimensions.is_none() {
+        let trial = app.models.embed(&schema, &["dimensions".to_owned()], TextRole::Document).await?;
+        schema.dimensions = Some(trial[0].len() as u32);
+    }
+    let spec = CollectionSpec { name, schema, shards, replicas };
     Ok(json(&described(&app, &*app.node.create_collection(spec).await?)))
 }
 
@@ -108,6 +115,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         replicas: collection.replicas,
         attributes: schema.attributes.clone(),
         cluster_by: schema.cluster_by.clone(),
+        model: schema.model.clone(),
         snapshot: collection.last_write,
         holds: collection.holds.keys().cloned().collect(),
         last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),

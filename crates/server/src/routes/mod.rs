@@ -5,6 +5,7 @@ mod collections;
 mod console;
 mod custody;
 mod documents;
+mod embed;
 mod health;
 mod history;
 mod keys;
@@ -51,6 +52,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(documents::read))
         .routes(routes!(documents::read_by_query))
         .routes(routes!(search::search))
+        .routes(routes!(embed::embed))
         .routes(routes!(report::explain))
         .routes(routes!(report::terms))
         .routes(routes!(search::cancel))

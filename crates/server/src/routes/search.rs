@@ -3,17 +3,41 @@ use std::time::SystemTime;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{Done, Receipt, SearchRequest, SearchResponse, parse};
-use tideline_model::{Error, ErrorCode};
+use tideline_api::{Done, Receipt, SearchOptions, SearchRequest, SearchResponse, TextRole, Vector, parse};
+use tideline_model::{Error, ErrorCode, Result, Search};
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
 
 use super::Shared;
+use super::embed::embed_for;
 use crate::answers::answer_bytes;
 use crate::extract::Path;
 use crate::gate::Caller;
 use crate::observe::milliseconds_by_phase;
 use crate::reply::{Reply, at, json};
+
+enum Read {
+    Ready(Box<Parts>),
+    /// The rest of the request, which still lacks its vector.
+    BySentence(String, Box<SearchRequest>),
+}
+
+struct Parts {
+    /// As its receipt will have it.
+    request: SearchRequest,
+    is_watched: bool,
+    search: Search,
+    asked: SearchOptions,
+}
+
+impl Parts {
+    fn of(request: SearchRequest) -> Result<Self> {
+        let essentials = request.essentials();
+        let is_watched = request.watch;
+        let (search, asked) = request.into_parts()?;
+        Ok(Self { request: essentials, is_watched, search, asked })
+    }
+}
 
 /// Search
 ///
@@ -31,11 +55,21 @@ pub async fn search(
     let body = app.shed_search(body).await?;
     let asker = caller.clone();
     let read = move |json: &[u8]| {
-        let request = asker.search_wall().into_iter().try_fold(parse(json)?, SearchRequest::within)?;
-        Ok((request.essentials(), request.watch, request.into_parts()?, json.len()))
+        let mut request = asker.search_wall().into_iter().try_fold(parse(json)?, SearchRequest::within)?;
+        let read = match request.take_sentence()? {
+            Some(sentence) => Read::BySentence(sentence, Box::new(request)),
+            None => Read::Ready(Box::new(Parts::of(request)?)),
+        };
+        Ok((read, json.len()))
     };
-    let ((request, is_watched, (search, asked), request_bytes), _share) =
-        app.other_bodies.read(body, read).await?;
+    let ((read, request_bytes), _share) = app.other_bodies.read(body, read).await?;
+    let Parts { request, is_watched, search, asked } = match read {
+        Read::Ready(parts) => *parts,
+        Read::BySentence(sentence, request) => {
+            let (_, mut vectors) = embed_for(&app, &caller, &name, &[sentence], TextRole::Query).await?;
+            Parts::of(SearchRequest { vector: vectors.pop().map(Vector::Packed), ..*request })?
+        }
+    };
     caller.grant().check_scope(search.scope.as_ref())?;
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let request_id = asked.request_id.map(|id| caller.scoped(&id));

@@ -46,6 +46,9 @@ pub struct Create {
     /// Of its vectors. Leave it out for a collection without them
     #[arg(long)]
     dimensions: Option<u32>,
+    /// An embedding model that the nodes are configured for. It gives the dimensions, and embeds what you import
+    #[arg(long, value_name = "NAME")]
+    model: Option<String>,
     /// `cosine` or `dot`
     #[arg(long, default_value = "cosine", value_parser = spelled::<Metric>)]
     metric: Metric,
@@ -100,8 +103,9 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 async fn create(arguments: Create) -> Result<()> {
-    let Create { name, dimensions, metric, attributes, cluster_by, shards, replicas, output } = arguments;
-    let schema = Schema { dimensions, metric, attributes: each_once(attributes)?, cluster_by };
+    let Create { name, dimensions, model, metric, attributes, cluster_by, shards, replicas, output } =
+        arguments;
+    let schema = Schema { dimensions, metric, attributes: each_once(attributes)?, cluster_by, model };
     let (name, settings) = (&name, &CollectionSettings::new(schema, shards, replicas));
     let create = |node: Client| async move { node.create_collection(name, settings).await };
     output.print(output.via.failover()?.insist(create).await?)

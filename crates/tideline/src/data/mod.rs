@@ -10,7 +10,7 @@ mod search;
 mod terms;
 
 use anyhow::{Context, Result};
-use tideline_api::{SearchRequest, SearchResponse};
+use tideline_api::{EmbedRequest, SearchRequest, SearchResponse, TextRole, Vector};
 use tideline_client::{CollectionBody, Failover};
 use tideline_model::{ErrorCode, Schema};
 
@@ -67,8 +67,14 @@ impl Remote {
         if found.as_ref().is_err_and(|failure| failure.code() == Some(ErrorCode::NotFound)) {
             return Ok(None);
         }
-        let CollectionBody { name, dimensions, metric, attributes, cluster_by, .. } = found?;
-        Ok(Some(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by } }))
+        let CollectionBody { name, dimensions, metric, attributes, cluster_by, model, .. } = found?;
+        Ok(Some(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by, model } }))
+    }
+
+    /// One vector for each text, from the collection's model.
+    async fn embed(&self, texts: Vec<String>, role: TextRole) -> tideline_client::Result<Vec<Vector>> {
+        let request = &EmbedRequest { texts, role };
+        Ok(self.nodes.insist(|node| async move { node.embed(&self.name, request).await }).await?.vectors)
     }
 
     async fn search(&self, request: &SearchRequest) -> tideline_client::Result<SearchResponse> {

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    Attribute, Bounds, FilterBody, Fusion, RelatedBody, SearchRequest, SortBody, UniqueMap, Vector, nearest,
+    Attribute, Bounds, FilterBody, Fusion, RelatedBody, SearchRequest, SortBody, TextRole, UniqueMap, Vector,
+    nearest,
 };
 use tideline_model::{AttributeKind, DocId, Filter, Match, Schema, Snapshot, looks_like_expression};
 
@@ -16,7 +17,7 @@ use super::Remote;
 const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
 
 /// The flags that rank by a score. A relative need not have one, and a sort leaves no room for it.
-const RANKINGS: [&str; 3] = ["text", "vector", "like"];
+const RANKINGS: [&str; 4] = ["text", "vector", "like", "meaning"];
 
 /// A document must meet all of these.
 #[derive(clap::Args)]
@@ -48,6 +49,9 @@ pub struct Query {
     /// Rank by this document's vector
     #[arg(long, value_name = "ID", conflicts_with = "vector")]
     like: Option<String>,
+    /// Rank by likeness in meaning to this sentence, as the collection's model sees it
+    #[arg(long, value_name = "SENTENCE", conflicts_with_all = ["vector", "like"])]
+    meaning: Option<String>,
     /// How to join words and a vector, such as '{"sum": {"text": 1, "vector": 5}}'. RRF if left out
     #[arg(long, value_name = "JSON", value_parser = json::<Fusion>)]
     fusion: Option<Fusion>,
@@ -113,6 +117,10 @@ impl Query {
             let like = remote.nodes.insist(|node| async move { node.document(&remote.name, id, at).await });
             let vector = like.await?.vector.with_context(|| format!("{id} has no vector"))?;
             request.vector = Some(Vector::Packed(vector));
+        }
+        // Embedded once, here, so that all pages of an export rank by the same vector.
+        if let Some(sentence) = self.meaning {
+            request.vector = remote.embed(vec![sentence], TextRole::Query).await?.pop();
         }
         if let Some(by) = self.families {
             let to = Box::new(request.filter.take().unwrap_or(FilterBody::And(Vec::new())));

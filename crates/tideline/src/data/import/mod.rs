@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use tideline_api::{EmbedRequest, TextRole};
 use tideline_files::{DateOrder, Fields, Options, Source};
-use tideline_model::{DocId, Snapshot};
+use tideline_model::{Change, DocId, Document, Snapshot, Write};
 use tokio::task::JoinHandle;
 
 use self::batches::{Batch, Batches, Mark};
@@ -36,6 +37,9 @@ pub struct Arguments {
     /// With --create, the attribute that most searches will filter on, such as the matter
     #[arg(long, value_name = "ATTRIBUTE", requires = "create")]
     cluster_by: Option<String>,
+    /// With --create, the embedding model of a new collection. It embeds each document that has no vector
+    #[arg(long, value_name = "NAME", requires = "create")]
+    model: Option<String>,
     /// Set bad records aside in this JSONL file, each with its reason, and go on
     #[arg(long, value_name = "FILE")]
     rejects: Option<PathBuf>,
@@ -174,6 +178,26 @@ impl Arguments {
     }
 }
 
+/// Gives a vector to each document that has a text and no vector.
+async fn embed_missing(remote: &Remote, write: &mut Write) -> tideline_client::Result<()> {
+    let mut missing: Vec<&mut Document> = Vec::new();
+    for change in &mut write.changes {
+        if let Change::Upsert(document) = change
+            && document.vector.is_none()
+            && !document.text.trim().is_empty()
+        {
+            missing.push(document);
+        }
+    }
+    for documents in missing.chunks_mut(EmbedRequest::MAX_TEXTS) {
+        let texts = documents.iter().map(|document| document.text.clone()).collect();
+        for (document, vector) in documents.iter_mut().zip(remote.embed(texts, TextRole::Document).await?) {
+            document.vector = Some(vector.into());
+        }
+    }
+    Ok(())
+}
+
 struct Import {
     remote: Arc<Remote>,
     progress: Progress,
@@ -202,7 +226,7 @@ impl Import {
         outcome
     }
 
-    async fn send(&mut self, Batch { write, end }: Batch) -> Result<()> {
+    async fn send(&mut self, Batch { mut write, end }: Batch) -> Result<()> {
         let ids: BTreeSet<DocId> = write.changes.iter().map(|change| change.id().clone()).collect();
         // Writes in flight commit in any order, so two of them must not name the same document.
         while self.in_flight.len() == WRITES_IN_FLIGHT
@@ -210,8 +234,13 @@ impl Import {
         {
             self.settle_oldest().await?;
         }
-        let (remote, key) = (self.remote.clone(), self.progress.key_of(&write, end)?);
+        let (remote, mut key) = (self.remote.clone(), self.progress.key_of(&write, end)?);
         let outcome = tokio::spawn(async move {
+            if remote.schema.model.is_some() {
+                embed_missing(&remote, &mut write).await?;
+                // After a resume the model may give other bits, and the old key would then be a conflict.
+                key = format!("{key}-{}", write.digest());
+            }
             let (name, write, key) = (&remote.name, &write, &key);
             remote.nodes.insist(|node| async move { node.write(name, write, Some(key)).await }).await
         });

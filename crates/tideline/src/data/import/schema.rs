@@ -1,6 +1,6 @@
 //! Finds the collection to import into, and proposes what it lacks for the files.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tideline_client::{Client, CollectionSettings};
 use tideline_files::Proposal;
 use tideline_model::Schema;
@@ -16,6 +16,12 @@ pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
         Some(remote) if !arguments.create => return Ok(remote),
         remote => remote.map(|remote| remote.schema),
     };
+    if let Some(known) = &known {
+        let is_same = |asked: &Option<String>, held: &Option<String>| asked.is_none() || asked == held;
+        let fits =
+            is_same(&arguments.model, &known.model) && is_same(&arguments.cluster_by, &known.cluster_by);
+        ensure!(fits, "{name} exists with another --model or --cluster-by, and neither can change");
+    }
     let schema = known.clone().unwrap_or_default();
     let proposal = Proposal::new(&arguments.sources()?, &arguments.options(), &schema)?;
     if !arguments.create {
@@ -28,7 +34,13 @@ pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
     let attributes = proposal.attributes.clone();
     if known.is_none() {
         let cluster_by = arguments.cluster_by.clone();
-        let schema = Schema { dimensions: proposal.dimensions, attributes, cluster_by, ..schema };
+        let schema = Schema {
+            dimensions: proposal.dimensions,
+            attributes,
+            cluster_by,
+            model: arguments.model.clone(),
+            ..schema
+        };
         let settings = &CollectionSettings::new(schema, None, None);
         nodes.insist(|node: Client| async move { node.create_collection(name, settings).await }).await?;
         eprintln!("Created {name} with {}", described(&proposal));

@@ -50,6 +50,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents"),
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents/{id}"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/search"),
+    ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/embed"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/explain"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/terms"),
     ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/write"),

@@ -1,5 +1,7 @@
 //! The first thing that a newcomer runs: a cluster, a sample case, and answers shown to be exact.
 
+mod stand_in;
+
 use std::path::PathBuf;
 use std::pin::pin;
 
@@ -55,6 +57,7 @@ fn suggest(cluster: &LocalCluster) -> Result<()> {
     println!("\nThe console is at {url}. Or try this, in another terminal:\n");
     println!("  export PATH=\"{programs}:$PATH\" TIDELINE_URL={url}");
     println!("  tideline search {COLLECTION} 'dead fish' --where privileged=false");
+    println!("  tideline search {COLLECTION} --meaning 'dumping toxic waste'");
     println!("\nThen `kill -9 {}` (node {}) and ask again: the answer is the same.", last.pid, last.name);
     println!("The cluster stays up until Ctrl-C, and its data is then deleted.");
     Ok(())
@@ -62,7 +65,9 @@ fn suggest(cluster: &LocalCluster) -> Result<()> {
 
 async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
     println!("Starting {NODES} nodes in {}", folder.display());
-    let cluster = LocalCluster::found_on(&std::env::current_exe()?, &folder, NODES, DEFAULT_PORT).await?;
+    let model = format!("--embeddings={}={}", litigation::MODEL, stand_in::start().await?);
+    let cluster =
+        LocalCluster::found_on(&std::env::current_exe()?, &[&model], &folder, NODES, DEFAULT_PORT).await?;
     for node in cluster.nodes() {
         println!("  {}  {}  pid {}", node.name, node.url, node.pid);
     }
@@ -71,6 +76,10 @@ async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
     target.create(litigation::schema(), Some(SHARDS), Some(NODES as u32)).await?;
     let took = tideline_bench::load(&target, 0..documents, litigation::document).await?;
     println!("Loaded {documents} emails and memos of an invented company into {SHARDS} shards in {took:.1?}");
+    println!(
+        "Its embeddings come from a stand-in, not from a language model: a short list of words that mean \
+         much the same.\nThat is enough for this case. For your own documents, see docs/meaning.md."
+    );
     let reference = reference.await??;
     for ((title, search), client) in searches()?.into_iter().zip(cluster.clients()) {
         println!("\n{title}");

@@ -1,0 +1,30 @@
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// One embedding model and its endpoint: an `[[embeddings]]` table of `node.toml`, or the flag `--embeddings`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Embeddings {
+    pub model: String,
+    pub url: String,
+    /// Holds a key that is sent as a bearer token.
+    pub key_file: Option<PathBuf>,
+    pub timeout_ms: Option<u64>,
+    pub max_characters: Option<usize>,
+    /// What the model was trained to find before a query, such as `search_query: `.
+    #[serde(default)]
+    pub query_prefix: String,
+    #[serde(default)]
+    pub document_prefix: String,
+}
+
+impl FromStr for Embeddings {
+    type Err = &'static str;
+
+    fn from_str(flag: &str) -> Result<Self, Self::Err> {
+        let (model, url) = flag.split_once('=').ok_or("write it as MODEL=URL")?;
+        Ok(Self { model: model.to_owned(), url: url.to_owned(), ..Self::default() })
+    }
+}

@@ -1,0 +1,43 @@
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{EmbedRequest, EmbedResponse, TextRole, Vector, parse};
+use tideline_model::Result;
+use tideline_scheduler::{Phase, timed};
+
+use super::Shared;
+use crate::App;
+use crate::extract::Path;
+use crate::gate::Caller;
+use crate::reply::{Reply, json};
+
+/// Embed texts
+///
+/// With the collection's model. A model may give slightly different numbers for the same text each time.
+#[utoipa::path(post, path = "/v1/collections/{name}/embed", params(("name" = String, Path)),
+    request_body = EmbedRequest, responses((status = 200, body = EmbedResponse)))]
+pub async fn embed(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let (EmbedRequest { texts, role }, _share) = app.other_bodies.read(body, parse).await?;
+    let (model, vectors) = embed_for(&app, &caller, &name, &texts, role).await?;
+    Ok(json(&EmbedResponse { model, vectors: vectors.into_iter().map(Vector::Packed).collect() }))
+}
+
+/// The name of the collection's model, and its vector for each text.
+pub async fn embed_for(
+    app: &App,
+    caller: &Caller,
+    collection: &str,
+    texts: &[String],
+    role: TextRole,
+) -> Result<(String, Vec<Vec<f32>>)> {
+    let ledger = app.node.log.fresh().await?;
+    caller.is_valid_in(&ledger)?;
+    let schema = &ledger.collection(collection)?.schema;
+    let vectors = timed(Phase::Embed, app.models.embed(schema, texts, role)).await?;
+    Ok((schema.model.clone().unwrap_or_default(), vectors))
+}

@@ -1,0 +1,40 @@
+//! The embedding models that `serve` and `node` are told of.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tideline_launcher::Embeddings;
+use tideline_server::{Endpoint, Models};
+
+const DEFAULT_TIMEOUT_MS: u64 = 20_000;
+/// About 500 tokens of English, which is all that most small models read.
+const DEFAULT_MAX_CHARACTERS: usize = 2000;
+
+#[derive(clap::Args)]
+pub struct ModelFlags {
+    /// A model and its OpenAI-compatible endpoint, such as all-minilm=http://localhost:11434/v1/embeddings
+    #[arg(long, env = "TIDELINE_EMBEDDINGS", value_name = "MODEL=URL", value_delimiter = ',')]
+    embeddings: Vec<Embeddings>,
+}
+
+impl ModelFlags {
+    /// A flag replaces the table of the same model in `node.toml`.
+    pub fn open(self, mut from_file: Vec<Embeddings>) -> Result<Models> {
+        from_file.retain(|table| self.embeddings.iter().all(|flag| flag.model != table.model));
+        let endpoints = self.embeddings.into_iter().chain(from_file).map(endpoint);
+        Ok(Models::new(endpoints.collect::<Result<_>>()?)?)
+    }
+}
+
+fn endpoint(settings: Embeddings) -> Result<Endpoint> {
+    let read = |path| std::fs::read_to_string(&path).with_context(|| format!("can't read {path:?}"));
+    Ok(Endpoint {
+        key: settings.key_file.map(read).transpose()?.map(|key| key.trim().to_owned()),
+        model: settings.model,
+        url: settings.url,
+        timeout: Duration::from_millis(settings.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)),
+        max_characters: settings.max_characters.unwrap_or(DEFAULT_MAX_CHARACTERS),
+        query_prefix: settings.query_prefix,
+        document_prefix: settings.document_prefix,
+    })
+}
