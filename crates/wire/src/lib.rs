@@ -5,6 +5,7 @@ mod handshake;
 mod inbound;
 mod local;
 mod outbound;
+mod pace;
 mod stream;
 pub mod tls;
 
