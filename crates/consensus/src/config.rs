@@ -55,7 +55,7 @@ impl Default for Settings {
             feed_bytes: 64 << 20,
             feed_page_bytes: 256 << 10,
             fan_out: 16,
-            direct_nodes: std::env::var("TL_DIRECT").map_or(32, |it| it.parse().unwrap()),
+            direct_nodes: 32,
             dead_after: Duration::from_secs(5 * 60),
             tick_interval: TICK_INTERVAL,
             concurrent_moves: 8,

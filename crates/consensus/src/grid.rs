@@ -40,23 +40,6 @@ impl Grid {
 
     /// Along this node's row and then down a column, and the other way round. A neighbour needs none.
     pub fn relays_to(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
-        static HUB: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TL_HUB").is_ok());
-        let mut found = [None, None];
-        if !*HUB {
-            let mut corners = self.corners_to(node);
-            found = [corners.next(), corners.next()];
-        } else if let Ok(place) = self.nodes.binary_search(&node) {
-            let column = place % self.width;
-            let rows = (self.nodes.len() - column).div_ceil(self.width);
-            let hub = |turn: usize| (rows - 1 - (column + turn) % (rows - 1).max(1)) * self.width + column;
-            if place != self.my_place && hub(0) != place && hub(0) != self.my_place {
-                found = [Some(self.nodes[hub(0)]), Some(hub(1)).filter(|&it| it != place && it != self.my_place).map(|it| self.nodes[it])];
-            }
-        }
-        found.into_iter().flatten()
-    }
-
-    fn corners_to(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
         let cell = |place: usize| (place / self.width, place % self.width);
         let ends = self.nodes.binary_search(&node).ok().map(|place| (cell(self.my_place), cell(place)));
         let far = ends.filter(|(mine, its)| mine.0 != its.0 && mine.1 != its.1);

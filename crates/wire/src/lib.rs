@@ -5,7 +5,6 @@ mod handshake;
 mod inbound;
 mod local;
 mod outbound;
-mod pace;
 mod stream;
 pub mod tls;
 

@@ -19,7 +19,6 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Response, Status};
 
 use crate::inbound::{self, Inbound};
-use crate::pace::Budget;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::{Batch, Question};
 use crate::stream::End;
@@ -56,7 +55,6 @@ pub struct TlsNetwork {
 /// What the two halves share.
 pub(crate) struct Links {
     peers: Mutex<HashMap<NodeId, Peer>>,
-    budget: Arc<Budget>,
     queued_bytes: Arc<AtomicUsize>,
 }
 
@@ -90,7 +88,7 @@ impl Links {
     pub fn accept(&self, from: NodeId) -> (Arc<End>, impl Stream<Item = Batch> + use<>) {
         let end = End::new(self.queued_bytes.clone());
         self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
-        (end.clone(), end.batches(self.budget.share(Instant::now())))
+        (end.clone(), end.batches())
     }
 
     /// A call that is under way keeps its connection open until it ends.
@@ -130,8 +128,7 @@ impl TlsNetwork {
 
     pub fn on(me: NodeId, listener: TcpListener, credentials: Credentials) -> Arc<Self> {
         let (listener, runtime) = (Mutex::new(Some(listener)), Handle::current());
-        let budget = Budget::new(runtime.metrics().num_workers(), Instant::now());
-        let links = Arc::new(Links { peers: Mutex::default(), budget, queued_bytes: Arc::default() });
+        let links = Arc::new(Links { peers: Mutex::default(), queued_bytes: Arc::default() });
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
@@ -205,7 +202,7 @@ impl TlsNetwork {
             return Some(end);
         }
         let mut connection = self.connection(to, peer, Service::Search)?;
-        let request = self.signed(end.clone().batches(self.links.budget.share(Instant::now())));
+        let request = self.signed(end.clone().batches());
         let batches = async move { connection.frames(request).await.map(Response::into_inner) };
         self.runtime.spawn(async move { its_end.listen(to, batches, &*handler).await });
         Some(end)

@@ -11,11 +11,10 @@ use futures::Stream;
 use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 use tonic::{Status, Streaming};
 
 use crate::Handler;
-use crate::pace::Bucket;
 use crate::proto::Batch;
 
 /// An end that sends nothing for this long closes the stream, so that an idle cluster sends no pings.
@@ -106,21 +105,15 @@ impl End {
         }
     }
 
-    /// All that is waiting when its turn comes goes in one batch, so batches grow with the load.
-    pub fn batches(self: Arc<Self>, bucket: Bucket) -> impl Stream<Item = Batch> + Send {
-        futures::stream::unfold((Outlet(self), bucket), |(outlet, mut bucket)| async move {
-            static PACE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TL_PACE").is_ok());
-            static YIELD: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TL_YIELD").map_or(0, |it| it.parse().unwrap()));
-            let waiting = outlet.0.waiting_bytes().await?;
-            for _ in 0..*YIELD {
+    /// All that is waiting goes in one batch, so batches grow with the load, and no timer delays them.
+    pub fn batches(self: Arc<Self>) -> impl Stream<Item = Batch> + Send {
+        futures::stream::unfold(Outlet(self), |outlet| async move {
+            if outlet.0.waiting_bytes().await? < BATCH_BYTES {
+                // A packet costs far more than the frames in it. Yielding lets this thread first run the tasks that
+                // are ready, which may add frames for the same peer. On an idle node it takes no time.
                 tokio::task::yield_now().await;
             }
-            if waiting < BATCH_BYTES && *PACE
-                && let Some(turn) = bucket.reserve(Instant::now())
-            {
-                sleep_until(turn).await;
-            }
-            Some((Batch { frames: outlet.0.take() }, (outlet, bucket)))
+            Some((Batch { frames: outlet.0.take() }, outlet))
         })
     }
 
@@ -172,8 +165,22 @@ fn weight(frame: &Bytes) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use futures::StreamExt;
+
     use super::*;
-    use crate::pace::Budget;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_frames_of_ready_tasks_share_a_batch_and_no_time_passes() {
+        let (end, began) = (End::new(Arc::default()), Instant::now());
+        let mut batches = Box::pin(end.clone().batches());
+        for _ in 0..1000 {
+            end.push(Bytes::new()).unwrap();
+            let same_end = end.clone();
+            tokio::spawn(async move { same_end.push(Bytes::new()) });
+            assert_eq!(batches.next().await.unwrap().frames.len(), 2);
+        }
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
 
     #[test]
     fn a_peer_that_takes_nothing_costs_bounded_memory() {
@@ -188,10 +195,10 @@ mod tests {
     #[test]
     fn many_such_peers_share_one_bound_leave_room_for_others_and_give_it_back_when_their_streams_break() {
         let (all_bytes, frame) = (Arc::<AtomicUsize>::default(), Bytes::from(vec![0; 64 << 10]));
-        let (budget, mut streams) = (Budget::new(1, Instant::now()), Vec::new());
+        let mut streams = Vec::new();
         let ends = Vec::from_iter((0..100).map(|_| End::new(all_bytes.clone())));
         for end in &ends {
-            streams.push(end.clone().batches(budget.share(Instant::now())));
+            streams.push(end.clone().batches());
             (0..5000).for_each(|_| end.push(frame.clone()).unwrap());
             assert!(end.queue.lock().bytes >= BATCH_BYTES);
         }
