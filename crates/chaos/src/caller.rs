@@ -2,6 +2,8 @@
 //! `tideline-client` hides the statuses, headers and stray fields that the checker wants to see.
 
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -17,10 +19,14 @@ use crate::record::{Entry, Exchange, Reply, Request, Writer};
 
 /// Short, so that a paused node doesn't soak up all the clients. A search's own deadline is added.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The nodes share their time among users, so requests come from several.
+const USERS: usize = 5;
 const MAX_UNWRITTEN_ENTRIES: usize = 1024;
 
 pub struct Caller {
-    http: reqwest::Client,
+    /// One client for HTTP/1.1 and one for HTTP/2, which requests take in turn.
+    http: [reqwest::Client; 2],
+    requests: AtomicUsize,
     urls: Vec<Url>,
     clients: Vec<Client>,
     began: Instant,
@@ -42,8 +48,19 @@ impl Caller {
             }
             file.finish()
         });
-        let http = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?;
-        Ok(Self { http, urls, clients, began: Instant::now(), entries, writer })
+        let builder = || reqwest::Client::builder().no_proxy().timeout(PATIENCE);
+        // Without pings, a connection to a machine that has lost power would be used for ever.
+        let http2 = builder().http2_prior_knowledge().http2_keep_alive_interval(PATIENCE);
+        let http = [builder().http1_only().build()?, http2.build()?];
+        Ok(Self {
+            http,
+            requests: AtomicUsize::new(0),
+            urls,
+            clients,
+            began: Instant::now(),
+            entries,
+            writer,
+        })
     }
 
     pub fn nodes(&self) -> usize {
@@ -93,10 +110,11 @@ impl Caller {
     }
 
     fn prepare(&self, node: usize, request: &Request) -> RequestBuilder {
+        let turn = self.requests.fetch_add(1, Relaxed);
         let to = |method, path: &[&str]| {
             let mut url = self.urls[node].clone();
             url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(path);
-            self.http.request(method, url)
+            self.http[turn % self.http.len()].request(method, url).header("Tideline-User", turn % USERS)
         };
         let on = |method, collection: &str, rest: &[&str]| {
             to(method, &[&["v1", "collections", collection], rest].concat())

@@ -51,19 +51,20 @@ impl Client<'_> {
         }
     }
 
-    /// Patches a document that other clients patch too. The write has a witness, like any other.
+    /// Patches a document that other clients patch too, or else one that they replace and delete. The write has a witness, like any other.
     pub async fn patch(&mut self) {
         let patchable = self.collection.patchable.lock().clone();
         if patchable.is_empty() {
             return;
         }
-        let id = self.dice.pick(&patchable).clone();
+        let id = match self.dice.percent(70) {
+            true => self.dice.pick(&patchable).clone(),
+            false => self.collection.adversary.lock().id(),
+        };
         let patch = Change::Patch(Patch::new(id.clone(), self.collection.adversary.lock().edit()));
-        let witness = Change::Upsert(Document { id: self.label.as_str().into(), ..Document::default() });
-        let request = self.collection.keyed(vec![patch, witness], &self.label);
+        let request = self.collection.witnessed(vec![patch], &self.label);
         if self.send(request.clone()).await.is_some() {
-            let fetch = Request::Fetch { collection: self.collection.name.clone(), id, snapshot: None };
-            self.caller.call(self.node(), fetch).await;
+            self.fetch_newest(id).await;
             self.follow_up(request).await;
         }
     }
@@ -73,7 +74,8 @@ impl Client<'_> {
             let mut adversary = self.collection.adversary.lock();
             // This leaves out the witnesses, whose number grows all through the run.
             let filter = Filter::And(vec![Filter::Exists("subject".to_owned()), adversary.filter()]);
-            PatchRequest::new((&filter).into(), &adversary.edit())
+            let scope = adversary.scope().map(|scope| scope.value.into());
+            PatchRequest { scope, ..PatchRequest::new((&filter).into(), &adversary.edit()) }
         };
         let newest = self.collection.snapshots.lock().iter().copied().max();
         body.snapshot = if self.dice.percent(50) { newest } else { Some(self.old_snapshot()) };
@@ -102,15 +104,21 @@ impl Client<'_> {
         }
     }
 
-    async fn send(&mut self, request: Request) -> Option<Snapshot> {
+    pub async fn send(&mut self, request: Request) -> Option<Snapshot> {
+        let node = self.node();
+        self.send_first_to(node, request).await
+    }
+
+    pub async fn send_first_to(&mut self, mut node: usize, request: Request) -> Option<Snapshot> {
         let mut in_doubt = false;
         for _ in 0..=self.dice.below(WRITE_TRIES as u64) {
-            let reply = self.caller.call(self.node(), request.clone()).await;
+            let reply = self.caller.call(node, request.clone()).await;
             if let Some(WriteResponse { snapshot }) = reply.success() {
                 self.collection.snapshots.lock().push(snapshot);
                 return Some(snapshot);
             }
             in_doubt |= !reply.rules_out_effect();
+            node = self.node();
         }
         if in_doubt {
             self.collection.to_repeat.lock().push(request);
@@ -194,6 +202,12 @@ impl Client<'_> {
                 reads.extend([self.keep_receipt(search, answer), request]);
             }
         }
+        let report = Report { snapshot, ..collection.adversary.lock().report() };
+        let body = Box::new(ReportRequest::new(&report));
+        let request = Request::Report { collection: collection.name.clone(), body };
+        if let Some(answer) = caller.call(self.node(), request.clone()).await.success::<RerunResponse>() {
+            reads.extend([Request::RerunReport { receipt: Box::new(answer.receipt().clone()) }, request]);
+        }
         let purge = caller.call(self.node(), Request::Purge { collection: collection.name.clone(), id });
         tokio::join!(purge, self.stagger(&reads));
         self.stagger(&reads).await;
@@ -245,6 +259,11 @@ impl Client<'_> {
         let id: DocId = self.collection.adversary.lock().id();
         let snapshot = self.dice.percent(50).then(|| self.old_snapshot());
         let request = Request::Fetch { collection: self.collection.name.clone(), id, snapshot };
+        self.caller.call(self.node(), request).await;
+    }
+
+    pub async fn fetch_newest(&mut self, id: DocId) {
+        let request = Request::Fetch { collection: self.collection.name.clone(), id, snapshot: None };
         self.caller.call(self.node(), request).await;
     }
 

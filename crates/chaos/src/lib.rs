@@ -8,6 +8,7 @@
 
 mod archivist;
 mod audit;
+mod burst;
 mod caller;
 mod check;
 mod client;

@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use tideline_api::{CollectionBody, CollectionSettings, SearchOptions, SearchRequest, WriteRequest};
 use tideline_archive::Archive;
 use tideline_corpus::{Adversary, Dice, Limits};
-use tideline_model::{Change, DocId, Document, ErrorCode, Search, Snapshot, Write};
+use tideline_model::{Change, DocId, ErrorCode, Search, Snapshot, Write};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::audit;
+use crate::burst::witness;
 use crate::caller::Caller;
 use crate::client::{Client, listing_at};
 use crate::record::{Entry, Request};
@@ -45,6 +46,7 @@ const PURGED: usize = 3;
 #[derive(Clone, Copy)]
 enum Errand {
     Write,
+    WriteInBurst,
     Patch,
     PatchByFilter,
     Search,
@@ -62,8 +64,9 @@ enum Errand {
     PurgeDuringReruns,
 }
 
-const ERRANDS: [(Errand, u32); 16] = [
+const ERRANDS: [(Errand, u32); 17] = [
     (Errand::Write, 100),
+    (Errand::WriteInBurst, 4),
     (Errand::Patch, 25),
     (Errand::PatchByFilter, 4),
     (Errand::Search, 200),
@@ -166,6 +169,7 @@ impl Load {
         let mut client = Client { caller: &self.caller, collection, dice, label: format!("e{number}") };
         match errand {
             Errand::Write => client.write().await,
+            Errand::WriteInBurst => _ = client.write_in_burst().await,
             Errand::Patch => client.patch().await,
             Errand::PatchByFilter => client.patch_by_filter().await,
             Errand::Search => client.search(None, None).await,
@@ -195,9 +199,7 @@ impl Load {
 }
 
 impl Collection {
-    /// Besides what the adversary changes, each write adds a *witness*: a document named `key`
-    /// that nothing overwrites. So a lost write shows for ever, and so does a refused one that
-    /// took effect.
+    /// Besides what the adversary changes, each write adds a [`witness`].
     pub fn write(&self, key: &str) -> Request {
         self.write_at_least(1, key)
     }
@@ -212,8 +214,12 @@ impl Collection {
             let more = self.adversary.lock().write().changes;
             changes.extend(more.into_iter().map(|change| (change.id().clone(), change)));
         }
-        let witness = Change::Upsert(Document { id: key.into(), ..Document::default() });
-        self.keyed(changes.into_values().chain([witness]).collect(), key)
+        self.witnessed(changes.into_values().collect(), key)
+    }
+
+    pub fn witnessed(&self, mut changes: Vec<Change>, key: &str) -> Request {
+        changes.push(witness(key));
+        self.keyed(changes, key)
     }
 
     pub fn search(&self, search: &Search, options: &SearchOptions) -> Request {

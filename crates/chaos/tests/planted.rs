@@ -21,6 +21,10 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
     let create = json!({"create": {"collection": "c", "settings": settings}});
     let patch =
         json!({"filter": {"and": []}, "snapshot": 5, "set": {"hot": true}, "idempotency_key": "patch"});
+    let patch_of = |id, key| {
+        let body = json!({"patch": [{"id": id, "set": {"hot": false}}], "idempotency_key": key});
+        json!({"write": {"collection": "c", "body": body}})
+    };
     let (all, original) = ([("c", 3.0), ("b", 2.0), ("a", 1.0)], json!({"vector": [1], "snapshot": 5}));
     let rerun =
         json!({"rerun": {"receipt": receipt(&original, &answer(5, &all[2..])), "original": original}});
@@ -53,6 +57,9 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
             json!({"snapshot": 13, "count": 1}),
         ),
         ("patched", fetch, 200, json!({"id": "a", "vector": [1.0], "attributes": {"hot": true}})),
+        ("missing", patch_of("x", "missing"), 404, error("not_found")),
+        ("by id", patch_of("a", "by id"), 200, json!({"snapshot": 15})),
+        ("by id again", patch_of("a", "by id"), 200, json!({"snapshot": 15})),
     ]
 }
 
@@ -216,6 +223,14 @@ fn a_purge_that_withholds_too_little_or_too_much() {
 fn a_patch_that_is_miscounted_or_lost() {
     assert_eq!(breaches("patch", 200, json!({"snapshot": 13, "count": 3})), [WrongAnswer]);
     assert_eq!(breaches("patched", 200, json!({"id": "a", "vector": [1.0]})), [LostWrite]);
+}
+
+#[test]
+fn a_patch_that_finds_what_is_not_there_or_misses_what_is() {
+    assert_eq!(breaches("missing", 200, json!({"snapshot": 14})), [BadRefusal]);
+    assert_eq!(breaches("by id", 404, error("not_found")), [LostWrite]);
+    assert_eq!(breaches("by id again", 404, error("not_found")), [RepeatedWrite]);
+    assert_eq!(breaches("refused", 404, error("not_found")), [BadRefusal]);
 }
 
 #[test]

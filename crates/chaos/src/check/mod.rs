@@ -3,6 +3,7 @@
 
 mod figures;
 mod overlaps;
+mod patches;
 mod purges;
 mod reads;
 mod refusals;
@@ -183,6 +184,9 @@ impl Run {
                 if succeeded || refusal == Some(ErrorCode::NotFound) =>
             {
                 reads::judge_fetch(exchange, id, *snapshot, &truth[collection])
+            }
+            Request::Write { collection, body } if refusal == Some(ErrorCode::NotFound) => {
+                patches::judge_not_found(exchange, body, &truth[collection])
             }
             _ => Ok(()),
         };

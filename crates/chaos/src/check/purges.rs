@@ -48,7 +48,10 @@ pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
         }
         // If it is answered, its figures are held against those of the whole snapshot in any case.
         Request::RerunReport { receipt } => {
-            judge_read(exchange, &truth[&receipt.collection], Some(receipt.snapshot), |_| false, |_| true)
+            let Ok((_, report)) = receipt.report() else { return Ok(()) };
+            let (collection, snapshot) = (&truth[&receipt.collection], Some(receipt.snapshot));
+            let is_in_scope = |id: &DocId| is_in_scope(id, report.scope.clone(), snapshot, collection);
+            judge_read(exchange, collection, snapshot, |_| false, is_in_scope)
         }
         _ => Ok(()),
     }

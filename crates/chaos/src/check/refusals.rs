@@ -54,7 +54,11 @@ fn may_get(request: &Request, code: ErrorCode) -> bool {
         }
         // Whether a purge explains it is judged in `purges`.
         Incomplete | SnapshotPurged => is_read,
-        NotFound => matches!(request, Fetch { .. } | Cancel { .. }),
+        // Whether a patched document was missing is judged in `patches`.
+        NotFound => match request {
+            Write { body, .. } => !body.patch.is_empty(),
+            _ => matches!(request, Fetch { .. } | Cancel { .. }),
+        },
         // No run is short of memory, or has a model.
         MemoryFull | ModelUnavailable => false,
         InvalidRequest | Unauthorized | Forbidden | Conflict | TooLarge | CorruptData => false,

@@ -1,17 +1,18 @@
 //! From the replies to writes, what each collection must hold.
 //!
 //! Every write has a key, and one that is in doubt is sent again in the audit. So by the end of
-//! the record each has either a number, or only replies that rule out any effect.
+//! the record each has either a number, or only replies that rule out any effect. A patch may
+//! also learn in the audit that it never took effect, and that its document has gone since.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use tideline_api::{PatchRequest, PatchResponse, WriteRequest, WriteResponse};
-use tideline_model::{Change, DocId, Patch, PatchByFilter, Schema, Search, Snapshot, Write};
+use tideline_model::{Change, DocId, ErrorCode, Patch, PatchByFilter, Schema, Search, Snapshot, Write};
 use tideline_reference::History;
 
 use super::purges::Purge;
-use super::{Breach, Report};
+use super::{Breach, Report, patches};
 use crate::record::{Exchange, Request};
 
 /// By the collection's name.
@@ -24,6 +25,8 @@ pub struct Collection {
     pub acknowledged: Acknowledged,
     /// When each write was first sent in a way that could take effect.
     pub began_us: BTreeMap<Snapshot, u64>,
+    /// When each key was first acknowledged.
+    pub acknowledged_us: BTreeMap<String, u64>,
     pub purges: BTreeMap<DocId, Purge>,
 }
 
@@ -58,6 +61,8 @@ struct Tries {
     acknowledged: Vec<(u64, Snapshot)>,
     /// What the replies to a patch by filter said that it chose.
     counts: Vec<u64>,
+    /// Whether the last try was `not_found`.
+    is_too_late: bool,
 }
 
 enum Body {
@@ -66,6 +71,13 @@ enum Body {
 }
 
 impl Collection {
+    /// The snapshots that a fresh read between these two times may have had.
+    pub fn snapshots_during(&self, sent_us: u64, ended_us: u64) -> impl Iterator<Item = Snapshot> {
+        let floor = self.acknowledged.highest_before(sent_us);
+        let racing = self.began_us.range(floor..).filter(move |&(_, &began_us)| began_us <= ended_us);
+        std::iter::once(floor).chain(racing.map(|(&number, _)| number))
+    }
+
     /// What a request comes to. The history must be complete up to the snapshot that a patch by filter names.
     fn resolve(&self, body: Body) -> Result<Write> {
         let write = match body {
@@ -101,6 +113,10 @@ impl Writes {
                     .acknowledged
                     .extend(reply.success().map(|WriteResponse { snapshot }| (ended_us, snapshot)));
             }
+            Request::Write { collection, body } if reply.refusal() == Some(ErrorCode::NotFound) => {
+                let key = (collection, body.idempotency_key.unwrap_or_default());
+                self.tries.entry(key).and_modify(|tries| tries.is_too_late = true);
+            }
             Request::Patch { collection, body } if !reply.rules_out_effect() => {
                 let tries = self.tries_of(
                     collection,
@@ -124,8 +140,15 @@ impl Writes {
     }
 
     fn tries_of(&mut self, collection: String, key: Option<String>, body: Body, sent_us: u64) -> &mut Tries {
-        let first = Tries { body, began_us: sent_us, acknowledged: Vec::new(), counts: Vec::new() };
+        let first = Tries {
+            body,
+            began_us: sent_us,
+            acknowledged: Vec::new(),
+            counts: Vec::new(),
+            is_too_late: false,
+        };
         let tries = self.tries.entry((collection, key.unwrap_or_default())).or_insert(first);
+        tries.is_too_late = false;
         tries.began_us = tries.began_us.min(sent_us);
         tries
     }
@@ -140,11 +163,13 @@ impl Writes {
         let mut owners = BTreeMap::new();
         let mut in_order: Vec<_> = self.tries.into_iter().collect();
         in_order.sort_by_key(|(_, tries)| tries.acknowledged.first().map(|&(_, number)| number));
-        for ((name, key), Tries { body, began_us, acknowledged, counts }) in in_order {
+        for ((name, key), Tries { body, began_us, acknowledged, counts, is_too_late }) in in_order {
             let mut breach =
                 |breach, evidence| report.breach(breach, format!("write {key} to {name} {evidence}"));
-            let Some(&(_, number)) = acknowledged.first() else {
-                breach(Breach::NoRecovery, "is still in doubt, so answers may be misjudged".to_owned());
+            let Some(&(acknowledged_us, number)) = acknowledged.first() else {
+                if !is_too_late {
+                    breach(Breach::NoRecovery, "is still in doubt, so answers may be misjudged".to_owned());
+                }
                 continue;
             };
             if let Some((_, other)) = acknowledged.iter().find(|&&(_, other)| other != number) {
@@ -161,6 +186,11 @@ impl Writes {
                 );
             }
             let collection = self.truth.get_mut(&name).context("a write to no collection")?;
+            if let Body::Write(body) = &body
+                && !patches::may_have_found(&patches::patched_ids(body), began_us, collection)
+            {
+                breach(Breach::BadRefusal, "patched a document that did not exist".to_owned());
+            }
             let write = collection.resolve(body)?;
             if let Some(count) = counts.iter().find(|&&count| count != write.changes.len() as u64) {
                 breach(
@@ -170,6 +200,7 @@ impl Writes {
             }
             collection.history.apply(number, &write);
             collection.began_us.insert(number, began_us);
+            collection.acknowledged_us.insert(key, acknowledged_us);
         }
         report.writes = owners.len();
         Ok(self.truth)

@@ -1,0 +1,37 @@
+//! A write with patches is `not_found` if one of their documents is missing, and only then.
+
+use tideline_api::WriteRequest;
+use tideline_model::{DocId, Snapshot};
+
+use super::writes::Collection;
+use super::{Breach, Verdict};
+use crate::record::Exchange;
+
+/// For a write that was refused as `not_found`.
+pub fn judge_not_found(exchange: &Exchange, body: &WriteRequest, collection: &Collection) -> Verdict {
+    let key = body.idempotency_key.clone().unwrap_or_default();
+    if collection.acknowledged_us.get(&key).is_some_and(|&at_us| at_us < exchange.sent_us) {
+        return Err((Breach::RepeatedWrite, format!("write {key} was acknowledged, and then not_found")));
+    }
+    let ids = patched_ids(body);
+    if collection
+        .snapshots_during(exchange.sent_us, exchange.ended_us)
+        .all(|at| all_exist(&ids, at, collection))
+    {
+        return Err((Breach::StaleRead, format!("write {key} was not_found, although {ids:?} existed")));
+    }
+    Ok(())
+}
+
+/// Whether a write that began at `began_us` can have found its documents. The history must end just before it.
+pub fn may_have_found(ids: &[DocId], began_us: u64, collection: &Collection) -> bool {
+    collection.snapshots_during(began_us, u64::MAX).any(|at| all_exist(ids, at, collection))
+}
+
+pub fn patched_ids(body: &WriteRequest) -> Vec<DocId> {
+    body.patch.iter().map(|patch| patch.id.clone()).collect()
+}
+
+fn all_exist(ids: &[DocId], snapshot: Snapshot, collection: &Collection) -> bool {
+    ids.iter().all(|id| collection.history.document(id, snapshot).is_some())
+}
