@@ -58,8 +58,14 @@ impl Coordinator<'_> {
             Value::Keyword(token) => Ok((token, count)),
             _ => Err(unreadable()),
         };
+        let expandables = expression.expandables();
+        let is_before_a_purge = self.collection.shards.iter().any(|shard| self.snapshot < shard.last_purge);
+        if expandables.is_empty() && is_before_a_purge {
+            // There is nothing to count, but only the shards know whether a search would be refused.
+            self.winners(&Search::top(1, Ranking::Listing)).await?;
+        }
         let mut expansions = Vec::new();
-        for patterns in expression.expandables().chunks(PATTERNS_A_ROUND) {
+        for patterns in expandables.chunks(PATTERNS_A_ROUND) {
             for buckets in self.buckets(&query, patterns.iter().map(facet).collect()).await? {
                 expansions.push(buckets.into_iter().map(token).collect::<Result<_>>()?);
             }

@@ -82,3 +82,13 @@ async fn a_report_reruns_after_the_purge_of_a_document_that_it_did_not_count() {
         }
     }
 }
+
+#[tokio::test]
+async fn explain_refuses_a_purged_snapshot_even_if_it_has_nothing_to_count() {
+    let guarded = start().await;
+    let explained = guarded.ok(&guarded.root, EXPLAIN, json!({"match": "bid"})).await;
+    guarded.ok(&guarded.root, "POST /v1/collections/mail/purge", json!({"ids": ["a"]})).await;
+    let again = json!({"match": "bid", "snapshot": explained["snapshot"]});
+    assert_eq!(guarded.send(&guarded.root, EXPLAIN, again).await.status, 410);
+    assert_eq!(rerun(&guarded, &guarded.root, &explained).await.0, 200);
+}
