@@ -340,8 +340,10 @@ fn a_stall_that_is_longer_than_the_goal_costs_only_its_own_searches() {
 
 #[test]
 fn slow_searches_on_an_idle_cluster_are_admitted() {
-    assert_eq!(worst(|run| Run { highest: 2.0, delay: 3.0, is_delay_work: true, ..run }).0, 0.0);
-    assert_eq!(worst(|run| Run { highest: 300.0, delay: 0.6, is_delay_work: true, ..run }).0, 0.0);
+    for is_delay_work in [false, true] {
+        assert_eq!(worst(|run| Run { highest: 2.0, delay: 3.0, is_delay_work, ..run }).0, 0.0);
+        assert_eq!(worst(|run| Run { highest: 300.0, delay: 0.6, is_delay_work, ..run }).0, 0.0);
+    }
 }
 
 #[test]
