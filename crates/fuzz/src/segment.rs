@@ -14,6 +14,7 @@ use tideline_model::{
     Counts, Digest, Filter, NoAdvice, Period, Query, Result, Search, Selection, ShardQuery, Snapshot,
     Statistics, TallyColumn, TallyQuery, TallySource,
 };
+use tideline_postings::{Pace, run_steps};
 use tideline_scan::Engine;
 
 use crate::{live, sample};
@@ -131,5 +132,5 @@ fn tally(view: &View, filter: Option<&Filter>, attribute: &str, period: Option<P
     let source = TallySource::Attribute(attribute.to_owned());
     let columns = vec![TallyColumn { source, period, selection: Selection::Commonest(3) }];
     let query = TallyQuery { filter: filter.cloned(), columns, ..TallyQuery::default() };
-    Ok(view.tally(&query, &|| false)?.swap_remove(0).counts)
+    Ok(run_steps(view.tally(&query, &mut Pace::default(), &|| false), &|| false)?.swap_remove(0).counts)
 }

@@ -8,10 +8,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tideline_model::{
-    Counts, Error, ErrorCode, Expandable, Filter, Matching, Period, Result, Selection, Tally, TallyColumn,
-    TallyQuery, TallySource, Value,
+    Counts, Expandable, Filter, Matching, Period, Result, Selection, Tally, TallyColumn, TallyQuery,
+    TallySource, Value,
 };
-use tideline_postings::DocSet;
+use tideline_postings::{DocSet, Pace};
 
 use crate::segment::Members;
 use crate::values::Layer;
@@ -20,43 +20,62 @@ use crate::{SegmentView, View};
 /// A page of keys ends with the one that takes it past this size.
 const PAGE_BYTES: usize = 16 << 20;
 
+/// To merge or hash one value, as [`Pace::spend`] counts it. To look at one holder counts as 1.
+const VALUE_EFFORT: usize = 50;
+
 type Counted<'a> = (&'a [u8], u64);
+/// Distinct keys in ascending order.
+type List<'a> = Box<dyn Iterator<Item = Counted<'a>> + Send + 'a>;
 
 impl View {
-    /// One tally for each of the query's columns. It gives up with `incomplete` once `is_cancelled`.
-    pub fn tally(&self, query: &TallyQuery, is_cancelled: &dyn Fn() -> bool) -> Result<Vec<Tally>> {
-        let counted = self.counted(query.filter.as_ref(), &query.matching, is_cancelled)?;
-        let tally = |column: &TallyColumn| match &column.source {
-            _ if is_cancelled() => Err(Error::new(ErrorCode::Incomplete, "the search was cancelled")),
-            TallySource::Attribute(name) => Ok(tally(&layers(&counted, name)?, column)),
-            TallySource::Tokens(word) => {
-                Ok(select(tokens(&counted, word, is_cancelled)?.iter(), &column.selection))
-            }
-        };
-        query.columns.iter().map(tally).collect()
+    /// One tally for each of the query's columns. A tally of tokens can't pause, so it asks `is_cancelled`.
+    pub async fn tally(
+        &self,
+        query: &TallyQuery,
+        pace: &mut Pace,
+        is_cancelled: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Vec<Tally>> {
+        let counted = self.counted(query.filter.as_ref(), &query.matching, pace).await?;
+        let mut tallies = Vec::new();
+        for column in &query.columns {
+            tallies.push(match &column.source {
+                TallySource::Attribute(name) => tally(&layers(&counted, name)?, column, pace).await,
+                TallySource::Tokens(word) => {
+                    let tokens = [tokens(&counted, word, is_cancelled)?];
+                    select(sum_of(&tokens), &column.selection, pace).await
+                }
+            });
+        }
+        Ok(tallies)
     }
 
     /// This shard's share of [`Filter::related_fingerprint`], worked out afresh from its own documents.
-    pub fn related_share(&self, filter: &Filter, is_cancelled: &dyn Fn() -> bool) -> Result<u64> {
-        let mut share = 0;
+    pub async fn related_share(&self, filter: &Filter, pace: &mut Pace) -> Result<u64> {
+        let mut share = 0u64;
         for related in filter.all_related() {
-            let counted = self.counted(Some(&related.to), &Matching::default(), is_cancelled)?;
+            let counted = self.counted(Some(&related.to), &Matching::default(), pace).await?;
             for layer in layers(&counted, &related.by)? {
-                share = layer.counts_from(0).map(Counts::fingerprint_of).fold(share, u64::wrapping_add);
+                pace.spend(layer.effort()).await;
+                for entry in layer.counts_from(0) {
+                    pace.spend(VALUE_EFFORT).await;
+                    share = share.wrapping_add(Counts::fingerprint_of(entry));
+                }
             }
         }
         Ok(share)
     }
 
-    fn counted(
+    async fn counted(
         &self,
         filter: Option<&Filter>,
         matching: &Matching,
-        is_cancelled: &dyn Fn() -> bool,
+        pace: &mut Pace,
     ) -> Result<Vec<(&SegmentView, DocSet)>> {
         let mut counted = Vec::new();
         for segment in self.segments()? {
-            let documents = segment.matching(matching, segment.passing(filter, is_cancelled)?)?;
+            let passing = segment.passing_in_steps(filter, pace).await?;
+            pace.spend(passing.bounds().len()).await;
+            let documents = segment.matching(matching, passing)?;
             counted.extend((!documents.is_empty()).then_some((segment, documents)));
         }
         Ok(counted)
@@ -103,47 +122,51 @@ fn tokens(
     Ok(counts.into_iter().map(|(token, count)| (Value::Keyword(token).key(), count)).collect())
 }
 
-fn tally(layers: &[Layer], column: &TallyColumn) -> Tally {
-    if let Some(period) = column.period {
-        let by_period: Vec<Counts> = layers.iter().map(|layer| layer.counts_per(period)).collect();
-        return select(Counts::sum(by_period.iter().map(Counts::iter)), &column.selection);
-    }
-    match &column.selection {
-        Selection::After { key, .. } => {
-            let lists =
-                layers.iter().map(|it| it.counts_from(it.column.keys_while(|other| other <= key.as_slice())));
-            select(Counts::sum(lists), &column.selection)
-        }
-        Selection::Only(keys) => {
-            Tally { counts: Counts::sum(layers.iter().map(|it| it.counts_of(keys))).collect(), withheld: 0 }
-        }
-        Selection::Commonest(_) => {
-            select(Counts::sum(layers.iter().map(|it| it.counts_from(0))), &column.selection)
+async fn tally(layers: &[Layer<'_>], column: &TallyColumn, pace: &mut Pace) -> Tally {
+    let mut by_period = Vec::new();
+    let mut lists = Vec::new();
+    for layer in layers {
+        pace.spend(layer.effort()).await;
+        match column.period {
+            Some(period) => by_period.push(layer.counts_per(period)),
+            None => lists.push(layer.counts_for(&column.selection)),
         }
     }
+    let all = if column.period.is_some() { sum_of(&by_period) } else { sum(lists) };
+    select(all, &column.selection, pace).await
 }
 
-fn select<'a>(all: impl Iterator<Item = Counted<'a>>, selection: &Selection) -> Tally {
-    match selection {
-        Selection::After { key, limit } => {
-            page(all.skip_while(|entry| entry.0 <= key.as_slice()), *limit as usize)
-        }
-        Selection::Commonest(limit) => commonest(all.collect(), *limit as usize),
-        Selection::Only(keys) => {
-            Tally { counts: all.filter(|entry| keys.contains(entry.0)).collect(), withheld: 0 }
-        }
-    }
+fn sum(lists: Vec<List>) -> List {
+    Box::new(Counts::sum(lists))
 }
 
-fn page<'a>(rest: impl Iterator<Item = Counted<'a>>, limit: usize) -> Tally {
+fn sum_of(lists: &[Counts]) -> List<'_> {
+    Box::new(Counts::sum(lists.iter().map(Counts::iter)))
+}
+
+async fn select(all: List<'_>, selection: &Selection, pace: &mut Pace) -> Tally {
     let mut counts = Counts::default();
-    for (key, count) in rest {
-        if counts.len() >= limit.max(1) || counts.key_bytes() >= PAGE_BYTES {
-            return Tally { counts, withheld: count };
+    let mut candidates = Vec::new();
+    for (key, count) in all {
+        pace.spend(VALUE_EFFORT).await;
+        match selection {
+            Selection::Commonest(_) => candidates.push((key, count)),
+            Selection::Only(keys) if !keys.contains(key) => {}
+            Selection::After { key: start, .. } if key <= start.as_slice() => {}
+            Selection::After { limit, .. } if is_full(&counts, *limit) => {
+                return Tally { counts, withheld: count };
+            }
+            Selection::Only(_) | Selection::After { .. } => counts.push(key, count),
         }
-        counts.push(key, count);
     }
-    Tally { counts, withheld: 0 }
+    match selection {
+        Selection::Commonest(limit) => commonest(candidates, *limit as usize),
+        Selection::Only(_) | Selection::After { .. } => Tally { counts, withheld: 0 },
+    }
+}
+
+fn is_full(page: &Counts, limit: u32) -> bool {
+    page.len() >= limit.max(1) as usize || page.key_bytes() >= PAGE_BYTES
 }
 
 fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
@@ -164,16 +187,31 @@ fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
 }
 
 impl Layer<'_> {
+    /// At least the values that the selection could take.
+    fn counts_for(&self, selection: &Selection) -> List<'_> {
+        match selection {
+            Selection::After { key, .. } => {
+                self.counts_from(self.column.keys_while(|other| other <= key.as_slice()))
+            }
+            Selection::Only(keys) => Box::new(self.counts_of(keys)),
+            Selection::Commonest(_) => self.counts_from(0),
+        }
+    }
+
+    fn effort(&self) -> usize {
+        self.column.holders(self.column.places()).len()
+    }
+
     /// Each value from this place on that one of the layer's documents holds, and how many of them do.
-    pub(crate) fn counts_from(&self, first: usize) -> impl Iterator<Item = Counted<'_>> {
+    pub(crate) fn counts_from(&self, first: usize) -> List<'_> {
         let (column, members) = (&*self.column, self.members());
         let mut next = first;
-        std::iter::from_fn(move || {
+        Box::new(std::iter::from_fn(move || {
             let member = members.next_from(column.start(next))?;
             let place = column.place_of_holder(member, next);
             next = place + 1;
             Some((column.key(place), members.count(member..column.start(next))))
-        })
+        }))
     }
 
     fn counts_of(&self, keys: &Counts) -> impl Iterator<Item = Counted<'_>> + use<'_> {

@@ -23,6 +23,7 @@ mod rounds;
 mod routes;
 mod stragglers;
 mod tally;
+mod turns;
 mod worker;
 
 use std::sync::Arc;

@@ -10,11 +10,13 @@ use tideline_model::{
     Bucket, Counts, Error, ErrorCode, Facet, Filter, Query, Related, Result, Search, Tally, TallyColumn,
     TallyQuery, TallySource, Value,
 };
+use tideline_postings::{Pace, run_steps};
 use tideline_scheduler::Lane;
 
 use crate::coordinator::Coordinator;
 use crate::fetch::Claim;
 use crate::line::Line;
+use crate::turns::in_turns;
 
 /// Adding up no more values than this takes less time than a change of threads.
 const QUICK_VALUES: usize = 2048;
@@ -179,22 +181,21 @@ pub(crate) async fn tally(
     view: View,
     query: TallyQuery,
 ) -> Result<Vec<Tally>> {
-    let line = line.clone();
-    let count = move || {
+    let has_tokens = query.columns.iter().any(|column| matches!(column.source, TallySource::Tokens(_)));
+    let (line, its_line) = (line.clone(), line.clone());
+    let count = async move {
         let view = if query.is_salvage { view.remains().0 } else { view };
-        view.tally(&query, &|| line.is_cancelled())
+        view.tally(&query, &mut Pace::default(), &|| its_line.is_cancelled()).await
     };
-    host.compute_in(Lane::Long, count).await
+    match has_tokens {
+        true => host.compute_in(Lane::Long, move || run_steps(count, &|| line.is_cancelled())).await,
+        false => in_turns(host, count).await,
+    }
 }
 
 /// A shard's share of the fingerprint of the filter's `related` values. It is 0 if there are none.
-pub(crate) async fn related_share(
-    host: &Host,
-    line: &Arc<Line>,
-    view: &View,
-    filter: Option<&Filter>,
-) -> Result<u64> {
+pub(crate) async fn related_share(host: &Host, view: &View, filter: Option<&Filter>) -> Result<u64> {
     let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
-    let (line, view, filter) = (line.clone(), view.clone(), filter.clone());
-    host.compute_in(Lane::Long, move || view.related_share(&filter, &|| line.is_cancelled())).await
+    let (view, filter) = (view.clone(), filter.clone());
+    in_turns(host, async move { view.related_share(&filter, &mut Pace::default()).await }).await
 }

@@ -255,8 +255,7 @@ impl Shift {
                 Some(text) => self.worker.statistics(&view, text).await?,
                 None => Statistics::default(),
             };
-            share.related =
-                tally::related_share(&self.worker.host, &self.line, &view, query.filter.as_ref()).await?;
+            share.related = tally::related_share(&self.worker.host, &view, query.filter.as_ref()).await?;
             Ok(Member { key: self.key(part), view, share })
         };
         let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();

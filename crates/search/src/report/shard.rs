@@ -7,15 +7,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tideline_host::Host;
 use tideline_index::{SegmentView, TermCounter, TermHits, View};
 use tideline_model::{Result, ShardTerms, TermReport, TermShare, TermTable};
-use tideline_postings::{Pace, Steps};
+use tideline_postings::Pace;
 use tideline_wire::encode;
 
 use super::{ShardAnswer, reserve};
+use crate::turns::in_turns;
 
 /// How many threads one shard's terms may keep busy.
 const TURNS_AT_ONCE: usize = 8;
-/// About 2 ms.
-const STEPS_A_TURN: usize = 10;
 /// Small segments and rare words take microseconds, so several terms share a change of threads.
 const TERMS_A_BATCH: usize = 8;
 
@@ -117,16 +116,4 @@ async fn share(counted: Vec<Counted>, asked: Arc<ShardTerms>) -> Result<ShardAns
         share.segments.extend((!families.is_empty()).then_some(families));
     }
     Ok(ShardAnswer::Share(encode(&share)))
-}
-
-/// Runs work that waits for nothing but its [`Pace`].
-async fn in_turns<T: Send + 'static>(host: &Host, work: impl Future<Output = T> + Send + 'static) -> T {
-    let mut steps = Steps::new(work);
-    loop {
-        let turn = move || (0..STEPS_A_TURN).find_map(|_| steps.step()).ok_or(steps);
-        match host.compute(0, turn).await {
-            Ok(result) => return result,
-            Err(unfinished) => steps = unfinished,
-        }
-    }
 }
