@@ -45,6 +45,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
 - [Formats that can change](formats.md): tags by name, frozen types for old data, and a version for the cluster.
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
+- [Relays without timers](relays-without-timers.md): pacing, hubs and direct links against the grid, on one machine and on forty.
 - [Links](links.md): writes join the grid, cold links are acquitted of the stalls, voters idle more cheaply, and queues share a bound.
 - [A thousand nodes](a-thousand-nodes.md): a load that was lowered and is back, and a curve that nobody chose.
 - [Load](load.md): replicas by price, hedging, and three attempts at refusing early.

@@ -1,5 +1,7 @@
 # Relays, and a budget of packets
 
+The budget has [since been removed](relays-without-timers.md). The grid stands.
+
 **Problem.** On 400 machines a pair of nodes met ten times a second, so no frame shared a packet, and a coordinator
 spent 1.4 of its 2 cores on them ([many machines](many-machines.md#the-bottleneck-is-packets)). At 1,000 nodes, searches
 timed out while each coordinator made 1,000 connections. Waiting for company can't help a link that is so thinly used:

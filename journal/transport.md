@@ -9,7 +9,7 @@ frame that may be lost. Both promise almost nothing: a call may be handled twice
 late or repeated. TCP does better, but code that never relies on it needs no special case for a
 reconnect, and the simulation is free to be as hostile as the trait allows.
 
-The real network is tonic over mutual TLS. Streams have since been made [two-way and paced](relays.md).
+The real network is tonic over mutual TLS. Streams have since been made [two-way](relays.md), and were paced [for a time](relays-without-timers.md).
 
 - Frames for one peer share one long-lived stream. Whatever is waiting when the stream can take more
   goes as one batch, so batches grow with load and no timer adds delay. We did not build a stream for
