@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""What patches cost on a million made-up e-mails, on three nodes that each hold all of them.
+"""What patches cost on a million made-up e-mails, on three nodes that each hold all of them, and what searches
+cost afterwards on one core.
 
     benchmarks/patches.py [--data FOLDER] [ROW ...]
 
@@ -11,6 +12,7 @@ import contextlib
 import http.client
 import itertools
 import json
+import os
 import statistics
 import tempfile
 import threading
@@ -21,13 +23,13 @@ from pathlib import Path
 import numpy as np
 
 from review import COLLECTION, MATTERS, Mail, ask, load
-from rig import ROOT, clone, local_cluster, wait_until_ready
+from rig import ROOT, Rig, clone, local_cluster, wait_until_ready
 
 HOSTS = ["127.0.0.1:17810", "127.0.0.1:17820", "127.0.0.1:17830"]
 TENTH = 10
 SMALL_WRITES_A_SECOND, SEARCHES_A_SECOND, LOAD_SECONDS = 1000, 100, 6
 PROCESSES, CONNECTIONS = 6, 32
-SECONDS_A_SEARCH_FIGURE = 1.5
+SECONDS_A_SEARCH_FIGURE, TURNS = 0.8, 3
 
 
 def numbered(n):
@@ -56,8 +58,8 @@ def count(node, condition):
     return ask(node, "POST", "/search", {"filter": condition, "k": 1, "count": True})["count"]
 
 
-def time_searches(nodes, mail, tagged):
-    """The nodes' CPU milliseconds for one search of each kind. `tagged` says which e-mails are responsive."""
+def search_kinds(mail, node, tagged):
+    """The requests of each kind, once the node is known to hold these tags."""
     rng = np.random.default_rng(2)
     responsive = {"eq": {"responsive": True}}
     texts = [" ".join(f"w{word}" for word in rng.integers(20, 5000, size=3)) for _ in range(200)]
@@ -70,18 +72,19 @@ def time_searches(nodes, mail, tagged):
         "count of a keyword in a list": [{"filter": {"eq": {"to": "p000000@firm.com"}}, "count": True}],
         "facet of the tag": [{"facets": {"responsive": {"top": 2}}}],
     }
-    assert count(nodes[0], responsive) == tagged.sum()
-    assert [count(nodes[0], it) for it in in_matters] == np.bincount(mail.matter[tagged]).tolist()
-    assert count(nodes[0], {"eq": {"to": "p000000@firm.com"}}) == (mail.to == 0).any(axis=1).sum()
-    figures = {}
-    for name, requests in kinds.items():
-        connection, done = connect(nodes[0].url), 0
-        before, end = cpu_seconds(nodes), time.monotonic() + SECONDS_A_SEARCH_FIGURE
-        while time.monotonic() < end:
-            assert post(connection, "/search", json.dumps(requests[done % len(requests)]))[0] == 200
-            done += 1
-        figures[name] = (cpu_seconds(nodes) - before) * 1e3 / done
-    return figures
+    assert count(node, responsive) == tagged.sum()
+    assert [count(node, it) for it in in_matters] == np.bincount(mail.matter[tagged]).tolist()
+    assert count(node, {"eq": {"to": "p000000@firm.com"}}) == (mail.to == 0).any(axis=1).sum()
+    return kinds
+
+
+def cpu_ms_of(node, requests):
+    connection, done = connect(node.url), 0
+    before, end = node.cpu_seconds(), time.monotonic() + SECONDS_A_SEARCH_FIGURE
+    while time.monotonic() < end:
+        assert post(connection, "/search", json.dumps(requests[done % len(requests)]))[0] == 200
+        done += 1
+    return (node.cpu_seconds() - before) * 1e3 / done
 
 
 def connect(url):
@@ -94,9 +97,11 @@ def post(connection, route, body):
     return response.status, response.read()
 
 
-def bulk(nodes, mail):
-    """Five rounds. Each patches every e-mail, a tenth of them at a time, and changes a boolean and a list."""
-    before = time_searches(nodes, mail, mail.responsive)
+def patch_five_times(nodes, mail):
+    """Each round patches every e-mail, a tenth of them at a time, and changes a boolean and a list.
+
+    Returns which e-mails end up responsive.
+    """
     saved, memory = disk_bytes(nodes, "shards"), nodes[0].counter("status", "RssAnon")
     order = np.argsort(mail.sent, kind="stable")
     limits = [f"{mail.sent[order[part * mail.size // TENTH]]}Z" for part in range(TENTH)] + ["9999-01-01T00:00:00Z"]
@@ -107,7 +112,10 @@ def bulk(nodes, mail):
         edit["remove"] = {"to": [f"pass-{round - 1}"]}
         at_first, began = disk_bytes(nodes), time.perf_counter()
         answer = ask(
-            nodes[part % 3], "POST", "/patch", {"filter": condition, "idempotency_key": f"{round}-{part}"} | edit
+            nodes[part % len(nodes)],
+            "POST",
+            "/patch",
+            {"filter": condition, "idempotency_key": f"{round}-{part}"} | edit,
         )
         acknowledged = time.perf_counter() - began
         assert count(nodes[0], {"and": [condition, {"eq": {"to": f"pass-{round}"}}]}) == answer["count"]
@@ -121,9 +129,16 @@ def bulk(nodes, mail):
     print(f"{(disk_bytes(nodes, 'shards') - saved) / patches:.0f} in segments,", end=" ")
     print(f"{(nodes[0].memory_bytes() - memory * 1024) / patches:.0f} in memory")
     starts = np.array([limit[:-1] for limit in limits[:-1]], dtype="datetime64[s]")
-    tagged = (np.searchsorted(starts, mail.sent, side="right") - 1) % 2 == 0
-    for name, after in time_searches(nodes, mail, tagged).items():
-        print(f"{name:32} {before[name]:5.2f} ms of CPU, then {after:5.2f}: {after / before[name]:.2f} times")
+    return (np.searchsorted(starts, mail.sent, side="right") - 1) % 2 == 0
+
+
+def searches(plain, patched, mail):
+    """Two nodes with the same e-mails take turns on one core, so that they meet the same noise."""
+    search_kinds(mail, patched, patch_five_times([patched], mail))
+    for name, requests in search_kinds(mail, plain, mail.responsive).items():
+        turns = np.array([[cpu_ms_of(node, requests) for node in (plain, patched)] for _ in range(TURNS)])
+        (before, after), ratios = np.median(turns, axis=0), turns[:, 1] / turns[:, 0]
+        print(f"{name:32} {before:5.2f} ms of CPU, patched {after:5.2f}; ratios {np.sort(ratios).round(2)}")
 
 
 def send_on_time(url, start, schedule):
@@ -184,7 +199,8 @@ def small(nodes, mail):
         assert count(nodes[0], {"and": [ids, {"eq": {"responsive": True}}]}) == len(numbers)
 
 
-ROWS = {row.__name__: row for row in (bulk, small)}
+ON_THREE_NODES = {"bulk": patch_five_times, "small": small}
+ROWS = [*ON_THREE_NODES, "searches"]
 
 
 @contextlib.contextmanager
@@ -196,26 +212,45 @@ def running(program, folder):
         yield nodes
 
 
+def on_three_nodes(row, options, loaded, copy, mail):
+    if not loaded.exists():
+        with running(options.program, loaded) as nodes:
+            load(nodes[0], mail, options.shards)
+    clone(loaded, copy)
+    with running(options.program, copy) as nodes:
+        for node in nodes:
+            node.wait_for_merges()
+        row(nodes, mail)
+
+
+def on_one_core(options, loaded, scratch, mail):
+    every_core = sorted(os.sched_getaffinity(0))
+    rig = Rig(scratch, options.program, None, mail.size, every_core)
+    if not loaded.exists():
+        with rig.serve(loaded, every_core) as node:
+            load(node, mail, options.shards)
+    with rig.node(loaded, [options.core]) as plain, rig.node(loaded, [options.core]) as patched:
+        patched.wait_for_merges()
+        searches(plain, patched, mail)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("rows", nargs="*", metavar="ROW", default=list(ROWS), help=", ".join([*ROWS, "load"]))
+    parser.add_argument("rows", nargs="*", metavar="ROW", default=ROWS, help=", ".join(ROWS))
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/tideline")
     parser.add_argument("--documents", type=int, default=1_000_000)
     parser.add_argument("--shards", type=int, default=4)
-    parser.add_argument("--data", type=Path, help="keeps the loaded cluster, for use again")
+    parser.add_argument("--data", type=Path, help="keeps the loaded nodes, for use again")
+    parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)), help="for `searches`")
     options = parser.parse_args()
     mail = Mail(options.documents)
     with tempfile.TemporaryDirectory(dir=options.data and options.data.parent) as scratch:
-        loaded = options.data or Path(scratch) / "loaded"
-        if not loaded.exists():
-            with running(options.program, loaded) as nodes:
-                load(nodes[0], mail, options.shards)
-        for row in (row for row in options.rows if row != "load"):
-            clone(loaded, Path(scratch) / row)
-            with running(options.program, Path(scratch) / row) as nodes:
-                for node in nodes:
-                    node.wait_for_merges()
-                ROWS[row](nodes, mail)
+        data = options.data or Path(scratch)
+        for row in options.rows:
+            if row == "searches":
+                on_one_core(options, data / "node", Path(scratch), mail)
+            else:
+                on_three_nodes(ON_THREE_NODES[row], options, data / "cluster", Path(scratch) / row, mail)
 
 
 if __name__ == "__main__":
