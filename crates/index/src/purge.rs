@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use tideline_model::{Error, ErrorCode, Result, Scope, Snapshot};
 
-use crate::segment::{Mark, Segment};
+use crate::segment::{Mark, Rows, Segment};
 use crate::{Needs, Shard};
 
 /// A change's number, the place of its segment, and its ordinal.
@@ -15,14 +15,25 @@ pub(crate) type Numbered = (Snapshot, u32, u32);
 
 /// Every change to `id`, in no order.
 pub(crate) fn changes_to(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = Numbered> {
-    (0..).zip(segments).flat_map(move |(place, segment)| {
+    changes_among(segments, id, |_| true)
+}
+
+/// Asking a segment about an id misses the cache, so those that can't matter are passed over.
+fn changes_among(
+    segments: &[Arc<Segment>],
+    id: &str,
+    may_matter: impl Fn(&Rows) -> bool,
+) -> impl Iterator<Item = Numbered> {
+    let chosen = (0..).zip(segments).filter(move |(_, segment)| may_matter(&segment.rows));
+    chosen.flat_map(move |(place, segment)| {
         segment.versions_of(id).map(move |ordinal| (segment.rows.number(ordinal), place, ordinal))
     })
 }
 
 /// Those that begin or end a version, which is all but patches.
 pub(crate) fn supersessions(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = Numbered> {
-    changes_to(segments, id).filter(|&(_, place, ordinal)| segments[place as usize].rows.supersedes(ordinal))
+    let changes = changes_among(segments, id, |rows| rows.patches.count() < rows.changes());
+    changes.filter(|&(_, place, ordinal)| segments[place as usize].rows.supersedes(ordinal))
 }
 
 /// The version of `id` that `snapshot` shows, or did until a purge.
@@ -32,7 +43,8 @@ pub(crate) fn version_at(segments: &[Arc<Segment>], id: &str, snapshot: Snapshot
 }
 
 pub(crate) fn is_purged_after(segments: &[Arc<Segment>], id: &str, number: Snapshot) -> bool {
-    changes_to(segments, id).any(|(later, place, ordinal)| {
+    let may_purge = |rows: &Rows| rows.last_number > number && !rows.marks.is_empty();
+    changes_among(segments, id, may_purge).any(|(later, place, ordinal)| {
         later > number && segments[place as usize].rows.marks.get(&ordinal) == Some(&Mark::Purge)
     })
 }
