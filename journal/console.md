@@ -1,10 +1,14 @@
 # The console
 
+The console is a review screen: one search box, a table, a viewer, counts that filter, and tags. Its address holds the whole
+search, and everything on the page reads that search's snapshot. It is plain JavaScript inside the program, with no framework
+and no build step.
+
 **Problem.** Lawyers need a page to search from, and operators one to watch. It must be in the
 program, work offline, and show text written by the other side of a lawsuit.
 
-**No framework and no build step.** Nine small modules are compiled in with `include_str!`. A bundler
-would have made Node.js a condition of `cargo build`, for two pages. We did not try one.
+**No framework and no build step.** Eighteen small modules are compiled in with `include_str!`. A bundler
+would have made Node.js a condition of `cargo build`, for three pages. We did not try one.
 
 **Hostile text is stopped twice.** The code makes only text nodes. The page's policy also tells the
 browser to refuse any assignment of markup (Trusted Types) and any script but ours, so a later slip
@@ -24,3 +28,32 @@ seconds while the page is open, which we prefer to every node reporting all the 
 
 **Looking at screenshots** found what the tests did not: an excerpt that stopped at its fifth highlight
 with no ellipsis, as if the sentence ended there.
+
+## From a list of cards to a review screen
+
+The first console showed each hit as a card, beside a long form and under a line about shards and candidates. Two hits fitted on a
+screen. At 1440 by 900, 14 now fit with their excerpts, beside a whole document. None of the choices below was timed.
+
+**Words can't be sorted, tagged or given families, so they become a filter.** The API takes `sort`, `related` and patches only
+with filters. Turning those controls off for the commonest kind of search would have puzzled everyone, so the page rewrites
+the words as `"a" OR "b"`. It doesn't have the node's tokenizer, and a slightly different cut would tag the wrong documents. So
+it counts the words, the filter and both together, at one snapshot. Three equal counts prove that the sets are equal, and otherwise it refuses.
+
+**Filters choose the hits, and families are added last.** The other order makes each count on the left equal to what a click on
+it gives, which is tidier. But then choosing a custodian would cut attachments out of a production that says "with families".
+
+**Counts are asked for after the hits**, one request for each open attribute and one for the timeline. In the search itself, they would
+have delayed the hits, and an attribute such as a message id would have been counted for nobody. The price is about six
+small searches for each one that is typed, all of which are in the audit log.
+
+**The coding panel reads the present, and the table reads its snapshot.** A reviewer must see a colleague's tag before changing
+it, and pages of a result must not shift. So an export lacks the tags that were just made, and the page says so after each change.
+
+**A number key doesn't click the panel.** At first it did, after waiting for the panel to load, so `1 j 1 j` typed quickly would lose a
+tag. Each key now queues a patch for the document that was on the screen when it was pressed.
+
+**The timeline draws a long gap as a break.** Real mail has messages that are dated years off, and on a true
+axis they would squeeze all the rest into a few bars.
+
+**Left out.** Each node's load in one table, and a collection's size on disk, need new messages between nodes. The page
+shows the load of the node that serves it, and links to the others.

@@ -34,7 +34,7 @@ good message and never a wrong answer. The classes come from the Unicode tables 
 | Keep the old parser, frozen | Chosen. It is about 210 lines, and shares only the tree and its limits. |
 
 The receipt's `syntax` is signed only when it is present, so old signatures stay good, and removing it from a new receipt breaks
-that one's. The console hides *Show more* and the exports after a rerun of an old expression, since those would be new searches.
+that one's. The console turns off *Show more* and the exports after a rerun of an old expression, since those would be new searches.
 
 **dtSearch** shares the lexer, and replaces two rules of the grammar. Its danger is the opposite of ours: adjacent words are a
 phrase there, so an operator that we don't know would silently become a word. `w/s`, `andany`, `xfirstword`, `contains`

@@ -4,11 +4,12 @@ import csv
 import json
 import re
 import shutil
+import uuid
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from support import PATIENCE_S, corpus
+from support import PATIENCE_S, corpus, demo
 
 expect.set_options(timeout=PATIENCE_S * 1000)
 
@@ -38,6 +39,7 @@ def visit(browser):
             page.keyboard.press("Enter")
         if collection:
             page.select_option("#collection", collection.name)
+            settled(page)
         return page
 
     yield visit
@@ -47,7 +49,10 @@ def visit(browser):
 
 def search(page, **fields):
     for name, value in fields.items():
-        page.fill(f"#{name}, [name={name}]", str(value))
+        field = page.locator(f'[id="{name}"], [form][name="{name}"], [name="is.{name}"]')
+        if not field.is_visible():
+            page.locator("details", has=field).locator("summary").click()
+        field.fill(str(value))
     page.click("#query .primary")
     settled(page)
 
@@ -57,10 +62,12 @@ def settled(page):
 
 
 def shown(page):
-    return page.locator(".hit h2").all_text_contents()
+    return page.locator(".hit .id").all_text_contents()
 
 
 def downloaded(page, button, suffix):
+    if not page.is_visible(button):
+        page.click("#export")
     with page.expect_download(lambda download: download.suggested_filename.endswith(suffix)) as download:
         page.click(button)
     download.value.save_as(download.value.suggested_filename)
@@ -73,7 +80,7 @@ def test_lists_and_dates_can_be_filtered_on_and_exported(visit, cluster):
     late = {"id": "late", "to": ["=lay", "a;b"], "sent": "2001-12-07T23:00:00Z", "subject": "bids"}
     mail.write([late, late | {"id": "next", "sent": "2001-12-08"}, late | {"id": "other", "to": ["c"]}])
     page = visit(cluster, mail)
-    search(page, to="=lay", **{"sent-to": "2001-12-07"})
+    search(page, to="=lay", **{"to.sent": "2001-12-07"})
     assert shown(page) == ["late"]
     with open(downloaded(page, "#export-csv", ".csv"), encoding="utf-8-sig", newline="") as file:
         assert [row["to"] for row in csv.DictReader(file)] == [r"'=lay;a\;b"]
@@ -81,12 +88,12 @@ def test_lists_and_dates_can_be_filtered_on_and_exported(visit, cluster):
 
 def test_boolean_search_with_filters_gives_the_apis_hits_count_and_highlights(visit, cluster, cases):
     page, match, since = visit(cluster, cases), '"price fixing" OR (bid W/2 rig*)', 2**53 + 1001
-    search(page, words="price bid", match=match, custodian="c0; c2", **{"date-from": since})
+    search(page, words="price bid", match=match, custodian="c0; c2", **{"from.date": since})
     conditions = [{"match": match}, {"in": {"custodian": ["c0", "c2"]}}, {"range": {"date": {"gte": since}}}]
-    answer = cases.search(text="price bid", filter={"and": conditions}, k=50, count=True)
+    answer = cases.search(text="price bid", filter={"and": conditions}, k=100, count=True)
     expect(page.locator("#count")).to_have_text(f"{answer.count:,} documents match")
     assert set(page.locator("mark").all_text_contents()) <= {"price", "price fixing", "bid", "rigging"}
-    assert page.locator(".hit", has=page.locator("mark")).count() == 25
+    assert page.locator(".hit", has=page.locator("mark")).count() == 50
     page.click("#more")
     settled(page)
     assert shown(page) == [hit.id for hit in answer]
@@ -109,8 +116,10 @@ def test_the_first_box_runs_an_expression_as_one_and_says_how_it_was_read(visit,
         expect(page.locator("#asked")).to_contain_text("Read as a Boolean search")
     search(page, words="price fixing")
     expect(page.locator("#asked")).to_contain_text("Read as words")
+    search(page, words="price and bid")
+    expect(page.locator("#asked")).to_contain_text("for the operator, write AND")
     search(page, words="price -fixing", match="bid")
-    expect(page.locator("#search-error")).to_contain_text("The first box")
+    expect(page.locator("#search-error")).to_contain_text("The search box")
 
 
 def test_a_scope_can_be_named_where_the_collection_has_them(visit, cluster):
@@ -141,8 +150,8 @@ def test_more_like_this_ranks_by_the_documents_vector_and_plots_its_cutoff(visit
     page.get_by_text("More like this").first.click()
     expect(page.locator("#like")).to_contain_text(first)
     settled(page)
-    assert shown(page) == [hit.id for hit in cases.search(vector=cases.document(first).vector, k=25)]
-    page.click("#cost summary")
+    assert shown(page) == [hit.id for hit in cases.search(vector=cases.document(first).vector, k=50)]
+    page.get_by_role("link", name="Cluster").click()
     expect(page.locator("#cost circle").first).to_be_visible()
 
 
@@ -181,14 +190,193 @@ def test_hostile_text_runs_neither_as_markup_nor_as_a_formula(visit, cluster, em
     empty.write(upsert=[{"id": f"@{MARKUP}", "text": text, "custodian": f" +{MARKUP}"}])
     page = visit(cluster, empty)
     search(page, words="price onerror")
-    page.get_by_text("Full text").click()
     assert page.locator(".text").text_content() == text
-    assert page.locator("mark").all_text_contents() == ["price", "onerror"]
-    assert page.locator("#hits img, #hits script").count() == 0
+    for place in ("#hits", "#viewer"):
+        assert page.locator(f"{place} mark").all_text_contents() == ["price", "onerror"]
+    expect(page.locator(".facet span")).to_have_text([f" +{MARKUP}"])
+    page.click(".facet")
+    settled(page)
+    assert shown(page) == [f"@{MARKUP}"]
+    assert page.locator("main img, main script").count() == 0
     assert page.evaluate("window.ran") is None
     with open(downloaded(page, "#export-csv", ".csv"), encoding="utf-8-sig", newline="") as lines:
         (row,) = csv.DictReader(lines)
     assert (row["id"], row["custodian"], row["text"]) == (f"'@{MARKUP}", f"' +{MARKUP}", f"'{text}")
+
+
+@pytest.fixture
+def mail(cluster):
+    """Thirty families of a message and an attachment. Every third attachment speaks of a rigged bid."""
+    kinds = {"family": "keyword", "to": "keywords", "sent": "date", "tags": "keywords", "reviewed": "boolean"}
+    mail = cluster.client().create_collection(uuid.uuid4().hex, attributes=kinds)
+    for_family = [
+        {
+            "family": f"M{n:02}",
+            "to": [f"p{n % 2}@firm.com", "a;*"][: 1 + n % 2],
+            "sent": f"2004-{1 + n % 2:02}-{29 - n % 3}T23:00:00Z",
+        }
+        for n in range(30)
+    ]
+    messages = [{"id": it["family"], "text": "price list attached", **it} for it in for_family]
+    texts = ["the bid was rigged, rigging it is", "lunch", "fixing price"] * 10
+    attached = [
+        {"id": f"{it['family']}.1", "text": text, **it} for it, text in zip(for_family, texts, strict=True)
+    ]
+    mail.write(messages + attached)
+    return mail
+
+
+def ids(collection, **request):
+    return [hit.id for hit in collection.search(k=1000, **request)]
+
+
+def test_dtsearch_is_translated_and_its_patterns_are_listed(visit, cluster, mail):
+    page = visit(cluster, mail)
+    page.check("#dtsearch")
+    search(page, words="price list or bid w/3 rig*")
+    expect(page.locator("#asked")).to_contain_text('"price list" OR (bid W/3 rig*)')
+    expect(page.locator(".expansion summary")).to_have_text("rig* finds rigged, rigging")
+    assert shown(page) == ids(mail, filter={"match": '"price list" OR (bid W/3 rig*)'})
+    search(page, words="#smith")
+    expect(page.locator("#search-error")).to_contain_text("invalid_request")
+    expect(page.locator("#results")).to_be_hidden()
+
+
+def test_families_sorts_and_clicked_counts_are_kept_in_the_address(visit, cluster, mail):
+    page = visit(cluster, mail)
+    search(page, words="rigged lunch")
+    page.select_option("#families", "family")
+    for _ in ("ascending", "descending"):
+        settled(page)
+        page.get_by_title("Sort by sent").click()
+    page.get_by_title("a;*", exact=True).and_(page.locator(".facet")).click()
+    page.get_by_title("2004-02-29: 10 documents").click()
+    settled(page)
+    found = [{"match": "rigged OR lunch"}, {"eq": {"to": "a;*"}}, {"eq": {"sent": "2004-02-29"}}]
+    wanted = ids(mail, filter={"related": {"by": "family", "to": {"and": found}}})
+    assert shown(page) == wanted
+    page.reload()
+    expect(page.locator(".hit .id")).to_have_text(wanted)
+    page.go_back()
+    families = {"related": {"by": "family", "to": {"and": found[:2]}}}
+    expect(page.locator(".hit .id")).to_have_text(
+        ids(mail, filter=families, sort={"by": "sent", "descending": True})
+    )
+
+
+def test_a_month_of_the_timeline_holds_its_last_evening(visit, cluster, mail):
+    page = visit(cluster, mail)
+    page.get_by_title("2004-02: 30 documents").click()
+    expect(page.locator("#count")).to_have_text("30 documents match")
+    page.click(".chip")
+    search(page, to="P0@*")
+    assert shown(page) == ids(mail, filter={"eq": {"to": "p0@firm.com"}})
+
+
+def test_keys_move_through_sorted_pages_and_tag_one_document(visit, cluster, mail):
+    page = visit(cluster, mail)
+    page.get_by_title("Sort by sent").click()
+    settled(page)
+    order = ids(mail, sort={"by": "sent"})
+    page.locator(".hit").last.click()
+    page.keyboard.press("j")
+    expect(page.locator("#position")).to_have_text("51 of 60")
+    assert shown(page) == order
+    expect(page.locator("#coding")).not_to_have_attribute("inert", "")
+    page.keyboard.press("t")
+    page.keyboard.type("hot\n")
+    expect(page.locator("#hits .tag")).to_have_text(["hot"])
+    page.keyboard.press("k")
+    page.keyboard.press("1")
+    expect(page.locator("#hits .tag")).to_have_text(["hot", "hot"])
+    assert ids(mail, filter={"eq": {"tags": "hot"}}) == sorted(order[49:51])
+    page.select_option("#coding [name=reviewed]", "yes")
+    page.get_by_role("button", name="hot", pressed=True).click()
+    expect(page.locator("#hits .tag")).to_have_text(["hot"])
+    assert ids(mail, filter={"eq": {"reviewed": True}}) == [order[49]]
+
+
+def test_no_key_is_lost_when_a_reviewer_types_faster_than_the_page_loads(visit, cluster, mail):
+    mail.write(patch=[{"id": "M29", "add": {"tags": ["hot"]}}])
+    page = visit(cluster, mail)
+    page.locator(".hit").first.click()
+    page.keyboard.type("1j1j11j1")
+    expect(page.locator(".hit").nth(3)).to_contain_text("hot")
+    assert ids(mail, filter={"eq": {"tags": "hot"}}) == ["M00", "M00.1", "M01.1", "M29"]
+
+
+def tag_all(page, tag):
+    page.click("#tag-all")
+    page.fill("#tag-value", tag)
+    page.keyboard.press("Enter")
+    expect(page.locator("#notice")).to_contain_text("coded")
+
+
+def test_tagging_a_result_tags_what_was_shown_and_nothing_newer(visit, cluster, mail):
+    page = visit(cluster, mail)
+    search(page, words="rigged, lunch")
+    seen = shown(page)
+    mail.write([{"id": "later", "text": "lunch"}])
+    tag_all(page, "second pass")
+    assert ids(mail, filter={"eq": {"tags": "second pass"}}) == sorted(seen)
+
+
+def test_a_field_for_tags_can_be_added(visit, cluster, empty):
+    empty.write([{"id": "a", "text": "price"}])
+    page = visit(cluster, empty)
+    page.click("#add-field")
+    page.keyboard.press("Enter")
+    expect(page.locator("#field-dialog")).to_be_hidden()
+    tag_all(page, "hot")
+    assert empty.document("a").attributes["tags"] == ["hot"]
+
+
+def test_a_sample_is_shown_exported_and_tagged_without_the_other_matches(visit, cluster, mail):
+    page = visit(cluster, mail)
+    page.click("#sample")
+    page.fill("#sample-size", "53")
+    page.fill("#sample-seed", "order of 12 March")
+    page.keyboard.press("Enter")
+    expect(page.locator("#count")).to_have_text("A sample of 53 from 60 documents")
+    page.click("#more")
+    sample = ids(mail, sort={"sample": "order of 12 March"})[:53]
+    expect(page.locator(".hit .id")).to_have_text(sample)
+    with open(downloaded(page, "#export-csv", ".csv"), encoding="utf-8-sig", newline="") as file:
+        assert [row["id"] for row in csv.DictReader(file)] == sample
+    tag_all(page, "sampled")
+    assert ids(mail, filter={"eq": {"tags": "sampled"}}) == sorted(sample)
+
+
+def test_a_term_report_is_shown_exported_and_rerun(visit, cluster, mail):
+    page = visit(cluster, mail)
+    page.get_by_role("link", name="Term report").click()
+    page.fill("#term-lines", "price\n\n#smith")
+    page.click("#term-list .primary")
+    expect(page.locator("#terms-error")).to_contain_text("line 3")
+    page.fill("#term-lines", "price\n# a comment\nfixing or rig*")
+    page.click("#term-list .primary")
+    figures = page.locator("#report-table td:not(:first-child)")
+    wanted = ["40", "60", "30", "20", "40", "10", "50", "60", "40"]
+    expect(figures).to_have_text(wanted)
+    with open(downloaded(page, "#report-csv", ".csv"), encoding="utf-8-sig", newline="") as file:
+        assert [row["unique_hits"] for row in csv.DictReader(file)] == wanted[2::3]
+    receipt = downloaded(page, "#report-receipt", ".receipt.json")
+    mail.write(delete=["M00.1"])
+    page.get_by_role("link", name="fixing or rig*").click()
+    expect(page.locator("#count")).to_have_text("20 documents match")
+    page.set_input_files("#rerun", receipt)
+    expect(page.locator("#report-basis")).to_contain_text("Rerun")
+    expect(figures).to_have_text(wanted)
+
+
+def test_the_demo_answers_a_sentence_by_its_meaning(browser):
+    with demo("--documents", "3000") as url, browser.new_page() as page:
+        page.goto(url)
+        page.check("#meaning")
+        search(page, words="dumping toxic waste")
+        expect(page.locator("#asked")).to_contain_text("ranked by meaning")
+        expect(page.locator("#fields")).to_contain_text("river-pollution")
+        expect(page.locator("#tag-all")).to_be_disabled()
 
 
 def test_the_cluster_page_follows_a_node_that_dies_and_rejoins(visit, own_cluster):
@@ -196,6 +384,8 @@ def test_the_cluster_page_follows_a_node_that_dies_and_rejoins(visit, own_cluste
     page = visit(own_cluster)
     page.get_by_role("link", name="Cluster").click()
     expect(page.locator("#tiles")).to_contain_text(re.compile("12 of 12.?replicas serving"))
+    expect(page.locator("#collections td")).to_contain_text(["few", "1", "4", "3"])
+    expect(page.locator("#usage")).to_contain_text(re.compile(r"\d.{4,5}free on disk"))
     own_cluster.stop(2)
     expect(page.locator(".shard .unreachable")).to_have_text(["n3"] * 4)
     own_cluster.wipe(2)

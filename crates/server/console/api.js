@@ -23,22 +23,33 @@ function exactly(integer) {
   return JSON.rawJSON(String(integer));
 }
 
-// With a body it is a POST. A refusal is thrown with its code, and never looks like a result.
-export async function call(path, body, signal) {
+// A refusal is thrown with its code, and never looks like a result.
+export async function send(method, path, body, signal) {
   const key = sessionStorage.getItem(KEY);
   const headers = { "content-type": "application/json", ...(key && { authorization: `Bearer ${key}` }) };
-  const request = { method: body ? "POST" : "GET", headers, body: toJson(body), signal };
-  const response = await fetch(path, request).catch(() => {
+  const response = await fetch(path, { method, headers, body: toJson(body), signal }).catch(() => {
     throw new Error("The node that served this page doesn't answer. Any other node has the same console.");
   });
-  const reply = fromJson(await response.text());
-  if (response.ok) return reply;
+  const text = await response.text();
+  if (response.ok) return text;
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   if (response.status === 401 && !key) throw new Error("This cluster needs an API key.");
-  throw Object.assign(new Error(reply.error.message), { code: reply.error.code });
+  const { message, code } = fromJson(text).error;
+  throw Object.assign(new Error(message), { code });
 }
 
+// With a body it is a POST.
+export const call = async (path, body, signal) => fromJson(await send(body ? "POST" : "GET", path, body, signal));
+
+export const post = (collection, route, body, signal) => call(`${collectionPath(collection)}/${route}`, body, signal);
+
 export function pageAfter(collection, request, hit, signal) {
-  const after = hit && { score_bits: hit.score_bits, id: hit.id };
-  return call(`${collectionPath(collection)}/search`, { ...request, after }, signal);
+  const place = request.sort ? { sort: hit?.sort ?? null } : { score_bits: hit?.score_bits };
+  return post(collection, "search", { ...request, after: hit && { ...place, id: hit.id } }, signal);
+}
+
+// The id goes in the query, because a browser drops the ids "." and ".." from a path.
+export function fetchDocument(collection, id, snapshot, signal) {
+  const query = `id=${encodeURIComponent(id)}${snapshot === undefined ? "" : `&snapshot=${snapshot}`}`;
+  return call(`${collectionPath(collection)}/documents?${query}`, undefined, signal);
 }

@@ -2,6 +2,7 @@
 
 import { call } from "./api.js";
 import { byId, element, fillTable, number, plural, showError } from "./dom.js";
+import { collectionCounter, usageMeter } from "./usage.js";
 
 const REFRESH_MS = 2000;
 // A replica is always a write or two behind for a moment.
@@ -10,11 +11,14 @@ const STATES = ["serving", "lagging", "rejoining", "copying", "unreachable", "lo
 
 export async function watchCluster(signal) {
   byId("legend").replaceChildren(...STATES.map(badge));
+  const [showUsage, showCollections] = [usageMeter(signal), collectionCounter(signal)];
   while (!signal.aborted) {
     try {
       const ask = (path) => call(path, undefined, signal);
       const [cluster, { nodes }] = await Promise.all([ask("v1/cluster"), ask("v1/cluster/replicas")]);
       show(cluster, nodes);
+      showCollections(cluster.shards);
+      showUsage(cluster.node);
       byId("overview").hidden = false;
       showError(byId("cluster-error"), cluster.waiting_for && { message: `${cluster.node} is waiting for ${cluster.waiting_for}` });
     } catch (error) {
@@ -72,10 +76,12 @@ function showNodes({ nodes, leader }, reports, replicasOf) {
     const isReached = Object.hasOwn(reports, name);
     const lag = isReached ? plural(Math.max(0, ...held.map((replica) => replica.lag_writes)), "write") : "unknown";
     const place = [zone, machine].filter(Boolean).join(" / ");
-    return [name, badge(isReached ? worst : "unreachable"), role.join(", "), `${held.filter(serves).length} of ${held.length}`, lag, place, url];
+    return [name, badge(isReached ? worst : "unreachable"), role.join(", "), `${held.filter(serves).length} of ${held.length}`, lag, place, consoleAt(url)];
   };
   fillTable(byId("nodes"), ["Node", "State", "Role", "Replicas serving", "Lag", "Place", "Address"], nodes.map(row));
 }
+
+const consoleAt = (url) => (/^https?:\/\//.test(url) ? element("a", { href: `${url}/#cluster` }, url) : url);
 
 const mebibytes = (bytes) => (bytes / 2 ** 20).toFixed(1);
 

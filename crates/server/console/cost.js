@@ -6,20 +6,20 @@ const [WIDTH, HEIGHT] = [460, 190];
 const MARGIN = { left: 52, right: 16, top: 14, bottom: 26 };
 const TICKS = 4;
 
-export function showCost(details, profile) {
-  details.hidden = !profile?.hits_received;
-  if (details.hidden) return;
+export function showCost(card, profile) {
+  card.hidden = !profile?.hits_received;
+  if (card.hidden) return;
   const { hits_received: sent, hits_without_cutoff: unaided, cutoffs = [] } = profile;
   const saved = Math.max(0, unaided - sent);
-  details.firstChild.textContent =
-    `${plural(profile.shards, "shard")} sent ${plural(sent, "candidate")}; the cutoff saved ${number(saved)}`;
+  card.firstChild.textContent =
+    `The last search in this tab: ${plural(profile.shards, "shard")} sent ${plural(sent, "candidate")}; the cutoff saved ${number(saved)}`;
   const bar = (label, value) =>
     element("label", {}, `${label}: ${number(value)}`, element("progress", { value, max: Math.max(sent, unaided, 1) }));
   const notes = `${number(profile.bytes_received)} bytes received · ${plural(profile.repairs, "repair")}`;
   const bars = element("div", { className: "bars" }, bar("Without a cutoff", unaided), bar("With it", sent));
   bars.append(element("p", { className: "hint" }, notes));
   const sides = Object.entries(Object.groupBy(cutoffs, (step) => step.side));
-  details.lastChild.replaceChildren(...sides.map(([side, steps]) => plot(side, steps)), bars);
+  card.lastChild.replaceChildren(...sides.map(([side, steps]) => plot(side, steps)), bars);
 }
 
 function plot(side, steps) {

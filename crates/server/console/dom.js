@@ -24,7 +24,41 @@ export function fillTable(table, headings, rows) {
 export function showError(box, error) {
   box.hidden = !error;
   box.replaceChildren();
-  if (error) box.append(error.message.replace(/^filter\S*match: /, "“Must match”, "), element("code", {}, error.code ?? ""));
+  if (error) box.append(error.message.replace(/^filter\S*match: /, "“Must also match”, "), element("code", {}, error.code ?? ""));
+}
+
+export const hint = (...children) => element("p", { className: "hint" }, ...children);
+
+export const button = (label, onclick, properties) => element("button", { type: "button", onclick, ...properties }, ...[label].flat());
+
+// Returns a function that runs one action in the place of any other, and shows its failure in `errorBox`. Hanging up
+// on the earlier action also stops it on the shards.
+export function oneAtATime(page, errorBox) {
+  let running = new AbortController();
+  return async (action) => {
+    running.abort();
+    const { signal } = (running = new AbortController());
+    showError(errorBox, null);
+    page.ariaBusy = "true";
+    await action(signal).catch((error) => signal.aborted || showError(errorBox, error));
+    if (signal.aborted) return;
+    page.ariaBusy = null;
+    if (!errorBox.hidden) errorBox.scrollIntoView({ block: "nearest" });
+  };
+}
+
+// Opens a dialog, which stays open and says why if `submit` fails.
+export function ask(dialog, submit) {
+  const [errorBox, primary] = [".error", ".primary"].map((part) => dialog.querySelector(part));
+  showError(errorBox, null);
+  dialog.querySelector(".cancel").onclick = () => dialog.close();
+  dialog.onsubmit = async (event) => {
+    event.preventDefault();
+    primary.disabled = true;
+    await submit().then(() => dialog.close(), (error) => showError(errorBox, error));
+    primary.disabled = false;
+  };
+  dialog.showModal();
 }
 
 export const number = (value) => value.toLocaleString("en");

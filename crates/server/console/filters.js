@@ -1,62 +1,106 @@
-// One control for each attribute of the collection, and the filter that they add up to.
+// The filters: a control for each attribute, and the conditions that a query's fields stand for.
 
+import { fromJson, toJson } from "./api.js";
 import { element } from "./dom.js";
+import { caption, display } from "./layout.js";
 
-// A text attribute has none, since it is searched with `match`.
-const controls = { keyword, keywords: keyword, integer, date, boolean };
-
-// Fills `fieldset`, and returns a function that reads the conditions.
-export function showFilters(fieldset, attributes) {
-  const filterable = Object.entries(attributes).filter(([, kind]) => Object.hasOwn(controls, kind));
-  const made = filterable.map(([name, kind]) => ({ name, ...controls[kind](name) }));
-  fieldset.replaceChildren(...made.map(({ name, inputs }) => element("label", {}, name, inputs)));
-  return () => made.map(({ read }) => read()).filter(Boolean);
-}
-
-const SCOPES = {
-  keyword: { pattern: ".*", read: String },
-  integer: { pattern: "-?[0-9]+", read: BigInt },
-  boolean: { pattern: "true|false", read: (text) => text === "true" },
+// A text attribute has no control, since it is searched with `match`.
+const KINDS = {
+  keyword: { control: keywordControl, condition: keywordCondition },
+  keywords: { control: keywordControl, condition: keywordCondition },
+  integer: { control: (name) => rangeControl(name, { inputMode: "numeric" }), condition: rangeCondition(readInteger) },
+  date: { control: (name) => rangeControl(name, { type: "date" }), condition: rangeCondition(String) },
+  boolean: { control: booleanControl, condition: booleanCondition },
 };
+const CHOICES = { yes: (name) => equals(name, true), no: (name) => equals(name, false), "no or not set": (name) => ({ not: equals(name, true) }) };
 
-// Shows `label` if the collection has scopes, and returns a function that reads the one that is typed there.
-export function showScope(label, name, kind) {
-  const [caption, input] = label.children;
-  label.hidden = !SCOPES[kind];
-  caption.textContent = `Scope: one ${name}`;
-  Object.assign(input, { value: "", pattern: SCOPES[kind]?.pattern ?? ".*" });
-  return () => (input.value ? SCOPES[kind].read(input.value) : undefined);
+export const controlFor = (name, kind) => KINDS[kind].control(name);
+
+// Each condition has its `filter`, a `label` for people, and the `fields` of the query that it came from.
+export function conditionsOf(query, layout) {
+  // To pass over a filter that can't be applied would show more documents than the link asked for.
+  for (const [, name] of [...query.keys()].map((key) => /^(?:is|from|to)\.(.*)/s.exec(key)).filter(Boolean)) {
+    if (!layout.filters.includes(name)) throw new Error(`${layout.name} has no attribute “${name}” to filter on.`);
+  }
+  const typed = layout.filters.map((name) => KINDS[layout.kinds[name]].condition(name, query));
+  return [...typed.filter(Boolean), ...query.getAll("pick").map((pick) => pickCondition(pick, layout))];
 }
 
-function keyword(name) {
-  const inputs = element("input", { name, placeholder: "any, or values with ; between" });
-  const values = () => inputs.value.split(";").map((value) => value.trim()).filter(Boolean);
-  return { inputs, read: () => values().length > 0 && { in: { [name]: values() } } };
+// A click on a facet or on the timeline. It is kept as JSON, so that a value with a ; or a * stays exact.
+export const pickOf = (name, value) => toJson([name, value]);
+
+function pickCondition(pick, { kinds }) {
+  const [name, value] = fromJson(pick);
+  const filter = kinds[name] === "date" ? { range: { [name]: daysOf(value) } } : equals(name, value);
+  return { filter, label: `${caption(name)}: ${kinds[name] === "date" ? value : display(value, kinds[name])}`, fields: [["pick", pick]] };
 }
 
-function integer(name) {
-  const end = (placeholder) =>
-    element("input", { name: `${name}-${placeholder}`, placeholder, pattern: "-?[0-9]+", ariaLabel: `${name} ${placeholder}` });
-  const [from, to] = [end("from"), end("to")];
-  const limit = (input) => (input.value ? BigInt(input.value) : undefined);
-  const read = () => (from.value || to.value) && { range: { [name]: { gte: limit(from), lte: limit(to) } } };
-  return { inputs: element("span", { className: "pair" }, from, to), read };
+// The first and last day of a year, a month or a day.
+function daysOf(period) {
+  const [year, month, day] = period.split("-");
+  if (day) return { gte: period, lte: period };
+  if (!month) return { gte: `${year}-01-01`, lte: `${year}-12-31` };
+  const last = new Date(`${period}-01T00:00:00Z`);
+  last.setUTCMonth(Number(month), 0);
+  return { gte: `${period}-01`, lte: `${period}-${last.getUTCDate()}` };
 }
 
-function date(name) {
-  const end = (side) => element("input", { name: `${name}-${side}`, type: "date", ariaLabel: `${name} ${side}` });
-  const [from, to] = [end("from"), end("to")];
-  const read = () => (from.value || to.value) && { range: { [name]: { gte: from.value || undefined, lte: to.value || undefined } } };
-  return { inputs: element("span", { className: "pair" }, from, to), read };
+export function scopeOf(text, { scope, kinds }) {
+  if (!text) return undefined;
+  if (kinds[scope] === "integer") return readInteger(text);
+  // Anything else goes as it was typed, for the node to refuse.
+  return kinds[scope] === "boolean" && /^(true|false)$/.test(text) ? text === "true" : text;
 }
 
-function boolean(name) {
-  const conditions = {
-    any: null,
-    yes: { eq: { [name]: true } },
-    no: { eq: { [name]: false } },
-    "no or not set": { not: { eq: { [name]: true } } },
+export function readInteger(text) {
+  if (!/^-?\d+$/.test(text)) throw new Error(`“${text}” is not a whole number.`);
+  return BigInt(text);
+}
+
+const equals = (name, value) => ({ eq: { [name]: value } });
+
+function field(tag, properties, ...children) {
+  const made = element(tag, properties, ...children);
+  made.setAttribute("form", "query");
+  return made;
+}
+
+function keywordControl(name) {
+  return field("input", { name: `is.${name}`, ariaLabel: name, placeholder: "Type a value, or *part*", autocomplete: "off" });
+}
+
+function keywordCondition(name, query) {
+  const values = (query.get(`is.${name}`) ?? "").split(";").map((value) => value.trim()).filter(Boolean);
+  if (values.length === 0) return null;
+  const { exact = [], patterns = [] } = Object.groupBy(values, (value) => (value.includes("*") ? "patterns" : "exact"));
+  const among = { in: { [name]: exact } };
+  const filter = patterns.length > 0 ? { or: [among, ...patterns.map((pattern) => ({ like: { [name]: pattern } }))] } : among;
+  return { filter, label: `${caption(name)}: ${values.join(" or ")}`, fields: [[`is.${name}`]] };
+}
+
+function rangeControl(name, properties) {
+  const end = (side) => field("input", { name: `${side}.${name}`, placeholder: side, ariaLabel: `${name} ${side}`, ...properties });
+  return element("span", { className: "pair" }, end("from"), end("to"));
+}
+
+function rangeCondition(read) {
+  return (name, query) => {
+    const [from, to] = ["from", "to"].map((side) => query.get(`${side}.${name}`) || undefined);
+    if (!from && !to) return null;
+    const label = [`${caption(name)}:`, from && `from ${from}`, to && `through ${to}`].filter(Boolean).join(" ");
+    const filter = { range: { [name]: { gte: from && read(from), lte: to && read(to) } } };
+    return { filter, label, fields: [[`from.${name}`], [`to.${name}`]] };
   };
-  const inputs = element("select", { name }, ...Object.keys(conditions).map((choice) => new Option(choice)));
-  return { inputs, read: () => conditions[inputs.value] };
+}
+
+function booleanControl(name) {
+  const choices = Object.keys(CHOICES).map((choice) => new Option(choice));
+  return field("select", { name: `is.${name}`, ariaLabel: name }, new Option("any", ""), ...choices);
+}
+
+function booleanCondition(name, query) {
+  const choice = query.get(`is.${name}`);
+  if (!choice) return null;
+  if (!Object.hasOwn(CHOICES, choice)) throw new Error(`${name} can't be “${choice}”.`);
+  return { filter: CHOICES[choice](name), label: `${caption(name)}: ${choice}`, fields: [[`is.${name}`]] };
 }

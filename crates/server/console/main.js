@@ -1,25 +1,58 @@
-import { setKey } from "./api.js";
+// Shows the page that the address names, and handles what is in the header.
+
+import { call, fromJson, setKey } from "./api.js";
 import { watchCluster } from "./cluster.js";
 import { byId } from "./dom.js";
-import { openSearch } from "./search.js";
+import { attempt, clearResult, openSearch, showRerun } from "./search.js";
+import { openTerms, rerunReport } from "./terms.js";
 
 let leaving = new AbortController();
 
-function showPage() {
-  const page = location.hash === "#cluster" ? "cluster" : "search";
+function reveal(page) {
   for (const link of document.querySelectorAll("nav a")) {
-    const isShown = link.hash === `#${page}`;
-    link.ariaCurrent = isShown ? "page" : null;
-    byId(link.hash.slice(1)).hidden = !isShown;
+    const name = link.hash.slice(1).split("?")[0];
+    link.ariaCurrent = name === page ? "page" : null;
+    byId(name).hidden = name !== page;
   }
+  byId("where").hidden = page === "cluster";
   leaving.abort();
   leaving = new AbortController();
+}
+
+function followAddress() {
+  const [, page = "search", fields = ""] = /^#(cluster|terms|search)(?:\?(.*))?$/s.exec(location.hash) ?? [];
+  reveal(page);
   if (page === "cluster") watchCluster(leaving.signal);
-  else openSearch();
+  else if (page === "terms") openTerms();
+  else openSearch(new URLSearchParams(fields));
+}
+
+function turnTo(page) {
+  if (!byId(page).hidden) return;
+  history.pushState(null, "", `#${page}`);
+  reveal(page);
+}
+
+async function rerun(file, signal) {
+  turnTo("search");
+  clearResult();
+  const saved = await file.text().then(fromJson).catch(() => null);
+  const receipt = saved?.receipt ?? saved;
+  if (!receipt?.signature) throw new Error(`${file.name} is not one receipt. For a file of several, use “tideline rerun”.`);
+  if (receipt.kind && receipt.kind !== "terms") throw new Error(`${file.name} is the receipt of an explanation. Use “tideline rerun”.`);
+  const answer = await call("v1/rerun", { receipt }, signal);
+  if (!receipt.kind) return showRerun(receipt, answer, signal);
+  turnTo("terms");
+  return rerunReport(receipt, answer);
 }
 
 const askForKey = () => byId("key-dialog").open || byId("key-dialog").showModal();
 
+byId("rerun").onchange = ({ target }) => {
+  const [file] = target.files;
+  if (file) attempt((signal) => rerun(file, signal).finally(() => (target.value = "")));
+};
+byId("help-button").onclick = () => byId("help-dialog").showModal();
 byId("key-button").onclick = askForKey;
 byId("key-dialog").onsubmit = () => {
   setKey(byId("key").value);
@@ -27,5 +60,5 @@ byId("key-dialog").onsubmit = () => {
   location.reload();
 };
 addEventListener("unauthorized", askForKey);
-addEventListener("hashchange", showPage);
-showPage();
+addEventListener("hashchange", followAddress);
+followAddress();

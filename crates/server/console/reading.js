@@ -1,22 +1,51 @@
-// How the first box is read. Ranking drops quotes, operators and wildcards, and finds every document with any of
+// How the search box is read. Ranking drops quotes, operators and wildcards, and finds every document with any of
 // the words, so text that has some is run as an expression. The command line has the same rule, in
 // `looks_like_expression`.
 
+import { post } from "./api.js";
+import { byId, element, hint, number, plural } from "./dom.js";
+
 const OPERATOR = /^(AND|OR|NOT|([Ww]|[Pp][Rr][Ee])\/\d+)$/;
 const MARKED = /["“”*?=~!()[\]{}|\\]|^[-+#/][\p{L}\p{M}\p{N}]|[%:][\p{L}\p{M}]/u;
+const TOKENS_INLINE = 4;
+// `explain` lists no more than these for one pattern.
+const TOKENS_LISTED = 1000;
 
 export const looksLikeExpression = (text) => text.split(/\s+/).some((word) => OPERATOR.test(word) || MARKED.test(word));
 
-export function reading(text) {
-  if (!text) return "";
-  if (looksLikeExpression(text)) return `Read as a Boolean search, and listed by id: ${text}`;
-  return `Read as words: a document with any of them matches, and the best come first: ${text}`;
+// A refusal of the box's expression must not be blamed on another field. The box is always the first condition.
+export function blameSearchBox(error) {
+  const path = /^filter(\.related\.to)?(\.and\[0\])?\.match: /;
+  if (!path.test(error.message)) throw error;
+  const lead = "The search box has quotes, operators or wildcards, so it was read as a Boolean search; ";
+  error.message = `${lead}${error.message.replace(path, "")}. To rank by its words, leave those out.`;
+  throw error;
 }
 
-// A refusal of the first box's expression must not be blamed on the second box.
-export function blameFirstBox(error, path) {
-  if (!error.message.startsWith(path)) throw error;
-  const lead = "The first box has quotes, operators or wildcards, so it was read as a Boolean search; ";
-  error.message = `${lead}${error.message.slice(path.length)}. To rank by its words, leave those out.`;
-  throw error;
+export function showReading(said = "", expression = "") {
+  byId("asked").replaceChildren(said, " ", element("code", {}, expression));
+  byId("expansions").replaceChildren();
+}
+
+// The hits don't wait for this, and stand if it fails.
+export async function showExpansions({ collection, request, expression, explained }, signal) {
+  if (!expression) return;
+  const { scope, snapshot } = request;
+  try {
+    const answer = explained ?? (await post(collection, "explain", { match: expression, scope, snapshot }, signal));
+    byId("asked").lastChild.textContent = answer.match;
+    const lists = Object.entries(answer.expansions ?? {}).map(([pattern, tokens]) => expansion(pattern, tokens, answer.approximate));
+    byId("expansions").replaceChildren(...lists);
+  } catch (error) {
+    if (!signal.aborted) byId("expansions").replaceChildren(`Its patterns could not be listed: ${error.message}`);
+  }
+}
+
+function expansion(pattern, tokens, approximate = []) {
+  const first = tokens.slice(0, TOKENS_INLINE).map(({ token }) => token).join(", ") || "no word";
+  const rest = tokens.length > TOKENS_INLINE ? ` and ${number(tokens.length - TOKENS_INLINE)}${tokens.length < TOKENS_LISTED ? "" : " or"} more` : "";
+  const caveat = approximate.includes(pattern) ? " (dtSearch itself may differ)" : "";
+  const all = tokens.map(({ token, count }) => `${token} (${plural(count, "document")})`).join(", ");
+  const summary = element("summary", {}, element("code", {}, pattern), ` finds ${first}${rest}${caveat}`);
+  return element("details", { className: "expansion" }, summary, hint(all));
 }

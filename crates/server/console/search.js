@@ -1,188 +1,336 @@
-// The lawyer's page.
+// The reviewer's page. The address holds the search: each control changes the address, and the page follows it.
 
-import { call, collectionPath, fromJson, pageAfter, toJson } from "./api.js";
+import { call, fromJson, pageAfter, toJson } from "./api.js";
 import { showCost } from "./cost.js";
-import { byId, download, number, plural, showError } from "./dom.js";
-import { exportAll } from "./export.js";
-import { showFilters, showScope } from "./filters.js";
-import { hitCard } from "./hit.js";
-import { blameFirstBox, looksLikeExpression, reading } from "./reading.js";
+import { ask, button, byId, element, hint, number, oneAtATime, plural } from "./dom.js";
+import { exportAll, saveReceipt } from "./export.js";
+import { clearFacets, showFacets, showFilters } from "./facets.js";
+import { conditionsOf } from "./filters.js";
+import { caption, layoutOf } from "./layout.js";
+import { plan } from "./query.js";
+import { blameSearchBox, showExpansions, showReading } from "./reading.js";
+import { addRows, markSelected, redrawRow, showTable } from "./table.js";
+import { askForField, askToTagAll, pressTagKey } from "./tagging.js";
+import { hideViewer, showDocument, stepMark } from "./viewer.js";
 
-const PAGE = 25;
-// Without a vector, a document is searched for by its first words.
-const LIKE_CHARACTERS = 4000;
+// The fields of a query that no control of the form holds.
+const UNTYPED = ["pick", "sort", "descending", "seed", "size", "like"];
+const SCOPE_KINDS = ["keyword", "integer", "boolean"];
 
-let collections = [];
-let readFilters = () => [];
-let readScope = () => undefined;
-// The ranking that "More like this" has put in the place of the words.
-let like = null;
-// What is on the page. Its request names its snapshot, so later pages and exports read the same one.
+export const attempt = oneAtATime(byId("search"), byId("search-error"));
+
+let layouts = [];
+// The collection that the form is made for.
+export let layout = null;
+let query = new URLSearchParams();
+// What is on the page. Its request names its snapshot, so later pages, counts and exports read the same one.
 let shown = null;
-let running = new AbortController();
+// Ends the counts that were asked for after the hits.
+let counting = new AbortController();
 
-export function openSearch() {
-  if (collections.length > 0) return;
-  attempt(async (signal) => {
-    ({ collections } = await call("v1/collections", undefined, signal));
-    if (collections.length === 0) throw new Error("There is no collection yet. “tideline collection create” makes one.");
-    byId("collection").replaceChildren(...collections.map(({ name }) => new Option(name)));
-    chooseCollection();
+export async function loadCollections(signal) {
+  const { collections } = await call("v1/collections", undefined, signal);
+  if (collections.length === 0) throw new Error("There is no collection yet. “tideline collection create” makes one.");
+  layouts = collections.map(layoutOf);
+  byId("collection").replaceChildren(...layouts.map(({ name }) => new Option(name)));
+  chooseCollection((layouts.find(({ name }) => name === layout?.name) ?? layouts[0]).name);
+}
+
+function layoutNamed(name) {
+  const found = layouts.find((it) => it.name === name);
+  if (!found) throw new Error(`There is no collection “${name}”, or this key may not read it.`);
+  return found;
+}
+
+function chooseCollection(name) {
+  if (layout === layoutNamed(name)) return;
+  layout = layoutNamed(name);
+  byId("collection").value = name;
+  byId("meaning-label").hidden = !layout.model;
+  byId("scope-label").hidden = !SCOPE_KINDS.includes(layout.kinds[layout.scope]);
+  byId("scope-label").firstChild.textContent = `Scope: one ${layout.scope}`;
+  const { family } = layout;
+  const others = layout.ofKind("keyword").filter((it) => it !== family).map((it) => new Option(`Same ${it}`, it));
+  byId("families").replaceChildren(new Option("Hits only", ""), ...(family ? [new Option("With families", family)] : []), ...others);
+  showFilters(layout);
+  dispatchEvent(new Event("collectionchange"));
+}
+
+export function openSearch(fields) {
+  // Coming back from another page keeps the result and the reviewer's place in it.
+  if (shown && String(fields) === String(query)) return;
+  follow(fields);
+}
+
+function follow(fields) {
+  query = fields;
+  byId("search-link").hash = `search?${query}`;
+  return attempt(async (signal) => {
+    clearResult();
+    if (layouts.length === 0) await loadCollections(signal);
+    chooseCollection(query.get("collection") ?? layouts[0].name);
+    fillForm();
+    showChips();
+    await search(signal);
   });
 }
 
-function chooseCollection() {
-  const { attributes, cluster_by, model } = collections[byId("collection").selectedIndex];
-  byId("meaning-label").hidden = !model;
-  byId("meaning").checked &&= Boolean(model);
-  readFilters = showFilters(byId("filters"), attributes);
-  readScope = showScope(byId("scope-label"), cluster_by, attributes[cluster_by]);
-  setLike(null);
+function go(fields) {
+  if (location.hash !== `#search?${fields}`) history.pushState(null, "", `#search?${fields}`);
+  return follow(fields);
 }
 
-// Runs one action in the place of any other. Hanging up on that one also stops it on the shards.
-async function attempt(action) {
-  running.abort();
-  const { signal } = (running = new AbortController());
-  showError(byId("search-error"), null);
-  byId("search").ariaBusy = "true";
-  await action(signal).catch((error) => signal.aborted || showError(byId("search-error"), error));
-  if (signal.aborted) return;
-  byId("search").ariaBusy = null;
-  if (!byId("search-error").hidden) reveal();
+// Searches for what the form says now, after `change` has been made to it.
+function revise(change = () => {}) {
+  const typed = [...new FormData(byId("query"))].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
+  const fields = new URLSearchParams([...typed, ...[...query].filter(([name]) => UNTYPED.includes(name))]);
+  change(fields);
+  if (fields.get("read") === "meaning" && fields.has("q")) drop(fields, "sort", "descending", "seed", "size", "families");
+  return go(fields);
 }
 
-// The form is long, and in a narrow window it stands above the answer.
-function reveal() {
-  const { top } = byId("outcome").getBoundingClientRect();
-  if (top < 0 || top > innerHeight / 2) byId("outcome").scrollIntoView();
+const drop = (fields, ...names) => names.forEach((name) => fields.delete(name));
+
+function fillForm() {
+  for (const control of byId("query").elements) {
+    const value = query.get(control.name) ?? "";
+    if (control.type === "radio") control.checked = control.value === value;
+    else if (control.name && control.name !== "collection") control.value = value;
+  }
+  byId("words").readOnly = query.has("like");
+  byId("families").disabled = query.get("read") === "meaning";
+}
+
+// Whatever narrows the result has a chip, so that no filter is at work unseen in a closed section.
+function showChips() {
+  const chip = ({ label, fields, id = "" }) => {
+    const remove = () => revise((it) => fields.forEach((field) => it.delete(...field)));
+    return button([element("span", {}, label), "×"], remove, { className: "chip", title: `Remove “${label}”`, id });
+  };
+  const own = (name, label, ...more) => query.has(name) && { label: `${label} ${query.get(name)}`, fields: [name, ...more].map((it) => [it]) };
+  const chips = [
+    query.has("like") && { ...own("like", "Like"), id: "like" },
+    own("match", "Must also match:"),
+    own("snapshot", "As of snapshot"),
+    own("seed", `A sample of ${query.get("size")} with the seed:`, "size"),
+  ];
+  byId("chips").replaceChildren(...chips.filter(Boolean).map(chip));
+  const conditions = conditionsOf(query, layout);
+  byId("chips").append(...conditions.map(chip));
+  if (conditions.length > 0 && query.has("families")) byId("chips").append(hint("Filters choose the hits. Their relatives come along regardless."));
+}
+
+// A failed search must not leave the last one's hits looking like its own.
+export function clearResult() {
+  shown = null;
+  counting.abort();
+  counting = new AbortController();
+  byId("results").hidden = byId("notice").hidden = true;
+  byId("chips").replaceChildren();
+  showReading();
+  clearFacets();
+  hideViewer();
 }
 
 async function search(signal) {
-  // A failed search must not leave the last one's hits looking like its own.
-  byId("results").hidden = true;
-  const [words, match, snapshot] = ["words", "match", "snapshot"].map((id) => byId(id).value.trim());
-  const collection = byId("collection").value;
-  const sentence = !like && byId("meaning").checked ? words : "";
-  const typed = like || sentence ? "" : words;
-  const isExpression = looksLikeExpression(typed);
-  const conditions = [...(isExpression ? [{ match: typed }] : []), ...readFilters(), ...(match ? [{ match }] : [])];
-  const request = {
-    ...(like ?? (typed && !isExpression && { text: typed })),
-    ...(sentence && { vector: await embed(collection, sentence, signal) }),
-    filter: conditions.length > 1 ? { and: conditions } : conditions[0],
-    scope: readScope(),
-    snapshot: snapshot ? BigInt(snapshot) : undefined,
-    k: PAGE,
-    count: true,
-    profile: true,
-    watch: true,
-    include: ["text", "attributes", "highlights"],
-  };
-  const path = conditions.length > 1 ? "filter.and[0].match: " : "filter.match: ";
-  const answer = pageAfter(collection, request, undefined, signal);
-  show(collection, request, await (isExpression ? answer.catch((error) => blameFirstBox(error, path)) : answer), "Exact");
-  byId("asked").textContent = sentence ? `Read as a sentence, and ranked by meaning: ${sentence}` : reading(typed);
+  const began = performance.now();
+  const planned = await plan(query, layout, signal);
+  const answering = pageAfter(planned.collection, planned.request, undefined, signal);
+  const answer = await (planned.expression && !planned.explained ? answering.catch(blameSearchBox) : answering);
+  show(planned, answer, `Exact, in ${number(Math.round(performance.now() - began))} ms`);
+  showReading(planned.said, planned.expression);
+  showExpansions(shown, counting.signal);
+  const onPick = (pick) => revise((fields) => fields.has("pick", pick) || fields.append("pick", pick));
+  if (answer.count > 0) showFacets({ ...shown, onPick, signal: counting.signal }, layout);
 }
 
-// The page keeps the vector, so that later pages and exports rank by the very same one.
-async function embed(collection, sentence, signal) {
-  const { vectors } = await call(`${collectionPath(collection)}/embed`, { texts: [sentence], as: "query" }, signal);
-  return vectors[0];
-}
-
-async function rerun(file, signal) {
-  byId("results").hidden = true;
-  const saved = await file.text().then(fromJson).catch(() => null);
-  const receipt = saved?.receipt ?? saved;
-  if (!receipt?.signature) throw new Error(`${file.name} is not one receipt. For a file of several, use “tideline rerun”.`);
-  if (receipt.kind) throw new Error(`${file.name} is the receipt of a report. Use “tideline rerun”.`);
-  const answer = await call("v1/rerun", { receipt }, signal);
-  const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores`;
+export async function showRerun(receipt, answer, signal) {
+  if (layouts.length === 0) await loadCollections(signal);
   const request = fromJson(receipt.request);
-  show(receipt.collection, request, answer, basis);
+  // A new search would read the expression by today's syntax, and might find other documents.
+  const isFirstSyntax = !receipt.syntax && receipt.request.includes('"match":');
+  const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores`;
+  show({ collection: receipt.collection, request, isRerun: true, isFirstSyntax }, answer, basis);
   // The form still shows another search.
   const { text, vector, filter } = request;
   const asked = [text && `the words “${text}”`, vector && "a vector", filter && `the filter ${toJson(filter)}`];
-  byId("asked").textContent = `It asked for ${asked.filter(Boolean).join(", ") || "every document"}`;
-  // A new search would read the expression by today's syntax, and might find other documents.
-  if (!receipt.syntax && receipt.request.includes('"match":')) {
-    for (const id of ["more", "export-csv", "export-jsonl"]) byId(id).hidden = true;
-    byId("asked").append(", in the first syntax, which only a rerun still reads");
-  }
+  const syntax = isFirstSyntax ? ", in the first syntax, which only a rerun still reads" : "";
+  showReading(`The receipt asked for ${asked.filter(Boolean).join(", ") || "every document"}${syntax}`);
 }
 
-function show(collection, request, answer, basis) {
-  const { snapshot, count, receipt } = answer;
-  shown = { collection, request: { ...request, snapshot }, count, receipt };
-  byId("count").textContent = headline(request, answer);
-  byId("asked").textContent = "";
-  for (const id of ["export-csv", "export-jsonl"]) byId(id).hidden = false;
+function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
+  const { collection, request, sampleSize, isRerun, isFirstSyntax } = planned;
+  const total = sampleSize === undefined ? count : Math.min(count, sampleSize);
+  const own = layouts.find(({ name }) => name === collection) ?? layoutOf({ name: collection, attributes: {} });
+  shown = { ...planned, request: { ...request, snapshot }, layout: own, count, total, receipt, hits, selected: 0 };
+  byId("count").textContent = headline(shown);
   byId("basis").textContent = `${basis} · ${collection}${request.scope === undefined ? "" : `, scope ${request.scope},`} at snapshot ${snapshot}`;
-  showCost(byId("cost"), answer.profile);
-  byId("hits").replaceChildren();
-  addHits(answer.hits);
-  byId("welcome").hidden = true;
+  byId("export-csv").disabled = byId("export-jsonl").disabled = Boolean(isFirstSyntax);
+  byId("tag-all").disabled = byId("sample").disabled = Boolean(isRerun || request.vector || total === 0);
+  showCost(byId("cost"), profile);
   byId("results").hidden = false;
-  reveal();
+  byId("scroller").hidden = hits.length === 0;
+  showTable(shown, { onSelect: select, onSort: !isRerun && !request.vector && sampleSize === undefined && sortBy });
+  showMoreButton(hits);
+  if (hits.length > 0) select(0, false);
+  // In a narrow window the filters stand below the answer.
+  byId("count").scrollIntoView({ block: "nearest" });
 }
 
-function headline({ vector }, { count, hits }) {
+function headline({ request, count, total, sampleSize, hits }) {
   if (count === undefined) return plural(hits.length, "hit");
   if (count === 0) return "No document matches";
+  if (sampleSize !== undefined) return `A sample of ${number(total)} from ${plural(count, "document")}`;
   // A vector ranks every document, which is not to say that they are all alike.
-  if (vector) return `${plural(count, "document")}, the most alike first`;
+  if (request.vector) return `${plural(count, "document")}, the most alike first`;
+  const by = request.filter?.related?.by;
+  if (by) return `${plural(count, "document")}, with ${by === layout.family ? "families" : `the same ${caption(by).toLowerCase()}`}`;
   return `${plural(count, "document")} ${count === 1 ? "matches" : "match"}`;
 }
 
-function addHits(hits) {
-  for (const hit of hits) byId("hits").append(hitCard(hit, (id) => attempt((signal) => findSimilar(id, signal))));
-  shown.last = hits.at(-1);
-  byId("more").hidden = hits.length < shown.request.k || byId("hits").children.length === shown.count;
+// Ascending, then descending, then the search's own order again.
+function sortBy(name) {
+  revise((fields) => {
+    if (fields.get("sort") !== name) {
+      fields.set("sort", name);
+      drop(fields, "descending");
+    } else if (fields.has("descending")) drop(fields, "sort", "descending");
+    else fields.set("descending", "yes");
+  });
 }
 
-async function findSimilar(id, signal) {
-  const { collection, request } = shown;
-  const path = `${collectionPath(collection)}/documents/${encodeURIComponent(id)}?snapshot=${request.snapshot}`;
-  const { vector, text = "" } = await call(path, undefined, signal);
-  if (byId("collection").value !== collection) {
-    byId("collection").value = collection;
-    chooseCollection();
+function showMoreButton(page) {
+  byId("more").hidden = shown.isFirstSyntax || page.length < (shown.request.k ?? 1) || shown.hits.length >= shown.total;
+}
+
+const showMore = () =>
+  attempt(async (signal) => {
+    const { collection, request, hits, sampleSize = Infinity } = shown;
+    const k = request.k && Math.min(request.k, sampleSize - hits.length);
+    const page = await pageAfter(collection, { ...request, k }, hits.at(-1), signal);
+    hits.push(...page.hits);
+    addRows(page.hits);
+    showMoreButton(page.hits);
+  });
+
+function select(at, takesFocus = true) {
+  const result = shown;
+  result.selected = at;
+  markSelected(at, takesFocus);
+  showDocument(result, result.hits[at], { onSelect: select, onSimilar, onCoded: (hit, attributes) => onCoded(result, hit, attributes) });
+}
+
+async function step(by) {
+  const result = shown;
+  const at = result.selected + by;
+  if (at === result.hits.length && !byId("more").hidden) await showMore();
+  if (result === shown && result.hits[at]) select(at);
+}
+
+function onSimilar(id) {
+  const { collection, isRerun, request: { scope, snapshot } } = shown;
+  // The form doesn't describe a rerun, whose documents may have been deleted since.
+  if (isRerun) return go(new URLSearchParams({ collection, like: id, snapshot, ...(scope !== undefined && { scope }) }));
+  return revise((fields) => {
+    drop(fields, "sort", "descending", "seed", "size", "families");
+    fields.set("like", id);
+  });
+}
+
+function onCoded(result, hit, attributes) {
+  if (result !== shown) return;
+  hit.attributes = attributes;
+  if (shown.hits.includes(hit)) redrawRow(shown.hits.indexOf(hit));
+  notify("Saved. Counts and exports don't show your coding until you search again.");
+}
+
+function notify(text) {
+  byId("notice").firstChild.textContent = text;
+  byId("notice").hidden = false;
+}
+
+const searchAgain = () => revise((fields) => drop(fields, "snapshot"));
+
+function addField() {
+  askForField(shown.layout, async () => {
+    await loadCollections();
+    await follow(query);
+  });
+}
+
+function tagAll() {
+  if (layout.tags.length + layout.flags.length === 0) return addField();
+  return askToTagAll(shown, async (count) => {
+    await follow(query);
+    notify(`${plural(count, "document")} ${count === 1 ? "was" : "were"} coded.`);
+  });
+}
+
+const KEYS = { j: () => step(1), k: () => step(-1), n: () => stepMark(1), p: () => stepMark(-1), t: () => byId("coding").querySelector("input")?.focus() };
+
+function onKey(event) {
+  const { key, target } = event;
+  if (byId("search").hidden || event.ctrlKey || event.metaKey || event.altKey || document.querySelector("dialog[open]")) return;
+  if (target === byId("words") && key === "ArrowDown" && shown?.hits.length) {
+    event.preventDefault();
+    select(shown.selected);
   }
-  setLike(vector ? { vector } : { text: text.slice(0, LIKE_CHARACTERS).toWellFormed() }, id);
-  await search(signal);
-}
-
-function setLike(ranking, id) {
-  like = ranking;
-  byId("words").disabled = Boolean(like);
-  byId("like").hidden = !like;
-  byId("like").firstChild.textContent = `Ranked by likeness to ${id}`;
+  if (target.matches("input:not([type=radio], [type=checkbox]), textarea, select")) {
+    if (key !== "Escape") return;
+    // A search box would otherwise be emptied.
+    event.preventDefault();
+    target.blur();
+    return;
+  }
+  const arrow = byId("hits").contains(target) && { ArrowDown: KEYS.j, ArrowUp: KEYS.k }[key];
+  const onDocument = !byId("viewer").hidden && (arrow || KEYS[key] || (/^[1-9]$/.test(key) && (() => pressTagKey(key))));
+  const action = { "/": () => byId("words").select(), "?": () => byId("help-dialog").showModal() }[key] ?? onDocument;
+  if (!action) return;
+  event.preventDefault();
+  action();
 }
 
 for (const format of ["csv", "jsonl"]) {
-  const button = byId(`export-${format}`);
-  const label = button.textContent;
-  const onProgress = (share) => (button.textContent = `${number(Math.round(100 * share))}%`);
-  button.onclick = () =>
-    attempt((signal) => exportAll(shown, format, onProgress, signal).finally(() => (button.textContent = label)));
+  const label = byId("export").textContent;
+  const say = (text) => (byId("export").textContent = text);
+  byId(`export-${format}`).onclick = () => {
+    byId("export-menu").hidePopover();
+    attempt((signal) => exportAll(shown, format, (share) => say(`${Math.round(100 * share)}%`), signal).finally(() => say(label)));
+  };
 }
-byId("save-receipt").onclick = () =>
-  download(`${shown.collection}-${shown.request.snapshot}.receipt.json`, "application/json", [toJson(shown.receipt, 2)]);
-byId("more").onclick = () =>
-  attempt(async (signal) => addHits((await pageAfter(shown.collection, shown.request, shown.last, signal)).hits));
-byId("rerun").onchange = ({ target }) => {
-  const [file] = target.files;
-  attempt((signal) => rerun(file, signal).finally(() => (target.value = "")));
+byId("save-receipt").onclick = () => {
+  byId("export-menu").hidePopover();
+  saveReceipt(`${shown.collection}-${shown.request.snapshot}`, shown.receipt);
 };
+byId("sample").onclick = () =>
+  ask(byId("sample-dialog"), async () => {
+    revise((fields) => {
+      drop(fields, "sort", "descending");
+      fields.set("seed", byId("sample-seed").value);
+      fields.set("size", byId("sample-size").valueAsNumber);
+    });
+  });
 byId("query").onsubmit = (event) => {
   event.preventDefault();
-  attempt(search);
+  // The scope's box is in the header, and belongs to the term report too.
+  if (byId("search").hidden) byId("term-list").requestSubmit();
+  else revise();
 };
 byId("match").onkeydown = (event) => {
   if (event.key !== "Enter" || event.shiftKey) return;
   event.preventDefault();
-  byId("query").requestSubmit();
+  revise();
 };
-byId("collection").onchange = chooseCollection;
-byId("like").lastChild.onclick = () => setLike(null);
+byId("search").onchange = ({ target }) => target.form === byId("query") && target.matches("select, [type=radio]") && revise();
+byId("collection").onchange = ({ target }) => {
+  const fields = new URLSearchParams({ collection: target.value });
+  if (byId("search").hidden) follow(fields);
+  else go(fields);
+};
+byId("more").onclick = showMore;
+byId("next").onclick = KEYS.j;
+byId("previous").onclick = KEYS.k;
+byId("tag-all").onclick = tagAll;
+byId("notice").lastChild.onclick = searchAgain;
+addEventListener("addfield", addField);
+addEventListener("keydown", onKey);

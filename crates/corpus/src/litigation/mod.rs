@@ -8,7 +8,7 @@ mod script;
 use std::collections::BTreeMap;
 
 use script::{CLOSINGS, CONCEPTS, COUNSEL, FILLERS, MATTERS, PEOPLE, ROUTINE, Thread};
-use tideline_model::{AttributeKind, Document, Metric, Schema, Value, analyzer};
+use tideline_model::{AttributeKind, Date, Document, Metric, Schema, Value, analyzer};
 
 use crate::Dice;
 
@@ -18,6 +18,8 @@ const DIMENSIONS: usize = 128;
 /// How much more a word's meaning counts than its spelling.
 const CONCEPT_WEIGHT: f32 = 4.0;
 const RELEVANT_PERCENT: u64 = 12;
+/// Documents are numbered in runs of this length, and only the first of a run can have attachments.
+const LARGEST_FAMILY: u64 = 4;
 
 pub fn schema() -> Schema {
     use AttributeKind::*;
@@ -25,8 +27,14 @@ pub fn schema() -> Schema {
         ("matter", Keyword),
         ("custodian", Keyword),
         ("kind", Keyword),
-        ("date", Integer),
+        ("from", Keyword),
+        ("to", Keywords),
+        ("subject", Text),
+        ("sent", Date),
+        ("family", Keyword),
+        ("is_attachment", Boolean),
         ("privileged", Boolean),
+        ("tags", Keywords),
     ];
     Schema {
         dimensions: Some(DIMENSIONS as u32),
@@ -37,39 +45,109 @@ pub fn schema() -> Schema {
     }
 }
 
-/// Not yet admitted. Its `date` is written as a number: 20190314.
-pub fn document(number: u64) -> Document {
-    let mut dice = Dice::new(&[number]);
-    let (matter, relevant) = MATTERS[dice.weighted(&[(0, 9), (1, 5), (2, 3), (3, 2), (4, 1)])];
-    let is_relevant = dice.percent(RELEVANT_PERCENT);
-    let thread = if is_relevant { relevant } else { dice.pick(ROUTINE) };
-    let privileged = is_relevant && dice.percent(15);
-    let sender = dice.below(PEOPLE.len() as u64) as usize;
-    let colleague = PEOPLE[(sender + 1 + dice.below(PEOPLE.len() as u64 - 1) as usize) % PEOPLE.len()];
-    let (from, to) = (PEOPLE[sender], if privileged { COUNSEL } else { colleague });
-    let (year, month, day) = (2016 + dice.below(8), 1 + dice.below(12), 1 + dice.below(28));
-    let kind = if dice.percent(15) { "memo" } else { "email" };
+/// What a message shares with its attachments.
+struct Envelope {
+    matter: &'static str,
+    thread: &'static Thread,
+    is_relevant: bool,
+    privileged: bool,
+    from: &'static str,
+    to: Vec<&'static str>,
+    /// In RFC 3339.
+    sent: String,
+}
 
-    let (subject, body) = compose(thread, &mut dice);
-    let heading = if kind == "memo" { "MEMORANDUM\n" } else { "" };
-    let legend = if privileged { "Privileged and confidential: request for legal advice.\n" } else { "" };
-    let closing = dice.pick(CLOSINGS);
-    let text = format!(
-        "{heading}From: {from}\nTo: {to}\nDate: {year}-{month:02}-{day:02}\nSubject: {subject}\n\n\
-         {legend}{body}\n\n{closing}\n{from}"
-    );
+impl Envelope {
+    fn of(message: u64) -> Self {
+        let mut dice = Dice::new(&[message]);
+        let (matter, relevant) = MATTERS[dice.weighted(&[(0, 9), (1, 5), (2, 3), (3, 2), (4, 1)])];
+        let is_relevant = dice.percent(RELEVANT_PERCENT);
+        let thread = if is_relevant { relevant } else { dice.pick(ROUTINE) };
+        let privileged = is_relevant && dice.percent(15);
+        let mut people = PEOPLE.to_vec();
+        let recipients = dice.weighted(&[(1, 5), (2, 3), (3, 2)]);
+        let mut someone = || people.swap_remove(dice.below(people.len() as u64) as usize);
+        let from = someone();
+        let mut to: Vec<_> = (0..recipients).map(|_| someone()).collect();
+        if privileged {
+            to[0] = COUNSEL;
+        }
+        // Routine mail is spread over eight years, and the misconduct rises and falls within them.
+        let month = if is_relevant { 24 + dice.below(24) + dice.below(24) } else { dice.below(96) };
+        let day = format!("{}-{:02}-{:02}", 2016 + month / 12, 1 + month % 12, 1 + dice.below(28));
+        let sent = format!("{day}T{:02}:{:02}:00Z", 8 + dice.below(11), dice.below(60));
+        Self { matter, thread, is_relevant, privileged, from, to, sent }
+    }
+
+    fn message(&self, subject: &str, body: &str, closing: &str) -> String {
+        let (from, to, day) = (self.from, self.to.join(", "), &self.sent[.."2016-01-01".len()]);
+        let legend =
+            if self.privileged { "Privileged and confidential: request for legal advice.\n" } else { "" };
+        format!(
+            "From: {from}\nTo: {to}\nDate: {day}\nSubject: {subject}\n\n{legend}{body}\n\n{closing}\n{from}"
+        )
+    }
+
+    /// A first pass of review has reached some of the documents.
+    fn tags(&self, dice: &mut Dice) -> Vec<String> {
+        let tags: &[&str] = match (dice.percent(30), self.is_relevant) {
+            (false, _) => &[],
+            (true, false) => &["not responsive"],
+            (true, true) if dice.percent(30) => &["responsive", "hot"],
+            (true, true) => &["responsive"],
+        };
+        tags.iter().map(|&tag| tag.to_owned()).collect()
+    }
+}
+
+/// The number of the message that this document is, or is attached to.
+fn message_of(number: u64) -> u64 {
+    let first = number - number % LARGEST_FAMILY;
+    let attachments = Dice::new(&[first, 1]).weighted(&[(0, 4), (1, 3), (2, 2), (3, 1)]);
+    if number - first <= attachments { first } else { number }
+}
+
+fn id(number: u64) -> String {
+    format!("HRB-{number:07}")
+}
+
+fn address(name: &str) -> String {
+    let domain = if name == COUNSEL { "thackeray-law.example" } else { "harbor.example" };
+    let surname = name.rsplit(' ').next().unwrap_or(name);
+    format!("{}@{domain}", surname.to_lowercase().replace('ø', "o"))
+}
+
+/// An email, or a memo that is attached to one. It is not yet admitted.
+pub fn document(number: u64) -> Document {
+    let (message, mut dice) = (message_of(number), Dice::new(&[number, 2]));
+    let (envelope, is_attachment) = (Envelope::of(message), message != number);
+    let (topic, body) = compose(envelope.thread, &mut dice);
+    let prefix = if is_attachment { "Memo: " } else { *dice.pick(&["", "", "Re: ", "Fwd: "]) };
+    let subject = format!("{prefix}{topic}");
+    let text = if is_attachment {
+        format!("MEMORANDUM\n{topic}\n\n{body}")
+    } else {
+        envelope.message(&subject, &body, dice.pick::<&str>(CLOSINGS))
+    };
     let attributes = [
-        ("matter", Value::Keyword(matter.to_owned())),
-        ("custodian", Value::Keyword(from.to_owned())),
-        ("kind", Value::Keyword(kind.to_owned())),
-        ("date", Value::Integer((year * 10_000 + month * 100 + day) as i64)),
-        ("privileged", Value::Boolean(privileged)),
+        ("matter", Value::Keyword(envelope.matter.to_owned())),
+        ("custodian", Value::Keyword(envelope.from.to_owned())),
+        ("kind", Value::Keyword(if is_attachment { "memo" } else { "email" }.to_owned())),
+        ("from", Value::Keyword(address(envelope.from))),
+        ("to", Value::Keywords(envelope.to.iter().map(|name| address(name)).collect())),
+        ("subject", Value::Text(subject)),
+        ("sent", Value::Date(Date::parse(&envelope.sent).expect("every month has 28 days"))),
+        ("family", Value::Keyword(id(message))),
+        ("is_attachment", Value::Boolean(is_attachment)),
+        ("privileged", Value::Boolean(envelope.privileged)),
+        ("tags", Value::Keywords(envelope.tags(&mut dice))),
     ];
+    let attributes = attributes.into_iter().filter(|(_, value)| *value != Value::Keywords(Vec::new()));
     Document {
-        id: format!("HRB-{number:07}").into(),
+        id: id(number).into(),
         text,
-        vector: Some(embed(&format!("{subject} {body}"))),
-        attributes: BTreeMap::from(attributes.map(|(name, value)| (name.to_owned(), value))),
+        vector: Some(embed(&format!("{topic} {body}"))),
+        attributes: BTreeMap::from_iter(attributes.map(|(name, value)| (name.to_owned(), value))),
     }
 }
 
@@ -91,7 +169,7 @@ pub fn embed(text: &str) -> Vec<f32> {
 
 /// A subject, and one to three of the thread's sentences, perhaps with an aside.
 fn compose(thread: &Thread, dice: &mut Dice) -> (String, String) {
-    let subject = format!("{}{}", dice.pick(&["", "", "Re: ", "Fwd: "]), dice.pick(thread.subjects));
+    let subject = (*dice.pick(thread.subjects)).to_owned();
     let mut unused = thread.sentences.to_vec();
     let mut sentences: Vec<&str> =
         (0..=dice.below(3)).map(|_| unused.swap_remove(dice.below(unused.len() as u64) as usize)).collect();

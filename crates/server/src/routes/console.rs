@@ -10,7 +10,7 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; f
                       require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 21] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/icon.svg", "image/svg+xml", include_str!("../../console/icon.svg")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/style.css")),
@@ -19,11 +19,19 @@ const FILES: [(&str, &str, &str); 13] = [
     ("/console/cost.js", SCRIPT, include_str!("../../console/cost.js")),
     ("/console/dom.js", SCRIPT, include_str!("../../console/dom.js")),
     ("/console/export.js", SCRIPT, include_str!("../../console/export.js")),
+    ("/console/facets.js", SCRIPT, include_str!("../../console/facets.js")),
     ("/console/filters.js", SCRIPT, include_str!("../../console/filters.js")),
-    ("/console/hit.js", SCRIPT, include_str!("../../console/hit.js")),
+    ("/console/layout.js", SCRIPT, include_str!("../../console/layout.js")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
+    ("/console/query.js", SCRIPT, include_str!("../../console/query.js")),
     ("/console/reading.js", SCRIPT, include_str!("../../console/reading.js")),
     ("/console/search.js", SCRIPT, include_str!("../../console/search.js")),
+    ("/console/table.js", SCRIPT, include_str!("../../console/table.js")),
+    ("/console/tagging.js", SCRIPT, include_str!("../../console/tagging.js")),
+    ("/console/terms.js", SCRIPT, include_str!("../../console/terms.js")),
+    ("/console/text.js", SCRIPT, include_str!("../../console/text.js")),
+    ("/console/usage.js", SCRIPT, include_str!("../../console/usage.js")),
+    ("/console/viewer.js", SCRIPT, include_str!("../../console/viewer.js")),
 ];
 
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -1,31 +1,19 @@
-// One hit: an excerpt around its highlights, which opens into the whole text.
+// A document's text with its hits marked: whole for the viewer, or as an excerpt for the table.
 
 import { element } from "./dom.js";
 
-const CONTEXT_CHARACTERS = 90;
+const CONTEXT_CHARACTERS = 44;
 const PLAIN_EXCERPT_CHARACTERS = 280;
 const HIGHLIGHTS_IN_EXCERPT = 6;
+const HEADERS = /^(?:(?:From|To|Cc|Bcc|Date|Sent|Subject|Attachments): .*\r?\n)+\s*/;
 
-export function hitCard(hit, findSimilar) {
+export const wholeText = (hit) => marked(split(hit.text ?? "", hit.highlights ?? []));
+
+export function excerptOf(hit) {
   const pieces = split(hit.text ?? "", hit.highlights ?? []);
-  const text = element("p", { className: "text" }, ...excerpt(pieces));
-  const toggle = element("button", { className: "quiet" }, "Full text");
-  toggle.onclick = () => {
-    const isWhole = text.classList.toggle("whole");
-    text.replaceChildren(...(isWhole ? marked(pieces) : excerpt(pieces)));
-    toggle.textContent = isWhole ? "Excerpt" : "Full text";
-  };
-  const chip = ([name, value]) => element("span", { className: "chip" }, element("i", {}, name), [value].flat().join("; "));
-  const score = element("span", { className: "score", title: `bits ${hit.score_bits}` }, hit.score.toPrecision(5));
-  const similar = element("button", { className: "quiet", onclick: () => findSimilar(hit.id) }, "More like this");
-  const actions = element("span", { className: "actions" }, toggle, similar);
-  return element(
-    "li",
-    { className: "card hit" },
-    element("div", { className: "row" }, element("h2", {}, hit.id), score),
-    text,
-    element("div", { className: "row chips" }, ...Object.entries(hit.attributes ?? {}).map(chip), actions),
-  );
+  // A message's headers are in the row's cells already.
+  pieces[0] = pieces[0].replace(HEADERS, "");
+  return excerpt(pieces);
 }
 
 // Plain and highlighted stretches in turn, beginning and ending with a plain one. Offsets are bytes.

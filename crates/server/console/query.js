@@ -1,0 +1,87 @@
+// A query is the fields of the address after "#search?". This turns one into a request.
+
+import { fetchDocument, post } from "./api.js";
+import { conditionsOf, readInteger, scopeOf } from "./filters.js";
+import { looksLikeExpression } from "./reading.js";
+
+export const PAGE = 50;
+// Without a vector, a document is searched for by its first words.
+const LIKE_CHARACTERS = 4000;
+// Scripts in which each character is a token.
+const UNSPACED = "\\p{sc=Han}\\p{sc=Hiragana}\\p{sc=Katakana}\\p{sc=Hangul}";
+const WORD = new RegExp(`[${UNSPACED}]|(?:(?![${UNSPACED}])[\\p{L}\\p{M}\\p{N}])+`, "gu");
+
+const AS_WORDS = "Read as words: a document with any of them matches";
+
+// Those who know dtSearch write operators in lower case.
+function smallOperators(typed) {
+  const [, word] = /(?:^|\s)(and|or|not)\s/i.exec(typed) ?? [];
+  return word ? ` “${word}” is one of those words: for the operator, write ${word.toUpperCase()} or choose dtSearch.` : "";
+}
+
+const allOf = (conditions) => (conditions.length > 1 ? { and: conditions } : conditions[0]);
+
+// Gives the request, and how the box was read: in a sentence (`said`), and as an `expression` if it was one.
+export async function plan(query, layout, signal) {
+  const collection = layout.name;
+  const where = { scope: scopeOf(query.get("scope"), layout), snapshot: query.has("snapshot") ? readInteger(query.get("snapshot")) : undefined };
+  const { ranking, ...reading } = await readBox(query, collection, where, signal);
+  const conditions = [
+    ...(reading.expression ? [{ match: reading.expression }] : []),
+    ...conditionsOf(query, layout).map(({ filter }) => filter),
+    ...(query.has("match") ? [{ match: query.get("match") }] : []),
+  ];
+  let request = { ...ranking, ...where, filter: allOf(conditions) };
+  // A translation's expansions are those of its snapshot.
+  request.snapshot ??= reading.explained?.snapshot;
+
+  const [by, sort] = [query.get("families"), sortOf(query)];
+  if (ranking && (by || sort)) {
+    request = await unranked(collection, request, signal);
+    reading.said = `${AS_WORDS}. Families, sorts and samples are not ranked.${query.has("like") ? "" : smallOperators(query.get("q"))}`;
+  }
+  if (by && request.filter) request.filter = { related: { by, to: request.filter } };
+  const sampleSize = query.has("seed") ? Number(readInteger(query.get("size") ?? "")) : undefined;
+  const page = { k: Math.min(PAGE, sampleSize ?? PAGE), count: true, profile: true, watch: true, include: ["text", "attributes", "highlights"] };
+  return { collection, ...reading, sampleSize, request: { ...request, sort, ...page } };
+}
+
+function sortOf(query) {
+  if (query.has("seed")) return { sample: query.get("seed") };
+  return query.has("sort") ? { by: query.get("sort"), descending: query.has("descending") } : undefined;
+}
+
+async function readBox(query, collection, where, signal) {
+  if (query.has("like")) {
+    const { vector, text = "" } = await fetchDocument(collection, query.get("like"), where.snapshot, signal);
+    const ranking = vector ? { vector } : { text: text.slice(0, LIKE_CHARACTERS).toWellFormed() };
+    return { ranking, said: `Ranked by likeness to the ${vector ? "meaning" : "first words"} of ${query.get("like")}.` };
+  }
+  const typed = query.get("q");
+  if (!typed) return { said: "With nothing in the box, every document that passes the filters is listed." };
+  if (query.get("read") === "meaning") {
+    // The request keeps the vector, so that later pages and exports rank by the very same one.
+    const { vectors } = await post(collection, "embed", { texts: [typed], as: "query" }, signal);
+    return { ranking: { vector: vectors[0] }, said: "Read as a sentence, and ranked by meaning. Quotes and operators have no effect." };
+  }
+  if (query.get("read") === "dtsearch") {
+    const explained = await post(collection, "explain", { match: typed, syntax: "dtsearch", ...where }, signal);
+    return { explained, expression: explained.match, said: "Read as dtSearch, and run as" };
+  }
+  if (looksLikeExpression(typed)) return { expression: typed, said: "Read as a Boolean search:" };
+  return { ranking: { text: typed }, said: `${AS_WORDS}, and the best come first.${smallOperators(typed)}` };
+}
+
+// The same documents as a filter alone, which is what families, sorts, samples and patches take. Only the node knows
+// exactly how text is cut into words, so three counts at one snapshot must show that the two sets are equal.
+export async function unranked(collection, { text, vector, filter, scope, snapshot }, signal) {
+  if (vector) throw new Error("A search by meaning ranks every document, so it has no set of hits to sort, sample, tag or add families to.");
+  if (text === undefined) return { filter, scope, snapshot };
+  const words = [...new Set(text.match(WORD))].map((word) => `"${word}"`);
+  const anyWord = allOf([words.length > 0 ? { match: words.join(" OR ") } : { or: [] }, ...(filter ? [filter] : [])]);
+  const count = (request) => post(collection, "search", { ...request, scope, k: 1, count: true }, signal);
+  const ranked = await count({ text, filter, snapshot });
+  const others = await Promise.all([{ text }, {}].map((it) => count({ ...it, filter: anyWord, snapshot: ranked.snapshot })));
+  if (others.some((other) => other.count !== ranked.count)) throw new Error("For this, write the words as a Boolean search, with OR between them.");
+  return { filter: anyWord, scope, snapshot: ranked.snapshot };
+}

@@ -1,0 +1,162 @@
+// Coding one document, or a whole result. Both are patches, so a colleague's tags on the same document survive.
+
+import { collectionPath, fetchDocument, post, send, toJson } from "./api.js";
+import { ask, button, byId, element, hint, plural, showError } from "./dom.js";
+import { caption, valueOf } from "./layout.js";
+import { unranked } from "./query.js";
+
+const OFFERED_TAGS = 12;
+const NUMBERED_TAGS = 9;
+
+// The tags on offer, by collection, scope and attribute. A list only grows, so that a tag keeps its number key.
+const offers = new Map();
+// Patches go one after another, so that quick changes to a document take effect in the order that they were made.
+let lastPatch = Promise.resolve();
+// What a number key does to the document in the viewer.
+let toggleNumbered = null;
+
+async function offeredTags({ collection, request: { scope } }, name) {
+  const key = toJson([collection, scope, name]);
+  if (!offers.has(key)) {
+    const { facets } = await post(collection, "search", { scope, k: 1, facets: { [name]: { top: OFFERED_TAGS } } });
+    if (!offers.has(key)) offers.set(key, new Set(facets[name].map(({ value }) => value).sort()));
+  }
+  return offers.get(key);
+}
+
+const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+// The panel shows the document as it is now, whatever snapshot the table reads.
+export function showCoding(result, hit, onCoded, signal) {
+  const { collection, layout } = result;
+  const panel = byId("coding");
+  const refresh = async (now) => {
+    const lists = await Promise.all(layout.tags.map((name) => offeredTags(result, name)));
+    const patch = (change) => save(async () => change);
+    if (!signal.aborted) fillPanel([...layout.tags.map((name, at) => tagRow(name, lists[at], now, patch)), flagRow(layout.flags, now, patch)]);
+  };
+  const save = (decide) => {
+    const write = async () => {
+      const change = await decide();
+      if (!change) return;
+      await post(collection, "write", { patch: [{ id: hit.id, ...change }], idempotency_key: newKey() });
+      const now = await fetchDocument(collection, hit.id);
+      onCoded(hit, now.attributes);
+      await refresh(now);
+    };
+    // The reviewer may have moved on to the next document, so a failure is shown above the table.
+    lastPatch = lastPatch.then(write).catch(({ message, code }) => {
+      showError(byId("search-error"), { message: `The change to ${hit.id} was not confirmed: ${message}`, code });
+    });
+  };
+  toggleNumbered = (key) => save(() => numberedToggle(result, hit, key));
+  // Until it has loaded, the panel is the last document's, and must take no click.
+  panel.inert = true;
+  lastPatch
+    .then(() => fetchDocument(collection, hit.id, undefined, signal))
+    .then(refresh)
+    .catch((error) => signal.aborted || fillPanel([hint(`This document can't be coded now: ${error.message}`)]));
+}
+
+function fillPanel(rows) {
+  const panel = byId("coding");
+  const focused = panel.contains(document.activeElement) && document.activeElement.name;
+  panel.replaceChildren(...rows);
+  panel.inert = false;
+  const numbered = [...rows[0].querySelectorAll("[aria-pressed]")].slice(0, NUMBERED_TAGS);
+  numbered.forEach((tag, at) => (tag.dataset.key = at + 1));
+  if (focused) [...panel.querySelectorAll("[name]")].find(({ name }) => name === focused)?.focus();
+}
+
+// A number key doesn't go through the panel, because reviewers type faster than that loads.
+export const pressTagKey = (key) => toggleNumbered(key);
+
+async function numberedToggle(result, hit, key) {
+  const [name] = result.layout.tags;
+  const tag = name && [...(await offeredTags(result, name))][key - 1];
+  if (tag === undefined) return null;
+  const held = valueOf(await fetchDocument(result.collection, hit.id), name) ?? [];
+  return { [held.includes(tag) ? "remove" : "add"]: { [name]: [tag] } };
+}
+
+function tagRow(name, offered, now, patch) {
+  const held = valueOf(now, name) ?? [];
+  for (const tag of held) offered.add(tag);
+  const toggle = (tag) => {
+    const isHeld = held.includes(tag);
+    return button(tag, () => patch({ [isHeld ? "remove" : "add"]: { [name]: [tag] } }), { ariaPressed: String(isHeld), name: toJson([name, tag]) });
+  };
+  const onkeydown = ({ key, target, isComposing }) => {
+    if (key !== "Enter" || isComposing || !target.value.trim()) return;
+    patch({ add: { [name]: [target.value.trim()] } });
+    target.blur();
+  };
+  const input = element("input", { name, placeholder: "New tag", ariaLabel: `New tag in ${name}`, autocomplete: "off", onkeydown });
+  return element("div", { className: "row" }, element("b", {}, caption(name)), ...[...offered].map(toggle), input);
+}
+
+function flagRow(names, now, patch) {
+  const flag = (name) => {
+    const onchange = ({ target: { value } }) => {
+      patch(value ? { set: { [name]: value === "true" } } : { unset: [name] });
+      // With the focus left here, the key for the next hit would choose "no".
+      select.blur();
+      // It shows the saved value until the new one is confirmed.
+      select.value = String(valueOf(now, name) ?? "");
+    };
+    const select = element("select", { name, onchange }, new Option("not set", ""), new Option("yes", "true"), new Option("no", "false"));
+    select.value = String(valueOf(now, name) ?? "");
+    return element("label", { className: "inline" }, element("b", {}, caption(name)), select);
+  };
+  return element("div", { className: "row" }, ...names.map(flag), button("Add a field to code with…", () => dispatchEvent(new Event("addfield")), { id: "add-field", className: "quiet" }));
+}
+
+export function askForField(layout, onAdded) {
+  byId("field-name").value = Object.hasOwn(layout.kinds, "tags") ? "" : "tags";
+  ask(byId("field-dialog"), async () => {
+    await send("PATCH", collectionPath(layout.name), { attributes: { [byId("field-name").value.trim()]: byId("field-kind").value } });
+    await onAdded();
+  });
+}
+
+export function askToTagAll(result, onTagged) {
+  const { layout, total, request } = result;
+  const changes = [
+    ...layout.tags.flatMap((name) => [
+      { label: `Add to ${name}`, takesTag: true, make: (tag) => ({ add: { [name]: [tag] } }) },
+      { label: `Remove from ${name}`, takesTag: true, make: (tag) => ({ remove: { [name]: [tag] } }) },
+    ]),
+    ...layout.flags.flatMap((name) => [
+      { label: `Set ${name} to yes`, make: () => ({ set: { [name]: true } }) },
+      { label: `Set ${name} to no`, make: () => ({ set: { [name]: false } }) },
+      { label: `Clear ${name}`, make: () => ({ unset: [name] }) },
+    ]),
+  ];
+  const [dialog, choice] = [byId("tag-dialog"), byId("tag-change")];
+  dialog.querySelector("h2").textContent = `Tag ${total === 1 ? "" : "all "}${plural(total, "document")}`;
+  dialog.querySelector(".hint").textContent = `Exactly the result that you see, as of snapshot ${request.snapshot}, in one step.`;
+  choice.replaceChildren(...changes.map(({ label }) => new Option(label)));
+  choice.onchange = () => (byId("tag-label").hidden = byId("tag-value").disabled = !changes[choice.selectedIndex].takesTag);
+  choice.onchange();
+  Promise.all(layout.tags.map((name) => offeredTags(result, name)))
+    .catch(() => [])
+    .then((lists) => byId("known-tags").replaceChildren(...lists.flatMap((list) => [...list].map((tag) => new Option(tag)))));
+  // A second try after a lost answer has the same key, and so takes effect once.
+  const keys = new Map();
+  ask(dialog, async () => {
+    const change = changes[choice.selectedIndex].make(byId("tag-value").value.trim());
+    if (!keys.has(toJson(change))) keys.set(toJson(change), newKey());
+    const count = await patchAll(result, change, keys.get(toJson(change)));
+    for (const [name, [tag]] of Object.entries(change.add ?? {})) offers.get(toJson([result.collection, request.scope, name]))?.add(tag);
+    onTagged(count);
+  });
+}
+
+async function patchAll({ collection, request, sampleSize }, change, idempotency_key) {
+  const { filter = { and: [] }, scope, snapshot } = await unranked(collection, request);
+  if (sampleSize === undefined) return (await post(collection, "patch", { filter, scope, snapshot, ...change, idempotency_key })).count;
+  // No filter stands for a sample, so its documents are named.
+  const { hits } = await post(collection, "search", { filter, scope, snapshot, sort: request.sort, k: sampleSize });
+  await post(collection, "write", { patch: hits.map(({ id }) => ({ id, ...change })), idempotency_key });
+  return hits.length;
+}

@@ -1,0 +1,82 @@
+// One document beside the table: its fields, its family, and its text with the hits marked.
+
+import { post } from "./api.js";
+import { button, byId, element, hint, number, plural } from "./dom.js";
+import { caption, display, isAttachment, titleOf, valueOf } from "./layout.js";
+import { showCoding } from "./tagging.js";
+import { wholeText } from "./text.js";
+
+const MAX_RELATIVES = 100;
+
+let viewing = new AbortController();
+let currentMark = -1;
+
+export function hideViewer() {
+  viewing.abort();
+  byId("viewer").hidden = true;
+}
+
+// `actions` has `onSelect` for a row of the table, `onSimilar` for an id, and `onCoded` for a changed document.
+export function showDocument(result, hit, actions) {
+  viewing.abort();
+  const { signal } = (viewing = new AbortController());
+  const { layout, hits, total } = result;
+  const at = hits.indexOf(hit);
+  byId("position").textContent = at < 0 ? "A relative" : `${number(at + 1)} of ${number(total ?? hits.length)}`;
+  byId("title").textContent = titleOf(hit, layout) || hit.id;
+  byId("heading").replaceChildren(element("dt", {}, "Document"), element("dd", {}, hit.id), ...fields(hit, layout.heading, layout));
+  byId("fields").lastChild.replaceChildren(...fields(hit, Object.keys(hit.attributes ?? {}), layout));
+  byId("text").replaceChildren();
+  for (const piece of hit.text ? wholeText(hit) : []) byId("text").append(piece);
+  byId("text").dataset.empty = hit.text === undefined ? "This answer does not include the text." : "This document has no text, so no term can hit it.";
+  byId("similar").onclick = () => actions.onSimilar(hit.id);
+  byId("viewer").hidden = false;
+  byId("page").scrollTo(0, 0);
+  currentMark = -1;
+  stepMark(1);
+  showFamily(result, hit, actions, signal);
+  showCoding(result, hit, actions.onCoded, signal);
+}
+
+function fields(hit, names, { kinds }) {
+  const present = names.filter((name) => valueOf(hit, name) !== undefined);
+  return present.flatMap((name) => [element("dt", {}, caption(name)), element("dd", {}, display(valueOf(hit, name), kinds[name]))]);
+}
+
+export function stepMark(step) {
+  const marks = byId("text").querySelectorAll("mark");
+  byId("next-mark").hidden = marks.length === 0;
+  if (marks.length === 0) return;
+  marks[currentMark]?.classList.remove("current");
+  currentMark = (currentMark + step + marks.length) % marks.length;
+  marks[currentMark].classList.add("current");
+  byId("next-mark").textContent = `Hit ${number(currentMark + 1)} of ${number(marks.length)} ↓`;
+  // Only the viewer scrolls. In a narrow window, `scrollIntoView` would move the whole page away from the count.
+  const [mark, page] = [marks[currentMark], byId("page")].map((it) => it.getBoundingClientRect());
+  if (mark.top < page.top || mark.bottom > page.bottom) byId("page").scrollBy(0, mark.top - page.top - page.height / 2);
+}
+
+async function showFamily(result, hit, actions, signal) {
+  const { collection, layout, request: { scope, snapshot } } = result;
+  const [box, family] = [byId("family"), valueOf(hit, layout.family)];
+  box.hidden = true;
+  if (family === undefined) return;
+  const request = { filter: { eq: { [layout.family]: family } }, scope, snapshot, k: MAX_RELATIVES, count: true, include: ["text", "attributes"] };
+  const member = (relative) => {
+    const at = result.hits.findIndex(({ id }) => id === relative.id);
+    const open = () => (at < 0 ? showDocument(result, relative, actions) : actions.onSelect(at));
+    const properties = { className: isAttachment(relative, layout) ? "attachment" : "", ariaCurrent: relative.id === hit.id ? "true" : null };
+    return button(titleOf(relative, layout) || relative.id, open, { ...properties, title: relative.id });
+  };
+  try {
+    const { hits, count } = await post(collection, "search", request, signal);
+    if (count < 2) return;
+    box.replaceChildren(hint(`A family of ${plural(count, "document")}${count > hits.length ? `; the first ${hits.length}` : ""}`), ...hits.map(member));
+  } catch (error) {
+    if (signal.aborted) return;
+    box.replaceChildren(hint(`Its family could not be listed: ${error.message}`));
+  }
+  box.hidden = false;
+}
+
+byId("next-mark").onclick = () => stepMark(1);
