@@ -1,6 +1,11 @@
 """Schemathesis makes requests from the program's own description, and checks the answers against it."""
 
 import subprocess
+import time
+from http.client import HTTPSConnection
+from urllib.parse import urlsplit
+
+import pytest
 
 from support import ROOT, SCHEMA, corpus
 
@@ -28,3 +33,17 @@ def test_the_api_does_what_its_description_says(own_cluster):
     ]
     subprocess.run([*command, own_cluster.urls[0] + "/openapi.json"], check=True)
     assert all(own_cluster.answers(index, "/livez") for index in range(3))
+
+
+@pytest.mark.parametrize("request_line", ["PUT /v1/rerun", "POST /v1/nothing"])
+def test_a_wrong_route_is_refused_in_words_even_if_its_body_comes_late(cluster, request_line):
+    address = urlsplit(cluster.urls[0])
+    connection = HTTPSConnection(address.hostname, address.port, context=cluster.trust)
+
+    def late_body():
+        for piece in (b"{", b"}"):
+            time.sleep(0.3)
+            yield piece
+
+    connection.request(*request_line.split(), late_body(), {"Content-Length": "2"})
+    assert connection.getresponse().status == 404

@@ -64,7 +64,7 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
     let route = request.extensions().get::<MatchedPath>().cloned();
     // Labels come only from closed sets: a client must not be able to grow the metrics.
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
-    let known = [Method::GET, Method::PUT, Method::POST, Method::DELETE];
+    let known = [Method::GET, Method::PUT, Method::POST, Method::PATCH, Method::DELETE];
     let method = known.iter().find(|&method| method == request.method()).map_or("other", Method::as_str);
     let span = tracing::info_span!("request", id, method, route);
     request.extensions_mut().insert(RequestId(id.clone()));

@@ -15,6 +15,7 @@ mod search;
 
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::http::{Method, Uri};
 use axum::routing::get;
 use axum::{Router, middleware};
@@ -27,6 +28,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::App;
+use crate::body::discard;
 use crate::gate::guard;
 use crate::observe::observe;
 use crate::reply::{Refusal, json};
@@ -85,8 +87,8 @@ pub fn router(app: Arc<App>) -> Router {
         .route("/openapi.json", get(move || async move { json(&description) }))
         .route_layer(middleware::from_fn_with_state(app.clone(), guard))
         .merge(console::router())
-        .method_not_allowed_fallback(|method, uri| async move { wrong_method(method, uri) })
-        .fallback(move |uri| async move { unknown_route(uri, &patterns) })
+        .method_not_allowed_fallback(|method, uri, body| refuse(wrong_method(method, uri), body))
+        .fallback(move |uri, body| refuse(unknown_route(uri, &patterns), body))
         .layer(middleware::from_fn_with_state(app.clone(), observe))
         .with_state(app)
 }
@@ -110,6 +112,12 @@ fn describe_keys(description: &mut openapi::OpenApi) {
     description.components.get_or_insert_default().add_security_scheme("key", bearer);
     description.security =
         Some(vec![SecurityRequirement::new("key", [""; 0]), SecurityRequirement::default()]);
+}
+
+/// Reads the body first. A client that was still sending it would see a broken connection, and not the refusal.
+async fn refuse(refusal: Refusal, body: Body) -> Refusal {
+    discard(&mut body.into_data_stream()).await;
+    refusal
 }
 
 /// Not a 405: every status that a client can get belongs to one of the API's error codes.
