@@ -30,6 +30,8 @@ def load(tools, folder, shards):
 def cpu_ms(tools, folder, shards, options, stream):
     traffic = ["--skip-load", "--in-one-matter", 100, "--writes", 0, "--clients", options.clients, "--stream", stream]
     with tools.node(folder, options.cores) as node:
+        # A node that has just started may fit a basis for its vectors, which is no search's cost.
+        node.wait_for_merges()
         report = bench(tools, node, shards, *traffic, "--seconds", options.seconds)
     return float(re.search(r"([\d.]+) ms of CPU", report)[1])
 
