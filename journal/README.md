@@ -11,6 +11,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [The search protocol](search-protocol.md): floors, probes, and a wrong answer that needed two faults.
 - [Predicted cutoffs](predicted-cutoffs.md): six policies were built; a quota and the k-th best stayed.
 - [The fixed cost of a search](fixed-cost.md): one scan for each node, and fewer changes of thread.
+- [Many shards on one node](many-shards.md): views without futures, endings in batches, and cache misses that remain.
 
 ## Scanning one shard
 
@@ -22,6 +23,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [A faster sweep](a-faster-sweep.md): four streams, packs of queries, 16-bit sums on AVX2, and trials of four bits.
 - [Skipping text](block-max-skipping.md): block-max MaxScore in integers, measured against tantivy.
 - [Keyword speed](keyword-speed.md): through the real engine, ties and ids cost more than scoring.
+- [Boolean search](boolean-search.md): positions as bitsets, confirmed only for contenders, in steps that can pause.
 - [What a hit costs](cost-of-a-hit.md): inline ids, a radix sort, and many small passes that added up.
 - [Tokens that never move](analyzer.md): pinned Unicode, the rule for CJK, and `match` expressions.
 
