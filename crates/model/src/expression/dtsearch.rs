@@ -15,9 +15,12 @@ use super::words::{self, characters, is_word_character};
 use super::{Refusal, abridged, too_deep};
 use crate::{Match, Pattern};
 
-const FOREIGN_OPERATORS: [&str; 4] = ["andany", "xfirstword", "xlastword", "xfilter"];
+const FOREIGN_OPERATORS: [&str; 8] =
+    ["and/or", "andany", "andnot", "butnot", "ornot", "xfirstword", "xlastword", "xfilter"];
 /// As in `w/s` or `near/5`.
 const FOREIGN_PROXIMITY: [&str; 5] = ["w", "pre", "near", "within", "adj"];
+/// As in `p/5`. These count only before a number, since `n/a` and `p/e` are words.
+const SHORT_PROXIMITY: [&str; 2] = ["p", "n"];
 
 impl Parser<'_> {
     pub(super) fn dtsearch_and(&mut self) -> Parsed {
@@ -68,9 +71,10 @@ fn bare(word: &str) -> Result<Vec<Pattern>, Refusal> {
         let why = "write `subject contains (...)` to search an attribute, or put the word in quotes";
         return Err(Refusal::at(0, why));
     }
-    if is_among(&FOREIGN_OPERATORS, word)
-        || word.split_once('/').is_some_and(|(name, _)| is_among(&FOREIGN_PROXIMITY, name))
-    {
+    let is_proximity = |(name, reach): (&str, &str)| {
+        is_among(&FOREIGN_PROXIMITY, name) || is_among(&SHORT_PROXIMITY, name) && reach.parse::<u64>().is_ok()
+    };
+    if is_among(&FOREIGN_OPERATORS, word) || word.split_once('/').is_some_and(is_proximity) {
         let word = abridged(word);
         let why = format!("`{word}` has no counterpart here. Use and, or, w/5 or pre/5, or put it in quotes");
         return Err(Refusal::at(0, why));
