@@ -24,6 +24,10 @@ The chosen rule is exactly what `docs/access.md` already said that scores reveal
 passes the key's filter, so no candidate holds a withheld word, and its weight is in no score. A word that occurs nowhere
 and one that occurs only beyond the filter both show as `null`.
 
+The first form of this rule always stated the numbers of documents and tokens. With scopes that was a leak: a key confined to one
+matter could name any other as its `scope`, get no hits, and read that matter's size in the receipt. So when every word is withheld,
+those two are as well. No score depends on them then.
+
 Each shard evaluates the key's filter on its segments and looks for one holder of each word, stopping at the first. On a
 node that holds every shard, such a search now has a round of statistics that it used to skip. Other keys' searches are unchanged.
 

@@ -86,7 +86,8 @@ pub struct StatisticsBody {
     pub documents: u64,
     pub tokens: u64,
     /// How many documents hold each distinct term of the text, in the terms' byte order. For a key with
-    /// a filter it is `null` unless a document that the key can see holds the term.
+    /// a filter it is `null` unless a document that the key can see holds the term. If all are `null`,
+    /// `documents` and `tokens` are withheld too, as 0.
     pub holding: Vec<Option<u64>>,
 }
 object!(StatisticsBody);

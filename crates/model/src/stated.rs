@@ -6,6 +6,8 @@ use crate::Statistics;
 ///
 /// A key with a filter is not told how many documents hold a term unless one that it can see does.
 /// No document that its search could match holds such a term, so that number is in none of its scores.
+/// If that leaves no term at all, no score depends on any statistic, and `documents` and `tokens` are
+/// withheld too, as 0. Otherwise the key could learn the size of any scope by naming it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StatedStatistics {
     pub documents: u64,
@@ -20,7 +22,11 @@ impl StatedStatistics {
         for (term, holding) in self.holding.iter_mut().enumerate() {
             holding.take_if(|_| visible.get(term) != Some(&true));
         }
-        self
+        if self.states_no_term() { Self { holding: self.holding, ..Self::default() } } else { self }
+    }
+
+    fn states_no_term(&self) -> bool {
+        self.holding.iter().all(Option::is_none)
     }
 
     /// Whether these can be the statistics of `remaining`'s documents and `purged` unknown others.
@@ -28,8 +34,10 @@ impl StatedStatistics {
         let fits = |(stated, &left): (&Option<u64>, &u64)| {
             stated.is_none_or(|all| (left..=left + purged).contains(&all))
         };
-        self.documents == remaining.documents + purged
-            && (self.tokens == remaining.tokens || purged > 0 && self.tokens > remaining.tokens)
+        let sizes_are_withheld = self.states_no_term() && self.documents == 0 && self.tokens == 0;
+        let sizes_fit = self.documents == remaining.documents + purged
+            && (self.tokens == remaining.tokens || purged > 0 && self.tokens > remaining.tokens);
+        (sizes_are_withheld || sizes_fit)
             && self.holding.len() == remaining.holding.len()
             && self.holding.iter().zip(&remaining.holding).all(fits)
     }

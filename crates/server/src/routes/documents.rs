@@ -1,12 +1,15 @@
+use std::collections::BTreeSet;
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_host::joined;
-use tideline_model::{DocId, Error, ErrorCode, Ranking, Search, Snapshot};
+use tideline_model::{DocId, Error, ErrorCode, Ranking, Result, Schema, Scope, Search, Snapshot, Value};
 use tideline_node::Writer;
 use tideline_scheduler::{Phase, inherit, timed};
+use tideline_search::Options;
 use tracing::Instrument;
 use utoipa::IntoParams;
 
@@ -119,11 +122,21 @@ pub async fn read_by_query(
 
 /// A document outside the caller's filter is absent, in the same words as one that is.
 async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> Reply {
-    let (snapshot, document) = app.node.searcher.document(name, id.clone(), snapshot.map(Snapshot)).await?;
+    let (asked, scopes) = (snapshot.map(Snapshot), caller.grant().scopes.as_ref());
+    let (snapshot, document) = match (app.node.searcher.document(name, id.clone(), asked).await, asked) {
+        // It may have been in another scope. Below, the key's own scopes decide the answer.
+        (Err(error), Some(asked)) if error.code == ErrorCode::SnapshotPurged && scopes.is_some() => {
+            (asked, None)
+        }
+        (found, _) => found?,
+    };
     let schema = app.node.log.ledger().collection(name)?.schema.clone();
     let wall = caller.grant().wall_in(&schema)?;
     let wall = wall.map(|wall| wall.under(&schema)).transpose()?;
     let document = document.filter(|document| wall.is_none_or(|wall| wall.admits(document)));
+    if let (None, Some(asked), Some(scopes)) = (&document, asked, scopes) {
+        check_unpurged(app, name, &schema, scopes, asked).await?;
+    }
     let absent = || format!("{name} has no document {:?} at snapshot {snapshot}", id.as_str());
     let document = document.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
     Ok(at(
@@ -133,4 +146,22 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
             .send(document_bytes(&document), || to_json(&DocumentBody::new(document, Vector::Numbers)))
             .await?,
     ))
+}
+
+/// Fails with `snapshot_purged` if a search in one of `scopes` would. It is not told the id that was
+/// asked for, so that its answer can't reveal which documents were purged from other scopes.
+async fn check_unpurged(
+    app: &App,
+    name: &str,
+    schema: &Schema,
+    scopes: &BTreeSet<Value>,
+    snapshot: Snapshot,
+) -> Result<()> {
+    let Some((attribute, kind)) = schema.scoped_by() else { return Ok(()) };
+    for value in scopes.iter().filter(|value| value.kind() == kind) {
+        let scope = Some(Scope { attribute: attribute.to_owned(), value: value.clone() });
+        let listing = Search { scope, snapshot: Some(snapshot), ..Search::top(1, Ranking::Listing) };
+        app.node.searcher.search(name, listing, Options::default()).await?;
+    }
+    Ok(())
 }

@@ -84,3 +84,36 @@ async fn a_patch_reaches_nothing_outside_the_scopes() {
     let tagged = guarded.ok(&guarded.root, SEARCH, json!({"filter": {"eq": {"tags": "hot"}}})).await;
     assert_eq!(Vec::from_iter(tagged["hits"].as_array().unwrap().iter().map(|hit| &hit["id"])), ["a", "b"]);
 }
+
+#[tokio::test]
+async fn a_key_with_a_filter_learns_nothing_of_a_scope_in_which_it_sees_nothing() {
+    let (guarded, _) = start().await;
+    let key = guarded.key("filtered", json!({"role": "read", "filter": {"eq": {"matter": "m1"}}})).await;
+    let mut answers = Vec::new();
+    for scope in ["m3", "unused"] {
+        let answer = guarded.ok(&key, SEARCH, json!({"text": "memo", "scope": scope})).await;
+        assert_eq!(answer["receipt"]["statistics"], json!({"documents": 0, "tokens": 0, "holding": [null]}));
+        answers.push(answer);
+    }
+    guarded.ok(&guarded.root, "POST /v1/collections/matters/purge", json!({"ids": ["c"]})).await;
+    for answer in answers {
+        assert_eq!(guarded.ok(&key, "POST /v1/rerun", json!({"receipt": answer["receipt"]})).await, answer);
+    }
+}
+
+#[tokio::test]
+async fn fetching_does_not_tell_which_id_was_purged_from_another_scope() {
+    let (guarded, key) = start().await;
+    let snapshot = guarded.ok(&guarded.root, SEARCH, json!({})).await["snapshot"].clone();
+    let status = async |id: &str| {
+        let request = format!("GET /v1/collections/matters/documents/{id}?snapshot={snapshot}");
+        guarded.send(&key, &request, json!({})).await.status
+    };
+    for (purged, without_document) in [("c", 404), ("b", 410)] {
+        guarded.ok(&guarded.root, "POST /v1/collections/matters/purge", json!({"ids": [purged]})).await;
+        for id in [purged, "c", "unused"] {
+            assert_eq!(status(id).await, without_document, "{id} after the purge of {purged}");
+        }
+        assert_eq!(status("a").await, 200);
+    }
+}
