@@ -44,6 +44,10 @@ keeping the leaders. So a node reports only if its quota is over twice its expec
 Reports now hold scores and no ids. They are never part of the proof, and a repeated one counts once.
 A million tied documents get past a cutoff without an id, but not past the quota.
 
+Since scans [go by prefixes](principal-prefixes.md), the same cutoff [saves a quarter of the CPU](../docs/cutoffs.md#what-it-saves-in-cpu) of a long top-10 vector
+search. The protocol did not change for that. Deep searches still send none. By arithmetic on the planes, the k-th best so far would save a shard among 400 about 5% at k = 10,000,
+before the cost of reading vectors early; we did not try it.
+
 ## A first cutoff for keywords
 
 From the statistics alone one can guess a bound: if 4k documents hold a term, k of them probably score

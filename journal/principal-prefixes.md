@@ -109,8 +109,14 @@ A pass needs about 4 planes when one row in 1,000 is a hit, and 7 when one in 10
 top 1,000 of 200,000 loses. By arithmetic, the [guessed cutoff](deep-searches.md) lets twice as many rows through as the final one. A tighter guess would save a sixth of the planes, but
 it would be wrong whenever the hits lie in a few matters, and was not built. Keeping whole codes beside the rotated ones would have taken 70% more memory.
 
+## The full shard falls short
+
+We wanted twice the rate on a full shard. With AVX2 the CPU for a request fell from 10.8 ms to 5.9, but the highest rate with p99 under a second rose only from 77 to 95 a core
+([the figures](../docs/vectors.md#what-it-gains)). The scheduler had changed too by then. Its passes are thinner in an open loop, and after a burst a few long scans wait for a second while the
+median is 80 ms. We suspect that each search leads from a place of its own, and that a scan counts as long from its tenth millisecond. Neither has been tested. We had no quiet machine with VNNI.
+
 ## Do the tests notice?
 
 Each of these was planted alone, and failed a test: the row's loss, the query's loss, the distortion, the skew, the rotation's rounding, the margin for `f32` or that for
-underflow left out; a query's tail half a percent short; a row's tail rounded down; and AVX2's step 2% too fine. Leaving out the slack for the axis passed.
-`bounds_hold_for_subnormal_rows_and_a_query_along_the_axis` was written for it.
+underflow left out; a query's tail half a percent short; a row's tail rounded down; and AVX2's step 2% too fine. Leaving out the slack for the axis passed,
+also a test written against it: the margin for `f32` covers that term in ordinary rows, and rounding the slack up does in subnormal ones. It stays, since the proof is shorter with it.

@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Shows how well real embeddings and the corpus's shape `embedding` prune, side by side at equal quantiles.
 
     cargo build --release -p tideline-corpus --example vectors
