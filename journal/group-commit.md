@@ -60,3 +60,17 @@ The cost is 4 ms on the median at 1,000 a second. The 99th percentile fell from 
   idempotency key would return the old collection's number, and the write would be lost. We kept the read. Beside searches it is shared with theirs anyway.
 - At 200 a second there is little to share, and a write still costs 5.7 ms. That is the price of a call, not of the write path.
 - The replica that searches prefer still builds a segment for nearly every write. That is most of the second column.
+
+## Fewer async threads did not help
+
+Since a call costs so much in waking threads, we tried giving a node fewer async threads than it has cores, so that a message's tasks would
+stay on one. At `58992cc`, on the same kind of machine, with three runs of each:
+
+| async threads | three nodes on 6 cores: searches a second with 200 clients | on 12 cores | CPU of a search at a fixed rate, ms | CPU of a write at 1,000 a second, ms |
+|---|---|---|---|---|
+| one for each search thread (kept) | 2,720-2,960 | 4,850-5,110 | 3.26-3.44 | 1.73-1.99 |
+| half as many | 2,640-2,820 | 4,780-4,870 | 3.26-3.35 | 2.05-2.14 |
+| a quarter | 2,090-2,320 | 4,170-4,690 | 3.20-3.34 | 1.84-2.07 |
+| one in all | 1,900-2,390 | 2,310-2,630 | 3.08-3.26 | 1.71-1.86 |
+
+The CPU hardly moved, and the highest rate fell. The trial was one changed line in `process.rs`, and was not committed.
