@@ -175,3 +175,9 @@ def test_a_scope_scores_as_a_collection_of_its_own_would(cluster):
     answer = json.loads(cluster.run("search", "shared", "price audit", "--scope=c1", "--json", "--key", key))
     assert [hit["score_bits"] for hit in answer["hits"]] == [hit.score_bits for hit in expected]
     assert "scope" in cluster.refuse("search", "shared", "price audit", "--key", key)
+
+
+def test_a_receipt_names_its_syntax_wherever_a_match_stands(cases):
+    inner = {"not": {"related": {"by": "custodian", "to": {"or": [{"match": "pri%ce"}]}}}}
+    assert cases.search(filter={"and": [inner]}).receipt["syntax"] == 2
+    assert "syntax" not in cases.search(text="price", filter={"exists": "date"}).receipt

@@ -101,6 +101,15 @@ impl Bounds {
 }
 
 impl FilterBody {
+    pub(crate) fn has_match(&self) -> bool {
+        match self {
+            Self::Match(_) => true,
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::has_match),
+            Self::Not(inner) | Self::Related(RelatedBody { to: inner, .. }) => inner.has_match(),
+            Self::Eq(_) | Self::In(_) | Self::Range(_) | Self::Exists(_) | Self::Like(_) => false,
+        }
+    }
+
     /// The filter that a key with `wall` runs when it asks for `asked`. The wall also goes into each
     /// `related`, or a hidden document could show itself by bringing in its visible relatives.
     pub fn within(asked: Option<Self>, wall: &Wall) -> Result<Self> {

@@ -15,7 +15,7 @@ use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
 
 use crate::json::object;
-use crate::{Findings, ReportRequest, SearchRequest, parse};
+use crate::{FilterBody, Findings, ReportRequest, SearchRequest, parse};
 
 const VERSION: u32 = 1;
 /// The version of the syntax of `match` in which new searches are read.
@@ -38,7 +38,7 @@ pub struct Receipt {
     pub chain: String,
     /// The version of the score formulas.
     pub scoring: u32,
-    /// The version of the syntax in which the request's `match` expressions are read. Absent for the first.
+    /// The version of the syntax in which the request's `match` expressions are read. Absent for the first, and for a search without any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub syntax: Option<u32>,
     /// What the text was scored with. Absent without text, and in the earliest receipts of a key with a filter.
@@ -120,6 +120,8 @@ impl Receipt {
     pub fn new(collection: &str, request: &SearchRequest, answer: &Answer, asked_at: SystemTime) -> Self {
         let keys = answer.hits.iter().map(|hit| &hit.key);
         Self {
+            // Programs of 0.1 refuse a field that they don't know, and can go on reading the other receipts.
+            syntax: request.filter.as_ref().is_some_and(FilterBody::has_match).then_some(SYNTAX),
             statistics: answer.statistics.clone().map(Into::into),
             hits: answer.hits.len() as u64,
             count: answer.count,
