@@ -93,6 +93,11 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Keeps one answer's documents within a quarter of the node's memory.
+    pub fn fit_memory(&mut self, limit_bytes: u64) {
+        self.content_bytes = (limit_bytes / 4).min(self.content_bytes as u64) as usize;
+    }
+
     /// Limits that a few small searches reach.
     pub fn small() -> Self {
         Self {

@@ -50,6 +50,7 @@ impl Tuning {
         let mut settings = if self.small_thresholds { Settings::small() } else { Settings::default() };
         settings.replication.cores = self.threads();
         settings.replication.fit_memory(self.memory_limit());
+        settings.search.fit_memory(self.memory_limit());
         if let Some(goal) = self.latency_goal_ms {
             settings.search.latency_goal = Duration::from_millis(goal.get());
         }

@@ -55,6 +55,25 @@ async fn documents_without_vectors_fill_the_memory_only_up_to_its_limit() {
 }
 
 #[tokio::test]
+async fn one_answer_cannot_take_a_node_past_its_memory_limit() {
+    let folder = tempfile::tempdir().unwrap();
+    let serve = Serve::spawn(folder.path(), &["--memory-limit", &format!("{MEMORY_LIMIT_KIB}KiB")]);
+    insist(|| serve.client.ready()).await.unwrap();
+    serve.ok("PUT /v1/collections/cases", json!({"attributes": {"note": "keyword"}})).await;
+    let documents: Vec<Value> = (0..4000).map(|id| json!({"id": id.to_string()})).collect();
+    serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
+    // The note is stored once, but an answer would hold it 4,000 times.
+    let patch = json!({"filter": {"and": []}, "set": {"note": "x".repeat(200_000)}});
+    serve.ok("POST /v1/collections/cases/patch", patch).await;
+
+    let search = |k: u32| json!({"k": k, "include": ["attributes"]});
+    let reply = serve.send("POST /v1/collections/cases/search", search(4000).to_string()).await;
+    assert_eq!(reply.status, 413);
+    assert!(anonymous_kib(&serve) < MEMORY_LIMIT_KIB);
+    serve.ok("POST /v1/collections/cases/search", search(10)).await;
+}
+
+#[tokio::test]
 async fn small_collections_take_no_memory_maps() {
     let folder = tempfile::tempdir().unwrap();
     let serve = Serve::spawn(folder.path(), &["--small-thresholds"]);
