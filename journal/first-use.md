@@ -42,4 +42,18 @@ demo was then ready in 3.6 s. Importing the dictionary into three nodes took 9 s
 - A key whose filter misspells an attribute is made without complaint, since it may be for a future collection. Its
   first search fails and gives the right spelling, but its name is then used up.
 - Words can't be searched by meaning from the console or the command line: that needs the user's model.
+  *5 January 2027: this is no longer so. Both can [search by meaning](../docs/meaning.md), and [the tutorial](../docs/tutorial.md) does it with a real model.*
 - In the demo we saw no cutoff rise in more than one step. [Quotas and cutoffs](../docs/cutoffs.md) says when one does.
+
+## A second walk, on real mail (5 January 2027)
+
+Someone who had not read the source carried out a whole review of the 6,046 messages of the SpamAssassin corpus, using the
+documents and `--help`. Every step could be done, and the walk became [the tutorial](../docs/tutorial.md). The pages now warn of
+each of these stumbles, but the program still has them:
+
+- A `Date` header that ends in `UT` or `Z` can swallow the next line. That loses a header, or the first paragraph of the body, without a word.
+- 155 messages got no `sent`, and `import` didn't say so. Of those, 87 have a date without a zone, and 62 give the year as `0102`.
+- A load file has a column for every attribute, so a production shows the reviewers' tags unless they are cut out afterwards.
+- `--families` brings back a relative that `--where 'privileged!=true'` left out. That is what it is defined to do, but it is an easy way to produce a privileged document.
+- Only `terms` and `explain` read dtSearch's syntax on the command line, so tagging a list's hits means joining its translations. `patch` has no `--families` either.
+- Purging one piece of spam ended the receipts of the term report and of the sample, since both had counted it.
