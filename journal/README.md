@@ -10,6 +10,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [What others do about thresholds](threshold-propagation.md): reading notes, and five things taken from them.
 - [The search protocol](search-protocol.md): floors, probes, and a wrong answer that needed two faults.
 - [Predicted cutoffs](predicted-cutoffs.md): six policies were built; a quota and the k-th best stayed.
+- [Sorts, samples and facets](sorts-and-facets.md): a sort spelled as rank keys, and a proof for the top of a facet.
+- [`related`](related.md): families across shards, a set that the proof binds, and a hash table that lost.
 - [The fixed cost of a search](fixed-cost.md): one scan for each node, and fewer changes of thread.
 - [Many shards on one node](many-shards.md): views without futures, endings in batches, and cache misses that remain.
 
@@ -32,6 +34,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 
 - [How a shard is laid out](segment-layout.md): segments that hold only changes, and where the bytes go.
 - [Exact statistics at every snapshot](history-and-statistics.md): a log of removals, and three ways to count.
+- [Lists, dates and texts](attribute-types.md): where a string gets its type, and adding attributes without telling the replicas.
 - [Checksums](checksums.md): why a flipped bit can't change an answer, even under a memory map.
 - [Loading, and what a document takes](loading-and-size.md): memory, the rate of a load, and searches beside it.
 
