@@ -172,10 +172,11 @@ impl Operation {
         !matches!(self, Operation::Amend { .. })
     }
 
-    /// The most values that it can give a document.
+    /// The most values that it can give a document or take from it by name. A shard works on each of them.
     pub fn values(&self) -> usize {
         match self {
-            Operation::Set(Value::Keywords(words)) | Operation::Amend { add: words, .. } => words.len(),
+            Operation::Set(Value::Keywords(words)) => words.len(),
+            Operation::Amend { remove, add } => remove.len() + add.len(),
             Operation::Set(_) => 1,
             Operation::Unset => 0,
         }

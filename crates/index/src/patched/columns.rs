@@ -108,8 +108,8 @@ impl Source<'_> {
     /// A column knows neither the order of a list nor its duplicates. Which keywords an amended list
     /// holds depends on those only if it becomes full, and each keyword takes a byte of the record at least.
     fn may_fill_up(&self, ordinal: u32, operations: &[Arc<Operation>]) -> bool {
-        let added: usize = operations.iter().map(|operation| operation.values()).sum();
-        self.segment.rows.records.bytes(ordinal) + added > Value::MAX_KEYWORDS
+        let named: usize = operations.iter().map(|operation| operation.values()).sum();
+        self.segment.rows.records.bytes(ordinal) + named > Value::MAX_KEYWORDS
     }
 }
 

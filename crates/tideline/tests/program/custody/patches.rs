@@ -205,3 +205,15 @@ async fn a_purge_erases_patches_from_the_disk_and_the_archive() {
     tideline(&format!("restore --archive {} --url {}", archive.display(), restored.url)).await.unwrap();
     require_reruns(&[client.clone(), restored.client.clone()], &[reply]).await;
 }
+
+#[tokio::test]
+async fn keywords_to_remove_count_towards_the_size_of_a_patch_by_filter() {
+    let folder = tempfile::tempdir().unwrap();
+    let serve = Serve::spawn(folder.path(), &[]);
+    create(&serve.client).await;
+    let documents: Vec<Value> = (0..600).map(|id| json!({"id": id.to_string()})).collect();
+    write(&serve.client, json!({"upsert": documents})).await.unwrap();
+    let words: Vec<String> = (0..65_536).map(|word| word.to_string()).collect();
+    let refused = patch(&serve.client, json!({"filter": {"and": []}, "remove": {"tags": words}})).await;
+    assert_eq!(refused.err(), Some(ErrorCode::TooLarge));
+}
