@@ -51,7 +51,7 @@ Someone who had not read the source carried out a whole review of the 6,046 mess
 documents and `--help`. Every step could be done, and the walk became [the tutorial](../docs/tutorial.md). The pages now warn of
 each of these stumbles, but the program still has them:
 
-- A `Date` header that ends in `UT` or `Z` can swallow the next line. That loses a header, or the first paragraph of the body, without a word.
+- A `Date` header that ends in `UT` or `Z` can swallow the next line. That loses a header, or the first paragraph of the body, without a word. This has since been [mended](load-files-and-mail.md#what-we-found).
 - 155 messages got no `sent`, and `import` didn't say so. Of those, 87 have a date without a zone, and 62 give the year as `0102`.
 - A load file has a column for every attribute, so a production shows the reviewers' tags unless they are cut out afterwards.
 - `--families` brings back a relative that `--where 'privileged!=true'` left out. That is what it is defined to do, but it is an easy way to produce a privileged document.

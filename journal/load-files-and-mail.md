@@ -28,7 +28,9 @@ turned it into JSONL, and to work out a schema by hand.
 - The Parquet library gives a timestamp in nanoseconds, which was long pandas's default, as a plain integer. We read each column's logical type.
 - pandas makes floats of a column of integers that has a null. A whole float below 2^53 now counts as an integer.
 - The SpamAssassin corpus of 6,046 real messages became 6,296 documents, with no bad record, in under a second. 175 attachments have no text that we can read.
-  Before we also accepted RFC 3339 in a `Date` header, 155 messages had no date.
+  65 messages have no date that can be read; nearly all of them give the year as `0102`.
+- **Our first version lost text, silently.** `mail-parser` takes three bytes for a date's zone, so after `UT` or `Z` it ate the end of the line. The next header was lost,
+  or the body's first paragraph. Our own test messages all had `-0500`; someone who compared real mail with its documents found it. Dates are now cut out as plain text, and read apart.
 
 ## Left out
 

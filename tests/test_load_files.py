@@ -226,6 +226,17 @@ def test_mail_becomes_families_in_threads(cluster, name, form):
     assert len(documents(cluster, name)) == 2 * len(found)
 
 
+@pytest.mark.parametrize("zone", ["UT", "Z", "GMT", "+0000"])
+def test_no_zone_of_a_date_swallows_the_next_line(cluster, name, zone):
+    date = f"Date: Wed, 24 Jul 2002 12:55:18 {zone}"
+    Path("0.eml").write_text(f"From: a@x.com\n{date}\n\nfirst\n\nsecond\n")
+    Path("1.eml").write_text(f"Resent-{date}\n{date}\nFrom: a@x.com\n\nfirst\n\nsecond\n")
+    cluster.run("import", name, "0.eml", "1.eml", "--create")
+    for found in documents(cluster, name).values():
+        assert (found["from"], found["sent"]) == ("a@x.com", "2002-07-24T12:55:18.000Z")
+        assert found["text"].endswith("\n\nfirst\n\nsecond\n")
+
+
 def test_what_is_not_mail_is_named(cluster, name):
     as_maildir(two_messages())
     Path("lay/photo.jpg").write_bytes(b"\xff\xd8\xff")

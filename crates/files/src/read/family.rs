@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result};
 use mail_parser::decoders::html::html_to_text;
-use mail_parser::{Addr, Address, HeaderValue, Message, MessageParser, MessagePart, MimeHeaders, PartType};
+use mail_parser::{
+    Addr, Address, DateTime, HeaderName, HeaderValue, Message, MessageParser, MessagePart, MimeHeaders,
+    PartType,
+};
 use serde_json::{Value, json};
 use tideline_model::{AttributeKind, Date};
 
@@ -30,8 +33,9 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 15] = [
 /// The message first, then its attachments, with those of an attached message after that one.
 /// Their ids are `id`, `id.0001` and so on, so that in the order of ids a family stays together.
 pub fn records(raw: &[u8], id: &str, source: &str) -> Result<Vec<Record>> {
-    let is_mail = |it: &Message| it.from().is_some() || it.date().is_some() || it.message_id().is_some();
-    let message = MessageParser::default().parse(raw).filter(is_mail);
+    let is_mail =
+        |it: &Message| it.from().is_some() || it.header_raw("Date").is_some() || it.message_id().is_some();
+    let message = parser().parse(raw).filter(is_mail);
     let message = message.context("it is not a message: it has no From, Date or Message-ID")?;
     let mut family = vec![message_record(&message)];
     let mut attachments: Vec<&MessagePart> = reversed_attachments(&message);
@@ -51,6 +55,16 @@ pub fn records(raw: &[u8], id: &str, source: &str) -> Result<Vec<Record>> {
         member.extend(shared.clone());
     }
     Ok(family)
+}
+
+/// Dates are left as they are written. The library's reader of dates takes three bytes for a zone, so
+/// after `UT` or `Z` it would eat the end of the line, and lose the next header or the first paragraph.
+fn parser() -> MessageParser {
+    MessageParser::new()
+        .with_mime_headers()
+        .with_address_headers()
+        .with_message_ids()
+        .header_text(HeaderName::Subject)
 }
 
 fn reversed_attachments<'a>(message: &'a Message) -> Vec<&'a MessagePart<'a>> {
@@ -126,10 +140,11 @@ fn spelled<'a>(headers: impl IntoIterator<Item = &'a Address<'a>>) -> String {
 
 /// `None` for a date that can't be read. It is still in the text, as it was written.
 fn sent(message: &Message) -> Option<String> {
-    let date = match message.date().filter(|date| date.is_valid()) {
+    let written = message.header_raw("Date")?.trim();
+    let date = match DateTime::parse_rfc822(&format!("{written}  \n")).filter(DateTime::is_valid) {
         Some(date) => Date::try_from(date.to_timestamp() * 1000),
         // Some programs write RFC 3339 where RFC 5322 belongs.
-        None => Date::parse(message.header_raw("Date")?.trim()),
+        None => Date::parse(written),
     };
     Some(date.ok()?.to_string())
 }
