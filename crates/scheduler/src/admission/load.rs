@@ -145,6 +145,10 @@ impl Load {
         }
     }
 
+    pub fn arrivals_per_second(&self, now: Instant) -> f64 {
+        self.arrivals.value(now, self.memory) / self.memory.as_secs_f64()
+    }
+
     pub fn served_per_second(&self, now: Instant) -> f64 {
         self.served_lately(now) / self.memory.as_secs_f64()
     }

@@ -308,9 +308,17 @@ fn a_little_too_much_is_no_collapse() {
 }
 
 #[test]
+#[ignore = "a known failure: up to 0.03% are refused. See journal/one-scheduler.md"]
 fn the_highest_rate_with_its_bursts_is_admitted() {
     for lead_in in [0.1, 0.7] {
-        // One in a hundred is late at this rate. A few of those, which could not even begin in time, are refused.
+        assert_eq!(worst(|run| Run { lead_in, ..run }).0, 0.0);
+    }
+}
+
+/// Keeps the failure above from growing. It does not replace that test.
+#[test]
+fn few_are_refused_at_the_highest_rate() {
+    for lead_in in [0.1, 0.7] {
         assert!(worst(|run| Run { lead_in, ..run }).0 < 0.05);
     }
 }
@@ -327,15 +335,10 @@ fn a_load_that_begins_on_an_idle_cluster_is_admitted() {
 }
 
 #[test]
-fn the_backlog_of_a_short_stall_is_served() {
-    assert_eq!(worst(|run| Run { load: 0.7, stall: 0.5, ..run }).0, 0.0);
-}
-
-/// Its backlog can't be served in time. No more are refused than came during the stall and the goal after it.
-#[test]
-fn a_stall_that_is_longer_than_the_goal_costs_only_its_own_searches() {
-    let (refused, served) = worst(|run| Run { load: 0.7, stall: 1.5, ..run });
-    assert!(refused <= 100.0 * 2.5 / 15.0 && served >= 50.0);
+fn the_backlog_of_a_stall_is_served() {
+    for stall in [0.5, 1.5] {
+        assert_eq!(worst(|run| Run { load: 0.7, stall, ..run }).0, 0.0);
+    }
 }
 
 #[test]

@@ -12,6 +12,14 @@ use crate::fair_queue::{ALLOWANCE, FairQueue, Length, Place};
 
 /// The wait for admission that a burst may cause without any refusal, as a share of the latency goal.
 const PATIENCE_SHARE: f64 = 0.7;
+/// If no search ends for a whole goal, the cluster has stalled, and its backlog is no sign of an overload.
+/// For so many goals after that, searches may wait for so many.
+const STALL_MEMORY_GOALS: u32 = 6;
+const STALL_PATIENCE_GOALS: f64 = 3.0;
+/// It is an overload, not a stall, if searches come so many times faster than they were ending, or if
+/// refusals have left less calm than this.
+const FLOOD_RATIO: f64 = 1.5;
+const STALL_CALM: f64 = 0.9;
 /// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
 /// long by nature. It no longer keeps others out.
 const LEASE_GOALS: u32 = 2;
@@ -67,6 +75,10 @@ pub(super) struct Policy<W> {
     running: BTreeMap<u64, Request>,
     /// When each search stops counting as running, if it has not ended by then.
     leases: VecDeque<(Instant, u64)>,
+    /// Since when some search has always been running, and none has ended.
+    quiet_since: Instant,
+    /// When a stall was last seen, and how many searches a second ended before it.
+    stall: Option<(Instant, f64)>,
 }
 
 struct Queue<W> {
@@ -104,6 +116,8 @@ impl<W> Policy<W> {
             writes: queue(),
             running: BTreeMap::new(),
             leases: VecDeque::new(),
+            quiet_since: now,
+            stall: None,
         }
     }
 
@@ -147,14 +161,31 @@ impl<W> Policy<W> {
         }
         let patience = self.patience(now);
         let backlogged = queue.backlogged_since.map_or(Duration::ZERO, |since| now - since);
-        let running_soon = self.load.served_per_second(now) * patience.as_secs_f64();
-        backlogged < patience / 2 || queue.waiting.has_room(account, running_soon)
+        let rate = self.load.served_per_second(now).max(self.rate_before_stall(now).unwrap_or(0.0));
+        backlogged < patience.min(self.goal) / 2
+            || queue.waiting.has_room(account, rate * patience.as_secs_f64())
     }
 
     /// A burst or a stall is best waited out. In a lasting overload, waiting would only make every
     /// answer later, so patience falls to nothing as refusals become common.
     fn patience(&self, now: Instant) -> Duration {
-        self.goal.mul_f64(PATIENCE_SHARE * self.load.calm(now))
+        let goals = if self.rate_before_stall(now).is_some() { STALL_PATIENCE_GOALS } else { PATIENCE_SHARE };
+        self.goal.mul_f64(goals * self.load.calm(now))
+    }
+
+    fn rate_before_stall(&self, now: Instant) -> Option<f64> {
+        self.stall.filter(|&(seen, _)| now < seen + self.goal * STALL_MEMORY_GOALS).map(|(_, rate)| rate)
+    }
+
+    fn look_for_stall(&mut self, now: Instant) {
+        if self.reads.running.total() == 0 {
+            self.quiet_since = now;
+        } else if now > self.quiet_since + self.goal {
+            let rate = self.load.served_per_second(self.quiet_since);
+            if self.load.arrivals_per_second(now) < FLOOD_RATIO * rate && self.load.calm(now) > STALL_CALM {
+                self.stall = Some((now, rate));
+            }
+        }
     }
 
     /// After this long, a request that still waits is refused.
@@ -164,6 +195,7 @@ impl<W> Policy<W> {
 
     /// Takes the wait of a search that is about to end.
     pub fn note_wait(&mut self, wait: Duration, now: Instant) {
+        self.quiet_since = now;
         let ran_with_few = self.reads.running.total() as usize <= self.least_searches();
         self.load.note_wait(wait, ran_with_few, now);
     }
@@ -200,6 +232,7 @@ impl<W> Policy<W> {
 
     /// Begins a request that has been waiting, if there is room for the one whose turn it is.
     pub fn admit_next(&mut self, now: Instant) -> Option<W> {
+        self.look_for_stall(now);
         while let Some((_, number)) = self.leases.pop_front_if(|(end, _)| *end <= now) {
             self.end(number);
         }
