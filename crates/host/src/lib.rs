@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_scheduler::{Lane, Scheduler};
+use tokio::sync::watch;
 
 pub use account::{Account, Charge};
 pub use bulk::{BULK_BYTES, expect_searches, spawn_sized};
@@ -43,6 +44,8 @@ pub struct Host {
     chance: Arc<Mutex<ChaCha8Rng>>,
     scheduler: Option<Scheduler>,
     simulated: bool,
+    /// Only a simulation sets it.
+    threads_are_taken: Arc<watch::Sender<bool>>,
 }
 
 impl Host {
@@ -65,11 +68,17 @@ impl Host {
             chance,
             scheduler: None,
             simulated,
+            threads_are_taken: Arc::default(),
         }
     }
 
     pub fn with_scheduler(self, scheduler: Scheduler) -> Self {
         Self { scheduler: Some(scheduler), ..self }
+    }
+
+    /// Simulates that every thread is busy, or that they are free again. Meanwhile work waits for one.
+    pub fn take_threads(&self, are_taken: bool) {
+        self.threads_are_taken.send_replace(are_taken);
     }
 
     pub fn random(&self) -> u64 {
@@ -118,6 +127,7 @@ impl Host {
         if !self.simulated {
             return;
         }
+        _ = self.threads_are_taken.subscribe().wait_for(|are_taken| !are_taken).await;
         let draw = self.random();
         let delay_ms = if draw.is_multiple_of(16) { (draw >> 8) % 40 } else { 0 };
         match delay_ms {

@@ -155,6 +155,9 @@ pub struct Commit {
     pub patched: Option<AttributeBits>,
     /// What its key remembers in place of `digest`. A write with patches needs one, since each try has new salts.
     pub fingerprint: Option<Digest>,
+    /// The length at which a shard's queue refuses it, if not [`crate::Shard::MAX_PENDING`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_pending: Option<usize>,
 }
 
 /// One shard's share of a write, and who has it on disk.

@@ -290,7 +290,7 @@ impl Ledger {
         if !shard.has_quorum(has_copy) {
             return Err(Refusal::TooFewCopies(part.shard));
         }
-        if shard.pending.len() >= Shard::MAX_PENDING {
+        if shard.pending.len() >= commit.max_pending.unwrap_or(Shard::MAX_PENDING) {
             let message = format!("the replicas of shard {} of {} lag", part.shard, collection.name);
             return Err(Error::new(ErrorCode::Overloaded, message).at([part.shard]).into());
         }

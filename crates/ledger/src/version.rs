@@ -14,7 +14,11 @@ impl Command {
     /// The cluster version that this command needs. A field that changes what an older command does counts too.
     pub fn since(&self) -> Version {
         match self {
-            Command::Commit(commit) if commit.patched.is_some() || commit.fingerprint.is_some() => {
+            Command::Commit(commit)
+                if commit.patched.is_some()
+                    || commit.fingerprint.is_some()
+                    || commit.max_pending.is_some() =>
+            {
                 Version::V2
             }
             Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }

@@ -43,6 +43,8 @@ pub struct Settings {
     /// Kept instead for a replica that may be copying, so that the copy is not out of date when it ends.
     /// It stays short of the length at which a queue refuses writes.
     pub keep_for_copies: Backlog,
+    /// A shorter limit on that queue, so that a simulation can reach it.
+    pub max_pending: Option<usize>,
     /// A replica checkpoints once it has applied more than this, or after `checkpoint_age`.
     pub checkpoint_after: Backlog,
     pub checkpoint_age: Duration,
@@ -76,6 +78,7 @@ impl Default for Settings {
             gather_age: Duration::from_secs(1),
             keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
             keep_for_copies: Backlog { writes: Shard::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
+            max_pending: None,
             checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
             chore_interval: Duration::from_millis(500),

@@ -220,6 +220,7 @@ impl Replication {
             key,
             digest: split.digest,
             expires,
+            max_pending: self.settings.max_pending,
             parts: parts.collect(),
             purges: split.purges,
             patched: split.patched,

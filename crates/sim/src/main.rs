@@ -9,7 +9,7 @@ struct Arguments {
     first_seed: u64,
     #[arg(default_value_t = 1)]
     seeds: u64,
-    /// Have the nodes also run short of disk, memory, descriptors, maps and room in messages.
+    /// Have the nodes also run short of disk, memory, descriptors, maps, threads, and room in queues and messages.
     #[arg(long)]
     shortages: bool,
     /// What to log, such as `warn` for the faults or `info,tideline_consensus=debug`.

@@ -1,7 +1,7 @@
 //! Runs in which nodes also run out of things, on top of the other faults.
 //!
-//! Two limits hold throughout: no reply of the log may be large, and parts never expire by position. Disks,
-//! memory, descriptors and maps run short for a while, on one node or on all at once. In the end the cluster
+//! Three limits hold throughout: no reply of the log may be large, a shard's queue of writes is short, and parts
+//! never expire by position. Disks, memory, descriptors, maps and threads run short for a while, on one node or on all at once. In the end the cluster
 //! must also have freed every part, and have carried out every erasure.
 
 use tideline_corpus::Dice;
@@ -15,6 +15,8 @@ use crate::cluster::Cluster;
 pub const MAX_LOG_REPLY_BYTES: usize = 4 << 10;
 /// About as much as a few writes take.
 const RESERVE_BYTES: u64 = 16 << 10;
+/// A majority that can't save fills a queue of this length within a few seconds.
+const MAX_PENDING: usize = 12;
 const MEAN_GAP_MS: u64 = 2_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -23,15 +25,23 @@ enum Resource {
     Memory,
     Descriptors,
     Maps,
+    Threads,
 }
 
-const RESOURCES: [(Resource, u32); 4] =
-    [(Resource::Disk, 4), (Resource::Memory, 4), (Resource::Descriptors, 1), (Resource::Maps, 1)];
+const RESOURCES: [(Resource, u32); 5] = [
+    (Resource::Disk, 4),
+    (Resource::Memory, 4),
+    (Resource::Descriptors, 1),
+    (Resource::Maps, 1),
+    (Resource::Threads, 1),
+];
 
 pub fn settings() -> Settings {
     let mut settings = Settings::small();
     settings.replication.reserve_bytes = RESERVE_BYTES;
     settings.replication.part_lifetime = 1 << 40;
+    settings.replication.max_pending = Some(MAX_PENDING);
+    settings.replication.keep_for_copies.writes = MAX_PENDING as u64 * 3 / 4;
     settings
 }
 
@@ -101,6 +111,7 @@ impl Shortages {
             }
             Resource::Descriptors => machine.disk.set_fault(DiskFault::NoDescriptors),
             Resource::Maps => machine.disk.set_fault(DiskFault::NoMaps),
+            Resource::Threads => machine.process.iter().for_each(|it| it.node.host.take_threads(true)),
         }
     }
 }
@@ -112,5 +123,6 @@ fn end(resource: Resource, id: NodeId, cluster: &mut Cluster) {
         Resource::Disk => machine.disk.set_capacity(None),
         Resource::Memory => machine.limit_memory(u64::MAX),
         Resource::Descriptors | Resource::Maps => machine.disk.set_fault(DiskFault::None),
+        Resource::Threads => machine.process.iter().for_each(|it| it.node.host.take_threads(false)),
     }
 }
