@@ -268,7 +268,7 @@ two commits also had a slow disk, and a clock that jumped by two days. Meanwhile
 | | 9, small | 8302 | 125 | 3,438 | 6,136 | 2,109 | 0 |
 | | 36, usual | 8303 | 125 | 5,784 | 8,345 | 134 | 0 |
 
-No node ended by itself. On one busy machine, seeds 7801 and 7802 on `79c79c4` and 8201 and 8202 on `8a2ada2` had 215 faults and no breach. Nor had nine earlier runs with
+No node ended by itself. On one busy machine, seeds 7801 and 7802 on `79c79c4` and 8201 and 8202 on `8a2ada2` had 215 faults and no breach. Nor had ten earlier runs with
 3 to 34 nodes. One more, of seed 7401, ended without a verdict when a node got a SIGHUP, probably from the shell that had started it; the seed was run again.
 The simulation passed 2,000 new seeds on `83dd909` and 1,200 on each of the other two commits, half of them with shortages.
 
