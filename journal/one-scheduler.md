@@ -134,7 +134,7 @@ The stall test has its old limit again, and passes: a coordinator at which no se
 
 **`the_highest_rate_with_its_bursts_is_admitted` still fails** at its old limit of none, with 100 and 400 coordinators, and is marked as ignored. More patience (0.8 of the goal) mends it, but then the two narrow-link tests
 in `node/tests/searches/overload.rs` fail. No setting that we tried passed all three. Those two pass with 803 and 807 where they need 800, and small changes of any constant move them between 720 and 835,
-so they pass partly by luck. They need a better policy, not more tuning.
+so they pass partly by luck. They need a better policy, not more tuning. One such try, more patience in a burst (0.85) than in a flood (0.7), failed all three tests.
 
 In the simulation (`sim/tests/load.rs`) a sweep costs one turn however many share it, which makes thin sweeps dearer than they are. Ordinary users at a third of the capacity
 left a greedy one only 22 to 25% of what it got alone, so that test has them at a quarter.
