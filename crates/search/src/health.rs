@@ -169,9 +169,11 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
+    use tideline_cutoff::Target;
     use tokio::time::advance;
 
     use super::*;
+    use crate::choice::{Aim, Holders};
 
     const NODE: NodeId = NodeId(1);
     const MS: Duration = Duration::from_millis(1);
@@ -208,5 +210,54 @@ mod tests {
             advance(MS).await;
         }
         assert!((1..10_000 / 8).contains(&healthy_ms), "{healthy_ms}");
+    }
+
+    const TRIO: [NodeId; 3] = [NodeId(0), NODE, NodeId(2)];
+
+    /// Notes a round of [`TRIO`] that took `gap`, in which [`NODE`] may have come last by that much.
+    async fn round(peers: &Peers, gap: Duration, is_late: bool) {
+        let took = |node| if node == NODE && is_late { MS + gap } else { MS };
+        peers.note_round(MS, TRIO.into_iter().map(|node| (node, took(node))));
+        advance(gap).await;
+    }
+
+    /// How many of 256 searches, of three shards that all of [`TRIO`] hold, would ask [`NODE`] first for any.
+    fn uses(peers: &Peers, aim: Aim) -> usize {
+        let asks = |&chance: &u64| {
+            let mut targets = [0; 3].map(|_| Target { part: Default::default(), replicas: TRIO.to_vec() });
+            let holders = Holders::of(&targets);
+            let (standings, _) = peers.judge(&holders.nodes, |_| true);
+            holders.choose(&mut targets, &standings, aim, NodeId(9), chance << 32 | chance);
+            targets.iter().any(|target| target.replicas[0] == NODE)
+        };
+        (0..256).filter(asks).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_keeps_being_late_is_left_out_of_most_searches_even_in_an_overload() {
+        let peers = Peers::default();
+        for _ in 0..5 {
+            round(&peers, 100 * MS, true).await;
+            peers.blame(NODE, &Fault::Slow, true);
+            peers.checked(NODE, Some(MS));
+        }
+        for aim in [Aim::FewNodes, Aim::Homes] {
+            assert!(uses(&peers, aim) < 32, "{aim:?}");
+        }
+        advance(5 * LATENESS_HALVES_IN).await;
+        assert_eq!(uses(&peers, Aim::Homes), 256, "it is tried again");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_nodes_are_no_excuse_for_an_unready_one() {
+        let (peers, nodes) = (Peers::default(), Vec::from_iter((0..9).map(NodeId)));
+        nodes[..4].iter().for_each(|&node| peers.blame(node, &Fault::Slow, true));
+        peers.blame(nodes[8], &Fault::Silent, true);
+        nodes.iter().for_each(|&node| peers.heard_from(node));
+        nodes[..4].iter().for_each(|&node| peers.checked(node, Some(MS)));
+        peers.checked(nodes[8], None);
+        let (standings, _) = peers.judge(&nodes, |_| true);
+        let unhealthy = (0..9).filter(|&place| standings[place].health != Health::Healthy);
+        assert_eq!(Vec::from_iter(unhealthy), [8]);
     }
 }

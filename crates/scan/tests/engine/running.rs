@@ -147,17 +147,19 @@ async fn a_cancelled_search_is_incomplete_however_late() {
 async fn a_short_search_does_not_wait_for_a_long_one() {
     const TURN: Duration = Duration::from_millis(1);
     let twin = twin();
-    let engine = Engine::on(Scheduler::simulated(1, TURN), Settings { threads: 1, ..Settings::small() });
-    let began = tokio::time::Instant::now();
-    let ended = async |case: Case, after| {
-        tokio::time::sleep(after).await;
-        let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;
-        assert_eq!(answer.unwrap(), case.unadvised());
-        began.elapsed()
-    };
-    let (long, short) =
-        tokio::join!(ended(case(&twin, 5, 2), Duration::ZERO), ended(case(&twin, 5, 1), 5 * TURN));
-    assert!(short < long / 4, "{short:?} beside {long:?}");
+    for long_k in [5, 10_000] {
+        let engine = Engine::on(Scheduler::simulated(1, TURN), Settings { threads: 1, ..Settings::small() });
+        let began = tokio::time::Instant::now();
+        let ended = async |case: Case, after| {
+            tokio::time::sleep(after).await;
+            let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;
+            assert_eq!(answer.unwrap(), case.unadvised());
+            began.elapsed()
+        };
+        let (long, short) =
+            tokio::join!(ended(case(&twin, long_k, 2), Duration::ZERO), ended(case(&twin, 5, 1), 5 * TURN));
+        assert!(short < long / 4, "{short:?} beside {long:?} for a top {long_k}");
+    }
 }
 
 #[tokio::test]
