@@ -221,14 +221,14 @@ mod tests {
         advance(gap).await;
     }
 
-    /// How many of 256 searches, of three shards that all of [`TRIO`] hold, would ask [`NODE`] first for any.
-    fn uses(peers: &Peers, aim: Aim) -> usize {
+    /// How many of 256 searches, of three shards that all of [`TRIO`] hold, would ask `node` first for any.
+    fn uses(peers: &Peers, node: NodeId, aim: Aim) -> usize {
         let asks = |&chance: &u64| {
             let mut targets = [0; 3].map(|_| Target { part: Default::default(), replicas: TRIO.to_vec() });
             let holders = Holders::of(&targets);
             let (standings, _) = peers.judge(&holders.nodes, |_| true);
             holders.choose(&mut targets, &standings, aim, NodeId(9), chance << 32 | chance);
-            targets.iter().any(|target| target.replicas[0] == NODE)
+            targets.iter().any(|target| target.replicas[0] == node)
         };
         (0..256).filter(asks).count()
     }
@@ -242,10 +242,11 @@ mod tests {
             peers.checked(NODE, Some(MS));
         }
         for aim in [Aim::FewNodes, Aim::Homes] {
-            assert!(uses(&peers, aim) < 32, "{aim:?}");
+            assert!(uses(&peers, NODE, aim) < 32, "{aim:?}");
         }
+        assert_eq!([TRIO[0], TRIO[2]].map(|node| uses(&peers, node, Aim::Homes)), [256, 256]);
         advance(5 * LATENESS_HALVES_IN).await;
-        assert_eq!(uses(&peers, Aim::Homes), 256, "it is tried again");
+        assert_eq!(uses(&peers, NODE, Aim::Homes), 256, "it is tried again");
     }
 
     #[tokio::test(start_paused = true)]
