@@ -147,3 +147,16 @@ A node is healthy, suspect or down. The share of trust for a starved node gave w
 preferred replica for sweeps, the chains along the ring and the budget are kept as they were.
 
 **Hedges still cancel.** One that races needs the proof to hold two attempts for a shard, and its model check to cover that. It was not built.
+
+## The default benchmark fell
+
+`tideline bench` with no options, on 32 quiet cores, old and new in turn. Each run checked 64 answers, and all were right.
+
+| | searches a second per core | CPU a search in the mix, ms |
+|---|---|---|
+| `005fbfd` | 321, 380, 360 | 2.58, 2.27, 2.31 |
+| `8a2ada2` | 292, 304, 309 | 2.93, 2.80, 2.80 |
+
+We wanted 1.3 times the old rate and have 0.84. The two commits differ by much more than the scheduler, and we have no profile of this run, so the cause is not known.
+Unfiltered sums and fusions cost a third to a half of their old CPU when they run alone, which points at the fixed cost of short searches. Dropping pacing (`2ee89a2`) cost 16% of the
+peak when it was measured by itself, so putting it back is the first thing to try.
