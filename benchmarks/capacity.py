@@ -61,7 +61,7 @@ def shares(text):
 
 
 def quota(k, machines):
-    """About as many hits as one machine keeps: see crates/cutoff/src/quota.rs."""
+    """About as many hits as one machine keeps: see crates/cluster/protocol/src/quota.rs."""
     return min(k, k / machines + 4.2 * math.sqrt(k * (machines - 1)) / machines + 3)
 
 

@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-# See crates/index/src/segment/file.rs.
+# See crates/engine/index/src/segment/file.rs.
 FOOTER_BYTES = 72
 EVICT_EVERY_SECONDS = 0.1
 # The same on every processor that Linux runs on.

@@ -6,7 +6,7 @@ map at once. A scrub finds that in the end, but until then a wrong code drops a 
 
 ## What we do
 
-The table at the top of `crates/index/src/lib.rs` is the reference. The reasoning:
+The table at the top of `crates/engine/index/src/lib.rs` is the reference. The reasoning:
 
 - **What every search reads is copied to the heap** and checked there: ids, columns, codes, terms and the
   long lists. Checking them on each read would mean a CRC over all that a scan touches.
@@ -34,7 +34,7 @@ Checksums catch accidents. A file forged with valid checksums could make the rea
 
 ## Do the tests bite?
 
-`crates/index/tests/shard` flips bits across every file, before opening and under an open shard on a
+`crates/engine/index/tests/shard` flips bits across every file, before opening and under an open shard on a
 real disk, and stops the machine after every single change to the disk during checkpoints, merges and
 imports, with four power losses and one plain kill at each. All of it passed on the first run, which
 proves little. So we planted ten bugs, one at a time, and each was caught:

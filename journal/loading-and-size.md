@@ -133,7 +133,7 @@ The final runs gave 1.2 to 1.5 times on the quiet Zen 3, but **2.4 to 3.2 times 
 
 ## Does the quarter make the turns needless?
 
-The turns of large writes (`server/src/write_turns.rs`) and the quarter (`host/src/bulk.rs`) each work out that searches are
+The turns of large writes (`server/src/write_turns.rs`) and the quarter (`runtime/src/bulk.rs`) each work out that searches are
 running, and the second came later. So we timed 0203abe with a switch that skips the turns. One shard of 600,000 documents on
 four cores of the quiet machine took the default mix at 330 a second, for 6 s alone and then for 14 s beside a load. The four
 variants ran at once, on one disk, and changed cores in each of six rounds:

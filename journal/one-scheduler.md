@@ -77,7 +77,7 @@ Lines without tests, and named constants, in the files that do each job:
 | all | 2,084, 83 | 2,622, 56 |
 
 **So it has fewer constants and mechanisms, but not fewer lines.** It does more: users, keys, weights, deadlines and phases. The relays' routes and
-the probes of `cutoff::Dispatch` are as they were, and in neither column. The old count of about 4,000 lines and 143 constants took in more files than these.
+the probes of `protocol::Dispatch` are as they were, and in neither column. The old count of about 4,000 lines and 143 constants took in more files than these.
 
 ## The scheduler
 

@@ -59,7 +59,7 @@ On a single node that is one failure. Nothing suggests that it ever happened.
 
 The reading took in all that a node runs, the command line and both clients. It found no wrong answer. It found no public item without a
 user either, and little that was doubled: three estimates of a document's size now share one. Three types were named `Pace`, and are now
-`wire::Bucket`, `scan::Allowance` and `server::WriteTurns`. The last looked needless, and
+`transport::Bucket`, `scan::Allowance` and `server::WriteTurns`. The last looked needless, and
 [is not](loading-and-size.md#does-the-quarter-make-the-turns-needless).
 
 ## Seen and left

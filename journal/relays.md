@@ -60,7 +60,7 @@ reports its own broken links back. A probe tries the usual way every 2 s, so no 
 A node that is only late changes corners but never goes direct. Otherwise an overload, in which all are late, would make
 every connection that the grid is there to avoid.
 
-`crates/node/tests/searches/relays.rs` stages these on sixteen nodes. The simulation relays from four nodes on, and a fault
+`crates/cluster/node/tests/searches/relays.rs` stages these on sixteen nodes. The simulation relays from four nodes on, and a fault
 run on nine relaying processes (29 faults in 40 s) found no breach.
 
 ## Wrong guesses

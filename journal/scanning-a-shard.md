@@ -1,6 +1,6 @@
 # Scanning a shard
 
-How `crates/scan` runs one search on one shard. This is the plain scheme, in which each search scans by itself and
+How `crates/engine/scan` runs one search on one shard. This is the plain scheme, in which each search scans by itself and
 predicts nothing; [sharing the sweep](sharing-the-sweep.md) has since replaced its vector side.
 Times are medians of 20 searches on one thread of a very busy machine (load average 40 to
 60 on 32 cores), from the example `scan_cost`: 500,000 documents, 768 dimensions, 50 words.

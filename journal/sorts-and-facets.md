@@ -26,7 +26,7 @@ A sample has to hash the id of every match, since the seed is new each time. We 
 ## An exact top of a facet
 
 Taking each shard's top values and adding them up can miss a value that is first nowhere. Sending everything is exact, but costs by the
-number of distinct values on every shard. `cutoff::FacetCount` does the first, proves whether it can be completed in one more round, and
+number of distinct values on every shard. `protocol::FacetCount` does the first, proves whether it can be completed in one more round, and
 otherwise does the second in pages. These are the bytes that the coordinator received, with four shards and half of a million e-mails matching:
 
 | facet | distinct values | how it ended | bytes |

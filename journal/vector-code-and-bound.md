@@ -2,7 +2,7 @@
 
 An exact search must consider every vector, but 3 KB of `f32` a document fits neither in memory nor
 in the time allowed. So a small code is scanned, and a vector is read from disk only if a *provable*
-upper bound on its score reaches the cutoff. The proof is in `crates/vectors/src/whole/bound.rs`.
+upper bound on its score reaches the cutoff. The proof is in `crates/engine/vectors/src/whole/bound.rs`.
 
 All times here come from one thread of a 32-core EPYC (AVX-512 VNNI) while other builds and tests
 ran on it, at a load average of 6 to 60. They wander by a factor of up to two. Counts do not.

@@ -52,7 +52,7 @@ def test_threads_share_one_connection_of_http2(cluster, cases):
 
 
 def test_each_error_code_of_the_program_has_an_exception():
-    source = (ROOT / "crates/model/src/error.rs").read_text()
+    source = (ROOT / "crates/core/model/src/error.rs").read_text()
     codes = re.findall(r"\w+", re.search(r"enum ErrorCode \{(.*?)\}", source, re.S)[1])
     retryable = re.search(r"fn is_retryable.*?\)\n", source, re.S)[0]
     for name in codes:

@@ -15,7 +15,7 @@ use tantivy::query::BooleanQuery;
 use tantivy::schema::{Field, IndexRecordOption, Schema, TextFieldIndexing, TextOptions};
 use tantivy::{Index, IndexWriter, Searcher, Term, doc};
 use tideline_corpus::Corpus;
-use tideline_host::RealDisk;
+use tideline_runtime::RealDisk;
 use tideline_index::{Settings, Shard};
 use tideline_model::{NoAdvice, Ranking, ShardQuery, TextQuery, analyzer};
 use tideline_scan::Engine;

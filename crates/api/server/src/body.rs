@@ -1,0 +1,243 @@
+//! Request bodies, with a bound on the memory that all of them hold together.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream, Bytes};
+use futures::StreamExt;
+use tideline_api::MAX_BODY_BYTES;
+use tideline_model::{Error, ErrorCode, Result};
+use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined, spawn_sized};
+use tideline_scheduler::{Lane, Phase, Scheduler, charged, timed};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+/// A sender that stalls must not keep its share for ever.
+const RECEIVE_WITHIN: Duration = Duration::from_secs(120);
+/// Many clients read nothing until they have sent everything, and would see a broken pipe in the
+/// place of a refusal. So a refused body is read on, and thrown away, for this long.
+const DISCARD_WITHIN: Duration = Duration::from_secs(10);
+/// Up to here, reading or writing JSON takes less than a hand-over to another thread is worth.
+const INLINE_BYTES: usize = 32 << 10;
+/// Up to here, it takes a few milliseconds.
+const SHORT_TURN_BYTES: usize = 1 << 20;
+/// A chunk of one byte may keep a whole buffer of the connection alive.
+const MAX_LOOSE_CHUNKS: usize = 16;
+
+/// Or a quarter of the node's memory, if that is less.
+const BUDGET_BYTES: usize = 1 << 30;
+/// A body that is guessed to take no more is never refused as `memory_full`, since it may only delete.
+const SMALL_SHARE_BYTES: usize = 4 << 20;
+
+/// The memory for bodies, and for what is parsed from them, which can be 40 times as much.
+#[derive(Clone)]
+pub struct Budget {
+    free: Arc<Semaphore>,
+    /// A guess may exceed the whole budget, yet every legal body must get in. Two as heavy as this
+    /// don't fit at once, and one leaves room for ordinary requests.
+    max_share_bytes: usize,
+    /// The node's account, if these bodies may be refused for want of memory. Those of searches may not.
+    memory: Option<Memory>,
+    /// Guesses what a chunk of JSON will come to. `journal/http-api.md` has the measurements.
+    weigh: fn(&[u8]) -> usize,
+    max_body_bytes: usize,
+    scheduler: Scheduler,
+}
+
+/// A body's part of the budget. Hold it for as long as anything made from the body lives.
+pub struct Share {
+    permits: OwnedSemaphorePermit,
+    memory: Option<Charge>,
+}
+
+impl Budget {
+    /// Text and vectors stay about their size. Many tiny strings and objects don't.
+    pub fn for_writes(memory: &Memory, scheduler: Scheduler) -> Self {
+        let weigh = |json: &[u8]| {
+            // In counts that fit a byte, which the compiler takes many at a time.
+            let count_few = |few: &[u8], wanted| few.iter().map(|&byte| u8::from(byte == wanted)).sum::<u8>();
+            let count =
+                |wanted| json.chunks(192).map(|few| usize::from(count_few(few, wanted))).sum::<usize>();
+            2 * json.len() + 64 * count(b'"') + 256 * count(b'{')
+        };
+        Self { memory: Some(memory.clone()), ..Self::new(memory, scheduler, weigh) }
+    }
+
+    /// Here text too is taken apart, into terms and expressions.
+    pub fn for_searches_and_settings(memory: &Memory, scheduler: Scheduler) -> Self {
+        Self::new(memory, scheduler, |json| 40 * json.len())
+    }
+
+    fn new(memory: &Memory, scheduler: Scheduler, weigh: fn(&[u8]) -> usize) -> Self {
+        let bytes = within_limit(BUDGET_BYTES, memory);
+        let free = Arc::new(Semaphore::new(bytes));
+        Self {
+            free,
+            max_share_bytes: bytes / 4 * 3,
+            memory: None,
+            weigh,
+            max_body_bytes: MAX_BODY_BYTES,
+            scheduler,
+        }
+    }
+
+    /// The same memory, for larger bodies.
+    pub fn allowing(&self, max_body_bytes: usize) -> Self {
+        Self { max_body_bytes, ..self.clone() }
+    }
+
+    pub async fn read<T: Send + 'static>(
+        &self,
+        body: Body,
+        parse: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
+    ) -> Result<(T, Share)> {
+        let (bytes, share) = timed(Phase::Body, self.receive(body)).await?;
+        // The share goes along, since parsing goes on even if the client hangs up.
+        let (length, work) = (bytes.len(), move || Ok((parse(&bytes)?, share)));
+        timed(Phase::Body, sized(&self.scheduler, length, work)).await
+    }
+
+    /// Bytes are charged as they arrive, so a length that is only claimed costs others nothing.
+    async fn receive(&self, body: Body) -> Result<(Vec<u8>, Share)> {
+        let mut chunks = body.into_data_stream();
+        let late = |_| Error::invalid(format!("body: not all here after {} s", RECEIVE_WITHIN.as_secs()));
+        let received = timeout(RECEIVE_WITHIN, self.collect(&mut chunks)).await.map_err(late)?;
+        if received.is_err() {
+            discard(&mut chunks).await;
+        }
+        received
+    }
+
+    async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, Share)> {
+        let mut received = Received::default();
+        let memory = self.memory.as_ref().map(|memory| memory.charge(0));
+        let mut share = Share { permits: self.take(0)?, memory };
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|fault| Error::invalid(format!("body: {fault}")))?;
+            if received.length + chunk.len() > self.max_body_bytes {
+                let message = format!("body: larger than {} MiB", self.max_body_bytes >> 20);
+                return Err(Error::new(ErrorCode::TooLarge, message));
+            }
+            self.grow(&mut share, (self.weigh)(&chunk))?;
+            received.push(chunk).await;
+        }
+        Ok((received.finish().await, share))
+    }
+
+    fn grow(&self, share: &mut Share, bytes: usize) -> Result<()> {
+        share.permits.merge(self.take(bytes.min(self.max_share_bytes - share.permits.num_permits()))?);
+        if let Some((memory, charge)) = self.memory.as_ref().zip(share.memory.as_mut()) {
+            charge.merge(match charge.bytes() as usize + bytes {
+                ..=SMALL_SHARE_BYTES => memory.charge(bytes as u64),
+                _ => memory.reserve(bytes as u64, Purpose::Upkeep).map_err(|error| error.within("body"))?,
+            });
+        }
+        Ok(())
+    }
+
+    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
+        let spent = |_| Error::new(ErrorCode::Overloaded, "this node holds too many request bodies");
+        self.free.clone().try_acquire_many_owned(bytes as u32).map_err(spent)
+    }
+}
+
+/// A budget of `bytes`, or of a quarter of the node's memory if that is less.
+pub fn within_limit(bytes: usize, memory: &Memory) -> usize {
+    (memory.limit_bytes() / 4).min(bytes as u64) as usize
+}
+
+/// A body as far as it has come. Touching fresh memory is slow, and every search needs the async
+/// threads, so a large one is put together on those that give way.
+#[derive(Default)]
+struct Received {
+    bytes: Vec<u8>,
+    /// What follows `bytes`.
+    chunks: Vec<Bytes>,
+    length: usize,
+}
+
+impl Received {
+    async fn push(&mut self, chunk: Bytes) {
+        self.length += chunk.len();
+        self.chunks.push(chunk);
+        if self.length - self.bytes.len() >= BULK_BYTES as usize || self.chunks.len() == MAX_LOOSE_CHUNKS {
+            self.gather().await;
+        }
+    }
+
+    async fn gather(&mut self) {
+        let (mut bytes, chunks, length) = (take(&mut self.bytes), take(&mut self.chunks), self.length as u64);
+        let append = move || {
+            chunks.iter().for_each(|chunk| bytes.extend_from_slice(chunk));
+            bytes
+        };
+        self.bytes = if length < BULK_BYTES { append() } else { joined(spawn_sized(length, append)).await };
+    }
+
+    async fn finish(mut self) -> Vec<u8> {
+        self.gather().await;
+        self.bytes
+    }
+}
+
+pub async fn discard(chunks: &mut BodyDataStream) {
+    timeout(DISCARD_WITHIN, async { while let Some(Ok(_)) = chunks.next().await {} }).await.ok();
+}
+
+/// Runs `work` on about `bytes` of JSON, as a turn of the current request unless it is small.
+pub async fn sized<T: Send + 'static>(
+    scheduler: &Scheduler,
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if bytes <= INLINE_BYTES {
+        return charged(work);
+    }
+    scheduler.run(if bytes <= SHORT_TURN_BYTES { Lane::Short } else { Lane::Long }, work).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_large_body_is_put_together_in_order() {
+        let sent: Vec<u8> = (0..3 * BULK_BYTES).map(|place| (place % 251) as u8).collect();
+        for chunk_bytes in [1000, 700_000] {
+            let chunks: Vec<Result<_>> = sent.chunks(chunk_bytes).map(|chunk| Ok(chunk.to_vec())).collect();
+            let body = Body::from_stream(futures::stream::iter(chunks));
+            assert!(
+                Budget::for_writes(&Memory::default(), Scheduler::new(1)).receive(body).await.unwrap().0
+                    == sent
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_without_memory_takes_only_small_writes_and_any_search() {
+        let memory = Memory::new(1 << 30);
+        let _full = memory.charge(1 << 30);
+        let body = |bytes| Body::from(vec![b' '; bytes]);
+        let writes = Budget::for_writes(&memory, Scheduler::new(1));
+        assert!(writes.receive(body(1 << 20)).await.is_ok());
+        assert_eq!(writes.receive(body(3 << 20)).await.err().unwrap().code, ErrorCode::MemoryFull);
+        assert!(
+            Budget::for_searches_and_settings(&memory, Scheduler::new(1))
+                .receive(body(3 << 20))
+                .await
+                .is_ok()
+        );
+    }
+
+    #[tokio::test]
+    async fn a_heavy_body_keeps_out_other_heavy_ones_but_not_light_ones() {
+        let budget = Budget::new(&Memory::default(), Scheduler::new(1), |json| json.len() << 20);
+        let receive = |bytes| budget.receive(Body::from(vec![b' '; bytes]));
+        let held = receive(5000).await.unwrap();
+        assert_eq!(receive(5000).await.err().unwrap().code, ErrorCode::Overloaded);
+        assert_eq!(receive(10).await.unwrap().0.len(), 10);
+        drop(held);
+        assert_eq!(receive(5000).await.unwrap().0.len(), 5000);
+    }
+}

@@ -1,0 +1,165 @@
+//! Who sent a request, and what they may do.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, header};
+use tideline_api::{Secret, USER_HEADER};
+use tideline_model::{Error, ErrorCode, Grant, Result, Role, Wall};
+use tideline_scheduler::Account;
+use tideline_state::{ApiKey, Ledger};
+
+use super::needs::Need;
+use crate::App;
+
+const MAX_USER_BYTES: usize = 256;
+
+static EVERYTHING: Grant = Grant::EVERYTHING;
+static NO_COLLECTION: Grant =
+    Grant { role: Role::Read, collections: Some(BTreeSet::new()), wall: None, scopes: None, weight: None };
+
+#[derive(Clone)]
+pub enum Caller {
+    /// On a node that needs no key.
+    Anyone,
+    /// These two are in the node's configuration, so they work without a quorum.
+    Root,
+    Monitor,
+    Key(Arc<ApiKey>),
+}
+
+impl Caller {
+    pub const RESERVED_NAMES: [&str; 2] = ["root", "monitor"];
+
+    /// By this node's ledger, which may not know yet that the key is revoked: see [`Self::confirm`].
+    pub(super) async fn identify(app: &App, headers: &HeaderMap) -> Result<Self> {
+        let ledger = app.node.log.ledger();
+        if app.root_key_hash.is_none() && !ledger.has_had_api_keys() {
+            return Ok(Self::Anyone);
+        }
+        // Only hashes are compared, so the time that it takes says nothing about a secret.
+        let hash = bearer(headers).ok_or_else(key_needed)?.hash();
+        if app.root_key_hash == Some(hash) {
+            return Ok(Self::Root);
+        }
+        if app.monitor_key_hash == Some(hash) {
+            return Ok(Self::Monitor);
+        }
+        let ledger = if ledger.api_key(hash).is_some() { ledger } else { app.node.log.fresh().await? };
+        ledger.api_key(hash).cloned().map(Self::Key).ok_or_else(key_invalid)
+    }
+
+    /// Fails if the key was revoked before this call, or if this node can't find out.
+    ///
+    /// A handler that changes something calls it again once the body is in, or the holder of a
+    /// key could keep a request open to use after the revocation.
+    pub async fn confirm(&self, app: &App) -> Result<()> {
+        if let Self::Key(_) = self {
+            app.node.log.fresh().await?;
+        }
+        self.is_valid_in(&app.node.log.ledger())
+    }
+
+    pub fn is_valid_in(&self, ledger: &Ledger) -> Result<()> {
+        match self {
+            Self::Anyone if ledger.has_had_api_keys() => Err(key_needed()),
+            Self::Key(key) if ledger.api_key(key.hash).is_none() => Err(key_invalid()),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn meets(&self, need: Need, collection: &str, ledger: &Ledger) -> Result<()> {
+        let grant = self.grant();
+        let (is_met, needed) = match need {
+            Need::Nothing | Need::AnyKey => return Ok(()),
+            Need::Collection(role) => return self.may(role, collection, ledger),
+            Need::Overview => (
+                matches!(self, Self::Monitor) || grant.sees_everything(),
+                "the monitor key, or a key for all collections with no filter",
+            ),
+            Need::ClusterAdmin => (*grant == EVERYTHING, "an admin key for all collections"),
+        };
+        if is_met { Ok(()) } else { Err(Error::new(ErrorCode::Forbidden, format!("this takes {needed}"))) }
+    }
+
+    /// A refusal is the same whether or not a collection beyond the key's exists.
+    pub fn may(&self, role: Role, collection: &str, ledger: &Ledger) -> Result<()> {
+        let grant = self.grant();
+        if !grant.names(collection) {
+            return Err(Error::new(ErrorCode::Forbidden, "this key is not for that collection"));
+        }
+        if grant.role < role {
+            let message = format!("this takes a key with the role {role:?}").to_lowercase();
+            return Err(Error::new(ErrorCode::Forbidden, message));
+        }
+        match ledger.collection(collection) {
+            Ok(found) if grant.is_confined() => {
+                grant.wall_in(&found.schema)?.map_or(Ok(()), |wall| wall.under(&found.schema).map(drop))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// No two keys ever have the same.
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Self::Anyone => None,
+            Self::Root => Some(Self::RESERVED_NAMES[0]),
+            Self::Monitor => Some(Self::RESERVED_NAMES[1]),
+            Self::Key(key) => Some(&key.name),
+        }
+    }
+
+    /// Who is charged for the request. A key's requests that name no user count as one user's.
+    pub(super) fn account(&self, user: Option<&str>) -> Account {
+        let weight = self.grant().weight.map_or(1, |weight| weight.get().into());
+        Account::new(self.name().unwrap_or_default(), user.unwrap_or_default(), weight)
+    }
+
+    pub fn grant(&self) -> &Grant {
+        match self {
+            Self::Anyone | Self::Root => &EVERYTHING,
+            Self::Monitor => &NO_COLLECTION,
+            Self::Key(key) => &key.grant,
+        }
+    }
+
+    /// What a document of the collection must pass for this caller to fetch or change it.
+    pub fn wall_in(&self, collection: &str, ledger: &Ledger) -> Result<Option<Wall>> {
+        match self.grant() {
+            grant if grant.is_confined() => grant.wall_in(&ledger.collection(collection)?.schema),
+            _ => Ok(None),
+        }
+    }
+
+    /// The key's filter alone. It confines a search only together with [`Grant::check_scope`].
+    pub fn search_wall(&self) -> Option<&Wall> {
+        self.grant().wall.as_ref()
+    }
+
+    /// A request id, made this caller's own: no key can cancel another's search, or learn of it.
+    pub fn scoped(&self, request_id: &str) -> String {
+        format!("{}/{request_id}", self.name().unwrap_or_default())
+    }
+}
+
+pub(super) fn user_in(headers: &HeaderMap) -> Result<Option<String>> {
+    let Some(value) = headers.get(USER_HEADER).filter(|value| !value.is_empty()) else { return Ok(None) };
+    match str::from_utf8(value.as_bytes()) {
+        Ok(user) if user.len() <= MAX_USER_BYTES => Ok(Some(user.to_owned())),
+        _ => Err(Error::invalid(format!("{USER_HEADER}: expected at most {MAX_USER_BYTES} bytes of UTF-8"))),
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<Secret> {
+    let (scheme, secret) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    secret.parse().ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))
+}
+
+fn key_needed() -> Error {
+    Error::new(ErrorCode::Unauthorized, "send an API key, as `Authorization: Bearer KEY`")
+}
+
+fn key_invalid() -> Error {
+    Error::new(ErrorCode::Unauthorized, "this API key is unknown or revoked")
+}

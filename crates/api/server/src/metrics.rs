@@ -1,0 +1,213 @@
+//! `/metrics`. Requests are counted as they end; all else is read from the node when it is scraped.
+
+use std::fmt::{Display, Write};
+use std::time::Duration;
+
+use prometheus::{
+    Histogram, HistogramOpts, HistogramVec, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
+};
+use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use tideline_model::ErrorCode;
+use tideline_node::Node;
+use tideline_replication::Phase;
+use tideline_runtime::Maps;
+use tideline_scheduler::{Demand, RequestContext};
+
+const LATENCY_BUCKETS_SECONDS: [f64; 14] =
+    [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0];
+
+pub struct Metrics {
+    registry: Registry,
+    latency: HistogramVec,
+    /// By the phase's number.
+    phases: Vec<Histogram>,
+    errors: IntCounterVec,
+    in_flight: IntGauge,
+}
+
+/// Counts one request as running until it is dropped, also by a client that hangs up.
+pub struct InFlight<'a>(&'a IntGauge);
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        Self::register().expect("metric names are valid and distinct")
+    }
+
+    fn register() -> prometheus::Result<Self> {
+        let latency = HistogramOpts::new("tideline_request_duration_seconds", "Time to answer or refuse");
+        let latency =
+            HistogramVec::new(latency.buckets(LATENCY_BUCKETS_SECONDS.into()), &["method", "route"])?;
+        let errors = IntCounterVec::new(Opts::new("tideline_errors_total", "Refusals"), &["route", "code"])?;
+        let in_flight = IntGauge::new("tideline_requests_in_flight", "HTTP requests being handled")?;
+        let by_phase = HistogramOpts::new("tideline_phase_seconds", "A request's time in one phase or queue");
+        let by_phase = HistogramVec::new(by_phase.buckets(LATENCY_BUCKETS_SECONDS.into()), &["phase"])?;
+        let phases =
+            tideline_scheduler::Phase::ALL.map(|(_, name)| by_phase.with_label_values(&[name])).into();
+        let registry = Registry::new();
+        registry.register(Box::new(by_phase))?;
+        registry.register(Box::new(latency.clone()))?;
+        registry.register(Box::new(errors.clone()))?;
+        registry.register(Box::new(in_flight.clone()))?;
+        Ok(Self { registry, latency, phases, errors, in_flight })
+    }
+
+    pub fn begin_request(&self) -> InFlight<'_> {
+        self.in_flight.inc();
+        InFlight(&self.in_flight)
+    }
+
+    pub fn end_request(&self, method: &str, route: &str, took: Duration, error: Option<ErrorCode>) {
+        self.latency.with_label_values(&[method, route]).observe(took.as_secs_f64());
+        if let Some(code) = error {
+            self.errors.with_label_values(&[route, &code_name(code)]).inc();
+        }
+    }
+
+    pub fn count_phases(&self, context: &RequestContext) {
+        for (phase, time) in context.phases() {
+            self.phases[phase as usize].observe(time.as_secs_f64());
+        }
+    }
+
+    pub fn render(&self, node: &Node) -> String {
+        let requests = TextEncoder.encode_to_string(&self.registry.gather());
+        let mut page = Page(requests.expect("gathered families are not empty"));
+        page.process();
+        page.searches(node);
+        page.cluster(node);
+        page.replicas(node);
+        page.resources(node);
+        page.failures(node);
+        page.0
+    }
+}
+
+/// As in an error's body.
+pub fn code_name(code: ErrorCode) -> String {
+    serde_json::json!(code).as_str().expect("a code is a string").to_owned()
+}
+
+struct Page(String);
+
+impl Page {
+    /// By Prometheus's convention, a name that ends in `_total` is a counter's.
+    fn put(&mut self, name: &str, value: impl Display, help: &str) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}")
+            .expect("a string grows");
+    }
+
+    fn process(&mut self) {
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        self.put("process_cpu_seconds_total", cpu.as_secs_f64(), "User and system CPU time");
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.put("tideline_cores", cores, "Cores that this process may run on");
+        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+        if let Some(pages) = statm.split(' ').nth(1).and_then(|pages| pages.parse::<usize>().ok()) {
+            self.put("process_resident_memory_bytes", pages * rustix::param::page_size(), "Resident memory");
+        }
+    }
+
+    /// What a node can run out of. `docs/limits.md` has the list.
+    fn resources(&mut self, node: &Node) {
+        let (memory, maps) = (&node.host.memory, Maps::now());
+        self.put("tideline_memory_used_bytes", memory.used_bytes(), "Memory in the node's account");
+        self.put("tideline_memory_limit_bytes", memory.limit_bytes(), "Writes stop at three quarters of it");
+        self.put("tideline_maps", maps.in_use, "Files that are mapped");
+        self.put("tideline_maps_limit", maps.limit, "Writes stop at seven eighths of it");
+        if let Ok(bytes) = node.host.disk.free_bytes() {
+            self.put("tideline_disk_free_bytes", bytes, "Free space on the data folder's disk");
+        }
+        let longest = node.log.ledger().shards().map(|(_, shard)| shard.pending.len()).max().unwrap_or(0);
+        self.put(
+            "tideline_longest_write_queue",
+            longest,
+            "The most writes of a shard that the log still holds",
+        );
+        if let Some(limit) = getrlimit(Resource::Nofile).current {
+            self.put("process_max_fds", limit, "File descriptors that the process may open");
+        }
+        let count = |folder| std::fs::read_dir(folder).map(Iterator::count);
+        if let Ok(descriptors) = count("/proc/self/fd") {
+            self.put("process_open_fds", descriptors, "Open file descriptors");
+        }
+        if let Ok(threads) = count("/proc/self/task") {
+            self.put("process_threads", threads, "Threads of the process");
+        }
+    }
+
+    fn failures(&mut self, node: &Node) {
+        const NAME: &str = "tideline_background_failures_total";
+        let mut counts = node.host.failures.counts();
+        // A series that began at 1 would show no increase, so those that an alert reads are always there.
+        for task in ["catch_up", "checkpoint", "erase", "merge"] {
+            for code in [ErrorCode::DiskFull, ErrorCode::MemoryFull] {
+                counts.entry((task, code)).or_default();
+            }
+        }
+        self.0 += &format!("# HELP {NAME} Errors of tasks that no client waits for\n# TYPE {NAME} counter\n");
+        for ((task, code), count) in counts {
+            self.0 += &format!("{NAME}{{task=\"{task}\",code=\"{}\"}} {count}\n", code_name(code));
+        }
+    }
+
+    fn searches(&mut self, node: &Node) {
+        let counters = node.searcher.counters();
+        self.put(
+            "tideline_searches_running",
+            counters.running_searches,
+            "Searches that this node coordinates",
+        );
+        self.put("tideline_searches_waiting", counters.waiting_searches, "Those of them that wait for room");
+        let admission = &node.searcher.admission;
+        let waiting_writes = admission.waiting(Demand::Write { bytes: 0 });
+        self.put("tideline_writes_waiting", waiting_writes, "Writes that wait for room");
+        let wait = admission.mean_wait().as_secs_f64();
+        self.put("tideline_search_wait_seconds", wait, "The mean wait that admission steers by");
+        self.put(
+            "tideline_turns_waiting",
+            node.engine.scheduler().waiting_turns(),
+            "In the scheduler's queue",
+        );
+        self.put("tideline_scan_queue_depth", counters.running_scans, "Shard scans waiting or running here");
+        self.put("tideline_repairs_total", counters.repairs, "Shards asked again because the proof failed");
+        self.put("tideline_failovers_total", counters.failovers, "Shards asked of another replica");
+        self.put("tideline_hits_received_total", counters.hits_received, "Candidates that shards sent here");
+        self.put("tideline_bytes_received_total", counters.bytes_received, "Bytes that shards sent here");
+        self.put("tideline_cutoffs_sent_total", counters.cutoffs_sent, "Cutoffs sent to shards");
+    }
+
+    fn cluster(&mut self, node: &Node) {
+        let (ledger, log) = (node.log.ledger(), node.log.status());
+        self.put("tideline_ready", u8::from(node.is_ready()), "1 if this node has caught up");
+        self.put("tideline_log_has_leader", u8::from(log.leader.is_some()), "1 if a leader is known");
+        self.put("tideline_log_position", ledger.position(), "How far this node has followed the log");
+        self.put("tideline_nodes_silent", log.silent.len(), "Nodes that the leader has not heard of lately");
+    }
+
+    /// Summed over shards, so that the number of series doesn't grow with them.
+    fn replicas(&mut self, node: &Node) {
+        let status = node.replication.status();
+        let rejoining = status.replicas.iter().filter(|replica| !replica.phase.takes_searches()).count();
+        let lost = status.replicas.iter().filter(|replica| matches!(replica.phase, Phase::Lost(_))).count();
+        let lag = status.replicas.iter().map(|replica| replica.lag.writes).max().unwrap_or(0);
+        self.put("tideline_replicas", status.replicas.len(), "Replicas on this node");
+        self.put("tideline_replicas_rejoining", rejoining, "Replicas here that refuse searches");
+        self.put("tideline_replicas_lost", lost, "Replicas here that need data which no node has");
+        self.put(
+            "tideline_replication_lag_writes",
+            lag,
+            "The most writes that a replica here has yet to apply",
+        );
+        self.put("tideline_merges_total", status.merges, "Merges of replicas' files");
+        self.put("tideline_relayed_calls_total", node.log.calls_relayed(), "Calls passed on for other nodes");
+        self.put("tideline_part_log_bytes", status.part_bytes, "The size of the write-ahead log");
+    }
+}

@@ -1,0 +1,125 @@
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{
+    AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, Secret, TextRole, parse,
+};
+use tideline_model::{Error, Result};
+use tideline_state::{Collection, CollectionSpec};
+
+use super::Shared;
+use crate::App;
+use crate::extract::Path;
+use crate::gate::Caller;
+use crate::reply::{Reply, json};
+
+const MAX_NAME_BYTES: usize = 128;
+
+/// List the key's collections
+#[utoipa::path(get, path = "/v1/collections", responses((status = 200, body = CollectionList)))]
+pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> Reply {
+    let mut collections = app.node.collections().await?;
+    collections.retain(|collection| caller.grant().names(&collection.name));
+    Ok(json(&CollectionList {
+        collections: collections.iter().map(|each| described_to(&caller, &app, each)).collect(),
+    }))
+}
+
+/// Create a collection
+///
+/// Fine if it was created with these settings or has them now, and a conflict if with others.
+#[utoipa::path(put, path = "/v1/collections/{name}", params(("name" = String, Path)),
+    request_body = CollectionSettings, responses((status = 200, body = CollectionBody)))]
+pub async fn create(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let read = |json: &[u8]| if json.is_empty() { Ok(CollectionSettings::default()) } else { parse(json) };
+    let (settings, _share) = app.other_bodies.read(body, read).await?;
+    caller.confirm(&app).await?;
+    check_name(&name)?;
+    let (shards, replicas) = (settings.shards, settings.replicas);
+    let mut schema = settings.into_schema();
+    if schema.model.is_some() && schema.dimensions.is_none() {
+        let trial = app.models.embed(&schema, &["dimensions".to_owned()], TextRole::Document).await?;
+        schema.dimensions = Some(trial[0].len() as u32);
+    }
+    let spec = CollectionSpec { name, schema, shards, replicas };
+    Ok(json(&described(&app, &*app.node.create_collection(spec).await?)))
+}
+
+/// Add attributes to a collection
+///
+/// Earlier documents have no value for them. The same type again is fine, and another is a conflict.
+#[utoipa::path(patch, path = "/v1/collections/{name}", params(("name" = String, Path)),
+    request_body = AddAttributes, responses((status = 200, body = CollectionBody)))]
+pub async fn add_attributes(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let (AddAttributes { attributes }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
+    Ok(json(&described(&app, &*app.node.add_attributes(&name, attributes.0).await?)))
+}
+
+/// Describe a collection
+#[utoipa::path(get, path = "/v1/collections/{name}", params(("name" = String, Path)),
+    responses((status = 200, body = CollectionBody)))]
+pub async fn describe(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Reply {
+    Ok(json(&described_to(&caller, &app, &*app.node.collection(&name).await?)))
+}
+
+/// Drop a collection with all its snapshots
+#[utoipa::path(delete, path = "/v1/collections/{name}", params(("name" = String, Path)),
+    responses((status = 200, body = Done)))]
+pub async fn remove(State(app): Shared, Path(name): Path<String>) -> Reply {
+    app.node.drop_collection(&name).await?;
+    Ok(json(&Done {}))
+}
+
+/// A name must pass unescaped through URLs, shells and metric labels.
+pub fn check_name(name: &str) -> Result<()> {
+    if Secret::redact(name) != name {
+        return Err(Error::invalid("name: this is a key's secret, and names are stored in the clear"));
+    }
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
+    if name.len() <= MAX_NAME_BYTES && name.bytes().all(is_plain) && !name.starts_with('.') {
+        return Ok(());
+    }
+    let rule = "ASCII letters, digits, `_`, `-` and `.`, not starting with `.`";
+    Err(Error::invalid(format!("name: must be at most {MAX_NAME_BYTES} {rule}")))
+}
+
+/// A hold's label may name a matter on the other side of a filter.
+fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
+    let body = described(app, collection);
+    if caller.grant().is_confined() { CollectionBody { holds: Default::default(), ..body } } else { body }
+}
+
+pub fn described(app: &App, collection: &Collection) -> CollectionBody {
+    let (schema, ledger) = (&collection.schema, app.node.log.ledger());
+    let name_of = |id| Some(ledger.node(id)?.spec.name.clone());
+    CollectionBody {
+        name: collection.name.to_string(),
+        dimensions: schema.dimensions,
+        metric: schema.metric,
+        shards: collection.shard_count(),
+        replicas: collection.replicas,
+        attributes: schema.attributes.clone(),
+        cluster_by: schema.cluster_by.clone(),
+        model: schema.model.clone(),
+        snapshot: collection.last_write,
+        holds: collection.holds.keys().cloned().collect(),
+        last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),
+        erasing: collection.erasing().into_iter().filter_map(name_of).collect(),
+        restoring: collection.is_restoring,
+    }
+}

@@ -1,0 +1,167 @@
+use std::collections::BTreeSet;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use serde::Deserialize;
+use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
+use tideline_model::{DocId, Error, ErrorCode, Ranking, Result, Schema, Scope, Search, Snapshot, Value};
+use tideline_node::Writer;
+use tideline_runtime::joined;
+use tideline_scheduler::{Phase, inherit, timed};
+use tideline_search::Options;
+use tracing::Instrument;
+use utoipa::IntoParams;
+
+use super::Shared;
+use crate::App;
+use crate::answers::document_bytes;
+use crate::extract::{Path, Query};
+use crate::gate::Caller;
+use crate::reply::{Reply, at, json, to_json};
+
+/// Write documents
+///
+/// Atomic, and durable on a majority of each shard's replicas before it is acknowledged.
+#[utoipa::path(post, path = "/v1/collections/{name}/write", params(("name" = String, Path)),
+    request_body = WriteRequest, responses((status = 200, body = WriteResponse)))]
+pub async fn write(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let parse = |json: &[u8]| parse::<WriteRequest>(json)?.into_parts();
+    let (((write, key), share), permit) =
+        app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
+    caller.confirm(&app).await?;
+    let wall = caller.wall_in(&name, &app.node.log.ledger())?;
+    let (node, collection) = (app.node.clone(), name.clone());
+    let task = async move {
+        let _held = (share, permit);
+        let writer = Writer { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
+        node.write(writer, write).await
+    };
+    let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
+    Ok(at(collection, snapshot, json(&WriteResponse { snapshot })))
+}
+
+/// Patch every document that passes a filter
+///
+/// One atomic write, of up to 1,048,576 documents. History records the ids that it chose.
+#[utoipa::path(post, path = "/v1/collections/{name}/patch", params(("name" = String, Path)),
+    request_body = PatchRequest, responses((status = 200, body = PatchResponse)))]
+pub async fn patch(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let search_wall = caller.search_wall().cloned();
+    let read = move |json: &[u8]| parse::<PatchRequest>(json)?.into_parts(search_wall.as_ref());
+    let (((patch, key), share), permit) =
+        app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
+    caller.grant().check_scope(patch.listing.scope.as_ref())?;
+    let candidates = app.answers.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
+    caller.confirm(&app).await?;
+    let wall = caller.wall_in(&name, &app.node.log.ledger())?;
+    let (node, collection) = (app.node.clone(), name.clone());
+    let task = async move {
+        let _held = (share, permit, candidates);
+        let writer = Writer { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
+        node.patch_by_filter(writer, patch).await
+    };
+    let (snapshot, count) =
+        joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
+    Ok(at(collection, snapshot, json(&PatchResponse { snapshot, count })))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct At {
+    /// The newest if left out.
+    snapshot: Option<u64>,
+}
+
+/// Read a document
+#[utoipa::path(get, path = "/v1/collections/{name}/documents/{id}",
+    params(("name" = String, Path), ("id" = String, Path), At), responses((status = 200, body = DocumentBody)))]
+pub async fn read(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path((name, id)): Path<(String, DocId)>,
+    Query(At { snapshot }): Query<At>,
+) -> Reply {
+    fetch(&app, &caller, &name, id, snapshot).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct IdAt {
+    #[param(value_type = String)]
+    id: DocId,
+    /// The newest if left out.
+    snapshot: Option<u64>,
+}
+
+/// Read a document with any id
+///
+/// Most clients can't put `.` or `..` in a path, escaped or not.
+#[utoipa::path(get, path = "/v1/collections/{name}/documents", params(("name" = String, Path), IdAt),
+    responses((status = 200, body = DocumentBody)))]
+pub async fn read_by_query(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Query(IdAt { id, snapshot }): Query<IdAt>,
+) -> Reply {
+    fetch(&app, &caller, &name, id, snapshot).await
+}
+
+/// A document outside the caller's filter is absent, in the same words as one that is.
+async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> Reply {
+    let (asked, scopes) = (snapshot.map(Snapshot), caller.grant().scopes.as_ref());
+    let (snapshot, document) = match (app.node.searcher.document(name, id.clone(), asked).await, asked) {
+        // It may have been in another scope. Below, the key's own scopes decide the answer.
+        (Err(error), Some(asked)) if error.code == ErrorCode::SnapshotPurged && scopes.is_some() => {
+            (asked, None)
+        }
+        (found, _) => found?,
+    };
+    let schema = app.node.log.ledger().collection(name)?.schema.clone();
+    let wall = caller.grant().wall_in(&schema)?;
+    let wall = wall.map(|wall| wall.under(&schema)).transpose()?;
+    let document = document.filter(|document| wall.is_none_or(|wall| wall.admits(document)));
+    if let (None, Some(asked), Some(scopes)) = (&document, asked, scopes) {
+        check_unpurged(app, name, &schema, scopes, asked).await?;
+    }
+    let absent = || format!("{name} has no document {:?} at snapshot {snapshot}", id.as_str());
+    let document = document.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
+    Ok(at(
+        name.to_owned(),
+        snapshot,
+        app.answers
+            .send(document_bytes(&document), || to_json(&DocumentBody::new(document, Vector::Numbers)))
+            .await?,
+    ))
+}
+
+/// Fails with `snapshot_purged` if a search in one of `scopes` would. It is not told the id that was
+/// asked for, so that its answer can't reveal which documents were purged from other scopes.
+async fn check_unpurged(
+    app: &App,
+    name: &str,
+    schema: &Schema,
+    scopes: &BTreeSet<Value>,
+    snapshot: Snapshot,
+) -> Result<()> {
+    let Some((attribute, kind)) = schema.scoped_by() else { return Ok(()) };
+    for value in scopes.iter().filter(|value| value.kind() == kind) {
+        let scope = Some(Scope { attribute: attribute.to_owned(), value: value.clone() });
+        let listing = Search { scope, snapshot: Some(snapshot), ..Search::top(1, Ranking::Listing) };
+        app.node.searcher.search(name, listing, Options::default()).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,136 @@
+use std::time::SystemTime;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use serde::Deserialize;
+use tideline_api::{
+    ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, MAX_RESTORE_BYTES,
+    RestoreRequest, Seal, parse,
+};
+use tideline_model::{Error, HistoryPage, Result, Snapshot};
+use tideline_scheduler::Demand;
+use tideline_state::{CollectionSpec, Origin};
+use utoipa::IntoParams;
+
+use super::Shared;
+use super::collections::{check_name, described};
+use crate::answers::document_bytes;
+use crate::extract::{Path, Query};
+use crate::gate::Caller;
+use crate::reply::{Reply, json, to_json};
+
+/// A restore moves the whole cluster's numbers above the archive's, and they must stay exact in JSON.
+const MAX_RESTORED_SNAPSHOT: Snapshot = Snapshot(1 << 50);
+
+/// Seal a collection
+///
+/// A signed statement of its settings and its hash chain, as they are now. A backup begins with it.
+#[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path)),
+    responses((status = 200, body = Seal)))]
+pub async fn seal(State(app): Shared, Path(name): Path<String>) -> Reply {
+    app.node.log.fresh().await?;
+    let (key, ledger) = (app.node.notary.key().await?, app.node.log.ledger());
+    let collection = ledger.collection(&name)?;
+    collection.require_whole()?;
+    let Origin { created, last_write, through, chain, signers, holds } = ledger.origin_for(collection);
+    let (shards, replicas) = (Some(collection.shard_count()), Some(collection.replicas));
+    let seal = Seal {
+        collection: name,
+        settings: CollectionSettings::new((*collection.schema).clone(), shards, replicas),
+        created,
+        last_write,
+        through,
+        chain: chain.to_string(),
+        holds: holds.into_iter().collect(),
+        signers: signers.iter().map(ToString::to_string).collect(),
+        sealed_at: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
+        ..Seal::default()
+    };
+    Ok(json(&seal.signed(&key)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Stretch {
+    after: u64,
+    through: u64,
+}
+
+/// Read a collection's history
+///
+/// The first few of the writes numbered above `after` and up to `through`, each whole.
+#[utoipa::path(get, path = "/v1/collections/{name}/history", operation_id = "history",
+    params(("name" = String, Path), Stretch), responses((status = 200, body = HistoryBody)))]
+pub async fn read(State(app): Shared, Path(name): Path<String>, Query(stretch): Query<Stretch>) -> Reply {
+    let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
+    let HistoryPage { writes, through, purged } =
+        app.node.replication.history(&name, Snapshot(stretch.after), Snapshot(stretch.through)).await?;
+    let changes = writes.iter().flat_map(|(_, write)| &write.changes);
+    let bytes = changes.map(|it| it.id().as_str().len() + it.document().map_or(0, document_bytes)).sum();
+    let body = move || {
+        let writes = writes.into_iter().map(ArchivedWrite::from).collect();
+        to_json(&HistoryBody { writes, through, purged: purged.into_iter().collect() })
+    };
+    Ok(app.answers.send(bytes, body).await?)
+}
+
+/// Begin a restore
+///
+/// Or resume one: the reply's `snapshot` says how far it got.
+#[utoipa::path(put, path = "/v1/collections/{name}/restore", params(("name" = String, Path)),
+    request_body = BeginRestore, responses((status = 200, body = CollectionBody)))]
+pub async fn begin_restore(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let (BeginRestore { seal, shards, replicas }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
+    check_name(&name)?;
+    if seal.collection != name {
+        return Err(Error::invalid(format!(
+            "seal: it is of {:?}, the name in its receipts",
+            seal.collection
+        ))
+        .into());
+    }
+    let origin = origin_of(&seal)?;
+    let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
+    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin).await?)))
+}
+
+/// Restore writes
+///
+/// Those that are there already are skipped. The collection opens once it has the seal's hash chain.
+#[utoipa::path(post, path = "/v1/collections/{name}/restore", params(("name" = String, Path)),
+    request_body = RestoreRequest, responses((status = 200, body = Done)))]
+pub async fn restore(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let read = |json: &[u8]| {
+        let RestoreRequest { writes, chain } = parse(json)?;
+        Ok((writes.into_iter().map(ArchivedWrite::into_parts).collect::<Result<_>>()?, chain.parse()?))
+    };
+    let bodies = app.write_bodies.allowing(MAX_RESTORE_BYTES);
+    let (((writes, chain), _share), _permit) = app.admit_write(body, |body| bodies.read(body, read)).await?;
+    caller.confirm(&app).await?;
+    app.node.replication.restore(&name, writes, chain).await?;
+    Ok(json(&Done {}))
+}
+
+fn origin_of(seal: &Seal) -> Result<Origin> {
+    seal.check()?;
+    let &Seal { created, last_write, through, .. } = seal;
+    if ![created, last_write, through, MAX_RESTORED_SNAPSHOT].is_sorted() {
+        return Err(Error::invalid("seal: its numbers are out of order or too large"));
+    }
+    let signers = seal.signers.iter().map(|key| key.parse()).collect::<Result<_>>()?;
+    let holds = seal.holds.iter().cloned().collect();
+    Ok(Origin { created, last_write, through, chain: seal.chain.parse()?, signers, holds })
+}

@@ -1,0 +1,78 @@
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{Done, KeyBody, KeyList, KeySettings, NewKey, Secret, parse};
+use tideline_model::{Error, ErrorCode, Grant, Result};
+use tideline_state::ApiKey;
+
+use super::Shared;
+use super::collections::check_name;
+use crate::extract::Path;
+use crate::gate::Caller;
+use crate::reply::{Reply, json};
+
+/// Every node holds every key, and a filter travels with each search.
+const MAX_SETTINGS_BYTES: usize = 64 << 10;
+
+/// Describe the key that was sent
+#[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = KeyBody)))]
+pub async fn whoami(Extension(caller): Extension<Caller>) -> Reply {
+    Ok(json(&KeyBody::new(caller.name(), caller.grant())))
+}
+
+/// List the keys that are not revoked
+#[utoipa::path(get, path = "/v1/keys", operation_id = "list_keys", responses((status = 200, body = KeyList)))]
+pub async fn list(State(app): Shared) -> Reply {
+    let ledger = app.node.log.fresh().await?;
+    Ok(json(&KeyList {
+        keys: ledger.api_keys().map(|key| KeyBody::new(Some(&key.name), &key.grant)).collect(),
+    }))
+}
+
+/// Make a key
+///
+/// The answer is the only place where its secret appears. A name can be used once.
+#[utoipa::path(put, path = "/v1/keys/{key}", operation_id = "create_key", params(("key" = String, Path)),
+    request_body = KeySettings, responses((status = 200, body = NewKey)))]
+pub async fn create(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let (grant, _share) = app.other_bodies.read(body, read_grant).await?;
+    caller.confirm(&app).await?;
+    check_name(&name)?;
+    if Caller::RESERVED_NAMES.contains(&&*name) {
+        return Err(Error::invalid(format!("name: {name} is taken by a key in the configuration")).into());
+    }
+    if let Caller::Anyone = caller {
+        let message = "a first key would lock everyone else out; start the nodes with a root key \
+            (`tideline cluster up --secure`, or `tideline key root`)";
+        return Err(Error::new(ErrorCode::Conflict, message).into());
+    }
+    let secret = Secret::generate();
+    app.node.create_key(Arc::new(ApiKey { name: name.clone(), hash: secret.hash(), grant })).await?;
+    Ok(json(&NewKey { name, secret }))
+}
+
+/// Revoke a key
+///
+/// Once this has answered, no node lets a request begin with it.
+#[utoipa::path(delete, path = "/v1/keys/{key}", params(("key" = String, Path)),
+    responses((status = 200, body = Done)))]
+pub async fn revoke(State(app): Shared, Path(name): Path<String>) -> Reply {
+    check_name(&name)?;
+    app.node.revoke_key(&name).await?;
+    Ok(json(&Done {}))
+}
+
+fn read_grant(json: &[u8]) -> Result<Grant> {
+    if json.len() > MAX_SETTINGS_BYTES {
+        let message = format!("body: a key's settings may take {} KiB", MAX_SETTINGS_BYTES >> 10);
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    parse::<KeySettings>(json)?.into_grant()
+}

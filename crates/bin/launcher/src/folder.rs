@@ -1,0 +1,268 @@
+//! The files of a cluster:
+//!
+//! ```text
+//! authority.pem, authority.key     admit new nodes; no node needs the key
+//! root.key, monitor.key            API keys, of which nodes have only the hashes
+//! n1/node.toml                     one folder a node, which can be copied to its machine
+//! n1/authority.pem, node.pem, node.key, https.pem, https.key
+//! n1/marks/, n1/data/, n1/audit/   made by the node itself
+//! ```
+
+use std::fs;
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::num::NonZeroUsize;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tideline_client::{Client, Secret};
+use tideline_model::NodeId;
+use tideline_transport::tls::Authority;
+
+use crate::node_file::read;
+use crate::{Access, Member, NodeFile, Seed};
+
+const HTTPS_CERTIFICATE: &str = "https.pem";
+const OWNER_ONLY: u32 = 0o600;
+pub(crate) const ANYONE_READS: u32 = 0o644;
+
+/// Where a new node will run.
+#[derive(Clone, Debug)]
+pub struct Site {
+    /// The name or address that others reach it by.
+    pub host: String,
+    pub http_port: u16,
+    pub peer_port: u16,
+    pub zone: String,
+    /// For a node that shares its machine.
+    pub threads: Option<NonZeroUsize>,
+}
+
+/// What guards the HTTP ports of a new cluster.
+#[derive(Clone, Copy, Debug)]
+pub enum Security {
+    KeysAndTls,
+    /// Nothing, so they may listen on loopback only.
+    Loopback,
+    Insecure,
+}
+
+pub struct ClusterFolder {
+    path: PathBuf,
+    authority: Authority,
+    nodes: Vec<NodeFile>,
+}
+
+impl ClusterFolder {
+    pub fn exists(path: &Path) -> bool {
+        path.join("authority.key").exists()
+    }
+
+    /// Writes a new cluster with a node at each site. The first few are its voters.
+    pub fn found(path: &Path, sites: &[Site], security: Security) -> Result<Self> {
+        ensure!(!sites.is_empty(), "a cluster needs at least one node");
+        ensure!(!Self::exists(path), "{} holds a cluster already", path.display());
+        let path = std::path::absolute(path)?;
+        let mut folder = Self { path, authority: Authority::generate()?, nodes: Vec::new() };
+        let voters = (0..voters_among(sites.len())).map(|index| sites[index].member(index));
+        let seeds: Vec<Seed> =
+            voters.map(|Member { id, peer_address, .. }| Seed { id, peer_address }).collect();
+        let access = folder.write_keys(security)?;
+        for site in sites {
+            folder.write_node(seeds.clone(), access.clone(), site)?;
+        }
+        replace(&folder.path.join("authority.pem"), &folder.authority.certificate, ANYONE_READS)?;
+        // Last, since it marks the folder as whole.
+        replace(&folder.path.join("authority.key"), &folder.authority.key, OWNER_ONLY)?;
+        Ok(folder)
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let (certificate, key) = (read(&path.join("authority.pem"))?, read(&path.join("authority.key"))?);
+        let mut folder = Self { path, authority: Authority { certificate, key }, nodes: Vec::new() };
+        while folder.nodes.is_empty() || folder.config_path(folder.nodes.len()).exists() {
+            folder.nodes.push(NodeFile::load(&folder.config_path(folder.nodes.len()))?);
+        }
+        Ok(folder)
+    }
+
+    /// Writes the files of one more node, which joins when it is started. Returns its index.
+    pub fn add(&mut self, site: &Site) -> Result<usize> {
+        let NodeFile { seeds, access, .. } = self.nodes[0].clone();
+        self.write_node(seeds, Access { audit: None, ..access }, site)?;
+        Ok(self.nodes.len() - 1)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn nodes(&self) -> &[NodeFile] {
+        &self.nodes
+    }
+
+    pub fn config_path(&self, index: usize) -> PathBuf {
+        self.path.join(name_of(index)).join("node.toml")
+    }
+
+    /// A client of that node, with the root key if the cluster has one.
+    pub fn client(&self, index: usize) -> Result<Client> {
+        let NodeFile { node, access, .. } = &self.nodes[index];
+        let mut client = Client::new(&node.url)?;
+        if access.tls_certificate.is_some() {
+            client = client.trusting(self.authority.certificate.as_bytes())?;
+        }
+        let root_key = read(&self.path.join("root.key")).ok().and_then(|secret| secret.parse().ok());
+        Ok(root_key.into_iter().fold(client, Client::with_key))
+    }
+
+    fn write_keys(&self, security: Security) -> Result<Access> {
+        let Security::KeysAndTls = security else {
+            return Ok(Access { insecure: matches!(security, Security::Insecure), ..Access::default() });
+        };
+        fs::create_dir_all(&self.path).with_context(|| format!("can't make {}", self.path.display()))?;
+        let hash_of_new =
+            |name| write_new_secret(&self.path.join(name)).map(|key| Some(key.hash().to_string()));
+        Ok(Access {
+            root_key_hash: hash_of_new("root.key")?,
+            monitor_key_hash: hash_of_new("monitor.key")?,
+            tls_certificate: Some(HTTPS_CERTIFICATE.into()),
+            ..Access::default()
+        })
+    }
+
+    /// If `access` has any certificate, the node gets one of its own.
+    fn write_node(&mut self, seeds: Vec<Seed>, mut access: Access, site: &Site) -> Result<()> {
+        let (index, mut node) = (self.nodes.len(), site.member(self.nodes.len()));
+        let folder = self.path.join(&node.name);
+        fs::create_dir_all(&folder).with_context(|| format!("can't make {}", folder.display()))?;
+        if access.tls_certificate.is_some() {
+            let https = self.authority.issue_for_https(&site.host)?;
+            replace(
+                &folder.join(access.tls_certificate.insert(HTTPS_CERTIFICATE.into())),
+                &https.certificate,
+                ANYONE_READS,
+            )?;
+            replace(&folder.join(access.tls_key.insert("https.key".into())), &https.key, OWNER_ONLY)?;
+            node.url = node.url.replacen("http:", "https:", 1);
+        }
+        let file = NodeFile {
+            data: "data".into(),
+            marks: "marks".into(),
+            authority: "authority.pem".into(),
+            certificate: "node.pem".into(),
+            key: "node.key".into(),
+            listen: site.listen(site.http_port),
+            peer_listen: site.listen(site.peer_port),
+            threads: site.threads,
+            access,
+            embeddings: Vec::new(),
+            node,
+            seeds,
+        };
+        let credentials = self.authority.issue(file.node.id)?;
+        replace(&folder.join(&file.authority), &credentials.authority, ANYONE_READS)?;
+        replace(&folder.join(&file.certificate), &credentials.certificate, ANYONE_READS)?;
+        replace(&folder.join(&file.key), &credentials.key, OWNER_ONLY)?;
+        replace(&self.config_path(index), &toml::to_string(&file)?, ANYONE_READS)?;
+        self.nodes.push(NodeFile::load(&self.config_path(index))?);
+        Ok(())
+    }
+}
+
+impl Site {
+    /// A machine often resolves its own name to loopback, so only an address is bound as given.
+    fn listen(&self, port: u16) -> String {
+        let as_given = self.host == "localhost" || self.host.parse::<Ipv4Addr>().is_ok();
+        format!("{}:{port}", if as_given { &self.host } else { "0.0.0.0" })
+    }
+
+    fn member(&self, index: usize) -> Member {
+        Member {
+            id: NodeId(index as u32 + 1),
+            name: name_of(index),
+            url: format!("http://{}:{}", self.host, self.http_port),
+            peer_address: format!("{}:{}", self.host, self.peer_port),
+            machine: self.host.clone(),
+            zone: self.zone.clone(),
+        }
+    }
+}
+
+fn name_of(index: usize) -> String {
+    format!("n{}", index + 1)
+}
+
+/// An even number tolerates no more failures than the odd one below it, and more than five only
+/// slow each commit.
+fn voters_among(nodes: usize) -> usize {
+    match nodes {
+        ..=2 => 1,
+        3..=4 => 3,
+        _ => 5,
+    }
+}
+
+/// Draws an API key into a file that only its owner can read, and that must not exist.
+pub fn write_new_secret(path: &Path) -> Result<Secret> {
+    ensure!(!path.exists(), "{} exists, and may hold a key that is in use", path.display());
+    let secret = Secret::generate();
+    replace(path, &format!("{}\n", secret.expose()), OWNER_ONLY)?;
+    Ok(secret)
+}
+
+/// A reader sees the old file or the whole new one.
+pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let draft = path.with_added_extension("new");
+        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn site(number: u16) -> Site {
+        Site {
+            host: format!("host-{number}"),
+            http_port: 7700,
+            peer_port: 7701,
+            zone: "a".into(),
+            threads: None,
+        }
+    }
+
+    #[test]
+    fn a_folder_is_founded_once_and_reopens_with_its_added_nodes() {
+        let root = tempfile::tempdir().unwrap();
+        let sites: Vec<Site> = (0..4).map(site).collect();
+        let mut folder = ClusterFolder::found(root.path(), &sites, Security::KeysAndTls).unwrap();
+        assert_eq!(folder.add(&site(4)).unwrap(), 4);
+        assert!(ClusterFolder::found(root.path(), &sites, Security::Loopback).is_err());
+
+        let reopened = ClusterFolder::open(root.path()).unwrap();
+        assert_eq!(reopened.nodes(), folder.nodes());
+        for file in reopened.nodes() {
+            assert_eq!(file.seeds.len(), 3);
+            assert!(!file.marks.starts_with(&file.data) && !file.key.starts_with(&file.data));
+            file.credentials().unwrap();
+            assert!(file.access.root_key_hash.is_some() && file.node.url.starts_with("https:"));
+            assert_eq!(file.access.tls_key, Some(file.key.with_file_name("https.key")));
+        }
+    }
+
+    #[test]
+    fn an_unknown_key_is_refused_by_name() {
+        let root = tempfile::tempdir().unwrap();
+        let path = ClusterFolder::found(root.path(), &[site(0)], Security::Loopback).unwrap().config_path(0);
+        fs::write(&path, format!("treads = 4\n{}", read(&path).unwrap())).unwrap();
+        assert!(format!("{:#}", NodeFile::load(&path).unwrap_err()).contains("treads"));
+    }
+}

@@ -1,0 +1,81 @@
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tideline_model::NodeId;
+use tideline_transport::tls::Credentials;
+
+use crate::{Access, Embeddings};
+
+/// A node's `node.toml`. Relative paths in it start from its own folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    pub data: PathBuf,
+    /// A folder for the mark that says the cluster has been founded. It must outlive a lost `data`,
+    /// or an emptied node could found a second cluster.
+    pub marks: PathBuf,
+    pub authority: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// Where to listen for clients.
+    pub listen: String,
+    /// Where to listen for other nodes.
+    pub peer_listen: String,
+    /// For searching. One for each core if left out.
+    pub threads: Option<NonZeroUsize>,
+    #[serde(default)]
+    pub access: Access,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub embeddings: Vec<Embeddings>,
+    pub node: Member,
+    /// The first voters, the same on every node. They found the cluster; others join through them.
+    pub seeds: Vec<Seed>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seed {
+    pub id: NodeId,
+    pub peer_address: String,
+}
+
+/// A node as others know it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub id: NodeId,
+    pub name: String,
+    pub url: String,
+    pub peer_address: String,
+    /// Replicas of a shard are spread over zones first, then over machines.
+    pub machine: String,
+    pub zone: String,
+}
+
+impl NodeFile {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut file: Self = toml::from_str(&read(path)?).with_context(|| path.display().to_string())?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let Self { data, marks, authority, certificate, key, .. } = &mut file;
+        for path in [data, marks, authority, certificate, key] {
+            *path = folder.join(&path);
+        }
+        file.access.start_paths_from(folder);
+        for path in file.embeddings.iter_mut().filter_map(|model| model.key_file.as_mut()) {
+            *path = folder.join(&path);
+        }
+        Ok(file)
+    }
+
+    pub fn credentials(&self) -> Result<Credentials> {
+        let (authority, certificate) = (read(&self.authority)?, read(&self.certificate)?);
+        Ok(Credentials { authority, certificate, key: read(&self.key)? })
+    }
+}
+
+pub(crate) fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
+}

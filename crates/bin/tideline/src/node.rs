@@ -1,0 +1,65 @@
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tideline_launcher::{Access, Member, NodeFile};
+use tideline_node::{Config, Node};
+use tideline_runtime::RealDisk;
+use tideline_scan::Engine;
+use tideline_state::NodeSpec;
+use tideline_transport::TlsNetwork;
+
+use crate::door;
+use crate::models::ModelFlags;
+use crate::process::{block_on, stop_signal};
+use crate::tuning::Tuning;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A node.toml, as `cluster init` writes them
+    #[arg(long, env = "TIDELINE_CONFIG")]
+    config: PathBuf,
+    /// In place of the file's `listen`
+    #[arg(long, env = "TIDELINE_LISTEN")]
+    listen: Option<String>,
+    #[command(flatten)]
+    tuning: Tuning,
+    #[command(flatten)]
+    models: ModelFlags,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(Arguments { config, listen, mut tuning, models, access }: Arguments) -> Result<()> {
+    let mut file = NodeFile::load(&config)?;
+    file.listen = listen.unwrap_or(file.listen);
+    file.access = access.or(file.access);
+    tuning.threads = tuning.threads.or(file.threads);
+    block_on(Some(tuning.threads()), start(file, config.parent().unwrap_or(Path::new("")), tuning, models))
+}
+
+async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) -> Result<()> {
+    let stop = stop_signal()?;
+    let models = models.open(file.embeddings.clone())?;
+    let cant_open = |folder: &Path| format!("can't open {}", folder.display());
+    let host = tuning.host(&file.data)?;
+    let marks = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
+    let door = door::open(&file.listen, file.access.clone(), home).await?;
+    let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;
+    let network = network.with_context(|| format!("can't listen on {}", file.peer_listen))?;
+
+    let Member { id, name, url, peer_address, machine, zone } = file.node;
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), name, url, data = %file.data.display(), "starting");
+    let config = Config {
+        me: NodeSpec { id, name: name.clone(), address: peer_address, url, machine, zone },
+        voters: file.seeds.len(),
+        seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
+        marks: Arc::new(marks),
+        engine: Engine::new(tuning.threads()),
+        settings: tuning.settings(),
+    };
+    let node = Node::start(host, network.clone(), config);
+    network.serve(node.clone())?;
+    tideline_server::serve(door, name, node, models, stop).await;
+    Ok(())
+}

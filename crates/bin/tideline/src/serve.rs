@@ -1,0 +1,56 @@
+//! A cluster of one node, whose network is a function call.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tideline_launcher::Access;
+use tideline_model::NodeId;
+use tideline_node::{Config, Node};
+use tideline_scan::Engine;
+use tideline_state::NodeSpec;
+use tideline_transport::LocalHub;
+
+use crate::door;
+use crate::models::ModelFlags;
+use crate::process::{block_on, stop_signal};
+use crate::tuning::Tuning;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, env = "TIDELINE_DATA", default_value = "tideline-data")]
+    data: PathBuf,
+    /// Port 0 takes any that is free
+    #[arg(long, env = "TIDELINE_LISTEN", default_value = "127.0.0.1:7700")]
+    listen: String,
+    #[command(flatten)]
+    tuning: Tuning,
+    #[command(flatten)]
+    models: ModelFlags,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Result<()> {
+    block_on(Some(tuning.threads()), async {
+        let stop = stop_signal()?;
+        let models = models.open(Vec::new())?;
+        let door = door::open(&listen, access, &data).await?;
+        let (id, name, url) = (NodeId(1), "n1".to_owned(), door.port.url()?);
+        let host = tuning.host(&data)?;
+        let config = Config {
+            me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
+            seeds: [(id, String::new())].into(),
+            voters: 1,
+            marks: host.disk.clone(),
+            engine: Engine::new(tuning.threads()),
+            settings: tuning.settings(),
+        };
+        let network = LocalHub::default().join(id);
+        let node = Node::start(host, network.clone(), config);
+        network.serve(node.clone());
+        println!("Tideline {} at {url}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
+        println!("Next, open that for the console, or run: tideline collection create cases --url {url}");
+        tideline_server::serve(door, name, node, models, stop).await;
+        Ok(())
+    })
+}

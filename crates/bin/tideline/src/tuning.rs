@@ -1,0 +1,68 @@
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use tideline_node::Settings;
+use tideline_runtime::{Host, available_memory_bytes};
+
+use crate::process::return_memory_promptly_when_short;
+
+const LEAST_MEMORY_LIMIT: ByteSize = ByteSize::mb(16);
+
+/// The flags that `serve` and `node` share. None of them can change an answer.
+#[derive(clap::Args)]
+pub struct Tuning {
+    /// How many cores to use [default: all]
+    #[arg(long, env = "TIDELINE_THREADS")]
+    pub threads: Option<NonZeroUsize>,
+    /// The most memory to use, such as 16GiB, not counting the page cache [default: the control group's, or all]
+    #[arg(long, env = "TIDELINE_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_memory_limit)]
+    memory_limit: Option<u64>,
+    /// Under a load that would make searches take longer than this, refuse some [default: 1000]
+    #[arg(long, env = "TIDELINE_LATENCY_GOAL_MS")]
+    latency_goal_ms: Option<NonZeroU64>,
+    /// For tests: checkpoint, merge and compact every few writes
+    #[arg(long, env = "TIDELINE_SMALL_THRESHOLDS", hide = true)]
+    small_thresholds: bool,
+}
+
+impl Tuning {
+    pub fn threads(&self) -> usize {
+        self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+
+    /// This machine, with its memory limited and measured. It must be called within the runtime.
+    pub fn host(&self, data: &Path) -> Result<Host> {
+        let host = Host::real(data).with_context(|| format!("can't open {}", data.display()))?;
+        host.memory.set_limit(self.memory_limit());
+        tokio::spawn(host.memory.clone().keep_measuring());
+        tokio::spawn(return_memory_promptly_when_short(host.memory.clone()));
+        Ok(host)
+    }
+
+    fn memory_limit(&self) -> u64 {
+        self.memory_limit.or_else(available_memory_bytes).unwrap_or(u64::MAX)
+    }
+
+    pub fn settings(&self) -> Settings {
+        let mut settings = if self.small_thresholds { Settings::small() } else { Settings::default() };
+        settings.replication.cores = self.threads();
+        settings.replication.fit_memory(self.memory_limit());
+        settings.search.fit_memory(self.memory_limit());
+        if let Some(goal) = self.latency_goal_ms {
+            settings.search.latency_goal = Duration::from_millis(goal.get());
+        }
+        settings
+    }
+}
+
+fn parse_memory_limit(text: &str) -> Result<u64, String> {
+    match text.parse::<ByteSize>()? {
+        limit if limit < LEAST_MEMORY_LIMIT => {
+            Err("no node runs in so little; give a unit, as in 16GiB".into())
+        }
+        limit => Ok(limit.as_u64()),
+    }
+}

@@ -1,0 +1,96 @@
+//! Votes are calls, and cutoffs and candidates are frames. A stranger can deliver neither.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::json;
+use tideline_consensus::message::Request;
+use tideline_consensus::recovery::Ask;
+use tideline_launcher::NodeFile;
+use tideline_model::NodeId;
+use tideline_protocol::{AttemptId, Frame, Order};
+use tideline_transport::tls::{Authority, Credentials};
+use tideline_transport::{Handler, Network, Service, TlsNetwork, decode, encode};
+use tokio::sync::mpsc;
+
+use super::{Guarded, SEARCH};
+use crate::support::eventually;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Passes on the number of each attempt that a reply comes for.
+struct Listener(mpsc::UnboundedSender<u32>);
+
+#[async_trait]
+impl Handler for Listener {
+    async fn call(self: Arc<Self>, _: NodeId, _: Service, _: Bytes) -> Option<Bytes> {
+        None
+    }
+
+    fn frame(&self, _: NodeId, frame: Bytes) {
+        if let Some(Frame::Reply(attempt, _)) = decode(&frame) {
+            self.0.send(attempt.number).ok();
+        }
+    }
+
+    fn link_lost(&self, _: NodeId) {}
+}
+
+/// Says that it is n3 to n1, with a frame that n1 would answer and a call to each service.
+/// Returns how many of the calls were answered.
+async fn knock(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
+    network.introduce(n1.node.id, &n1.node.peer_address);
+    network
+        .send(n1.node.id, encode(&Frame::Order(AttemptId { number, ..AttemptId::default() }, Order::Probe)));
+    // A recovering voter's survey, a request for a part, and a cancellation.
+    let calls = [
+        (Service::Log, encode(&Request::Recover(Ask::Survey))),
+        (Service::Replication, encode(&json!({"Part": vec![0u8; 32]}))),
+        (Service::Search, encode(&json!({"Cancel": {"request_id": "r"}}))),
+    ];
+    let mut answered = 0;
+    for (service, request) in calls {
+        answered += usize::from(network.call(n1.node.id, service, request, PATIENCE).await.is_ok());
+    }
+    answered
+}
+
+#[tokio::test]
+async fn a_process_without_the_clusters_certificate_is_heard_by_no_node() {
+    let mut guarded = Guarded::start(3).await;
+    guarded.cluster.kill(2);
+    let path = |name: &str| guarded.folder.path().join(name);
+    let [n1, n3] = ["n1/node.toml", "n3/node.toml"].map(|name| NodeFile::load(&path(name)).unwrap());
+    let (sender, mut replies) = mpsc::unbounded_channel();
+    let start = async |address: &str, credentials| {
+        let network = TlsNetwork::bind(n3.node.id, address, credentials).await.unwrap();
+        network.serve(Arc::new(Listener(sender.clone()))).unwrap();
+        network
+    };
+    // It stands where n3 stood, so it would hear n1 answer any frame sent in n3's name.
+    let genuine = start(&n3.peer_listen, n3.credentials().unwrap()).await;
+
+    let read = |name| fs::read_to_string(path(name)).unwrap();
+    let with = |certificate, key| Credentials { authority: read("authority.pem"), certificate, key };
+    let foreign = Authority::generate().unwrap().issue(n3.node.id).unwrap();
+    for credentials in [
+        with(foreign.certificate, foreign.key),
+        with(read("n3/https.pem"), read("n3/https.key")),
+        with(read("n2/node.pem"), read("n2/node.key")),
+    ] {
+        assert_eq!(knock(&*start("127.0.0.1:0", credentials).await, &n1, 666).await, 0);
+    }
+
+    let replies = tokio::sync::Mutex::new(&mut replies);
+    let heard = || async {
+        assert_eq!(knock(&genuine, &n1, 1).await, 3);
+        replies.lock().await.try_recv().ok()
+    };
+    assert_eq!(eventually("a reply to the genuine frame", heard).await, 1);
+    guarded.ok(&guarded.root, SEARCH, json!({})).await;
+    let mut replies = replies.lock().await;
+    assert!(std::iter::from_fn(|| replies.try_recv().ok()).all(|number| number != 666));
+}

@@ -1,0 +1,135 @@
+//! What a node has heard of the others: who leads, who votes and who has gone silent.
+//!
+//! Signs of life go up the tree of followers with their polls, and the leader's summary comes down
+//! with the replies. None of it is trusted for safety.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tideline_model::NodeId;
+use tideline_state::Health;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::types::Membership;
+
+/// How often the leader issues advice.
+pub const BEAT: Duration = Duration::from_millis(500);
+/// A sign of life climbs one level of the tree with each beat, and may have to go round a failure.
+pub const SILENT_AFTER: Duration = Duration::from_secs(4);
+/// With no news of a leader for this long, a node counts itself cut off.
+pub const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+
+/// Later leaders are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Leader {
+    pub term: u64,
+    pub node: NodeId,
+}
+
+/// A leader and its count of beats.
+pub type Edition = (Leader, u64);
+
+/// Issued only within about a heartbeat of a majority confirming the leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Advice {
+    pub edition: Edition,
+    /// The last that was committed.
+    pub membership: Arc<Membership>,
+    /// The nodes that don't seem alive.
+    pub missing: BTreeMap<NodeId, Health>,
+}
+
+impl Advice {
+    pub fn health(&self, node: NodeId) -> Health {
+        self.missing.get(&node).copied().unwrap_or(Health::Alive)
+    }
+}
+
+#[derive(Default)]
+pub struct Hearsay {
+    pub leader: watch::Sender<Option<Leader>>,
+    pub advice: watch::Sender<Option<Arc<Advice>>>,
+    advised_at: Mutex<Option<Instant>>,
+    /// The leader before the latest, and when this node heard of its end.
+    deposed: Mutex<Option<(NodeId, Instant)>>,
+    heard_at: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Hearsay {
+    pub fn leader(&self) -> Option<Leader> {
+        *self.leader.borrow()
+    }
+
+    pub fn advice(&self) -> Option<Arc<Advice>> {
+        self.advice.borrow().clone()
+    }
+
+    /// The advice, if it came within `age`.
+    pub fn recent_advice(&self, age: Duration) -> Option<Arc<Advice>> {
+        self.advised_at.lock().filter(|at| at.elapsed() < age).and_then(|_| self.advice())
+    }
+
+    pub fn seems_alive(&self, node: NodeId) -> bool {
+        self.advice.borrow().as_ref().is_none_or(|advice| advice.health(node) == Health::Alive)
+    }
+
+    pub fn hear_of_leader(&self, leader: Leader) {
+        self.leader.send_if_modified(|known| {
+            let is_newer = *known < Some(leader);
+            if is_newer {
+                *self.deposed.lock() = known.replace(leader).map(|before| (before.node, Instant::now()));
+            }
+            is_newer
+        });
+    }
+
+    /// A leader is often replaced because it has failed, which the advice takes a while to say.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        let leader = self.leader().map(|leader| leader.node);
+        let deposed = self.deposed.lock().filter(|&(who, _)| Some(who) != leader);
+        deposed.is_some_and(|(who, at)| who == node && at.elapsed() < 2 * SILENT_AFTER)
+            || !self.seems_alive(node)
+    }
+
+    pub fn take_advice(&self, advice: Arc<Advice>) {
+        let mut advised_at = self.advised_at.lock();
+        if self.advice().is_none_or(|known| known.edition < advice.edition) {
+            *advised_at = Some(Instant::now());
+            self.hear_of_leader(advice.edition.0);
+            self.advice.send_replace(Some(advice));
+        }
+    }
+
+    /// Each of these nodes was alive that long ago.
+    pub fn hear_of_nodes(&self, ages: impl IntoIterator<Item = (NodeId, Duration)>) {
+        let (mut heard_at, now) = (self.heard_at.lock(), Instant::now());
+        for (node, at) in ages.into_iter().filter_map(|(node, age)| Some((node, now.checked_sub(age)?))) {
+            let known = heard_at.entry(node).or_insert(at);
+            *known = at.max(*known);
+        }
+    }
+
+    pub fn recently_heard(&self) -> Vec<(NodeId, Duration)> {
+        let (heard_at, now) = (self.heard_at.lock(), Instant::now());
+        heard_at.iter().map(|(&node, &at)| (node, now - at)).filter(|(_, age)| *age < SILENT_AFTER).collect()
+    }
+
+    /// A leader's judgement, after it has `listened` for this long. Until it hears of a node, it keeps
+    /// its predecessor's word: a new voter's arrival deposes it, and must not revive the dead.
+    pub fn judge(&self, node: NodeId, listened: Duration, dead_after: Duration) -> Health {
+        let silence = self.heard_at.lock().get(&node).map_or(Duration::MAX, Instant::elapsed);
+        if silence <= SILENT_AFTER {
+            return Health::Alive;
+        }
+        let witnessed = match silence.min(listened) {
+            long if long > dead_after => Health::Dead,
+            long if long > SILENT_AFTER => Health::Silent,
+            _ => Health::Alive,
+        };
+        self.advice().map_or(witnessed, |advice| witnessed.max(advice.health(node)))
+    }
+}

@@ -1,0 +1,194 @@
+//! Brings a node up to date when it has missed more than one ordinary reply may carry.
+//!
+//! Polls, reads and commits have short timeouts, so their replies bring only a page of commands. A node that is
+//! still behind after one fetches the rest here, in calls of bounded size: further pages, or else the whole
+//! ledger piece by piece. One task does that for the node, so it goes on when whoever waited for it gives up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Error, ErrorCode, Lineage, NodeId, Result, Snapshot};
+use tideline_runtime::Charge;
+use tideline_state::Ledger;
+use tideline_transport::{decode, encode};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::context::Context;
+use crate::feed::Update;
+use crate::message::Request;
+
+/// A first call's timeout. It doubles each time that it runs out, for slow links and very large ledgers.
+const SHORTEST_TIMEOUT: Duration = Duration::from_secs(2);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(32);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// A source keeps an encoded ledger, and the commands after it, for this long after the last call for them.
+const KEPT_FOR: Duration = Duration::from_secs(40);
+/// Most of a ledger's bytes are names of fields and repeated digests.
+const ZSTD_LEVEL: i32 = 1;
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// The last node that was found to be ahead of this one, and its position.
+    wanted: watch::Sender<Option<(NodeId, Snapshot)>>,
+    /// All who are behind this node share one.
+    export: Mutex<Option<Export>>,
+}
+
+/// A whole ledger, encoded and compressed.
+struct Export {
+    position: Snapshot,
+    digest: Digest,
+    bytes: Bytes,
+    used_at: Instant,
+    _memory: Charge,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ask {
+    position: Snapshot,
+    /// The ledger that the asker is fetching, and how many of its bytes it has.
+    fetching: Option<(Digest, usize)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Commands(Update),
+    /// The next of the ledger that was asked for, or the first of another.
+    Piece {
+        digest: Digest,
+        total_bytes: usize,
+        offset: usize,
+        bytes: Bytes,
+    },
+}
+
+/// Takes `source`'s update, and waits up to `limit` for the rest if it was only a page. Returns whether this
+/// node has reached the position that `source` had.
+pub async fn accept(context: &Context, source: NodeId, update: Update, limit: Duration) -> bool {
+    let Some(head) = context.feed.accept(update) else { return true };
+    context.catch_up.wanted.send_replace(Some((source, head)));
+    let mut ledgers = context.feed.changes();
+    timeout(limit, ledgers.wait_for(|ledger| ledger.position() >= head)).await.is_ok()
+}
+
+pub async fn keep_catching_up(context: Arc<Context>) {
+    let mut wanted = context.catch_up.wanted.subscribe();
+    let mut download =
+        Download { context: context.clone(), digest: None, bytes: Vec::new(), limit: SHORTEST_TIMEOUT };
+    wanted.mark_changed();
+    while wanted.changed().await.is_ok() {
+        let Some((source, head)) = *wanted.borrow_and_update() else { continue };
+        if let Err(error) = download.reach(source, head).await {
+            // The next poll names a source again. If that has the same ledger, the download resumes.
+            context.host.failures.report("follow_log", &error.within(format_args!("node {source}")));
+            sleep(PAUSE_AFTER_FAILURE).await;
+        }
+    }
+}
+
+struct Download {
+    context: Arc<Context>,
+    digest: Option<Digest>,
+    bytes: Vec<u8>,
+    limit: Duration,
+}
+
+impl Download {
+    async fn reach(&mut self, source: NodeId, head: Snapshot) -> Result<()> {
+        while self.context.feed.position() < head {
+            let position = self.context.feed.position();
+            match self.ask(source, position).await? {
+                Reply::Commands(update) => _ = self.context.feed.accept(update),
+                Reply::Piece { digest, total_bytes, offset, bytes } => {
+                    self.digest = Some(digest);
+                    self.bytes.truncate(offset);
+                    self.bytes.extend_from_slice(&bytes);
+                    if self.bytes.len() < total_bytes {
+                        continue;
+                    }
+                    self.install(digest).await?;
+                }
+            }
+            if self.context.feed.position() == position {
+                return Err(Error::new(ErrorCode::NoQuorum, "it has lost the commands that it offered"));
+            }
+        }
+        self.digest = None;
+        self.bytes = Vec::new();
+        self.limit = SHORTEST_TIMEOUT;
+        Ok(())
+    }
+
+    async fn ask(&mut self, source: NodeId, position: Snapshot) -> Result<Reply> {
+        let fetching = self.digest.map(|digest| (digest, self.bytes.len()));
+        let began = Instant::now();
+        let reply = self.context.ask(source, Request::CatchUp(Ask { position, fetching }), self.limit).await;
+        self.limit = (began.elapsed() * 2).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
+        reply.map_err(|_| Error::new(ErrorCode::NoQuorum, "no reply with the commands that this node missed"))
+    }
+
+    async fn install(&mut self, digest: Digest) -> Result<()> {
+        self.digest = None;
+        let bytes = std::mem::take(&mut self.bytes);
+        let open = move || {
+            let bytes = Some(bytes).filter(|bytes| Digest::of(bytes) == digest)?;
+            decode::<(Lineage, Ledger)>(&zstd::decode_all(&bytes[..]).ok()?)
+        };
+        let opened = self.context.host.blocking(open).await;
+        let (lineage, ledger) = opened.ok_or_else(|| Error::corrupt("its ledger arrived damaged"))?;
+        self.context.feed.publish(lineage, &ledger, ledger.position(), Vec::new());
+        Ok(())
+    }
+}
+
+pub async fn answer(context: &Arc<Context>, Ask { position, fetching }: Ask) -> Reply {
+    // Otherwise the commands that follow this reply could be gone by the time that a slow link has carried it.
+    context.feed.keep_commands_until(Instant::now() + KEPT_FOR);
+    if let Some(update) = context.feed.page_from(position) {
+        return Reply::Commands(update);
+    }
+    let mut export = context.catch_up.export.lock().await;
+    let is_asked_for = |export: &Export| fetching.is_some_and(|(digest, _)| digest == export.digest);
+    let is_useful =
+        |export: &Export| is_asked_for(export) || context.feed.has_commands_after(export.position);
+    let export = match export.take().filter(is_useful) {
+        Some(useful) => export.insert(useful),
+        None => export.insert(Export::new(context).await),
+    };
+    export.used_at = Instant::now();
+    let total_bytes = export.bytes.len();
+    let offset = fetching.filter(|_| is_asked_for(export)).map_or(0, |(_, offset)| offset.min(total_bytes));
+    let end = total_bytes.min(offset + context.config.settings.snapshot_chunk_bytes);
+    Reply::Piece { digest: export.digest, total_bytes, offset, bytes: export.bytes.slice(offset..end) }
+}
+
+impl Export {
+    async fn new(context: &Arc<Context>) -> Self {
+        let (lineage, ledger) = context.feed.whole();
+        let position = ledger.position();
+        let seal = move || {
+            let bytes =
+                zstd::bulk::compress(&encode(&(lineage, ledger)), ZSTD_LEVEL).expect("zstd takes any bytes");
+            (Digest::of(&bytes), Bytes::from(bytes))
+        };
+        let (digest, bytes) = context.host.blocking(seal).await;
+        tokio::spawn(release_when_idle(context.clone(), digest));
+        let _memory = context.host.memory.charge(bytes.len() as u64);
+        Self { position, digest, bytes, used_at: Instant::now(), _memory }
+    }
+}
+
+async fn release_when_idle(context: Arc<Context>, digest: Digest) {
+    loop {
+        let mut export = context.catch_up.export.lock().await;
+        export.take_if(|export| export.used_at.elapsed() >= KEPT_FOR);
+        let Some(used_at) = export.as_ref().filter(|it| it.digest == digest).map(|it| it.used_at) else {
+            return;
+        };
+        drop(export);
+        sleep_until(used_at + KEPT_FOR).await;
+    }
+}

@@ -1,0 +1,100 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tideline_model::NodeId;
+use tideline_runtime::Host;
+use tideline_transport::{Network, NoReply, Service, decode, encode};
+
+use crate::Config;
+use crate::advice::Hearsay;
+use crate::catch_up::CatchUp;
+use crate::feed::Feed;
+use crate::message::Request;
+use crate::parcel::Depot;
+use crate::types::Membership;
+
+/// What the parts of one node's log share, whether or not it votes.
+pub struct Context {
+    pub me: NodeId,
+    pub host: Host,
+    pub config: Config,
+    pub feed: Arc<Feed>,
+    pub catch_up: CatchUp,
+    pub hearsay: Hearsay,
+    /// Held while commands are pulled, so that many who need them ask once.
+    pub pulling: tokio::sync::Mutex<()>,
+    /// Likewise, through a relay. Two nodes may relay for each other, so one lock would deadlock.
+    pub pulling_through: tokio::sync::Mutex<()>,
+    pub depot: Depot,
+    pub network: Arc<dyn Network>,
+    /// The seeds, and every node that this one has heard of as a voter.
+    contacts: Mutex<BTreeSet<NodeId>>,
+}
+
+impl Context {
+    pub fn new(host: Host, network: Arc<dyn Network>, config: Config) -> Self {
+        for (&seed, address) in &config.seeds {
+            network.introduce(seed, address);
+        }
+        let feed = Arc::new(Feed::new(network.clone(), &config.settings));
+        let contacts = Mutex::new(config.seeds.keys().copied().collect());
+        Self {
+            me: config.me.id,
+            host,
+            config,
+            feed,
+            catch_up: CatchUp::default(),
+            hearsay: Hearsay::default(),
+            pulling: Default::default(),
+            pulling_through: Default::default(),
+            depot: Depot::new(),
+            network,
+            contacts,
+        }
+    }
+
+    pub fn contacts(&self) -> BTreeSet<NodeId> {
+        self.contacts.lock().clone()
+    }
+
+    pub fn meet(&self, membership: &Membership) {
+        for (&id, node) in membership.nodes() {
+            // The ledger's address is the newer one.
+            if self.contacts.lock().insert(id) && self.feed.ledger().node(id).is_none() {
+                self.network.introduce(id, &node.addr);
+            }
+        }
+    }
+
+    pub async fn ask<Reply: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Reply, NoReply> {
+        self.network.ask(to, Service::Log, &request, timeout).await
+    }
+
+    /// `via` may be `to` itself.
+    pub async fn ask_via<Reply: DeserializeOwned>(
+        &self,
+        via: NodeId,
+        to: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Reply, NoReply> {
+        if via == to {
+            return self.ask(to, request, timeout).await;
+        }
+        let reply = self.send_parcel(via, &self.parcel(to, Service::Log, encode(&request), timeout)).await;
+        reply.and_then(|reply| decode(&reply)).ok_or(NoReply::Lost)
+    }
+
+    /// The contacts that might reach `to` when this node can't.
+    pub fn go_betweens(&self, to: NodeId) -> Vec<NodeId> {
+        self.contacts().into_iter().filter(|&node| node != to && node != self.me).collect()
+    }
+}

@@ -1,0 +1,241 @@
+//! Takes commits and reads to whoever leads, across elections and around broken links.
+//!
+//! A commit goes straight to the leader. A read goes to one of the other voters, which batches it
+//! with those of many nodes. If the first way is slow, the others are tried beside it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_state::{Command, Ledger, Outcome};
+use tideline_transport::NoReply;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use crate::advice::{CUT_OFF_AFTER, Leader};
+use crate::message::{Errand, Request, Served, Unserved};
+use crate::{Log, catch_up};
+
+/// No attempt begins later than this, which is long enough for an election.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A first attempt's timeout. It doubles each time that it runs out, for slow disks and links.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(2000);
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long each way has before the next is tried too.
+const COMMIT_HEAD_START: Duration = Duration::from_millis(600);
+const READ_HEAD_START: Duration = Duration::from_millis(80);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// After a read that served this many, the next waits a moment, and so serves more. Fewer may be
+/// clients that take turns, who would only be slowed.
+const CROWD: usize = 3;
+const LONGEST_PAUSE: Duration = Duration::from_millis(3);
+pub const MAX_WAITING_READS: usize = 16_384;
+
+pub type Reader = oneshot::Sender<Result<Arc<Ledger>>>;
+
+/// One errand, on all of its ways.
+struct Trip {
+    errand: Errand,
+    ends_at: Instant,
+    /// The attempts of which it is not known that they put nothing in the log.
+    unsure: AtomicUsize,
+}
+
+impl Log {
+    /// Fails with `no_quorum`, `disk_full`, `overloaded` or `conflict` only if the command is surely not in the
+    /// log, and otherwise with `outcome_unknown`. The command may be delivered more than once. On
+    /// `Ok`, this node's ledger is at least as new as the one that gave the outcome.
+    pub async fn commit(&self, command: Command) -> Result<Outcome> {
+        Ok(self.commit_all(vec![command]).await?.remove(0))
+    }
+
+    /// As [`Self::commit`] for each command, at about the cost of one. They are not atomic: each is
+    /// judged alone, and after `outcome_unknown` any of them may have taken effect.
+    pub async fn commit_all(&self, commands: Vec<Command>) -> Result<Vec<Outcome>> {
+        for command in &commands {
+            self.require_version_for(command).await?;
+        }
+        let count = commands.len();
+        let outcomes = self.run(Errand::Commit(commands.into_iter().map(Arc::new).collect())).await?;
+        assert_eq!(outcomes.len(), count, "each command has an outcome");
+        Ok(outcomes)
+    }
+
+    /// A ledger with every command that was committed before this call.
+    pub async fn fresh(&self) -> Result<Arc<Ledger>> {
+        let overloaded = || Error::new(ErrorCode::Overloaded, "too many requests are waiting for the log");
+        let (reader, ledger) = oneshot::channel();
+        self.readers.try_send(reader).map_err(|_| overloaded())?;
+        ledger.await.map_err(|_| self.no_quorum())?
+    }
+
+    /// One read serves all who were waiting before it began.
+    pub(crate) async fn keep_reading(self: Arc<Self>, mut readers: mpsc::Receiver<Reader>) {
+        let mut batch = Vec::new();
+        while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
+            let began = Instant::now();
+            let ledger = tokio::select! {
+                biased;
+                read = self.run(Errand::Read) => read.map(|_| self.ledger()),
+                never = self.keep_challenging() => match never {},
+            };
+            let was_crowded = batch.len() >= CROWD;
+            batch.drain(..).for_each(|reader| _ = reader.send(ledger.clone()));
+            if was_crowded {
+                crate::pause_until(Instant::now() + LONGEST_PAUSE.min(began.elapsed() / 2)).await;
+            }
+        }
+    }
+
+    /// Runs another node's errand. Its read is one of this node's that begins after it was asked for.
+    pub(crate) async fn relay(&self, errand: Errand, position: Snapshot) -> Served {
+        let outcome = match errand {
+            Errand::Read => self.fresh().await.map(|_| Vec::new()).map_err(|_| Unserved::NotLeading)?,
+            Errand::Commit(_) => {
+                let leader = self.leader().ok_or(Unserved::NotLeading)?;
+                self.attempt(leader, leader, errand, PATIENCE).await?
+            }
+        };
+        Ok((outcome, self.context.feed.update_from(position)))
+    }
+
+    pub(crate) async fn run(&self, errand: Errand) -> Result<Vec<Outcome>> {
+        self.require_a_log()?;
+        let trip = Trip { errand, ends_at: Instant::now() + PATIENCE, unsure: AtomicUsize::new(0) };
+        let mut leaders = self.context.hearsay.leader.subscribe();
+        let error = loop {
+            let leader = *leaders.borrow_and_update();
+            let ending = tokio::select! {
+                biased;
+                ending = self.race(leader, &trip) => ending,
+                _ = leaders.changed() => None,
+            };
+            match ending {
+                Some(Ok(outcome)) => return Ok(outcome),
+                Some(Err(refusal)) => break refusal,
+                None if Instant::now() >= trip.ends_at => break self.no_quorum(),
+                None => {}
+            }
+        };
+        if trip.is_read() || trip.unsure.into_inner() == 0 {
+            return Err(error);
+        }
+        Err(Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {error}")))
+    }
+
+    /// The first outcome or refusal that any way brings. `None` once the trip's time is up.
+    async fn race(&self, leader: Option<Leader>, trip: &Trip) -> Option<Result<Vec<Outcome>>> {
+        if let Some(leader) = leader {
+            let head_start = if trip.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START };
+            let try_way = async |(place, way): (u32, NodeId)| {
+                if place > 0 {
+                    timeout_at(trip.ends_at, sleep(head_start * place)).await.ok()?;
+                }
+                let ending = self.keep_attempting(way, leader.node, trip).await?;
+                if place > 0 {
+                    self.ways.prefer(way, leader, &trip.errand);
+                }
+                Some(ending)
+            };
+            let ways = self.ways.in_order(&self.context, leader, &trip.errand);
+            let mut endings: FuturesUnordered<_> = (0..).zip(ways).map(try_way).collect();
+            while let Some(ending) = endings.next().await {
+                if ending.is_some() {
+                    return ending;
+                }
+            }
+        }
+        sleep_until(trip.ends_at).await;
+        None
+    }
+
+    async fn keep_attempting(
+        &self,
+        way: NodeId,
+        leader: NodeId,
+        trip: &Trip,
+    ) -> Option<Result<Vec<Outcome>>> {
+        let mut limit = if trip.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT };
+        while Instant::now() < trip.ends_at {
+            // Sending a command into the void would only make its outcome unknown.
+            if trip.is_read() || self.context.hearsay.recent_advice(CUT_OFF_AFTER).is_some() {
+                let tried = Instant::now();
+                trip.unsure.fetch_add(1, Relaxed);
+                let served = self.attempt(way, leader, trip.errand.clone(), limit).await;
+                trip.unsure.fetch_sub(usize::from(!matches!(served, Err(Unserved::Unsure))), Relaxed);
+                match served {
+                    Ok(outcome) => return Some(Ok(outcome)),
+                    Err(Unserved::Refused(refusal)) => return Some(Err(refusal)),
+                    Err(Unserved::NotLeading | Unserved::Unsure) => limit = limit.max(tried.elapsed() * 2),
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        None
+    }
+
+    async fn attempt(
+        &self,
+        way: NodeId,
+        leader: NodeId,
+        errand: Errand,
+        limit: Duration,
+    ) -> Result<Vec<Outcome>, Unserved> {
+        let position = self.context.feed.position();
+        let (outcome, update) = match way {
+            _ if way == self.context.me => {
+                timeout(limit, self.serve(errand, position)).await.unwrap_or(Err(Unserved::Unsure))?
+            }
+            _ if way == leader => self.send(way, Request::Lead { errand, position }, limit).await?,
+            _ => self.send(way, Request::Relay { errand, position }, limit).await?,
+        };
+        let has_caught_up = catch_up::accept(&self.context, way, update, limit).await;
+        if has_caught_up { Ok(outcome) } else { Err(Unserved::Unsure) }
+    }
+
+    async fn send(&self, to: NodeId, request: Request, limit: Duration) -> Served {
+        let reply = self.context.ask::<(Served, Option<Leader>)>(to, request, limit).await;
+        if let Ok((_, Some(latest))) = reply {
+            self.context.hearsay.hear_of_leader(latest);
+        }
+        match reply.map(|(served, _)| served) {
+            // The network may deliver a request twice, so one refusal says nothing of the other copy.
+            Ok(Err(Unserved::NotLeading)) | Err(NoReply::Lost) => Err(Unserved::Unsure),
+            Ok(served) => served,
+            Err(NoReply::NotSent) => Err(Unserved::NotLeading),
+        }
+    }
+
+    async fn keep_challenging(&self) -> std::convert::Infallible {
+        if let Some(voter) = self.voter.get() {
+            voter.challenge_late_leader().await;
+        }
+        std::future::pending().await
+    }
+
+    /// Waiting can't mend this, so it must not pass for a quorum that will come back.
+    fn require_a_log(&self) -> Result<()> {
+        if self.voter.get().is_some_and(|voter| voter.has_lost_the_only_log()) {
+            let name = &self.context.config.me.name;
+            return Err(Error::corrupt(format!("the log of {name}, the only voter, is damaged or missing")));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn no_quorum(&self) -> Error {
+        let reason = self.waiting_for().unwrap_or_else(|| "the leader to answer".into());
+        Error::new(
+            ErrorCode::NoQuorum,
+            format!("node {} is waiting for {reason}", self.context.config.me.name),
+        )
+    }
+}
+
+impl Trip {
+    fn is_read(&self) -> bool {
+        matches!(self.errand, Errand::Read)
+    }
+}

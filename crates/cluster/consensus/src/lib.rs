@@ -1,0 +1,254 @@
+//! The one log that orders a cluster's changes, and the ledger that every node derives from it.
+//!
+//! One, three or five *voters* run Raft (`voter`, `store`, `machine`), each after a [`recovery`]
+//! that makes up for an old or empty disk. Every node follows the committed commands through a tree
+//! (`follow`, `feed`, `catch_up`), which also carries who leads and who is alive (`advice`). Any node takes
+//! commits and reads to the leader (`errands`, `ways`), and the leader repairs the cluster (`repair`).
+//! Knowing who is there and who is alive, it also lays a large cluster out (`grid`) and takes any
+//! small call along that (`parcel`).
+
+mod advice;
+mod catch_up;
+mod config;
+mod context;
+mod errands;
+mod feed;
+mod follow;
+mod grid;
+mod machine;
+pub mod message;
+mod parcel;
+pub mod recovery;
+mod repair;
+mod store;
+mod types;
+mod version;
+mod voter;
+mod ways;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tideline_model::{Lineage, NodeId, Snapshot};
+use tideline_runtime::Host;
+use tideline_state::{Command, Ledger};
+use tideline_transport::{Network, decode, encode};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+pub use config::{Config, Settings};
+pub use grid::Grid;
+
+use advice::{BEAT, CUT_OFF_AFTER};
+use context::Context;
+use message::{Errand, Request, Served, Unserved};
+use voter::Voter;
+
+/// No request is worked on for longer, so those whose senders gave up can't pile up.
+const HANDLING_LIMIT: Duration = Duration::from_secs(120);
+/// A grid's links are made once it has stood this long, one after another with this pause.
+const GRID_SETTLES_IN: Duration = Duration::from_secs(3);
+const LINKING_PAUSE: Duration = Duration::from_millis(100);
+const LINKING_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Log {
+    context: Arc<Context>,
+    /// Set once the store has been read, on every node: any may be given a vote.
+    voter: OnceLock<Arc<Voter>>,
+    readers: mpsc::Sender<errands::Reader>,
+    ways: ways::Ways,
+}
+
+/// What a node has heard of the cluster. Advice only.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    pub leader: Option<NodeId>,
+    pub voters: BTreeSet<NodeId>,
+    /// Nodes that the leader has not heard of lately.
+    pub silent: BTreeSet<NodeId>,
+    /// Why this node is not ready.
+    pub waiting_for: Option<String>,
+}
+
+impl Log {
+    /// Returns at once; the node catches up in the background.
+    pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Log> {
+        let context = Arc::new(Context::new(host, network, config));
+        let (readers, waiting) = mpsc::channel(errands::MAX_WAITING_READS);
+        let (voter, ways) = Default::default();
+        let log = Arc::new(Log { context: context.clone(), voter, readers, ways });
+        tokio::spawn(log.clone().vote_when_needed());
+        tokio::spawn(log.clone().keep_reading(waiting));
+        tokio::spawn(log.clone().join());
+        tokio::spawn(log.clone().keep_linking());
+        tokio::spawn(catch_up::keep_catching_up(context.clone()));
+        tokio::spawn(follow::keep_following(context));
+        log
+    }
+
+    /// Never goes back, but starts out empty and may be behind.
+    pub fn ledger(&self) -> Arc<Ledger> {
+        self.context.feed.ledger()
+    }
+
+    /// That of every ledger that this process has had.
+    pub fn lineage(&self) -> Lineage {
+        self.context.feed.lineage()
+    }
+
+    pub fn changes(&self) -> watch::Receiver<Arc<Ledger>> {
+        self.context.feed.changes()
+    }
+
+    /// Whether this node is in the ledger, is keeping up with a leader, and votes if it should.
+    pub fn is_ready(&self) -> bool {
+        self.waiting_for().is_none()
+    }
+
+    pub fn grid(&self) -> Arc<Grid> {
+        self.context.feed.grid()
+    }
+
+    pub fn seems_alive(&self, node: NodeId) -> bool {
+        self.context.hearsay.seems_alive(node)
+    }
+
+    /// The latest that this node has heard of.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.context.hearsay.leader().map(|leader| leader.node)
+    }
+
+    /// Fetches what `source` has of the log and this node lacks. It may bring nothing.
+    pub async fn pull_from(&self, source: NodeId) {
+        let _turn = self.context.pulling.lock().await;
+        follow::pull(&self.context, source).await;
+    }
+
+    /// Likewise up to `wanted`, but by way of `relay`, so that it takes no connection to `source`.
+    pub async fn pull_through(&self, relay: NodeId, source: NodeId, wanted: Snapshot) {
+        follow::pull_through(&self.context, relay, source, wanted).await;
+    }
+
+    pub fn status(&self) -> Status {
+        let hearsay = &self.context.hearsay;
+        let advice = hearsay.advice();
+        Status {
+            leader: hearsay.recent_advice(CUT_OFF_AFTER).map(|advice| advice.edition.0.node),
+            voters: advice.iter().flat_map(|advice| advice.membership.voter_ids()).collect(),
+            silent: advice.iter().flat_map(|advice| advice.missing.keys().copied()).collect(),
+            waiting_for: self.waiting_for(),
+        }
+    }
+
+    /// The operator's word that this voter's recovery may go on from the best log of a bare
+    /// majority. Acknowledged writes may be lost, so nodes that ran through the outage stop.
+    pub fn force_recovery(&self) {
+        if let Some(voter) = self.voter.get() {
+            voter.force();
+        }
+    }
+
+    pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
+        let request = decode(&request)?;
+        let reply = async {
+            match request {
+                Request::Follow(follow) => Some(encode(&follow::answer(&self.context, from, follow).await)),
+                Request::Pull(position) => Some(encode(&self.context.feed.update_from(position))),
+                Request::PullThrough { position, wanted, source } => {
+                    follow::unless_reached(&self.context, wanted, self.pull_from(source)).await;
+                    Some(encode(&self.context.feed.update_from(position)))
+                }
+                Request::Lead { errand, position } => {
+                    Some(encode(&(self.serve(errand, position).await, self.context.hearsay.leader())))
+                }
+                Request::Relay { errand, position } => {
+                    Some(encode(&(self.relay(errand, position).await, self.context.hearsay.leader())))
+                }
+                Request::CatchUp(ask) => Some(encode(&catch_up::answer(&self.context, ask).await)),
+                Request::Forward(parcel) => self.context.take_parcel(parcel).await,
+                Request::Meet(membership) => {
+                    self.context.meet(&membership);
+                    Some(encode(&()))
+                }
+                Request::Recover(ask) => Some(encode(&self.voter.get()?.answer(ask).await?)),
+                Request::Raft(request) => self.voter.get()?.handle(request).await,
+            }
+        };
+        timeout(HANDLING_LIMIT, reply).await.ok()?
+    }
+
+    async fn serve(&self, errand: Errand, position: Snapshot) -> Served {
+        let outcome = self.voter.get().ok_or(Unserved::NotLeading)?.serve(errand).await?;
+        Ok((outcome, self.context.feed.update_from(position)))
+    }
+
+    fn waiting_for(&self) -> Option<String> {
+        let Some(voter) = self.voter.get() else { return Some("its log to be read from disk".into()) };
+        let Some(advice) = self.context.hearsay.recent_advice(CUT_OFF_AFTER) else {
+            // A recovery that its own disk holds up would blame the other voters.
+            let recovering = voter.recovering().map(|reason| voter.obstacle().unwrap_or(reason));
+            return Some(recovering.unwrap_or_else(|| "a leader of the log".into()));
+        };
+        if advice.membership.voter_ids().any(|id| id == self.context.me)
+            && let Some(obstacle) = voter.obstacle()
+        {
+            return Some(obstacle);
+        }
+        (!self.has_joined()).then(|| "its place in the cluster, which a removed node never regains".into())
+    }
+
+    fn has_joined(&self) -> bool {
+        self.ledger().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
+    }
+
+    async fn join(self: Arc<Self>) {
+        _ = self.context.hearsay.advice.subscribe().wait_for(Option::is_some).await;
+        let command = Command::AddNodes(vec![self.context.config.me.clone()]);
+        while !self.has_joined()
+            && let Err(error) = self.commit(command.clone()).await
+        {
+            self.context.host.failures.report("join", &error);
+            sleep(BEAT).await;
+        }
+        // A new log begins at version 1, in which no node can work any more.
+        while let Err(error) = self.require_version(self.versions().oldest, "this program").await {
+            tracing::debug!(%error, "the cluster's version is not raised yet");
+            sleep(CUT_OFF_AFTER).await;
+        }
+    }
+
+    /// Left to the first searches, the handshakes of a whole cluster would come at once, and in their way.
+    async fn keep_linking(self: Arc<Self>) {
+        let mut grids = self.context.feed.grids();
+        grids.mark_changed();
+        while grids.changed().await.is_ok() {
+            while timeout(GRID_SETTLES_IN, grids.changed()).await.is_ok() {}
+            for node in self.grid().neighbours().filter(|&node| self.seems_alive(node)) {
+                let request = Request::Pull(self.context.feed.position());
+                _ = self.context.ask::<feed::Update>(node, request, LINKING_TIMEOUT).await;
+                sleep(LINKING_PAUSE).await;
+            }
+        }
+    }
+
+    async fn vote_when_needed(self: Arc<Self>) {
+        let voter = loop {
+            match Voter::open(self.context.clone()).await {
+                Ok(voter) => break voter,
+                Err(error) => tracing::error!(%error, "can't read the log"),
+            }
+            sleep(store::DISK_RETRY).await;
+        };
+        tokio::spawn(voter.clone().keep_introducing());
+        self.voter.get_or_init(|| voter).clone().run().await
+    }
+}
+
+/// A timer would turn a pause of less than its millisecond into one of up to two.
+async fn pause_until(end: Instant) {
+    if end >= Instant::now() + Duration::from_millis(1) {
+        sleep_until(end).await;
+    }
+}

@@ -1,0 +1,146 @@
+//! Raft's state machine: the ledger and the idempotency keys. Only its snapshots are durable.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use tideline_runtime::Host;
+
+use crate::feed::Feed;
+use crate::store::Store;
+use crate::store::snapshot::{self, Contents};
+use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Types};
+
+/// A day's keys make a snapshot large, so the next is put off until it costs no more than this
+/// for each entry that it replaces.
+const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
+
+#[derive(Clone)]
+pub struct Machine {
+    host: Host,
+    store: Store,
+    feed: Arc<Feed>,
+    state: State,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    meta: SnapshotMeta,
+    contents: Contents,
+}
+
+impl Machine {
+    /// Empty, until Raft installs the store's snapshot.
+    pub fn new(host: Host, store: Store, feed: Arc<Feed>) -> Self {
+        Self { host, store, feed, state: State::default() }
+    }
+
+    fn is_snapshot_due(&self) -> bool {
+        self.store.read(|image| {
+            let Some(last) = &image.snapshot else { return true };
+            let entries =
+                self.state.meta.last_log_id.next_index().saturating_sub(last.meta.last_log_id.next_index());
+            entries * SNAPSHOT_BYTES_PER_ENTRY >= last.snapshot.len() as u64
+        })
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Machine;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        Ok((self.state.meta.last_log_id, self.state.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let State { meta, contents: Contents { ledger, keys } } = &mut self.state;
+        let (after, mut effective, mut replies) = (ledger.position(), Vec::new(), Vec::new());
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let (at, mut outcome) = (ledger.position_of(entry.log_id.index), None);
+            meta.last_log_id = Some(entry.log_id);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Membership(nodes) => {
+                    meta.last_membership = Membership::new(meta.last_log_id, nodes)
+                }
+                EntryPayload::Normal(Proposal(command)) => {
+                    outcome = Some(keys.apply(ledger, at, &command));
+                    effective.extend((ledger.position() == at).then_some((at, command)));
+                }
+            }
+            replies.extend(responder.map(|responder| (responder, outcome)));
+        }
+        self.feed.publish(self.store.lineage(), ledger, after, effective);
+        replies.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
+        Ok(())
+    }
+
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Machine> {
+        (force || self.is_snapshot_due()).then(|| self.clone())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Machine {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
+        let snapshot = RaftSnapshot { meta: meta.clone(), snapshot: file.clone() };
+        let contents = self.host.blocking(move || snapshot::read_contents(&file)).await?;
+        self.state = State { meta: meta.clone(), contents };
+        self.store.save_snapshot(&snapshot).await;
+        let ledger = &self.state.contents.ledger;
+        self.feed.publish(self.store.lineage(), ledger, ledger.position(), Vec::new());
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
+        Ok(self.store.read(|image| image.snapshot.clone()))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
+        let state = self.state.clone();
+        let file = self.host.blocking(move || snapshot::seal(&state.meta, &state.contents)).await;
+        let snapshot = RaftSnapshot { meta: self.state.meta.clone(), snapshot: file.into() };
+        self.store.save_snapshot(&snapshot).await;
+        Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_runtime::MemoryDisk;
+    use tideline_transport::LocalHub;
+
+    use super::*;
+    use crate::Settings;
+    use crate::types::{NOBODY, Vote};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_snapshot_is_put_off_until_it_replaces_enough_entries_unless_raft_insists() {
+        let host = Host::simulated(Arc::new(MemoryDisk::default()), 0);
+        let store = Store::open(&host, host.disk.clone()).await.unwrap();
+        let feed = Feed::new(LocalHub::default().join(NOBODY), &Settings::small());
+        let mut machine = Machine::new(host, store.clone(), Arc::new(feed));
+        assert!(machine.try_create_snapshot_builder(false).await.is_some());
+
+        let at = |index| Some(LogId::new(Vote::new(1, NOBODY).leader_id, index));
+        let (meta, bytes) =
+            (SnapshotMeta { last_log_id: at(10), ..SnapshotMeta::default() }, 4 * SNAPSHOT_BYTES_PER_ENTRY);
+        store.save_snapshot(&RaftSnapshot { meta, snapshot: vec![0; bytes as usize].into() }).await;
+        for (index, force, is_built) in [(13, false, false), (13, true, true), (14, false, true)] {
+            machine.state.meta.last_log_id = at(index);
+            assert_eq!(machine.try_create_snapshot_builder(force).await.is_some(), is_built);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The leader's upkeep: ticks, and moving votes and replicas off nodes that are dead or leaving.
+//! Each round plans from the present state, so a new leader takes over wherever the last stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{BasicNode, ChangeMembers};
+use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
+use tideline_state::{Command, Health, Ledger, plan_moves, plan_voters};
+use tokio::time::{Instant, sleep};
+
+use crate::advice::Advice;
+use crate::context::Context;
+use crate::store::Store;
+use crate::types::{LogId, Proposal, Raft, members};
+
+const ROUND: Duration = Duration::from_secs(1);
+/// A learner this close to the end of the log may be given its vote.
+const CAUGHT_UP_ENTRIES: u64 = 256;
+
+struct Repair<'a> {
+    context: &'a Context,
+    raft: &'a Raft,
+    /// A count of ticks, and when it was first seen.
+    ticked: (u64, Instant),
+    /// The ledger's position and the missing nodes for which no move was wanted. Planning reads every
+    /// shard, and would only find the same.
+    settled: Option<(Snapshot, BTreeMap<NodeId, Health>)>,
+}
+
+pub async fn keep_repairing(context: &Context, raft: &Raft, store: &Store) {
+    let mut repair = Repair { context, raft, ticked: (0, Instant::now()), settled: None };
+    loop {
+        sleep(ROUND).await;
+        if let Some(advice) = context.hearsay.recent_advice(ROUND).filter(|_| store.failure().is_none()) {
+            repair.round(&advice).await;
+        }
+    }
+}
+
+impl Repair<'_> {
+    async fn round(&mut self, advice: &Advice) {
+        let ledger = self.context.feed.ledger();
+        let (tick, moves) = (self.tick(&ledger), self.moves(&ledger, advice));
+        for command in tick.into_iter().chain(moves) {
+            tracing::info!(?command, "upkeep");
+            if let Err(error) = self.raft.client_write(Proposal(Arc::new(command))).await {
+                self.report(error);
+            }
+        }
+        if let Some(change) = self.next_change_of_members(&ledger, advice) {
+            tracing::info!(?change, "changing the voters");
+            if let Err(error) = self.raft.change_membership(change, false).await {
+                self.report(error);
+            }
+        }
+    }
+
+    fn report(&self, error: impl ToString) {
+        self.context.host.failures.report("repair", &Error::new(ErrorCode::NoQuorum, error.to_string()));
+    }
+
+    fn moves(&mut self, ledger: &Ledger, advice: &Advice) -> Vec<Command> {
+        let facts = (ledger.position(), advice.missing.clone());
+        if self.settled.as_ref() == Some(&facts) {
+            return Vec::new();
+        }
+        let moves =
+            plan_moves(ledger, |node| advice.health(node), self.context.config.settings.concurrent_moves);
+        self.settled = moves.is_empty().then_some(facts);
+        moves
+    }
+
+    fn tick(&mut self, ledger: &Ledger) -> Option<Command> {
+        if self.ticked.0 != ledger.ticks() {
+            self.ticked = (ledger.ticks(), Instant::now());
+        }
+        let is_due = self.ticked.1.elapsed() >= self.context.config.settings.tick_interval;
+        is_due.then_some(Command::Tick(ledger.ticks() + 1))
+    }
+
+    /// A new voter is first a learner, until it has caught up.
+    fn next_change_of_members(
+        &self,
+        ledger: &Ledger,
+        advice: &Advice,
+    ) -> Option<ChangeMembers<NodeId, BasicNode>> {
+        let now = self.raft.metrics().borrow_watched().clone();
+        let voters = match now.membership_config.get_joint_config().as_slice() {
+            [voters] => voters,
+            halfway => return Some(ChangeMembers::ReplaceAllVoters(halfway.last()?.clone())),
+        };
+        let wanted = plan_voters(ledger, |node| advice.health(node), voters, self.context.config.voters);
+        let members = members(&now.membership_config);
+        let unwanted: BTreeSet<_> = &(&members - voters) - &wanted;
+        let with_address = |&id| Some((id, BasicNode::new(&ledger.node(id)?.spec.address)));
+        let missing: BTreeMap<_, _> = wanted.difference(&members).filter_map(with_address).collect();
+        let is_caught_up = |node| {
+            let matched = now.replication.as_ref().and_then(|matched| *matched.get(node)?);
+            // An entry of this leader's lies above any floor that the learner may have.
+            let is_recent = |last: LogId| now.last_log_index < Some(last.index + CAUGHT_UP_ENTRIES);
+            matched.is_some_and(|last| last.leader_id == now.vote.leader_id && is_recent(last))
+        };
+        if !unwanted.is_empty() {
+            Some(ChangeMembers::RemoveNodes(unwanted))
+        } else if !missing.is_empty() {
+            Some(ChangeMembers::AddNodes(missing))
+        } else {
+            let is_due = wanted != *voters && wanted.difference(voters).all(is_caught_up);
+            is_due.then(|| ChangeMembers::ReplaceAllVoters(wanted.clone()))
+        }
+    }
+}

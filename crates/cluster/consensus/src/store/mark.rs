@@ -1,0 +1,61 @@
+//! The little that a voter keeps outside its data folder, so that it outlives a wiped or old disk.
+//!
+//! The file `founded` is one of the store's frames, holding a stored [`Tip`]: the last change of
+//! members that the node knows to be committed. While it exists, the node founds nothing.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tideline_codec::stored::{Stored, decode, encode};
+use tideline_codec::v1;
+use tideline_runtime::{Disk, Host};
+
+use super::frame;
+use crate::recovery::Tip;
+
+const MARK: &str = "founded";
+
+impl Stored for Tip {
+    type V1 = v1::log::Tip;
+}
+
+pub struct Mark {
+    host: Host,
+    disk: Arc<dyn Disk>,
+    saved: Arc<Mutex<Option<Tip>>>,
+    writing: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Mark {
+    /// A damaged mark still says that there was a founding.
+    pub async fn open(host: &Host, disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let source = disk.clone();
+        let file = host.blocking(move || source.read(MARK)).await?;
+        let tip = file
+            .map(|file| frame::open(0, &file).and_then(|(tip, _)| decode(tip).ok()).unwrap_or(Tip::FIRST));
+        Ok(Self { host: host.clone(), disk, saved: Arc::new(Mutex::new(tip)), writing: Arc::default() })
+    }
+
+    pub fn get(&self) -> Option<Tip> {
+        *self.saved.lock()
+    }
+
+    /// Returns once `tip` or a later one is durable.
+    pub async fn raise(&self, tip: Tip) -> io::Result<()> {
+        if self.get() >= Some(tip) {
+            return Ok(());
+        }
+        // The turn goes with the work, which may outlast this call and must not undo a later one.
+        let (turn, disk, saved) =
+            (self.writing.clone().lock_owned().await, self.disk.clone(), self.saved.clone());
+        let write = move || {
+            let _turn = turn;
+            let tip = saved.lock().map_or(tip, |saved| saved.max(tip));
+            disk.replace(MARK, &frame::seal(0, &encode(&tip)))?;
+            *saved.lock() = Some(tip);
+            Ok(())
+        };
+        self.host.blocking(write).await
+    }
+}

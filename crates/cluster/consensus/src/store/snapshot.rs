@@ -1,0 +1,49 @@
+//! The file `log/snapshot`. It is one [`frame`], which holds two stored values: Raft's metadata, and then
+//! the [`Contents`]. The first can be read without the second, which may be large.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tideline_codec::stored::{self, Stored};
+use tideline_codec::v1;
+use tideline_state::{Keys, Ledger};
+
+use super::frame;
+use crate::types::{RaftSnapshot, SnapshotMeta};
+
+#[derive(Deserialize)]
+struct Head(SnapshotMeta);
+
+impl Stored for Head {
+    type V1 = v1::log::SnapshotMeta;
+}
+
+/// All that the commands up to the snapshot have made.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Contents {
+    pub ledger: Ledger,
+    pub keys: Keys,
+}
+
+impl Stored for Contents {
+    type V1 = v1::log::State;
+}
+
+pub fn seal(meta: &SnapshotMeta, contents: &Contents) -> Vec<u8> {
+    frame::seal(0, &[stored::encode(meta), stored::encode(contents)].concat())
+}
+
+/// `None` if the file is damaged.
+pub fn open_snapshot(file: Bytes) -> Option<RaftSnapshot> {
+    let (Head(meta), _) = stored::decode_first(frame::open(0, &file)?.0).ok()?;
+    Some(RaftSnapshot { meta, snapshot: file })
+}
+
+pub fn read_contents(file: &[u8]) -> io::Result<Contents> {
+    let (payload, _) =
+        frame::open(0, file).ok_or_else(|| io::Error::other("the log's snapshot is damaged"))?;
+    stored::decode_first::<Head>(payload)
+        .and_then(|(_, contents)| stored::decode(contents))
+        .map_err(|error| io::Error::other(format!("the log's snapshot can't be decoded: {error}")))
+}

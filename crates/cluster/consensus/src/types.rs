@@ -1,0 +1,53 @@
+//! Our instances of openraft's types.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use openraft::type_config::alias;
+use openraft::{BasicNode, TokioRuntime};
+use openraft_rt::deterministic_rng::DeterministicRng;
+use serde::{Deserialize, Serialize};
+use tideline_model::NodeId;
+use tideline_state::{Command, Outcome};
+
+use crate::machine::Machine;
+use crate::recovery::Tip;
+
+/// Election timeouts are drawn from a seed, so that a simulation replays.
+pub type Runtime = DeterministicRng<TokioRuntime>;
+
+openraft::declare_raft_types!(
+    pub Types: D = Proposal, R = Option<Outcome>, NodeId = NodeId, Node = BasicNode, AsyncRuntime = Runtime
+);
+
+pub type Raft = openraft::Raft<Types, Machine>;
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Membership = alias::StoredMembershipOf<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub type RaftSnapshot = alias::SnapshotOf<Types, bytes::Bytes>;
+
+/// Signs the log's first entry and every fence. Real nodes are numbered from 1.
+pub const NOBODY: NodeId = NodeId(0);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal(pub Arc<Command>);
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}", self.0)
+    }
+}
+
+impl From<LogId> for Tip {
+    fn from(id: LogId) -> Self {
+        Tip { term: id.leader_id.term, leader: id.leader_id.node_id, index: id.index }
+    }
+}
+
+/// The voters, and any node that is catching up to become one.
+pub fn members(membership: &Membership) -> BTreeSet<NodeId> {
+    membership.nodes().map(|(&id, _)| id).collect()
+}

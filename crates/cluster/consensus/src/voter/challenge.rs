@@ -1,0 +1,126 @@
+//! Replaces a leader that keeps reads waiting, long before Raft's own timers would.
+//!
+//! A voter whose read is late has the others call the leader. If a majority get no prompt answer,
+//! though they answer each other promptly, the one with the best log campaigns at once. That covers a
+//! leader that is dead, paused, cut off or slow, and leaves alone one that is as slow as all others.
+//! A leader that `timing` has found sluggish counts as not answering.
+//! It is an ordinary election, which Raft allows at any time, so no timeout here bears on safety.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::raft::TransferLeaderRequest;
+use tideline_model::NodeId;
+use tideline_transport::NoReply;
+use tokio::time::{Instant, sleep};
+
+use super::Voter;
+use crate::advice::Leader;
+use crate::message::{Doubt, RaftRequest, Request};
+use crate::types::Vote;
+
+/// A read that has taken this long is late.
+const LATE: Duration = Duration::from_millis(40);
+/// How long the leader has to answer a call that needs no disk and no other node.
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(100);
+/// The other voters have half of that on top.
+const POLL_TIMEOUT: Duration = Duration::from_millis(150);
+/// How long an election is left to itself, and then its winner. On machines so busy that any leader
+/// is late, the second bounds how often it changes.
+const ELECTION_PEACE: Duration = Duration::from_millis(150);
+const LEADER_PEACE: Duration = Duration::from_secs(2);
+/// How long a voter that has doubted takes no entries from that leader: until the poll and the election are over.
+const DEAF_FOR: Duration = Duration::from_millis(150);
+/// Where every leader is late, no election follows a poll. So a voter is deaf only in the first part of each such period.
+const LONGEST_DEAFNESS: Duration = Duration::from_millis(500);
+const DEAFNESS_PERIOD: Duration = Duration::from_secs(10);
+/// How often a voter names an heir to one leader. After that it trusts Raft's timers.
+const NOMINATIONS: u32 = 2;
+
+/// The entries of a leader that this node has doubted wait for a while.
+#[derive(Clone, Copy)]
+pub(super) struct Deafness {
+    leader: Vote,
+    period_began: Instant,
+    until: Instant,
+}
+
+impl Voter {
+    /// To be run beside a read, and dropped with it.
+    pub async fn challenge_late_leader(self: &Arc<Self>) {
+        let mut pause = LATE;
+        while self.raft().is_some() {
+            sleep(pause).await;
+            pause += LATE;
+            let Some(leader) = self.context.hearsay.leader() else { continue };
+            if let Some((heir, doubt)) = self.poll_voters(leader.node).await
+                && self.may_nominate(leader)
+            {
+                tracing::info!(leader = %leader.node, %heir, "the log's leader is late");
+                // As if the leader had named it: that sets aside the leases of those who followed it.
+                self.tell(heir, RaftRequest::Transfer(TransferLeaderRequest::new(doubt.vote, heir, None)));
+            }
+        }
+    }
+
+    /// `None` if the leader answers in time, or if this voter could not take its place.
+    pub(super) async fn doubt(&self) -> Option<Doubt> {
+        let (leader, raft) = (self.context.hearsay.leader()?, self.raft()?);
+        self.suspicion.notify_one();
+        let leads = match self.has_found_sluggish(leader) {
+            true => Err(NoReply::Lost),
+            false => self.context.ask(leader.node, Request::Raft(RaftRequest::Leads), CALL_TIMEOUT).await,
+        };
+        let (vote, last) = self.store.read(|image| Some((image.vote?, image.last())))?;
+        let may_only_be_busy = vote.committed && leads == Err(NoReply::Lost);
+        let peace = if may_only_be_busy { LEADER_PEACE } else { ELECTION_PEACE };
+        let objects = self.store.has_voted_within(peace) || self.store.is_voting() || raft.is_leader();
+        let doubts = leads != Ok(true) && self.may_support(last);
+        if doubts && !objects {
+            self.turn_deaf_to(vote);
+        }
+        doubts.then_some(Doubt { vote, last, objects })
+    }
+
+    fn turn_deaf_to(&self, leader: Vote) {
+        let (deafness, now) = (&mut self.state.lock().deafness, Instant::now());
+        let going_on = deafness.filter(|it| it.leader == leader && now < it.period_began + DEAFNESS_PERIOD);
+        let period_began = going_on.map_or(now, |it| it.period_began);
+        let until = (now + DEAF_FOR).min(period_began + LONGEST_DEAFNESS);
+        *deafness = Some(Deafness { leader, period_began, until });
+    }
+
+    /// A leader that is only slow goes on sending entries. If one reached another voter between the
+    /// poll and the election, the heir's log would no longer be the best, and it would lose.
+    pub(super) async fn keep_log_still(&self, leader: Vote) {
+        let deafness = self.state.lock().deafness;
+        if let Some(deafness) = deafness.filter(|it| it.leader == leader) {
+            crate::pause_until(deafness.until).await;
+        }
+    }
+
+    /// The voter with the best log, if a majority doubt the leader.
+    async fn poll_voters(&self, leader: NodeId) -> Option<(NodeId, Doubt)> {
+        let voters: Vec<NodeId> = self.context.hearsay.advice()?.membership.voter_ids().collect();
+        let ask = async |&voter: &NodeId| {
+            let request = Request::Raft(RaftRequest::Doubt);
+            let doubt = match voter == self.context.me {
+                true => self.doubt().await,
+                false => self.context.ask(voter, request, POLL_TIMEOUT).await.ok()?,
+            };
+            Some((voter, doubt?))
+        };
+        let answers = join_all(voters.iter().filter(|&&voter| voter != leader).map(ask)).await;
+        let doubts: Vec<_> = answers.into_iter().flatten().collect();
+        let is_agreed = doubts.len() > voters.len() / 2 && !doubts.iter().any(|(_, doubt)| doubt.objects);
+        doubts.into_iter().max_by_key(|(voter, doubt)| (doubt.last, *voter)).filter(|_| is_agreed)
+    }
+
+    fn may_nominate(&self, leader: Leader) -> bool {
+        let nominated = &mut self.state.lock().nominated;
+        let before = nominated.filter(|&(known, _)| known == leader).map_or(0, |(_, times)| times);
+        *nominated = Some((leader, before + 1));
+        before < NOMINATIONS
+    }
+}

@@ -1,0 +1,65 @@
+//! Raft's requests as they arrive.
+
+use bytes::Bytes;
+use openraft::raft::SnapshotResponse;
+use tideline_transport::encode;
+
+use super::{Voter, metrics};
+use crate::message::{Appended, Chunk, RaftRequest};
+use crate::store::open_snapshot;
+use crate::types::{Raft, Types};
+
+impl Voter {
+    pub async fn handle(&self, request: RaftRequest) -> Option<Bytes> {
+        if let RaftRequest::Append(append) = &request
+            && !append.entries.is_empty()
+        {
+            self.keep_log_still(append.vote).await;
+        }
+        let Some(raft) = self.raft() else {
+            self.summons.notify_one();
+            return None;
+        };
+        // Heartbeats need no disk, so reads go on even when every voter's disk is full.
+        let is_heartbeat = matches!(&request, RaftRequest::Append(append) if append.entries.is_empty());
+        if self.store.failure().is_some() && !is_heartbeat && !matches!(request, RaftRequest::Leads) {
+            return None;
+        }
+        Some(match request {
+            RaftRequest::PreVote(vote) | RaftRequest::Vote(vote) if !self.may_support(vote.last_log_id) => {
+                return None;
+            }
+            RaftRequest::PreVote(vote) => encode(&raft.pre_vote(vote).await.ok()?),
+            RaftRequest::Vote(vote) => encode(&raft.vote(vote).await.ok()?),
+            RaftRequest::Append(append) => encode(&Appended::from(raft.append_entries(append).await.ok()?)),
+            RaftRequest::Snapshot(chunk) => encode(&self.receive(&raft, chunk).await?),
+            RaftRequest::Transfer(transfer) => encode(&raft.handle_transfer_leader(transfer).await.ok()?),
+            RaftRequest::Campaign => encode(&raft.trigger().elect(true).await.ok()?),
+            RaftRequest::Leads => encode(&raft.is_leader()),
+            RaftRequest::Doubt => encode(&self.doubt().await),
+        })
+    }
+
+    /// Chunks of two transfers may get mixed. The checksum then fails, and the leader starts over.
+    async fn receive(&self, raft: &Raft, chunk: Chunk) -> Option<SnapshotResponse<Types>> {
+        let vote = metrics(raft).vote;
+        if chunk.vote < vote {
+            return Some(SnapshotResponse::new(vote));
+        }
+        let file = {
+            let received = &mut self.state.lock().incoming_snapshot;
+            let end = chunk.offset + chunk.bytes.len();
+            if chunk.offset > received.len() {
+                return None;
+            }
+            received.resize(if chunk.is_last { end } else { end.max(received.len()) }, 0);
+            received[chunk.offset..end].copy_from_slice(&chunk.bytes);
+            if !chunk.is_last {
+                return Some(SnapshotResponse::new(vote));
+            }
+            Bytes::from(std::mem::take(received))
+        };
+        let snapshot = self.context.host.blocking(move || open_snapshot(file)).await?;
+        raft.install_full_snapshot(chunk.vote, snapshot).await.ok()
+    }
+}

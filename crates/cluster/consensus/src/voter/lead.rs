@@ -1,0 +1,135 @@
+//! What a voter does while it leads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::ClientWriteError;
+use openraft::raft::WriteOption;
+use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
+use tideline_model::{Error, ErrorCode, NodeId};
+use tideline_state::{Command, Health, Outcome};
+use tokio::time::{Instant, sleep};
+
+use super::{HEARTBEAT_MS, Voter, metrics};
+use crate::advice::{Advice, BEAT, CUT_OFF_AFTER, Edition, Leader};
+use crate::context::Context;
+use crate::message::{Errand, Unserved};
+use crate::repair;
+use crate::types::{Proposal, Raft};
+
+/// Beyond this many entries that a majority has not taken, commits are refused.
+const MAX_UNCOMMITTED: u64 = 8192;
+
+impl Voter {
+    pub async fn serve(&self, errand: Errand) -> Result<Vec<Outcome>, Unserved> {
+        let raft = self.raft().filter(Raft::is_leader).ok_or(Unserved::NotLeading)?;
+        match errand {
+            Errand::Commit(commands) => self.propose(&raft, commands).await,
+            Errand::Read => {
+                self.confirmations.share(confirm(&raft)).await.then(Vec::new).ok_or(Unserved::NotLeading)
+            }
+        }
+    }
+
+    async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, Unserved> {
+        if let Some(failure) = self.store.failure() {
+            return Err(Unserved::Refused(failure.within(format!("node {}", self.context.config.me.name))));
+        }
+        let committed = raft.metrics().borrow_watched().local_committed.next_index();
+        let logged = self.store.read(|image| image.last()).next_index();
+        // A leader that has just started doesn't know yet how much of its log is committed.
+        let is_established =
+            self.context.hearsay.advice().is_some_and(|advice| advice.edition.0.node == self.context.me);
+        if is_established && logged > committed + MAX_UNCOMMITTED {
+            return Err(Unserved::Refused(Error::new(ErrorCode::Overloaded, "the log's voters lag")));
+        }
+        let proposals = commands.into_iter().map(Proposal);
+        let results = raft.client_write_many(proposals, WriteOption::default()).await;
+        let results: Vec<_> = results.map_err(|_| Unserved::Unsure)?.collect().await;
+        let is_turned_away = |result: &_| matches!(result, Ok(Err(ClientWriteError::ForwardToLeader(_))));
+        if results.iter().all(is_turned_away) {
+            return Err(Unserved::NotLeading);
+        }
+        let outcomes = results.into_iter().map(|result| result.ok()?.ok()?.response);
+        outcomes.collect::<Option<_>>().ok_or(Unserved::Unsure)
+    }
+
+    pub(super) async fn lead_when_elected(&self, raft: &Raft) {
+        loop {
+            let Ok(elected) = raft.wait(None).metrics(|now| now.state.is_leader(), "elected").await else {
+                return;
+            };
+            let leader = Leader { term: elected.current_term, node: self.context.me };
+            tracing::info!(leader.term, "leading the log");
+            let wait = raft.wait(None);
+            tokio::select! {
+                biased;
+                _ = wait.metrics(|now| now.vote != elected.vote || !now.state.is_leader(), "deposed") => {}
+                _ = self.lead(raft, leader) => {}
+            }
+        }
+    }
+
+    async fn lead(&self, raft: &Raft, leader: Leader) {
+        tokio::join!(
+            self.keep_advising(raft, leader),
+            repair::keep_repairing(&self.context, raft, &self.store)
+        );
+    }
+
+    async fn keep_advising(&self, raft: &Raft, leader: Leader) {
+        let (mut listening_since, mut confirmed_at) = (Instant::now(), Instant::now());
+        for beat in 0.. {
+            if was_lately_confirmed(raft).await {
+                // Silence means nothing while this node is itself paused or cut off.
+                if confirmed_at.elapsed() > CUT_OFF_AFTER {
+                    listening_since = Instant::now();
+                }
+                confirmed_at = Instant::now();
+                self.advise(raft, (leader, beat), listening_since.elapsed());
+            }
+            if self.store.failure().is_some() {
+                self.hand_over(raft).await;
+            }
+            sleep(BEAT).await;
+        }
+    }
+
+    fn advise(&self, raft: &Raft, edition: Edition, listened: Duration) {
+        let Context { me, hearsay, feed, config, .. } = &*self.context;
+        hearsay.hear_of_nodes([(*me, Duration::ZERO)]);
+        let (ledger, membership) = (feed.ledger(), metrics(raft).committed_membership_config);
+        let nodes = ledger.nodes().map(|node| node.spec.id).chain(membership.voter_ids());
+        let judged = nodes.map(|node| (node, hearsay.judge(node, listened, config.settings.dead_after)));
+        let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
+        hearsay.take_advice(Arc::new(Advice { edition, membership, missing }));
+    }
+
+    /// To a voter that has saved what this one could not, if the others have committed it. If they
+    /// can't either, this one stays, so that reads go on.
+    async fn hand_over(&self, raft: &Raft) {
+        let (now, last) = (metrics(raft), self.store.read(|image| image.last()));
+        let has_all =
+            |node: &NodeId| now.replication.as_ref().is_some_and(|matched| matched.get(node) == Some(&last));
+        let mut others = now.membership_config.voter_ids().filter(|&node| node != self.context.me);
+        if let Some(heir) = others.find(has_all).filter(|_| now.local_committed == last)
+            && let Err(error) = raft.trigger().transfer_leader(heir).await
+        {
+            tracing::warn!(%error, "can't hand the lead over");
+        }
+    }
+}
+
+/// Whether a majority still follows this node, by a new round of heartbeats and not by a lease. If
+/// so, all that was committed before the call is in this node's ledger.
+async fn confirm(raft: &Raft) -> bool {
+    raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
+}
+
+/// The last regular heartbeat will do, if a majority answered it. That is enough only for advice.
+async fn was_lately_confirmed(raft: &Raft) -> bool {
+    let age = Duration::from_millis(HEARTBEAT_MS * 5 / 4);
+    raft.ensure_linearizable(LinearizerOption::new(Some(age), true)).await.is_ok()
+}

@@ -1,0 +1,129 @@
+//! One voter whose peers never answer, and what it says to requests made by hand.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::{BasicNode, EntryPayload};
+use tideline_model::NodeId;
+use tideline_runtime::{Fault, Host, MemoryDisk};
+use tideline_state::NodeSpec;
+use tideline_transport::{LocalHub, decode, encode};
+
+use super::*;
+use crate::advice::Advice;
+use crate::message::Chunk;
+use crate::recovery::{Ask, Era, Recovery, Step};
+use crate::store::snapshot;
+use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
+use crate::{Config, Settings};
+
+fn log_id(index: u64) -> LogId {
+    LogId::new(Vote::new(1, NodeId(2)).leader_id, index)
+}
+
+/// Node 1, on an empty disk, with itself as the only seed.
+async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
+    let (me, disk) = (NodeId(1), MemoryDisk::default());
+    let config = Config {
+        me: NodeSpec { id: me, ..NodeSpec::default() },
+        seeds: [(me, String::new())].into(),
+        voters: 3,
+        marks: Arc::new(MemoryDisk::default()),
+        settings: Settings::small(),
+    };
+    let context =
+        Context::new(Host::simulated(Arc::new(disk.clone()), 0), LocalHub::default().join(me), config);
+    (Voter::open(Arc::new(context)).await.unwrap(), disk)
+}
+
+/// It runs Raft on a log of one entry, by which it leads, and has learnt that another voter's goes up to entry 7.
+async fn forgetful_voter() -> (Arc<Voter>, MemoryDisk) {
+    let (me, (voter, disk)) = (NodeId(1), new_voter().await);
+    let nodes = BTreeMap::from([1, 2, 3].map(|id| (NodeId(id), BasicNode::default())));
+    voter.store.write([Record::Vote(Vote::new_committed(1, me))]);
+    let (first, payload) =
+        (LogId::new(Vote::new(0, NOBODY).leader_id, 0), EntryPayload::Membership(nodes.clone().into()));
+    voter.store.write([Record::Entry(Entry { log_id: first, payload }), Record::Whole]);
+
+    let mut report = voter.answer(Ask::Survey).await.unwrap().report;
+    report.tip = Some(log_id(7).into());
+    let reports = nodes.keys().map(|&node| (node, report.clone())).collect();
+    let step =
+        Recovery { me, seeds: nodes.into_keys().collect(), forced: false }.next(Ask::Fence(Era(0)), &reports);
+    let Some(Step::Start(floor)) = step else { panic!("{step:?}") };
+    voter.state.lock().floor = Some(floor);
+    voter.start_raft().await.unwrap();
+    (voter, disk)
+}
+
+fn candidacy(last: u64) -> VoteRequest<Types> {
+    VoteRequest {
+        vote: Vote::new(2, NodeId(3)),
+        last_log_id: Some(log_id(last)),
+        leadership_transfer_from: None,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_mark_is_set_before_raft_starts_and_follows_the_members() {
+    let (voter, _) = new_voter().await;
+    voter.recover().await.unwrap();
+    assert_eq!(voter.store.mark().get(), Some(Tip::FIRST));
+    let membership = Arc::new(Membership::new(Some(log_id(5)), Default::default()));
+    let edition = (Leader { term: 1, node: NodeId(2) }, 0);
+    voter.context.hearsay.take_advice(Arc::new(Advice { edition, membership, missing: BTreeMap::new() }));
+    _ = timeout(BEAT, voter.keep_marking()).await;
+    assert_eq!(voter.store.mark().get(), Some(log_id(5).into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_neither_leads_nor_campaigns_just_by_starting_again() {
+    let (voter, _) = forgetful_voter().await;
+    sleep(BEAT / 10).await;
+    assert_eq!(metrics(&voter.raft().unwrap()).current_term, 1);
+    assert_eq!(voter.handle(RaftRequest::Leads).await, Some(encode(&false)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_candidate_that_is_ahead_of_its_log_but_below_its_floor_gets_no_vote() {
+    let (voter, _) = forgetful_voter().await;
+    for request in [RaftRequest::PreVote, RaftRequest::Vote] {
+        assert_eq!(voter.handle(request(candidacy(6))).await, None);
+        let reply: VoteResponse<Types> = decode(&voter.handle(request(candidacy(7))).await.unwrap()).unwrap();
+        assert!(reply.vote_granted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_whose_disk_fails_takes_no_part_but_says_how_it_stands() {
+    let (voter, disk) = forgetful_voter().await;
+    voter.store.mark().raise(Tip::FIRST).await.unwrap();
+    disk.set_fault(Fault::Full);
+    voter.store.write([Record::Whole]);
+    _ = timeout(BEAT, voter.store.flush()).await;
+    let is_answered = async |ask| timeout(BEAT, voter.answer(ask)).await.unwrap().is_some();
+    assert!(is_answered(Ask::Survey).await && !is_answered(Ask::Reserve(Era(1))).await);
+    assert_eq!(voter.handle(RaftRequest::Campaign).await, None);
+    assert_eq!(voter.handle(RaftRequest::Leads).await, Some(encode(&false)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_is_taken_only_without_gaps_and_from_the_latest_leader() {
+    let (voter, _) = forgetful_voter().await;
+    let meta = SnapshotMeta { last_log_id: Some(log_id(9)), ..SnapshotMeta::default() };
+    let file = Bytes::from(snapshot::seal(&meta, &snapshot::Contents::default()));
+    let send = async |term, offset, end| {
+        let (vote, bytes) = (Vote::new_committed(term, NodeId(3)), file.slice(offset..end));
+        let chunk = Chunk { vote, offset, bytes, is_last: end == file.len() };
+        let reply: SnapshotResponse<Types> = decode(&voter.handle(RaftRequest::Snapshot(chunk)).await?)?;
+        Some(reply.vote.leader_id.term)
+    };
+    voter.handle(RaftRequest::Vote(candidacy(7))).await;
+    sleep(BEAT / 10).await;
+    assert_eq!((send(1, 0, 10).await, send(2, 10, 20).await), (Some(2), None));
+    for (offset, end) in [(0, 10), (10, 20), (0, 10), (20, file.len())] {
+        assert_eq!(send(2, offset, end).await, Some(2));
+    }
+    assert_eq!(voter.store.read(|image| image.snapshot.as_ref()?.meta.last_log_id), Some(log_id(9)));
+}

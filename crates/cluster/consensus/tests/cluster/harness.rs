@@ -1,0 +1,221 @@
+//! Logs on one paused runtime. A crashed node's tasks go on, but reach neither disk nor peer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tideline_consensus::{Config, Log, Settings};
+use tideline_model::{NodeId, Result, Snapshot, VersionRange};
+use tideline_runtime::{Host, MemoryDisk};
+use tideline_state::{CollectionSpec, Command, NodeSpec};
+use tideline_transport::{Network, NoReply, Service};
+use tokio::time::{Instant, sleep, timeout};
+
+const LATENCY: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+struct Wires {
+    /// Each running node, and which start of it that is.
+    running: BTreeMap<NodeId, (u64, Arc<Log>)>,
+    cut_off: BTreeSet<NodeId>,
+    /// It answers calls, but its own are lost.
+    muted: Option<NodeId>,
+    /// Pairs that can't reach each other, the lower first.
+    broken: BTreeSet<(NodeId, NodeId)>,
+    /// How much later all that a node sends arrives.
+    delays: BTreeMap<NodeId, Duration>,
+    /// The time that each byte takes to reach a node, in a request or in a reply.
+    slow_links: BTreeMap<NodeId, Duration>,
+    /// Each call's sender and receiver.
+    calls: Vec<(NodeId, NodeId)>,
+}
+
+struct Plug {
+    me: NodeId,
+    start: u64,
+    wires: Arc<Mutex<Wires>>,
+}
+
+impl Plug {
+    fn reach(&self, to: NodeId) -> Option<(u64, Arc<Log>)> {
+        let wires = self.wires.lock();
+        let is_running = wires.running.get(&self.me).is_some_and(|(start, _)| *start == self.start);
+        let is_connected = wires.cut_off.contains(&self.me) == wires.cut_off.contains(&to);
+        let is_heard =
+            wires.muted != Some(self.me) && !wires.broken.contains(&(self.me.min(to), self.me.max(to)));
+        wires.running.get(&to).filter(|_| is_running && is_connected && is_heard).cloned()
+    }
+
+    async fn carry(&self, to: NodeId, bytes: usize) {
+        let per_byte = self.wires.lock().slow_links.get(&to).copied();
+        if let Some(per_byte) = per_byte {
+            sleep(per_byte * bytes as u32).await;
+        }
+    }
+
+    fn latency(&self, from: NodeId) -> Duration {
+        LATENCY + self.wires.lock().delays.get(&from).copied().unwrap_or_default()
+    }
+}
+
+#[async_trait]
+impl Network for Plug {
+    fn me(&self) -> NodeId {
+        self.me
+    }
+
+    fn introduce(&self, _: NodeId, _: &str) {}
+
+    async fn call(&self, to: NodeId, _: Service, request: Bytes, limit: Duration) -> Result<Bytes, NoReply> {
+        self.wires.lock().calls.push((self.me, to));
+        let exchange = async {
+            sleep(self.latency(self.me)).await;
+            self.carry(to, request.len()).await;
+            let Some((start, log)) = self.reach(to) else { return std::future::pending().await };
+            let from = self.me;
+            let reply = tokio::spawn(async move { log.handle(from, request).await }).await.unwrap();
+            sleep(self.latency(to)).await;
+            self.carry(self.me, reply.as_ref().map_or(0, Bytes::len)).await;
+            reply.filter(|_| self.reach(to).is_some_and(|(now, _)| now == start))
+        };
+        timeout(limit, exchange).await.ok().flatten().ok_or(NoReply::Lost)
+    }
+
+    fn send(&self, _: NodeId, _: Bytes) {}
+}
+
+pub struct Cluster {
+    wires: Arc<Mutex<Wires>>,
+    founders: u32,
+    pub voters: usize,
+    pub settings: Settings,
+    /// What the nodes that start from now on support.
+    pub versions: VersionRange,
+    pub disks: BTreeMap<u32, MemoryDisk>,
+    pub marks: BTreeMap<u32, MemoryDisk>,
+    /// Counts starts, and seeds each.
+    draw: u64,
+}
+
+impl Cluster {
+    pub fn new(founders: u32, seed: u64) -> Self {
+        let (wires, disks, marks) = Default::default();
+        Self {
+            wires,
+            founders,
+            voters: founders as usize,
+            settings: Settings::small(),
+            versions: VersionRange::SUPPORTED,
+            disks,
+            marks,
+            draw: seed << 16,
+        }
+    }
+
+    pub async fn ready(founders: u32, nodes: u32, seed: u64) -> Self {
+        let mut cluster = Self::new(founders, seed);
+        (1..=nodes).for_each(|node| cluster.start(node));
+        cluster.wait_ready().await;
+        cluster
+    }
+
+    pub fn start(&mut self, node: u32) {
+        self.draw += 1;
+        let (id, name) = (NodeId(node), format!("n{node}"));
+        let config = Config {
+            me: NodeSpec { id, machine: name.clone(), name, ..NodeSpec::default() },
+            seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
+            voters: self.voters,
+            marks: Arc::new(self.marks.entry(node).or_default().clone()),
+            settings: Settings { versions: self.versions, ..self.settings.clone() },
+        };
+        let host = Host::simulated(Arc::new(self.disks.entry(node).or_default().clone()), self.draw);
+        let plug = Plug { me: id, start: self.draw, wires: self.wires.clone() };
+        let log = Log::start(host, Arc::new(plug), config);
+        self.wires.lock().running.insert(id, (self.draw, log));
+    }
+
+    /// With a loss of power.
+    pub fn crash(&mut self, node: u32) {
+        self.wires.lock().running.remove(&NodeId(node));
+        for disks in [&mut self.disks, &mut self.marks] {
+            disks.insert(node, disks[&node].after_power_loss(self.draw));
+        }
+    }
+
+    pub fn restart_on(&mut self, node: u32, disk: MemoryDisk) {
+        self.crash(node);
+        self.disks.insert(node, disk);
+        self.start(node);
+    }
+
+    /// From the rest, but not from each other.
+    pub fn cut_off(&self, nodes: &[u32]) {
+        self.wires.lock().cut_off = nodes.iter().copied().map(NodeId).collect();
+    }
+
+    pub fn mute(&self, node: Option<u32>) {
+        self.wires.lock().muted = node.map(NodeId);
+    }
+
+    pub fn break_link(&self, one: u32, other: u32) {
+        self.wires.lock().broken.insert((NodeId(one.min(other)), NodeId(one.max(other))));
+    }
+
+    pub fn delay(&self, node: u32, by: Duration) {
+        self.wires.lock().delays.insert(NodeId(node), by);
+    }
+
+    pub fn slow_down(&self, node: u32, bytes_per_second: u32) {
+        self.wires.lock().slow_links.insert(NodeId(node), Duration::from_secs(1) / bytes_per_second);
+    }
+
+    pub fn calls_by(&self, node: u32) -> Vec<u32> {
+        self.wires.lock().calls.iter().filter(|(from, _)| from.0 == node).map(|(_, to)| to.0).collect()
+    }
+
+    pub fn log(&self, node: u32) -> Arc<Log> {
+        self.wires.lock().running[&NodeId(node)].1.clone()
+    }
+
+    pub fn logs(&self) -> Vec<Arc<Log>> {
+        self.wires.lock().running.values().map(|(_, log)| log.clone()).collect()
+    }
+
+    pub fn leader(&self) -> u32 {
+        self.logs()[0].status().leader.expect("there is a leader").0
+    }
+
+    pub async fn wait_for(&self, what: &str, is_so: impl Fn(&Arc<Log>) -> bool) {
+        let began = Instant::now();
+        while !self.logs().iter().all(&is_so) {
+            let statuses: Vec<_> = self.logs().iter().map(|log| log.status()).collect();
+            assert!(began.elapsed() < Duration::from_secs(60), "waited for {what}: {statuses:?}");
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    pub async fn wait_ready(&self) {
+        self.wait_for("readiness", |log| log.is_ready()).await;
+    }
+
+    /// Commits a new collection through `node`.
+    pub async fn create(&self, node: u32, name: impl ToString) -> Result<Snapshot> {
+        let spec = CollectionSpec { name: name.to_string(), shards: Some(1), ..CollectionSpec::default() };
+        Ok(self.log(node).commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await??)
+    }
+
+    /// Every node must read the same ledger, with this many collections.
+    pub async fn expect_collections(&self, count: usize) {
+        self.wait_ready().await;
+        let mut seen = Vec::new();
+        for log in self.logs() {
+            let ledger = log.fresh().await.unwrap();
+            seen.push(ledger.collections().map(|each| (each.id, each.name.clone())).collect::<Vec<_>>());
+        }
+        assert!(seen.iter().all(|each| *each == seen[0] && each.len() == count), "{seen:?}");
+    }
+}

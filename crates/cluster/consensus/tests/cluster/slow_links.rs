@@ -1,0 +1,63 @@
+//! A node that returns on a link which takes far longer for what it missed than any one call may.
+
+use std::time::Duration;
+
+use tideline_consensus::Settings;
+use tideline_model::{Digest, NodeId, Snapshot};
+use tideline_state::{Command, NodeSpec};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::Cluster;
+
+const BYTES_PER_SECOND: u32 = 1 << 20;
+
+/// Describes anew 200 nodes that never run. Each takes about 120 bytes, and 64 more for each of `digests`.
+fn large_command(number: u32, digests: u32) -> Command {
+    let spec = |id: u32| {
+        let digest = |place| Digest::of(&[number, id, place].map(u32::to_le_bytes).concat()).to_string();
+        NodeSpec { id: NodeId(id), url: (0..=digests).map(digest).collect(), ..NodeSpec::default() }
+    };
+    Command::AddNodes((100..300).map(spec).collect())
+}
+
+async fn returns_after(absent: u32, settings: Settings, commands: impl IntoIterator<Item = Command>) {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.settings = Settings { direct_nodes: usize::MAX, ..settings };
+    (1..=4).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    cluster.crash(absent);
+    sleep(Duration::from_secs(5)).await;
+    for command in commands {
+        cluster.log(1).commit(command).await.unwrap().unwrap();
+    }
+    cluster.slow_down(absent, BYTES_PER_SECOND);
+    cluster.start(absent);
+    // The log goes on meanwhile, and by more than a feed usually keeps.
+    let began = Instant::now();
+    for tick in 1.. {
+        cluster.log(1).commit(Command::Tick(tick)).await.unwrap().unwrap();
+        sleep(Duration::from_millis(100)).await;
+        if cluster.log(absent).is_ready() {
+            break;
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "{:?}", cluster.log(absent).status());
+    }
+    assert_eq!(cluster.log(absent).fresh().await.unwrap(), cluster.log(1).ledger());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_ledger_arrives_in_pieces() {
+    let commands =
+        [large_command(0, 800)].into_iter().chain((0..10).map(|id| Command::Expire(Snapshot(1000 + id))));
+    returns_after(4, Settings { feed_commands: 8, ..Settings::default() }, commands).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_list_of_commands_arrives_in_pages() {
+    returns_after(4, Settings::default(), (0..200).map(|number| large_command(number, 1))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_gets_its_entries_in_pages() {
+    returns_after(3, Settings::default(), (0..200).map(|number| large_command(number, 1))).await;
+}

@@ -1,0 +1,49 @@
+//! A rolling upgrade, to a program that claims one version more than this one.
+
+use tideline_model::{ErrorCode, NodeId, Version, VersionRange};
+use tideline_state::Command;
+
+use crate::harness::Cluster;
+
+const TODAY: Version = VersionRange::SUPPORTED.newest;
+const NEXT: Version = Version(TODAY.0 + 1);
+
+/// Restarts the node with a program that supports versions up to `newest`, and registers it as a replica would.
+async fn install(cluster: &mut Cluster, node: u32, newest: Version) {
+    cluster.crash(node);
+    cluster.versions.newest = newest;
+    cluster.start(node);
+    cluster.wait_ready().await;
+    let (log, node) = (cluster.log(node), NodeId(node));
+    let replaces = log.fresh().await.unwrap().incarnation(node);
+    log.commit(Command::Register { node, replaces, nonce: 0, supports: newest }).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feature_is_refused_by_name_until_the_last_node_is_upgraded() {
+    let mut cluster = Cluster::ready(3, 4, 0).await;
+    for (node, older) in [(1, "n2, n3, n4"), (2, "n3, n4"), (3, "n4")] {
+        install(&mut cluster, node, NEXT).await;
+        cluster.create(node, node).await.unwrap();
+        let refusal = cluster.log(1).require_version(NEXT, "sorting").await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Conflict);
+        assert_eq!(
+            refusal.message,
+            format!("sorting: needs cluster version {NEXT}: first upgrade or remove {older}")
+        );
+    }
+    install(&mut cluster, 4, NEXT).await;
+    cluster.log(1).require_version(NEXT, "sorting").await.unwrap();
+    assert_eq!(cluster.log(4).fresh().await.unwrap().version(), NEXT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_may_go_back_until_something_new_has_been_used() {
+    let mut cluster = Cluster::ready(3, 3, 0).await;
+    for node in 1..=3 {
+        install(&mut cluster, node, NEXT).await;
+    }
+    install(&mut cluster, 2, TODAY).await;
+    assert!(cluster.log(1).commit(Command::RaiseVersion(NEXT)).await.unwrap().is_err());
+    assert_eq!(cluster.log(2).fresh().await.unwrap().version(), TODAY);
+}

@@ -1,0 +1,163 @@
+//! What links that are slow to wake do to searches and writes, on real nodes in simulated time.
+//!
+//!     cargo run --release -p tideline-node --example cold_links -- NODES PERCENT
+//!
+//! Between two nodes that have been silent for 30 s, PERCENT of first packets take 1 to 3 s, and all
+//! that follows waits for them. Work takes no time, so all latency is the network's and the protocols'.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tideline_corpus::Dice;
+use tideline_model::{Change, Document, NodeId, Ranking, Search, TextQuery, Write};
+use tideline_node::{Config, Node, Settings};
+use tideline_runtime::{Host, MemoryDisk};
+use tideline_scan::Engine;
+use tideline_search::Options;
+use tideline_state::{CollectionSpec, NodeSpec};
+use tideline_transport::{Handler, LocalHub, Service};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const COLD_AFTER: Duration = Duration::from_secs(30);
+const HOP: Duration = Duration::from_millis(1);
+/// About what a frame waits for its packet on a busy link.
+const FRAME_HOP: Duration = Duration::from_millis(10);
+const WRITES_A_SECOND: u32 = 200;
+const WRITES_A_SEARCH: u32 = 4;
+/// After a lead-in that is long enough for unused links to get cold.
+const MEASURED: Duration = Duration::from_secs(30);
+const VOTERS: u32 = 5;
+
+struct Links {
+    percent: u64,
+    dice: Dice,
+    /// For each pair, when its last packet left, or will once the link is awake.
+    busy_at: BTreeMap<(NodeId, NodeId), Instant>,
+    wakings: u32,
+}
+
+impl Links {
+    fn departure(&mut self, one: NodeId, other: NodeId) -> Instant {
+        let (now, pair) = (Instant::now(), (one.min(other), one.max(other)));
+        let last = self.busy_at.get(&pair).copied();
+        let mut departure = last.unwrap_or(now).max(now);
+        if last.is_none_or(|last| now > last + COLD_AFTER) {
+            self.wakings += 1;
+            if self.dice.percent(self.percent) {
+                departure += Duration::from_millis(1000 + self.dice.below(2000));
+            }
+        }
+        self.busy_at.insert(pair, departure);
+        departure
+    }
+}
+
+struct Door {
+    id: NodeId,
+    node: Arc<Node>,
+    links: Arc<Mutex<Links>>,
+}
+
+impl Door {
+    async fn cross(&self, from: NodeId, hop: Duration) {
+        if from != self.id {
+            let departure = self.links.lock().departure(from, self.id);
+            sleep_until(departure + hop).await;
+        }
+    }
+}
+
+#[async_trait]
+impl Handler for Door {
+    async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
+        self.cross(from, HOP).await;
+        let reply = self.node.clone().call(from, service, request).await;
+        self.cross(from, HOP).await;
+        reply
+    }
+
+    fn frame(&self, from: NodeId, frame: Bytes) {
+        let door = Door { id: self.id, node: self.node.clone(), links: self.links.clone() };
+        tokio::spawn(async move {
+            door.cross(from, FRAME_HOP).await;
+            door.node.frame(from, frame);
+        });
+    }
+
+    fn link_lost(&self, _: NodeId) {}
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn main() -> Result<()> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [size, percent] = arguments.try_into().ok().context("expected NODES PERCENT")?;
+    let links = Links { percent: 0, dice: Dice::new(&[0]), busy_at: BTreeMap::new(), wakings: 0 };
+    let (size, hub, links) = (size.parse()?, LocalHub::default(), Arc::new(Mutex::new(links)));
+    let nodes = Vec::from_iter((1..=size).map(|id| start_node(NodeId(id), &hub, links.clone())));
+    while !nodes.iter().all(|node| node.is_ready()) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let spec = CollectionSpec { name: "cases".into(), shards: Some(size), ..CollectionSpec::default() };
+    nodes[0].create_collection(spec).await?;
+    run(&nodes, COLD_AFTER).await;
+    links.lock().percent = percent.parse()?;
+    links.lock().wakings = 0;
+    for (name, mut times) in ["searches", "writes"].into_iter().zip(run(&nodes, MEASURED).await) {
+        times.sort();
+        let [p50, p99, most] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+        println!("{} {name}: p50 {p50:?}, p99 {p99:?}, most {most:?}", times.len());
+    }
+    println!("{} links had to wake", links.lock().wakings);
+    Ok(())
+}
+
+/// How long the searches took, and the writes. One that failed took for ever.
+async fn run(nodes: &[Arc<Node>], time: Duration) -> [Vec<Duration>; 2] {
+    let mut dice = Dice::new(&[nodes[0].log.ledger().position().0]);
+    let (mut searches, mut writes) = (JoinSet::new(), JoinSet::new());
+    for number in 0..WRITES_A_SECOND * time.as_secs() as u32 {
+        let document =
+            |id: u64| Document { id: id.to_string().into(), text: "bid".into(), ..Document::default() };
+        let changes = (0..=dice.below(4)).map(|_| Change::Upsert(document(dice.roll()))).collect();
+        let node = dice.pick(nodes).clone();
+        writes.spawn(timed(
+            async move { node.replication.write("cases", Write { changes }, None).await.is_ok() },
+        ));
+        if number % WRITES_A_SEARCH == 0 {
+            let (node, search) =
+                (dice.pick(nodes).clone(), Search::top(10, Ranking::Text(TextQuery::new("bid"))));
+            searches.spawn(timed(async move {
+                node.searcher.search("cases", search, Options::default()).await.is_ok()
+            }));
+        }
+        sleep(Duration::from_secs(1) / WRITES_A_SECOND).await;
+    }
+    [searches.join_all().await, writes.join_all().await]
+}
+
+async fn timed(succeeds: impl Future<Output = bool>) -> Duration {
+    let began = Instant::now();
+    if succeeds.await { began.elapsed() } else { Duration::MAX }
+}
+
+fn start_node(id: NodeId, hub: &LocalHub, links: Arc<Mutex<Links>>) -> Arc<Node> {
+    let name = format!("n{id}");
+    let config = Config {
+        me: NodeSpec { id, name: name.clone(), machine: name, ..NodeSpec::default() },
+        seeds: (1..=VOTERS).map(|id| (NodeId(id), String::new())).collect(),
+        voters: VOTERS as usize,
+        marks: Arc::new(MemoryDisk::default()),
+        engine: Engine::inline(),
+        settings: Settings::default(),
+    };
+    let (network, host) = (hub.join(id), Host::simulated(Arc::new(MemoryDisk::default()), id.0.into()));
+    let node = Node::start(host, network.clone(), config);
+    network.serve(Arc::new(Door { id, node: node.clone(), links }));
+    node
+}

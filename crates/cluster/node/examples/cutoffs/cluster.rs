@@ -1,0 +1,101 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::RwLock;
+use rustix::time::ClockId;
+use tempfile::TempDir;
+use tideline_corpus::Corpus;
+use tideline_model::NodeId;
+use tideline_node::{Config, Node, Settings};
+use tideline_runtime::{Host, MemoryDisk};
+use tideline_scan::Engine;
+use tideline_state::{CollectionSpec, NodeSpec};
+use tideline_transport::LocalHub;
+
+use crate::channel::Channel;
+use crate::cpu;
+
+pub const COLLECTION: &str = "cutoffs";
+const SCAN_THREADS: usize = 8;
+const DOCUMENTS_A_WRITE: u64 = 10_000;
+const WRITES_AT_ONCE: usize = 16;
+const RETRY: Duration = Duration::from_millis(200);
+/// The last checkpoint is due by then.
+const SETTLING: Duration = Duration::from_secs(21);
+/// Merges have ended once a second takes less CPU than this, for each node.
+const IDLE_CPU: Duration = Duration::from_millis(10);
+
+/// The nodes share their scan threads, so their scans go in step, as on equal machines.
+pub struct Cluster {
+    pub nodes: Vec<Arc<Node>>,
+    pub channel: Arc<RwLock<Channel>>,
+    _folder: TempDir,
+}
+
+impl Cluster {
+    pub async fn start(size: u32, corpus: &Corpus) -> Result<Self> {
+        let (hub, engine, folder) = (LocalHub::default(), Engine::new(SCAN_THREADS), tempfile::tempdir()?);
+        let (mut nodes, channel) = (Vec::new(), Arc::new(RwLock::new(Channel::PLAIN)));
+        for id in (1..=size).map(NodeId) {
+            let (host, channel) = (Host::real(folder.path().join(id.to_string()))?, channel.clone());
+            let network =
+                hub.join(id).intercepted(move |plain, to, frame| channel.read().carry(plain, to, frame));
+            let node = Node::start(host, network.clone(), config(id, engine.clone()));
+            network.serve(node.clone());
+            nodes.push(node);
+        }
+        while !nodes.iter().all(|node| node.is_ready()) {
+            tokio::time::sleep(RETRY).await;
+        }
+        let (name, schema) = (COLLECTION.into(), corpus.schema());
+        nodes[0]
+            .create_collection(CollectionSpec { name, schema, shards: Some(size), replicas: Some(1) })
+            .await?;
+        let documents = corpus.settings().documents;
+        let write = |first: u64| load(&nodes[0], corpus, first..documents.min(first + DOCUMENTS_A_WRITE));
+        let writes = stream::iter((0..documents).step_by(DOCUMENTS_A_WRITE as usize)).map(write);
+        writes.buffered(WRITES_AT_ONCE).try_collect::<()>().await?;
+        tokio::time::sleep(SETTLING).await;
+        wait_for_merges(size).await;
+        Ok(Self { nodes, channel, _folder: folder })
+    }
+}
+
+async fn wait_for_merges(nodes: u32) {
+    loop {
+        let before = cpu(ClockId::ProcessCPUTime);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if cpu(ClockId::ProcessCPUTime) - before < IDLE_CPU * nodes {
+            return;
+        }
+    }
+}
+
+async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Result<()> {
+    let (key, corpus) = (numbers.start.to_string(), corpus.clone());
+    let write = tokio::task::spawn_blocking(move || corpus.write(numbers)).await?;
+    loop {
+        match node.replication.write(COLLECTION, write.clone(), Some(&key)).await {
+            Err(error) if error.code.is_retryable() => tokio::time::sleep(RETRY).await,
+            outcome => return Ok(outcome.map(drop)?),
+        }
+    }
+}
+
+fn config(id: NodeId, engine: Engine) -> Config {
+    let (name, mut settings) = (format!("n{id}"), Settings::default());
+    // The channel acts on plain orders, and relays would not change what is in them.
+    settings.log.direct_nodes = usize::MAX;
+    // Even these small shards get cutoffs, so that their cost is seen.
+    settings.search.reporting_rows = 0;
+    Config {
+        me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
+        seeds: [(NodeId(1), "n1".into())].into(),
+        voters: 1,
+        marks: Arc::new(MemoryDisk::default()),
+        engine,
+        settings,
+    }
+}

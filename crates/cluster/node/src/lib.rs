@@ -1,0 +1,175 @@
+//! One node, assembled. The program, the tests and the simulation all start nodes this way, and
+//! differ only in the [`Host`] and the [`Network`] that they pass.
+
+mod custody;
+mod notary;
+mod preconditions;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+pub use notary::Notary;
+use tideline_consensus::Log;
+use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
+use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
+use tideline_runtime::{Disk, Host, Purpose};
+use tideline_scan::Engine;
+use tideline_search::Searcher;
+use tideline_state::{ApiKey, Collection, CollectionSpec, Command, NodeSpec};
+use tideline_transport::{Handler, Network, Service};
+pub use writes::{MAX_PATCHED_DOCUMENTS, Writer};
+
+/// The first four fields are those of [`tideline_consensus::Config`].
+pub struct Config {
+    pub me: NodeSpec,
+    pub seeds: BTreeMap<NodeId, String>,
+    pub voters: usize,
+    pub marks: Arc<dyn Disk>,
+    pub engine: Engine,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Default)]
+pub struct Settings {
+    pub log: tideline_consensus::Settings,
+    pub replication: tideline_replication::Settings,
+    pub search: tideline_search::Settings,
+}
+
+impl Settings {
+    /// Reaches compaction, merging, copying and repair with a few dozen small writes.
+    pub fn small() -> Self {
+        Self {
+            log: tideline_consensus::Settings::small(),
+            replication: tideline_replication::Settings::small(),
+            search: tideline_search::Settings::small(),
+        }
+    }
+}
+
+pub struct Node {
+    pub host: Host,
+    pub log: Arc<Log>,
+    pub replication: Arc<Replication>,
+    pub searcher: Arc<Searcher>,
+    pub engine: Engine,
+    pub notary: Arc<Notary>,
+}
+
+impl Node {
+    /// Returns at once. The caller hands the node to its network, and it catches up from there.
+    pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Node> {
+        let Config { me, seeds, voters, marks, engine, settings } = config;
+        let host = host.with_scheduler(engine.scheduler().clone());
+        let log_config =
+            tideline_consensus::Config { me, seeds, voters, marks: marks.clone(), settings: settings.log };
+        let log = Log::start(host.clone(), network.clone(), log_config);
+        let notary = Notary::start(host.clone(), marks, log.clone(), network.me());
+        let replication =
+            Replication::start(host.clone(), network.clone(), log.clone(), settings.replication);
+        let searcher = Searcher::start(
+            host.clone(),
+            network,
+            log.clone(),
+            replication.clone(),
+            engine.clone(),
+            settings.search,
+        );
+        Arc::new(Node { host, log, replication, searcher, engine, notary })
+    }
+
+    /// Whether every replica here serves, and the node votes if it is a voter.
+    pub fn is_ready(&self) -> bool {
+        self.log.is_ready() && self.replication.is_ready()
+    }
+
+    /// Fine if the collection exists already with these settings.
+    pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Arc<Collection>> {
+        spec.schema.check()?;
+        let ledger = self.log.fresh().await?;
+        if ledger.collection(&spec.name).is_err() {
+            spec.schema.attributes.keys().try_for_each(|name| Schema::check_new_name(name))?;
+            // Every node keeps every collection in its ledger, so this one's memory stands for the others'.
+            let shards = u64::from(spec.shards.unwrap_or(1).min(Collection::MAX_SHARDS));
+            drop(self.host.memory.reserve(shards * EMPTY_REPLICA_BYTES, Purpose::Growth)?);
+        }
+        ledger.require_nodes_for(&spec)?;
+        let id = self.commit(Command::CreateCollection { spec, seen: ledger.position() }).await?;
+        self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
+    }
+
+    /// Fine for those that the collection has already with the same types.
+    pub async fn add_attributes(
+        &self,
+        name: &str,
+        attributes: BTreeMap<String, AttributeKind>,
+    ) -> Result<Arc<Collection>> {
+        let collection = self.collection(name).await?;
+        // The log would refuse it too, but only after it had stored up to 64 MiB of names.
+        collection.schema.with_attributes(&attributes)?;
+        self.commit(Command::AddAttributes { collection: collection.id, attributes }).await?;
+        self.log.ledger().collection_by_id(collection.id).cloned()
+    }
+
+    pub async fn collection(&self, name: &str) -> Result<Arc<Collection>> {
+        self.log.fresh().await?.collection(name).cloned()
+    }
+
+    pub async fn collections(&self) -> Result<Vec<Arc<Collection>>> {
+        Ok(self.log.fresh().await?.collections().cloned().collect())
+    }
+
+    pub async fn drop_collection(&self, name: &str) -> Result<()> {
+        self.commit(Command::DropCollection(self.collection(name).await?.id)).await.map(drop)
+    }
+
+    /// A draining node's replicas and vote move to others in the background.
+    pub async fn drain_node(&self, name: &str, draining: bool) -> Result<()> {
+        self.commit(Command::DrainNode { node: self.node_named(name).await?, draining }).await.map(drop)
+    }
+
+    /// Refused until the node holds no replica.
+    pub async fn remove_node(&self, name: &str) -> Result<()> {
+        self.commit(Command::RemoveNode(self.node_named(name).await?)).await.map(drop)
+    }
+
+    pub async fn create_key(&self, key: Arc<ApiKey>) -> Result<()> {
+        self.commit(Command::CreateKey(key)).await.map(drop)
+    }
+
+    pub async fn revoke_key(&self, name: &str) -> Result<()> {
+        self.commit(Command::RevokeKey(name.to_owned())).await.map(drop)
+    }
+
+    async fn node_named(&self, name: &str) -> Result<NodeId> {
+        let ledger = self.log.fresh().await?;
+        let id = ledger.nodes().find(|node| node.spec.name == name).map(|node| node.spec.id);
+        id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no node named {name}")))
+    }
+
+    async fn commit(&self, command: Command) -> Result<Snapshot> {
+        Ok(self.log.commit(command).await??)
+    }
+}
+
+#[async_trait]
+impl Handler for Node {
+    async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
+        match service {
+            Service::Log => self.log.handle(from, request).await,
+            Service::Replication | Service::Copy => self.replication.handle(from, request).await,
+            Service::Search => self.searcher.handle(&request),
+        }
+    }
+
+    fn frame(&self, from: NodeId, frame: Bytes) {
+        self.searcher.frame(from, &frame);
+    }
+
+    fn link_lost(&self, peer: NodeId) {
+        self.searcher.link_lost(peer);
+    }
+}

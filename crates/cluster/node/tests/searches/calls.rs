@@ -1,0 +1,127 @@
+//! Writes and other calls, on sixteen nodes in a grid of four by four.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tideline_consensus::message::Request;
+use tideline_model::{
+    Change, Document, ErrorCode, NodeId, Ranking, Result, Search, Snapshot, TextQuery, Write,
+};
+use tideline_transport::{Service, decode};
+use tokio::time::Instant;
+
+use crate::cluster::{CASES, Call, Cluster, Fate};
+use crate::relays::{COORDINATOR, NODES, WITHOUT_SHARDS, is_on_the_grid};
+
+const WRITER: NodeId = NodeId(COORDINATOR as u32 + 1);
+
+fn is_parcel(call: &Call) -> bool {
+    call.service == Service::Log && matches!(decode(&call.request), Some(Request::Forward(_)))
+}
+
+/// To every shard, and of about so many bytes. Searches are not checked after it.
+async fn write(cluster: &Cluster, bytes: usize) -> Result<Snapshot> {
+    let text = "bid ".repeat(bytes / 400);
+    let document = |n| Document { id: format!("w{n}").into(), text: text.clone(), ..Document::default() };
+    let write = Write { changes: (0..100).map(document).map(Change::Upsert).collect() };
+    cluster.nodes[COORDINATOR].replication.write(CASES, write, None).await
+}
+
+/// Who calls whom from now on, but for the log's own calls.
+fn watch_calls(cluster: &Cluster) -> Arc<Mutex<BTreeSet<(u32, u32)>>> {
+    let links = Arc::new(Mutex::new(BTreeSet::new()));
+    let seen = links.clone();
+    cluster.decide_calls(move |call| {
+        if is_parcel(call) || call.service != Service::Log {
+            seen.lock().insert((call.from.0, call.to.0));
+        }
+        Fate::Arrives
+    });
+    links
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_calls_keep_to_rows_and_columns_and_a_large_write_goes_direct() {
+    let cluster = Cluster::of(NODES, 1, 3).await;
+    let (links, node) = (watch_calls(&cluster), &cluster.nodes[COORDINATOR]);
+    write(&cluster, 10_000).await.unwrap();
+    assert!(!node.searcher.cancel("nothing").await);
+    assert_eq!(node.replication.replicas_everywhere().await.len(), NODES as usize);
+    assert!(links.lock().iter().all(is_on_the_grid), "{links:?}");
+
+    let relayed = || cluster.nodes.iter().map(|node| node.log.calls_relayed()).sum::<u64>();
+    let before = relayed();
+    write(&cluster, 2 << 20).await.unwrap();
+    assert!(before > 0 && relayed() == before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_goes_round_a_silent_relay_and_direct_if_none_is_left() {
+    let cluster = Cluster::of(NODES, 1, 1).await;
+    let links = Arc::new(Mutex::new(BTreeSet::new()));
+    let seen = links.clone();
+    cluster.decide_calls(move |call| {
+        seen.lock().extend(is_parcel(call).then_some((call.from.0, call.to.0)));
+        if is_parcel(call) && call.to == WITHOUT_SHARDS { Fate::IsLost } else { Fate::Arrives }
+    });
+    let began = Instant::now();
+    write(&cluster, 10_000).await.unwrap();
+    assert!(began.elapsed() < Duration::from_millis(500) && links.lock().iter().all(is_on_the_grid));
+
+    cluster.decide_calls(
+        |call| if is_parcel(call) && call.from != WRITER { Fate::IsLost } else { Fate::Arrives },
+    );
+    write(&cluster, 10_000).await.unwrap();
+}
+
+/// With one replica, each word that is believed would be an acknowledgement.
+#[tokio::test(start_paused = true)]
+async fn a_call_or_a_reply_that_was_changed_on_its_way_counts_for_nothing() {
+    let cluster = Cluster::of(NODES, 1, 1).await;
+    // Early in a request are its schema and its expiry, which no part's name covers.
+    let requests = (3..60).map(Fate::RequestIsChangedAt);
+    for fate in requests.chain((0..8).map(Fate::ReplyIsChangedAt)) {
+        cluster.decide_calls(
+            move |call| if is_parcel(call) && call.from == WRITER { fate } else { Fate::Arrives },
+        );
+        assert_eq!(write(&cluster, 1000).await.unwrap_err().code, ErrorCode::ShardUnavailable, "{fate:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_repeats_calls_late_changes_no_answer() {
+    let mut cluster = Cluster::of(NODES, 1, 3).await;
+    cluster.decide_calls(|call| if is_parcel(call) { Fate::IsRepeated } else { Fate::Arrives });
+    for _ in 0..8 {
+        cluster.write().await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        cluster.check_many(2).await;
+    }
+}
+
+/// Among three nodes one is asked for every shard, so no others' speed shows that it is late.
+#[tokio::test(start_paused = true)]
+async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
+    for nodes in [3, NODES] {
+        let (mut cluster, mut failovers) = (Cluster::of(nodes, 1, 3).await, 0);
+        for starved in [2, 3].map(NodeId) {
+            cluster.decide_calls(move |call| {
+                let is_for_parts = is_parcel(call) || call.service != Service::Log;
+                if is_for_parts && [call.from, call.to].contains(&starved) {
+                    Fate::IsLost
+                } else {
+                    Fate::Arrives
+                }
+            });
+            cluster.write().await;
+            let (search, began) = (Search::top(10, Ranking::Text(TextQuery::new("bid"))), Instant::now());
+            failovers += cluster.check(starved.0 as usize - 1, &search).await.profile.failovers;
+            assert!(began.elapsed() < Duration::from_millis(300), "{nodes} nodes: {:?}", began.elapsed());
+            cluster.decide_calls(|_| Fate::Arrives);
+            tokio::time::sleep(Duration::from_secs(20)).await;
+        }
+        assert!(failovers > 0, "{nodes} nodes");
+    }
+}

@@ -1,0 +1,237 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tideline_corpus::{Adversary, Limits};
+use tideline_model::{Answer, NodeId, Profile, Ranking, Result, Search, Snapshot};
+use tideline_node::{Config, Node, Settings};
+use tideline_protocol::Frame;
+use tideline_reference::History;
+use tideline_runtime::{Host, MemoryDisk};
+use tideline_scan::Engine;
+use tideline_search::Options;
+use tideline_state::{CollectionSpec, NodeSpec};
+use tideline_transport::{Handler, LocalHub, LocalNetwork, Network, Service, decode, decode_first, encode};
+
+pub const CASES: &str = "cases";
+pub const SHARDS: u32 = 7;
+
+/// A search frame on its way.
+pub struct Packet {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub frame: Frame,
+    /// What follows a `Frame::Relayed`.
+    rest: Vec<u8>,
+}
+
+/// Decides what arrives in place of a frame, and after how long.
+type Tamper = Box<dyn FnMut(Packet) -> Vec<(Duration, Bytes)> + Send>;
+
+impl Packet {
+    pub fn after(&self, delay: Duration) -> Vec<(Duration, Bytes)> {
+        vec![(delay, [&encode(&self.frame)[..], &self.rest].concat().into())]
+    }
+
+    /// The order or reply, whether or not it is being relayed.
+    pub fn content(&self) -> Frame {
+        decode(&self.rest).unwrap_or_else(|| self.frame.clone())
+    }
+
+    pub fn pass(self) -> Vec<(Duration, Bytes)> {
+        self.after(Duration::ZERO)
+    }
+}
+
+fn send_tampered(tamper: &Mutex<Tamper>, network: &Arc<LocalNetwork>, to: NodeId, frame: &[u8]) {
+    let (frame, rest) = decode_first(frame).unwrap();
+    let packet = Packet { from: network.me(), to, frame, rest: rest.to_vec() };
+    for (delay, frame) in tamper.lock()(packet) {
+        let network = network.clone();
+        tokio::spawn(async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            network.send(to, frame);
+        });
+    }
+}
+
+/// A call, as it reaches another node.
+pub struct Call {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub service: Service,
+    pub request: Bytes,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fate {
+    Arrives,
+    IsLost,
+    /// It arrives again a second later.
+    IsRepeated,
+    RequestIsChangedAt(usize),
+    ReplyIsChangedAt(usize),
+}
+
+type Fates = Arc<Mutex<Box<dyn FnMut(&Call) -> Fate + Send>>>;
+
+/// A node's way in, where calls meet their fates.
+struct Door {
+    id: NodeId,
+    node: Arc<Node>,
+    fates: Fates,
+}
+
+fn changed_at(bytes: &[u8], place: usize) -> Bytes {
+    bytes.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == place)).collect()
+}
+
+#[async_trait]
+impl Handler for Door {
+    async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
+        let call = Call { from, to: self.id, service, request: request.clone() };
+        let fate = if from == self.id { Fate::Arrives } else { self.fates.lock()(&call) };
+        let handle = |request| self.node.clone().call(from, service, request);
+        match fate {
+            Fate::Arrives => handle(request).await,
+            Fate::IsLost => std::future::pending().await,
+            Fate::IsRepeated => {
+                let again = handle(request.clone());
+                tokio::spawn(tokio::time::sleep(Duration::from_secs(1)).then(|()| again));
+                handle(request).await
+            }
+            Fate::RequestIsChangedAt(place) => handle(changed_at(&request, place)).await,
+            Fate::ReplyIsChangedAt(place) => Some(changed_at(&handle(request).await?, place)),
+        }
+    }
+
+    fn frame(&self, from: NodeId, frame: Bytes) {
+        self.node.frame(from, frame);
+    }
+
+    fn link_lost(&self, peer: NodeId) {
+        self.node.link_lost(peer);
+    }
+}
+
+/// Nodes that hold a nasty corpus, and the same corpus on one machine.
+pub struct Cluster {
+    pub nodes: Vec<Arc<Node>>,
+    pub adversary: Adversary,
+    pub history: History,
+    pub snapshots: Vec<Snapshot>,
+    tamper: Arc<Mutex<Tamper>>,
+    fates: Fates,
+}
+
+impl Cluster {
+    pub async fn start(seed: u64, replicas: u32) -> Self {
+        Self::of(3, seed, replicas).await
+    }
+
+    pub async fn of(nodes: u32, seed: u64, replicas: u32) -> Self {
+        Self::with_shards(SHARDS, nodes, seed, replicas).await
+    }
+
+    pub async fn with_shards(shards: u32, nodes: u32, seed: u64, replicas: u32) -> Self {
+        let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
+        let fates: Fates = Arc::new(Mutex::new(Box::new(|_| Fate::Arrives)));
+        let hub = LocalHub::default();
+        let nodes: Vec<_> =
+            (1..=nodes).map(|id| start_node(NodeId(id), &hub, tamper.clone(), fates.clone())).collect();
+        while !nodes.iter().all(|node| node.is_ready()) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let adversary = Adversary::with_limits(seed, Limits { enormous_words: 200, ..Limits::LARGE });
+        let (schema, shards, replicas) = (adversary.schema().clone(), Some(shards), Some(replicas));
+        nodes[0]
+            .create_collection(CollectionSpec { name: CASES.into(), schema, shards, replicas })
+            .await
+            .unwrap();
+        let mut cluster =
+            Self { nodes, adversary, history: History::default(), snapshots: Vec::new(), tamper, fates };
+        while cluster.snapshots.last().is_none_or(|&last| cluster.history.live(last).count() < 800) {
+            cluster.write().await;
+        }
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster
+    }
+
+    pub async fn write(&mut self) {
+        let write = self.adversary.write();
+        let number = self.nodes[0].replication.write(CASES, write.clone(), None).await.unwrap();
+        self.history.apply(number, &self.adversary.schema().admit_write(write).unwrap());
+        self.snapshots.push(number);
+    }
+
+    pub fn tamper(&self, tamper: impl FnMut(Packet) -> Vec<(Duration, Bytes)> + Send + 'static) {
+        *self.tamper.lock() = Box::new(tamper);
+    }
+
+    pub fn decide_calls(&self, fate: impl FnMut(&Call) -> Fate + Send + 'static) {
+        *self.fates.lock() = Box::new(fate);
+    }
+
+    /// A search that needs no statistics and scans every document.
+    pub fn vector_search(&mut self) -> Search {
+        Search::top(10, Ranking::Vector(self.adversary.vector()))
+    }
+
+    pub async fn search(&self, node: usize, search: &Search) -> Result<Answer> {
+        self.nodes[node].searcher.search(CASES, search.clone(), Options::default()).await
+    }
+
+    /// Holds the answer against the reference.
+    pub async fn check(&self, node: usize, search: &Search) -> Answer {
+        let answer = self.search(node, search).await.unwrap();
+        let snapshot = search.snapshot.unwrap_or(*self.snapshots.last().unwrap());
+        let admitted = self.adversary.schema().admit_search(search.clone()).unwrap();
+        let expected = self.history.search(&admitted, snapshot);
+        let keys: Vec<_> = answer.hits.iter().map(|hit| hit.key.clone()).collect();
+        assert_eq!((answer.snapshot, keys), (snapshot, expected.hits), "{search:?}");
+        assert_eq!(answer.count, search.count.then_some(expected.count), "{search:?}");
+        assert_eq!(answer.details, expected.details, "{search:?}");
+        answer
+    }
+
+    /// Checks searches of every kind, at old and new snapshots, and a second page of each.
+    pub async fn check_many(&mut self, searches: usize) -> Vec<Profile> {
+        let mut profiles = Vec::new();
+        for n in 0..searches {
+            let snapshot = (n % 3 == 0).then(|| self.snapshots[n % self.snapshots.len()]);
+            let search = Search { snapshot, ..self.adversary.search() };
+            let first = self.check(n % 3, &search).await;
+            let after = first.hits.last().map(|hit| hit.key.clone());
+            profiles.extend([first.profile, self.check(n % 3, &Search { after, ..search }).await.profile]);
+        }
+        profiles
+    }
+
+    pub fn running_scans(&self) -> usize {
+        self.nodes.iter().map(|node| node.searcher.counters().running_scans).sum()
+    }
+}
+
+fn start_node(id: NodeId, hub: &LocalHub, tamper: Arc<Mutex<Tamper>>, fates: Fates) -> Arc<Node> {
+    let name = format!("n{id}");
+    let log = tideline_consensus::Settings { direct_nodes: 3, ..Default::default() };
+    let config = Config {
+        me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
+        seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect::<BTreeMap<_, _>>(),
+        voters: 3,
+        marks: Arc::new(MemoryDisk::default()),
+        engine: Engine::inline(),
+        settings: Settings { log, search: tideline_search::Settings::small(), ..Settings::default() },
+    };
+    let network = hub.join(id).intercepted(move |plain, to, frame| send_tampered(&tamper, plain, to, &frame));
+    let host = Host::simulated(Arc::new(MemoryDisk::default()), id.0.into());
+    let node = Node::start(host, network.clone(), config);
+    network.serve(Arc::new(Door { id, node: node.clone(), fates }));
+    node
+}

@@ -1,0 +1,126 @@
+//! More searches than the cluster can do, through every node.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tideline_model::{ErrorCode, Search};
+use tideline_protocol::{Frame, Order};
+use tideline_search::{Options, Searcher};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{CASES, Cluster, Packet};
+
+const NODES: usize = 12;
+/// What a search costs the one link that all orders share.
+const SERVICE: Duration = Duration::from_millis(20);
+const GOAL: Duration = Duration::from_secs(1);
+
+async fn narrow_cluster() -> Cluster {
+    let cluster = Cluster::of(NODES as u32, 1, 3).await;
+    narrow(&cluster, |_| false);
+    cluster
+}
+
+fn narrow(cluster: &Cluster, is_lost: impl Fn(&Packet) -> bool + Send + 'static) {
+    let (mut free_at, mut charged) = (Instant::now(), Vec::new());
+    cluster.tamper(move |packet| {
+        if is_lost(&packet) {
+            return Vec::new();
+        }
+        let Frame::Order(attempt, order) = packet.content() else { return packet.pass() };
+        if matches!(packet.frame, Frame::Relayed { from, .. } if from != packet.from) {
+            return packet.pass();
+        }
+        if matches!(order, Order::Ask(_)) && !charged.contains(&attempt.round) {
+            charged.push(attempt.round);
+            free_at = free_at.max(Instant::now()) + SERVICE;
+        }
+        packet.after(free_at - Instant::now())
+    });
+}
+
+/// Three times what the link can carry. Says how long each search took, and how it failed.
+async fn flood(cluster: &Cluster, search: &Search, searches: u32) -> Vec<(Duration, Option<ErrorCode>)> {
+    let expected = &cluster.check(0, search).await.hits;
+    let one = async |number: u32| {
+        sleep(SERVICE * number / 3).await;
+        let (began, answer) = (Instant::now(), cluster.search(number as usize % NODES, search).await);
+        let failure = answer.map(|answer| assert_eq!(&answer.hits, expected)).err();
+        (began.elapsed(), failure.map(|error| error.code))
+    };
+    join_all((0..searches).map(one)).await
+}
+
+async fn await_line(searcher: &Searcher) {
+    while searcher.counters().waiting_searches == 0 {
+        sleep(SERVICE).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cluster_serves_what_it_can_in_time_and_refuses_the_rest() {
+    let mut cluster = narrow_cluster().await;
+    let search = cluster.vector_search();
+    let outcomes = flood(&cluster, &search, 3000).await;
+    assert!(outcomes.iter().all(|(_, failure)| matches!(failure, None | Some(ErrorCode::Overloaded))));
+    let in_time = outcomes.iter().filter(|(took, failure)| failure.is_none() && *took < GOAL).count();
+    let at_once = outcomes.iter().filter(|(took, failure)| failure.is_some() && took.is_zero()).count();
+    assert!(in_time >= 800 && at_once >= 1600, "{in_time} served in time, {at_once} refused at once");
+    sleep(3 * GOAL).await;
+    for node in 0..NODES {
+        assert_eq!(cluster.nodes[node].searcher.counters().waiting_searches, 0);
+        cluster.check(node, &search).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_falls_silent_in_an_overload_holds_up_few_searches() {
+    let mut cluster = Cluster::of(NODES as u32, 1, 3).await;
+    let (search, began) = (cluster.vector_search(), Instant::now());
+    // Every 2 s another node answers nobody for a second.
+    narrow(&cluster, move |packet| {
+        let second = began.elapsed().as_secs();
+        let is_mute = second % 2 == 1 && u64::from(packet.from.0) == second / 2;
+        is_mute && matches!(packet.content(), Frame::Reply(..))
+    });
+    let outcomes = flood(&cluster, &search, 3000).await;
+    let in_time = outcomes.iter().filter(|(took, failure)| failure.is_none() && *took < GOAL).count();
+    assert!(in_time >= 800, "{in_time} served in time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_waits_for_room_can_be_cancelled() {
+    let mut cluster = narrow_cluster().await;
+    let search = cluster.vector_search();
+    let searcher = &cluster.nodes[0].searcher;
+    let waiting = || searcher.counters().waiting_searches;
+    let cancelled = async {
+        await_line(searcher).await;
+        let (before, options) = (waiting(), Options { request_id: Some("r".into()), ..Options::default() });
+        let cancel = async {
+            assert_eq!(waiting(), before + 1);
+            assert!(searcher.cancel("r").await);
+        };
+        futures::join!(searcher.search(CASES, search.clone(), options), cancel).0
+    };
+    let (_, cancelled) =
+        futures::join!(flood(&cluster, &search, 600), tokio::time::timeout(4 * GOAL, cancelled));
+    assert_eq!(cancelled.unwrap().unwrap_err().code, ErrorCode::Incomplete);
+    assert_eq!(waiting(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deadline_runs_while_a_search_waits_for_room() {
+    let mut cluster = narrow_cluster().await;
+    let search = cluster.vector_search();
+    let searcher = &cluster.nodes[0].searcher;
+    let waiting = || searcher.counters().waiting_searches;
+    let hasty = async {
+        await_line(searcher).await;
+        let (before, began, timeout) = (waiting(), Instant::now(), Duration::from_millis(1));
+        let answer = searcher.search(CASES, search.clone(), Options { timeout, ..Options::default() });
+        let (answer, ()) = futures::join!(answer, async { assert_eq!(waiting(), before + 1) });
+        assert_eq!((answer.unwrap_err().code, began.elapsed()), (ErrorCode::Incomplete, timeout));
+    };
+    futures::join!(flood(&cluster, &search, 600), tokio::time::timeout(4 * GOAL, hasty)).1.unwrap();
+}

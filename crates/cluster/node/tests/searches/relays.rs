@@ -1,0 +1,143 @@
+//! Sixteen nodes in a grid of four by four. Node 13 coordinates, and 14, 15 and 16 relay for it to
+//! their columns.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tideline_model::{ErrorCode, NodeId};
+use tideline_protocol::Frame;
+use tideline_transport::{Handler, encode};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, Packet};
+
+pub const NODES: u32 = 16;
+/// Seven shards with one replica each leave the nodes from 8 on without any.
+pub const WITHOUT_SHARDS: NodeId = NodeId(14);
+pub const COORDINATOR: usize = 12;
+
+/// Who sent frames to whom.
+type Links = Arc<Mutex<BTreeSet<(u32, u32)>>>;
+
+fn watch_links(cluster: &Cluster) -> Links {
+    let links = Links::default();
+    let seen = links.clone();
+    cluster.tamper(move |packet| {
+        seen.lock().insert((packet.from.0, packet.to.0));
+        packet.pass()
+    });
+    links
+}
+
+pub fn is_on_the_grid(&(from, to): &(u32, u32)) -> bool {
+    (from - 1) / 4 == (to - 1) / 4 || (from - 1) % 4 == (to - 1) % 4
+}
+
+/// How long a checked search takes on the paused clock, and how many shards it moves.
+async fn timed(cluster: &mut Cluster) -> (Duration, u32) {
+    let (search, began) = (cluster.vector_search(), Instant::now());
+    let failovers = cluster.check(COORDINATOR, &search).await.profile.failovers;
+    (began.elapsed(), failovers)
+}
+
+fn touches(packet: &Packet, node: NodeId) -> bool {
+    packet.from == node || packet.to == node
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_keep_to_rows_and_columns() {
+    let mut cluster = Cluster::of(NODES, 1, 3).await;
+    let links = watch_links(&cluster);
+    assert!(cluster.check_many(30).await.iter().all(|profile| profile.failovers == 0));
+    assert!(links.lock().iter().all(is_on_the_grid), "{links:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_relay_is_gone_round_until_it_is_back() {
+    let mut cluster = Cluster::of(NODES, 1, 1).await;
+    cluster.tamper(|packet| if touches(&packet, WITHOUT_SHARDS) { Vec::new() } else { packet.pass() });
+    assert!(timed(&mut cluster).await.1 > 0);
+    for _ in 0..20 {
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(timed(&mut cluster).await.1, 0);
+    }
+
+    cluster.tamper(Packet::pass);
+    sleep(Duration::from_secs(3)).await;
+    timed(&mut cluster).await;
+    let links = watch_links(&cluster);
+    timed(&mut cluster).await;
+    assert!(links.lock().contains(&(WITHOUT_SHARDS.0, 2)) && links.lock().iter().all(is_on_the_grid));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_relay_delays_one_search() {
+    let mut cluster = Cluster::of(NODES, 1, 3).await;
+    let (slow, delay) = (NodeId(15), Duration::from_millis(200));
+    cluster.tamper(move |packet| if packet.from == slow { packet.after(delay) } else { packet.pass() });
+    assert!(timed(&mut cluster).await.0 < delay);
+    let mut hedged = 0;
+    for _ in 0..20 {
+        sleep(Duration::from_millis(500)).await;
+        let (took, failovers) = timed(&mut cluster).await;
+        assert!(took < delay);
+        hedged += u32::from(failovers > 0);
+    }
+    assert!(hedged <= 2, "each of the three nodes behind it is tried once at most");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_broken_link_costs_no_wait_on_either_side_of_the_relay() {
+    for (from, to) in [(13, 14), (14, 2)] {
+        let mut cluster = Cluster::of(NODES, 1, 1).await;
+        let sender = cluster.nodes[from as usize - 1].clone();
+        cluster.tamper(move |packet| {
+            if (packet.from.0, packet.to.0) != (from, to) {
+                return packet.pass();
+            }
+            let sender = sender.clone();
+            tokio::spawn(async move { sender.link_lost(packet.to) });
+            Vec::new()
+        });
+        let (took, failovers) = timed(&mut cluster).await;
+        assert!(failovers > 0 && took < tideline_protocol::TICK, "{from} to {to}: {took:?}");
+        assert_eq!(timed(&mut cluster).await.1, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_word_that_a_node_is_unreachable_changes_no_answer() {
+    let (mut cluster, mut failovers) = (Cluster::of(NODES, 1, 3).await, 0);
+    for slandered in (1..=NODES).map(NodeId) {
+        // Each relay says so just before it passes on its first reply.
+        let mut liars = BTreeSet::new();
+        cluster.tamper(move |packet| {
+            let is_reply = matches!(packet.frame, Frame::Relayed { to, .. } if to == packet.to && to.0 == 13);
+            let lie = (Duration::ZERO, encode(&Frame::Unreachable(slandered)));
+            let lie = (is_reply && liars.insert(packet.from)).then_some(lie);
+            lie.into_iter().chain(packet.after(Duration::from_millis(1))).collect()
+        });
+        failovers += timed(&mut cluster).await.1;
+    }
+    assert!(failovers > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_no_relay_left_frames_go_direct() {
+    let mut cluster = Cluster::of(NODES, 1, 1).await;
+    cluster.tamper(|packet| if touches(&packet, NodeId(13)) { packet.pass() } else { Vec::new() });
+    assert!(timed(&mut cluster).await.1 > 0);
+    assert_eq!(timed(&mut cluster).await.1, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_no_way_reaches_is_named() {
+    let mut cluster = Cluster::of(NODES, 1, 1).await;
+    cluster.tamper(|packet| if touches(&packet, NodeId(6)) { Vec::new() } else { packet.pass() });
+    let search = cluster.vector_search();
+    let error = cluster.search(COORDINATOR, &search).await.unwrap_err();
+    let held = Vec::from_iter(cluster.nodes[0].log.ledger().shards_on(NodeId(6)).map(|(key, _)| key.shard));
+    assert_eq!((error.code, error.shards), (ErrorCode::Incomplete, held));
+}

@@ -1,0 +1,152 @@
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tideline_model::{ErrorCode, NodeId, RankKey};
+use tideline_protocol::{Frame, Order, RoundId};
+
+use crate::world::{Corpus, Packet, ROUND, World, key};
+
+const SEEDS: u64 = 1500;
+const MAX_STEPS: u32 = 1_000_000;
+
+/// The chance of each evil, for a frame.
+#[derive(Clone, Copy, Default)]
+struct Evils {
+    loss: f64,
+    repeat: f64,
+    forgery: f64,
+    stranger: f64,
+    restart: f64,
+}
+
+/// Few distinct scores, so that ties are common; now and then every winner is on one shard.
+fn corpus(dice: &mut ChaCha8Rng) -> Corpus {
+    let scores = *[1, 3, 1000].choose(dice).unwrap();
+    let size = if dice.random_ratio(1, 40) { 3000 } else { 40 };
+    let lift = if dice.random() { 0.0 } else { 5000.0 };
+    let shards = (0..dice.random_range(1..=7)).map(|shard| {
+        let lift = if shard == 0 { lift } else { 0.0 };
+        let id = |dice: &mut ChaCha8Rng, n| format!("{:x}-{shard}-{n}", dice.random::<u8>());
+        let documents = 0..dice.random_range(0..size);
+        documents.map(|n| key(dice.random_range(0..scores) as f32 - 1.0 + lift, &id(dice, n))).collect()
+    });
+    let shards = shards.collect();
+    let nodes = dice.random_range(1..=4);
+    let k = *[1, 2, 10, size, 10 * size].choose(dice).unwrap();
+    Corpus {
+        shards,
+        nodes,
+        replicas: dice.random_range(1..=nodes.min(3)),
+        k,
+        page: size as usize / 3,
+        is_gathered: dice.random_ratio(1, 4),
+    }
+}
+
+fn forged(corpus: &Corpus, dice: &mut ChaCha8Rng) -> RankKey {
+    let real = corpus.shards.choose(dice).and_then(|shard| shard.choose(dice)).cloned();
+    let absurd = *[f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 1.0, 0.0].choose(dice).unwrap();
+    real.filter(|_| dice.random()).unwrap_or(key(absurd, ""))
+}
+
+/// Frames leave the channel in any order. Returns the world at the end, and all frames delivered.
+fn run(mut world: World, evils: Evils, strangers: &[Packet], dice: &mut ChaCha8Rng) -> (World, Vec<Packet>) {
+    let mut delivered = Vec::new();
+    let stride = 1 + world.corpus.shards.concat().len() / 30;
+    for _ in 0..MAX_STEPS {
+        let node = NodeId(dice.random_range(0..world.corpus.nodes));
+        match dice.random_range(0..100) {
+            // Even if a `Cancel` is lost, no scan outlives its search for long.
+            _ if world.outcome.is_some() && world.desks.values().all(|desk| desk.is_empty()) => {
+                return (world, delivered);
+            }
+            0 => world.tick(),
+            1..30 if world.outcome.is_none() => world.scan(node, dice.random_range(0..3), stride),
+            _ if world.in_flight.is_empty() => {}
+            _ => {
+                let packet = world.in_flight.swap_remove(dice.random_range(0..world.in_flight.len()));
+                if dice.random_bool(evils.repeat) {
+                    world.in_flight.push(packet.clone());
+                }
+                if let (to, Frame::Order(attempt, _)) = packet
+                    && dice.random_bool(evils.forgery)
+                {
+                    let cutoff = Order::Cutoff(forged(&world.corpus, dice));
+                    world.in_flight.push((to, Frame::Order(attempt, cutoff)));
+                }
+                if dice.random_bool(evils.stranger) {
+                    world.in_flight.extend(strangers.choose(dice).cloned());
+                }
+                if dice.random_bool(evils.restart) {
+                    world.restart(node, dice.random());
+                }
+                if !dice.random_bool(evils.loss) {
+                    delivered.push(packet.clone());
+                    world.deliver(packet);
+                }
+            }
+        }
+    }
+    panic!("the search hangs");
+}
+
+/// The replies that the same nodes gave to another search: the one before, or one of an earlier life.
+fn strangers(like: &Corpus, dice: &mut ChaCha8Rng) -> Vec<Packet> {
+    let other = Arc::new(Corpus { nodes: like.nodes, replicas: like.replicas, ..corpus(dice) });
+    let round = if dice.random() { RoundId { life: 6, ..ROUND } } else { RoundId { number: 2, ..ROUND } };
+    let (_, mut frames) =
+        run(World::new(other.clone(), round, Some(other.sums())), Evils::default(), &[], dice);
+    frames.retain(|(_, frame)| !matches!(frame, Frame::Order(_, Order::Ask(_))));
+    frames
+}
+
+/// Returns how many searches were served, and how many repairs they took.
+fn search_under(evils: Evils) -> (u64, u32) {
+    let (mut served, mut repairs) = (0, 0);
+    for seed in 0..SEEDS {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let corpus = Arc::new(corpus(dice));
+        let strangers = strangers(&corpus, dice);
+        let (world, _) = run(World::new(corpus.clone(), ROUND, Some(corpus.sums())), evils, &strangers, dice);
+        repairs += world.profile().repairs;
+        match world.outcome.unwrap() {
+            Ok(ranked) => {
+                assert_eq!(ranked, corpus.truth(), "seed {seed}");
+                served += 1;
+            }
+            Err(error) => {
+                assert!(
+                    matches!(error.code, ErrorCode::Incomplete | ErrorCode::ShardUnavailable),
+                    "seed {seed}"
+                );
+                assert!(!error.shards.is_empty(), "seed {seed}");
+            }
+        }
+    }
+    (served, repairs)
+}
+
+#[test]
+fn late_repeated_and_foreign_frames_change_nothing() {
+    assert_eq!(search_under(Evils { repeat: 0.2, stranger: 0.3, ..Evils::default() }).0, SEEDS);
+}
+
+#[test]
+fn forged_cutoffs_are_repaired() {
+    let (served, repairs) = search_under(Evils { forgery: 0.4, ..Evils::default() });
+    assert_eq!(served, SEEDS);
+    assert!(repairs > 0);
+}
+
+#[test]
+fn every_evil_at_once_gives_the_right_answer_or_a_named_error() {
+    let evils = Evils { loss: 0.1, repeat: 0.2, forgery: 0.2, stranger: 0.2, restart: 0.01 };
+    assert!(search_under(evils).0 > SEEDS * 9 / 10);
+}
+
+#[test]
+fn a_channel_that_loses_nearly_everything_never_hangs_a_search() {
+    assert!(search_under(Evils { loss: 0.8, ..Evils::default() }).0 < SEEDS);
+}

@@ -1,0 +1,300 @@
+//! Every order of events in a search of two shards, with every choice of one fault, or of two.
+//!
+//! The proof has no switches. A rule is taken out by blinding it: each reply is rewritten, as it
+//! reaches the coordinator, to say whatever that one rule wants to hear.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use tideline_model::{NodeId, ShardId, Snapshot, Statistics};
+use tideline_protocol::{AttemptId, Basis, Ending, Frame, Order, Pruning, Ranked, Reply, RoundId};
+
+use crate::world::{Corpus, Packet, ROUND, SNAPSHOT, World, key};
+
+const EXACT: &str = "what is served is exact";
+const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    Attempt,
+    Snapshot,
+    Digest,
+    AllHits,
+    Shares,
+    Floor,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Deliver(usize),
+    Scan(NodeId, usize),
+    /// Time passes because nothing else can happen.
+    Wait,
+    Fault(Fault),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Fault {
+    Lose(usize),
+    Repeat(usize),
+    Forge(NodeId, f32),
+    /// A request's quota is one hit, as if the hash had put all winners on that node.
+    Stint(usize),
+    /// An ending from the coordinator's earlier life, with the same attempt number.
+    Stranger,
+    Restart(NodeId),
+    /// Time passes while frames are in flight.
+    Stall,
+    /// A replica scans an older snapshot, in which its first document was another.
+    OldSnapshot(NodeId),
+    /// A replica scores with statistics other than those it was sent.
+    OtherSums(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    world: World,
+    faults_left: u32,
+}
+
+struct Protocol {
+    corpus: Arc<Corpus>,
+    faults: u32,
+    without: Option<Rule>,
+}
+
+impl Protocol {
+    /// The two best tie on their score, and the second of them comes last in its scan.
+    fn new(k: u32, faults: u32, without: Option<Rule>) -> Self {
+        let shards = vec![vec![key(3.0, "a"), key(1.0, "d")], vec![key(2.0, "c"), key(3.0, "b")]];
+        Self {
+            corpus: Arc::new(Corpus { shards, nodes: 2, replicas: 2, k, page: 1, is_gathered: false }),
+            faults,
+            without,
+        }
+    }
+
+    /// One node is asked for both shards, with the statistics or without.
+    fn gathered(self) -> Self {
+        Self { corpus: Arc::new(Corpus { is_gathered: true, ..(*self.corpus).clone() }), ..self }
+    }
+
+    /// One node gets two of the three. The other's part is then small enough for it to report.
+    fn with_a_third_shard(self) -> Self {
+        let shards = [&self.corpus.shards[..], &[vec![key(2.5, "e")]]].concat();
+        Self { corpus: Arc::new(Corpus { shards, ..(*self.corpus).clone() }), ..self }
+    }
+
+    fn deliver(&self, world: &mut World, (node, mut frame): Packet) {
+        let sums = world.sums.clone().unwrap_or(self.corpus.sums());
+        if let (Some(rule), Frame::Reply(attempt, Reply::Ended(shard, _, ending))) =
+            (self.without, &mut frame)
+        {
+            match rule {
+                Rule::Attempt => (attempt.round, ending.attempt.round) = (ROUND, ROUND),
+                Rule::AllHits => ending.hits = 0,
+                Rule::Shares if shard.0 == 0 => ending.share = sums.clone(),
+                Rule::Shares => ending.share = Statistics::default(),
+                Rule::Floor => ending.floor = None,
+                Rule::Snapshot | Rule::Digest => {}
+            }
+        }
+        if let Frame::Reply(_, Reply::Hits(.., basis) | Reply::Ended(.., Ending { basis, .. })) = &mut frame {
+            match self.without {
+                Some(Rule::Snapshot) => basis.snapshot = SNAPSHOT,
+                Some(Rule::Digest) => basis.digest = Basis::new(SNAPSHOT, &sums).digest,
+                _ => {}
+            }
+        }
+        world.deliver((node, frame));
+    }
+
+    fn strike(&self, world: &mut World, fault: Fault) -> Option<()> {
+        match fault {
+            Fault::Lose(nth) => drop(world.in_flight.remove(nth)),
+            Fault::Repeat(nth) => self.deliver(world, world.in_flight[nth].clone()),
+            Fault::Forge(node, score) => {
+                let attempt = world.scans(node).first()?.attempt;
+                world.deliver((node, Frame::Order(attempt, Order::Cutoff(key(score, "a")))));
+            }
+            Fault::Stint(nth) => {
+                let Frame::Order(_, Order::Ask(ask)) = &mut world.in_flight[nth].1 else { return None };
+                let Pruning::Advised { shards, .. } = &mut ask.pruning else { return None };
+                *shards = u32::MAX;
+            }
+            Fault::Stranger => {
+                let attempt = AttemptId { round: RoundId { life: 6, ..ROUND }, number: 0 };
+                let (basis, count) =
+                    (Basis::new(SNAPSHOT, &world.sums.clone().unwrap_or(self.corpus.sums())), Some(2));
+                let share = Statistics { documents: 2, ..Statistics::default() };
+                let ending = Ending { attempt, basis, share, hits: 1, count, ..Ending::default() };
+                let reply = Reply::Ended(ShardId(0), vec![key(9.0, "z")], ending);
+                self.deliver(world, (NodeId(0), Frame::Reply(attempt, reply)));
+            }
+            Fault::Restart(node) => world.restart(node, true),
+            Fault::Stall => (0..2).for_each(|_| world.tick()),
+            Fault::OldSnapshot(node) | Fault::OtherSums(node) => {
+                let scan = world.scans(node).into_iter().find(|scan| scan.position == 0)?;
+                scan.candidates[0].0.score = key(0.5, "").score;
+                match fault {
+                    Fault::OldSnapshot(_) => scan.basis.snapshot = Snapshot(4),
+                    _ => scan.basis.digest = Default::default(),
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let start =
+            |sums, faults_left| State { world: World::new(self.corpus.clone(), ROUND, sums), faults_left };
+        let one_share_twice = Statistics { documents: 6, ..Statistics::default() };
+        let mut states =
+            vec![start(Some(self.corpus.sums()), self.faults), start(Some(one_share_twice), self.faults - 1)];
+        states.extend(self.corpus.is_gathered.then(|| start(None, self.faults)));
+        states
+    }
+
+    fn actions(&self, State { world, faults_left }: &State, actions: &mut Vec<Action>) {
+        if world.outcome.is_some() {
+            return;
+        }
+        let frames = 0..world.in_flight.len();
+        actions.extend(frames.clone().map(Action::Deliver));
+        for (&node, desk) in &world.desks {
+            actions.extend((0..desk.clone().jobs().count()).map(|nth| Action::Scan(node, nth)));
+        }
+        if actions.is_empty() {
+            actions.push(Action::Wait);
+        }
+        if *faults_left > 0 {
+            use Fault::*;
+            let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth), Stint(nth)]);
+            let of_node =
+                |it| [Forge(it, 3.0), Forge(it, f32::INFINITY), Restart(it), OldSnapshot(it), OtherSums(it)];
+            let faults = of_frames.chain(NODES.into_iter().flat_map(of_node)).chain([Stranger, Stall]);
+            actions.extend(faults.map(Action::Fault));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let State { mut world, mut faults_left } = state.clone();
+        match action {
+            Action::Deliver(nth) => {
+                let packet = world.in_flight.remove(nth);
+                self.deliver(&mut world, packet);
+            }
+            Action::Scan(node, nth) => world.scan(node, nth, 1),
+            Action::Wait => world.tick(),
+            Action::Fault(fault) => {
+                self.strike(&mut world, fault)?;
+                faults_left -= 1;
+            }
+        }
+        // The channel has no order, so states that differ only in it are one.
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        world.in_flight.sort_by_cached_key(|packet| hasher.hash_one(packet));
+        Some(State { world, faults_left })
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(EXACT, |model, state| match &state.world.outcome {
+                Some(Ok(ranked @ Ranked::Proven { .. })) => *ranked == model.corpus.truth(),
+                _ => true,
+            }),
+            Property::<Self>::eventually("the search ends", |_, state| state.world.outcome.is_some()),
+            Property::<Self>::sometimes("a repaired search is served", |model, State { world, .. }| {
+                world.profile().repairs > 0 && world.outcome == Some(Ok(model.corpus.truth()))
+            }),
+        ]
+    }
+}
+
+fn check(protocol: Protocol) {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let checker = protocol.checker().threads(threads).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn assert_needed(rule: Rule, k: u32) {
+    let checker = Protocol::new(k, 1, Some(rule)).checker();
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    println!("{:?}", checker.discovery(EXACT).expect("a wrong answer is served").into_actions());
+}
+
+#[test]
+fn no_fault_changes_an_answer() {
+    check(Protocol::new(2, 1, None));
+}
+
+#[test]
+fn no_fault_changes_the_answer_of_shards_that_are_scanned_together() {
+    check(Protocol::new(2, 1, None).gathered());
+}
+
+#[test]
+fn no_fault_changes_an_answer_while_cutoffs_are_streamed() {
+    let protocol = Protocol::new(1, 1, None).with_a_third_shard();
+    let mut world = protocol.init_states().swap_remove(0).world;
+    std::mem::take(&mut world.in_flight).into_iter().for_each(|ask| world.deliver(ask));
+    world.scan(NodeId(1), 0, 1);
+    std::mem::take(&mut world.in_flight).into_iter().for_each(|report| world.deliver(report));
+    assert!(matches!(world.in_flight[..], [(_, Frame::Order(_, Order::Cutoff(_))), ..]));
+    check(protocol);
+}
+
+#[test]
+#[ignore = "takes most of a CPU hour"]
+fn no_two_faults_change_an_answer() {
+    check(Protocol::new(2, 2, None));
+    check(Protocol::new(2, 2, None).gathered());
+    check(Protocol::new(1, 2, None).with_a_third_shard());
+}
+
+#[test]
+fn no_fault_shortens_an_answer_of_fewer_than_k_hits() {
+    check(Protocol::new(5, 1, None));
+}
+
+#[test]
+fn the_attempt_must_be_checked() {
+    assert_needed(Rule::Attempt, 2);
+}
+
+#[test]
+fn the_snapshot_must_be_checked() {
+    assert_needed(Rule::Snapshot, 2);
+}
+
+#[test]
+fn the_digest_must_be_checked() {
+    assert_needed(Rule::Digest, 2);
+}
+
+#[test]
+fn the_hits_must_be_counted() {
+    assert_needed(Rule::AllHits, 2);
+}
+
+#[test]
+fn the_shares_must_add_up() {
+    assert_needed(Rule::Shares, 2);
+}
+
+#[test]
+fn the_kth_hit_must_clear_every_floor() {
+    assert_needed(Rule::Floor, 2);
+}
+
+#[test]
+fn with_fewer_than_k_hits_there_must_be_no_floor() {
+    assert_needed(Rule::Floor, 5);
+}

@@ -1,0 +1,235 @@
+//! A coordinator and some nodes, made of the production state machines, with a list for each shard
+//! in place of an index. The test decides what becomes of each frame in flight.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tideline_model::{
+    CollectionId, NodeId, Profile, RankKey, Result, Score, ShardHits, ShardId, Side, Snapshot, Statistics,
+};
+use tideline_protocol::{
+    AttemptId, Basis, Desk, Frame, Goal, Job, NodeScan, Order, Part, Plan, Ranked, Ranker, Reply, Round,
+    RoundId, Target,
+};
+
+pub const COORDINATOR: NodeId = NodeId(100);
+pub const ROUND: RoundId = RoundId { life: 7, number: 3 };
+pub const SNAPSHOT: Snapshot = Snapshot(5);
+
+pub fn key(score: f32, id: &str) -> RankKey {
+    RankKey { score: Score::new(score), id: id.into() }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Corpus {
+    /// Each shard's candidates, in the order of its scan.
+    pub shards: Vec<Vec<RankKey>>,
+    pub nodes: u32,
+    pub replicas: u32,
+    pub k: u32,
+    /// The most hits in a frame.
+    pub page: usize,
+    /// Whether every shard's first replica is on one node.
+    pub is_gathered: bool,
+}
+
+impl Corpus {
+    /// What one machine would answer.
+    pub fn truth(&self) -> Ranked {
+        let mut hits = self.shards.concat();
+        let count = Some(hits.len() as u64);
+        hits.sort();
+        hits.truncate(self.k as usize);
+        Ranked::Proven { hits, count, sums: self.sums() }
+    }
+
+    pub fn sums(&self) -> Statistics {
+        Statistics { documents: self.shards.concat().len() as u64, ..Statistics::default() }
+    }
+}
+
+/// A node's scan of the shards of one attempt. Like the real one, it may withhold whatever ranks
+/// after the cutoff.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Scan {
+    pub attempt: AttemptId,
+    pub end: NodeScan,
+    pub basis: Basis,
+    shards: Vec<ShardId>,
+    pub candidates: Vec<(RankKey, ShardId)>,
+    pub position: usize,
+    found: Vec<(RankKey, ShardId)>,
+    floor: Option<RankKey>,
+}
+
+impl Job for Scan {
+    fn advise(&mut self, cutoff: &RankKey) {
+        self.end.advise(cutoff);
+    }
+}
+
+impl Scan {
+    fn step(&mut self, documents: usize, page: usize) -> Vec<Reply> {
+        let (all, from) = (self.candidates.len(), self.position);
+        self.position = all.min(from + documents);
+        let cutoff = self.end.cutoff().cloned();
+        let mut found = self.candidates[from..self.position].to_vec();
+        found.retain(|(key, _)| cutoff.as_ref().is_none_or(|cutoff| key <= cutoff));
+        if found.len() < self.position - from {
+            self.floor = self.floor.take().into_iter().chain(cutoff).min();
+        }
+        let done = self.position as f32 / all as f32;
+        let report = self.end.report(found.iter().map(|(key, _)| key.score), done);
+        self.found.extend(found);
+        report.into_iter().chain(if self.position == all { self.finish(page) } else { Vec::new() }).collect()
+    }
+
+    fn finish(&mut self, page: usize) -> Vec<Reply> {
+        self.found.sort();
+        if self.found.len() > self.end.limit() as usize {
+            self.found.truncate(self.end.limit() as usize);
+            self.floor = self.floor.take().into_iter().chain(self.found.last().map(|it| it.0.clone())).min();
+        }
+        let end = |&shard: &ShardId| {
+            let hits = self.found.iter().filter(|it| it.1 == shard).map(|it| it.0.clone()).collect();
+            let documents = self.candidates.iter().filter(|it| it.1 == shard).count() as u64;
+            let result = ShardHits { hits, floor: self.floor.clone(), count: Some(documents) };
+            self.end.end(shard, result, self.basis, Statistics { documents, ..Statistics::default() }, page)
+        };
+        self.shards.iter().flat_map(end).collect()
+    }
+}
+
+/// A frame, and the node that it is for or from.
+pub type Packet = (NodeId, Frame);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    pub corpus: Arc<Corpus>,
+    /// What the statistics round came to. Without one, each node sums the shares that it was asked for.
+    pub sums: Option<Statistics>,
+    pub ranker: Ranker,
+    pub desks: BTreeMap<NodeId, Desk<Scan>>,
+    pub in_flight: Vec<Packet>,
+    pub outcome: Option<Result<Ranked>>,
+}
+
+impl World {
+    pub fn new(corpus: Arc<Corpus>, round: RoundId, sums: Option<Statistics>) -> Self {
+        let target = |shard| Target {
+            part: Part { shard: ShardId(shard), ..Part::default() },
+            replicas: (0..corpus.replicas)
+                .map(|replica| {
+                    NodeId((if corpus.is_gathered { replica } else { shard + replica }) % corpus.nodes)
+                })
+                .collect(),
+        };
+        let targets = (0..corpus.shards.len() as u32).map(target).collect();
+        let (collection, task) = (CollectionId(1), Default::default());
+        let plan = Plan {
+            scope: None,
+            round,
+            lineage: Default::default(),
+            is_watched: false,
+            collection,
+            snapshot: SNAPSHOT,
+            task,
+            targets,
+        };
+        let ranker = Ranker::new(plan, Goal { k: corpus.k, sums: sums.clone(), side: Side::Text });
+        let desks = (0..corpus.nodes).map(|node| (NodeId(node), Desk::new(64))).collect();
+        let mut world = Self { corpus, sums, ranker, desks, in_flight: Vec::new(), outcome: None };
+        world.advance();
+        world
+    }
+
+    pub fn deliver(&mut self, (node, frame): Packet) {
+        match frame {
+            Frame::Order(attempt, order) => self.obey(node, attempt, order),
+            Frame::Reply(attempt, reply) if self.outcome.is_none() => {
+                self.ranker.receive(node, attempt, reply);
+                self.advance();
+            }
+            _ => {}
+        }
+    }
+
+    pub fn scans(&mut self, node: NodeId) -> Vec<&mut Scan> {
+        self.desks.get_mut(&node).unwrap().jobs().collect()
+    }
+
+    /// Lets the node's `nth` scan go through some more documents.
+    pub fn scan(&mut self, node: NodeId, nth: usize, documents: usize) {
+        let page = self.corpus.page;
+        let Some(scan) = self.scans(node).into_iter().nth(nth) else { return };
+        let replies = scan.step(documents, page);
+        let attempt = scan.attempt;
+        if scan.position == scan.candidates.len() {
+            self.desks.get_mut(&node).unwrap().finish(COORDINATOR, attempt);
+        }
+        self.reply(node, attempt, replies);
+    }
+
+    pub fn tick(&mut self) {
+        self.desks.values_mut().for_each(Desk::tick);
+        if self.outcome.is_none() {
+            self.ranker.tick();
+            self.advance();
+        }
+    }
+
+    /// The node restarts, and forgets what it was doing.
+    pub fn restart(&mut self, node: NodeId, is_noticed: bool) {
+        self.desks.insert(node, Desk::new(64));
+        if is_noticed && self.outcome.is_none() {
+            self.ranker.dispatch().link_lost(node);
+            self.advance();
+        }
+    }
+
+    pub fn profile(&self) -> Profile {
+        let mut profile = Profile::default();
+        self.ranker.add_costs_to(&mut profile);
+        profile
+    }
+
+    fn advance(&mut self) {
+        self.outcome = self.ranker.advance();
+        let dispatch = self.ranker.dispatch();
+        if self.outcome.is_some() {
+            dispatch.cancel();
+        }
+        dispatch.take_faults();
+        let orders = dispatch.take_orders().into_iter();
+        self.in_flight.extend(orders.map(|(node, attempt, order)| (node, Frame::Order(attempt, order))));
+    }
+
+    fn obey(&mut self, node: NodeId, attempt: AttemptId, order: Order) {
+        let Self { corpus, sums, desks, .. } = self;
+        let replies = desks.get_mut(&node).unwrap().obey(COORDINATOR, attempt, order, |ask| {
+            let shards: Vec<ShardId> = ask.parts.iter().map(|part| part.shard).collect();
+            let of_shard =
+                |&shard: &ShardId| corpus.shards[shard.0 as usize].iter().map(move |it| (it, shard));
+            let documents = shards.iter().flat_map(of_shard).count() as u64;
+            let sums = sums.clone().unwrap_or(Statistics { documents, ..Statistics::default() });
+            // As with BM25, other statistics make other scores.
+            let skew = sums.documents as f32 - corpus.sums().documents as f32;
+            let scored = |(it, shard): (&RankKey, _)| (key(it.score.value() + skew, it.id.as_str()), shard);
+            Some(Scan {
+                attempt,
+                end: NodeScan::new(attempt, &ask, corpus.k),
+                basis: Basis::new(ask.snapshot, &sums),
+                candidates: shards.iter().flat_map(of_shard).map(scored).collect(),
+                shards,
+                position: 0,
+                found: Vec::new(),
+                floor: None,
+            })
+        });
+        self.reply(node, attempt, replies);
+    }
+
+    fn reply(&mut self, node: NodeId, attempt: AttemptId, replies: Vec<Reply>) {
+        self.in_flight.extend(replies.into_iter().map(|reply| (node, Frame::Reply(attempt, reply))));
+    }
+}

@@ -1,0 +1,54 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tideline_index::Export;
+use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_state::ShardKey;
+use tokio::time::Instant;
+
+/// An export that nobody reads for this long is let go.
+const MAX_IDLE: Duration = Duration::from_secs(30);
+
+/// The checkpoints that peers are copying from this node, and the pace at which they get them.
+pub(crate) struct Exports {
+    pinned: Mutex<BTreeMap<(NodeId, ShardKey), Pinned>>,
+    bytes_per_second: u64,
+    next_turn: Mutex<Instant>,
+}
+
+struct Pinned {
+    export: Arc<Export>,
+    used: Instant,
+}
+
+impl Exports {
+    pub fn new(bytes_per_second: u64) -> Self {
+        Self { pinned: Mutex::default(), bytes_per_second, next_turn: Mutex::new(Instant::now()) }
+    }
+
+    pub fn pin(&self, reader: NodeId, shard: ShardKey, export: Export) {
+        self.pinned.lock().insert((reader, shard), Pinned { export: Arc::new(export), used: Instant::now() });
+    }
+
+    pub fn pinned(&self, reader: NodeId, shard: ShardKey) -> Result<Arc<Export>> {
+        let mut pinned = self.pinned.lock();
+        let ended = || Error::new(ErrorCode::NotFound, "the export has ended");
+        let Pinned { export, used } = pinned.get_mut(&(reader, shard)).ok_or_else(ended)?;
+        *used = Instant::now();
+        Ok(export.clone())
+    }
+
+    pub fn drop_stale(&self) {
+        self.pinned.lock().retain(|_, pinned| pinned.used.elapsed() < MAX_IDLE);
+    }
+
+    /// When `bytes` more may be sent.
+    pub fn book(&self, bytes: u64) -> Instant {
+        let mut next_turn = self.next_turn.lock();
+        let turn = Instant::now().max(*next_turn);
+        *next_turn = turn + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
+        turn
+    }
+}

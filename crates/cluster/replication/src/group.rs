@@ -1,0 +1,152 @@
+//! Group commit: the small writes that a node coordinates at about the same time share their round trips.
+//!
+//! A write takes three: a read of the log, a call to each replica, and a commit. Each costs about the
+//! same for one write as for a hundred, so a group makes each once for all its members. Nothing else
+//! is shared. Every write keeps its own task, parts, key, check, log entry, number and refusal, and
+//! one that has to repeat a step repeats it alone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_consensus::Log;
+use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_state::{Command, Incarnation, Ledger, Outcome};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Replication;
+use crate::messages::Store;
+
+pub(crate) const MAX_WRITES: usize = 256;
+/// How long the members that have reached a step wait for the rest, whose replicas may be slow.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(5);
+
+/// A write that waits for the next group.
+pub(crate) struct Joiner {
+    since: Instant,
+    admitted: oneshot::Sender<Result<(Arc<Ledger>, Group)>>,
+}
+
+/// A write's membership. Each step can be shared once. Dropping it tells the others not to wait.
+pub(crate) struct Group {
+    stores: Option<mpsc::UnboundedSender<Vec<StoreCall>>>,
+    commits: Option<mpsc::UnboundedSender<CommitCall>>,
+}
+
+/// Where one member hears of a shared call. The outer error is the whole call's.
+type Reply<T> = oneshot::Sender<Result<T>>;
+type CommitCall = (Command, Reply<Outcome>);
+
+pub(crate) struct StoreCall {
+    pub node: NodeId,
+    pub store: Store,
+    pub reply: Reply<Result<Incarnation>>,
+}
+
+impl Group {
+    /// For a write that goes alone.
+    pub fn none() -> Self {
+        Self { stores: None, commits: None }
+    }
+
+    pub fn store(&mut self, node: &Arc<Replication>, calls: Vec<StoreCall>) {
+        match self.stores.take() {
+            Some(stores) => _ = stores.send(calls),
+            None => node.send_stores(calls),
+        }
+    }
+
+    pub async fn commit(&mut self, log: &Log, command: Command) -> Result<Outcome> {
+        let Some(commits) = self.commits.take() else { return log.commit(command).await };
+        log.require_version_for(&command).await?;
+        let (reply, outcome) = oneshot::channel();
+        _ = commits.send((command, reply));
+        drop(commits);
+        outcome.await.map_err(|_| Error::new(ErrorCode::OutcomeUnknown, "the node is stopping"))?
+    }
+}
+
+impl Replication {
+    /// Waits for a group to begin. The ledger holds every command that was committed before this call.
+    pub(crate) async fn join_group(&self) -> Result<(Arc<Ledger>, Group)> {
+        let (admitted, admission) = oneshot::channel();
+        _ = self.joining.send(Joiner { since: Instant::now(), admitted }).await;
+        admission.await.map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))?
+    }
+
+    /// Decides when each group begins: as soon as it has as many writes as were under way at once
+    /// during the last one, and at the latest when one has waited for `group_wait`.
+    ///
+    /// Clients that each wait for their last answer can all be in one group, and it begins when the
+    /// last of them is back. So a lone client never waits, and nor does a write after a lull. When
+    /// writes come from many clients, the groups grow until the time limit ends them.
+    pub(crate) async fn keep_grouping(self: Arc<Self>, mut joiners: mpsc::Receiver<Joiner>) {
+        let wait = self.settings.group_wait;
+        let mut expected = 1;
+        let mut last_ended = Instant::now();
+        let mut members = Vec::new();
+        while joiners.recv_many(&mut members, MAX_WRITES).await > 0 {
+            let deadline = members[0].since.min(last_ended) + wait;
+            while members.len() < expected && Instant::now() < deadline {
+                let room = MAX_WRITES - members.len();
+                _ = timeout_at(deadline, joiners.recv_many(&mut members, room)).await;
+            }
+            let size = members.len();
+            let (running, ended) = oneshot::channel();
+            tokio::spawn(self.clone().run_group(std::mem::take(&mut members), Arc::new(running)));
+            // A group that a failed node holds up must not hold up the next.
+            _ = timeout(wait, ended).await;
+            last_ended = Instant::now();
+            expected = MAX_WRITES.min(size + joiners.len());
+        }
+    }
+
+    /// `running` is dropped just before the last members are answered, so that their clients' next
+    /// writes don't count as having been under way beside these.
+    async fn run_group(self: Arc<Self>, members: Vec<Joiner>, running: Arc<oneshot::Sender<()>>) {
+        let ledger = self.log.fresh().await;
+        let (stores, mut store_calls) = mpsc::unbounded_channel();
+        let (commits, mut commit_calls) = mpsc::unbounded_channel();
+        for member in members {
+            let group = Group { stores: Some(stores.clone()), commits: Some(commits.clone()) };
+            _ = member.admitted.send(ledger.clone().map(|ledger| (ledger, group)));
+        }
+        drop((stores, commits));
+        let storing = async {
+            while let Some(calls) = next_batch(&mut store_calls).await {
+                self.send_stores(calls.into_iter().flatten());
+            }
+        };
+        let committing = async {
+            while let Some(calls) = next_batch(&mut commit_calls).await {
+                tokio::spawn(commit_together(self.log.clone(), calls, running.clone()));
+            }
+        };
+        tokio::join!(biased; storing, committing);
+    }
+}
+
+async fn commit_together(log: Arc<Log>, calls: Vec<CommitCall>, running: Arc<oneshot::Sender<()>>) {
+    let (commands, replies) = calls.into_iter().unzip();
+    let outcomes = log.commit_all(commands).await;
+    drop(running);
+    reply_to_each(replies, outcomes);
+}
+
+/// The calls of all members that have yet to make theirs, or of those that make it soon after the
+/// first. `None` once every member has made its call or left.
+async fn next_batch<T>(calls: &mut mpsc::UnboundedReceiver<T>) -> Option<Vec<T>> {
+    let mut batch = vec![calls.recv().await?];
+    let deadline = Instant::now() + STRAGGLER_WAIT;
+    while let Ok(Some(call)) = timeout_at(deadline, calls.recv()).await {
+        batch.push(call);
+    }
+    Some(batch)
+}
+
+pub(crate) fn reply_to_each<T>(replies: Vec<Reply<T>>, results: Result<Vec<T>>) {
+    match results {
+        Ok(results) => replies.into_iter().zip(results).for_each(|(reply, it)| _ = reply.send(Ok(it))),
+        Err(error) => replies.into_iter().for_each(|reply| _ = reply.send(Err(error.clone()))),
+    }
+}

@@ -1,0 +1,90 @@
+//! Reading a collection's writes back, in order and a page at a time, for a backup.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tideline_model::{Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Write};
+use tideline_scheduler::{Account, Lane, RequestContext};
+use tideline_state::{Shard, ShardKey};
+
+use crate::Replication;
+use crate::messages::Request;
+
+const SHARDS_AT_ONCE: usize = 16;
+/// A page is about this many chunks, shared among the shards. A write is never divided.
+const CHUNKS_A_PAGE: u64 = 8;
+
+/// One shard's share of a page.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    shard: ShardKey,
+    needs: Snapshot,
+    after: Snapshot,
+    through: Snapshot,
+    bytes: u64,
+    #[serde(default)]
+    pub account: Account,
+}
+
+impl Replication {
+    /// The first of the writes above `after` and up to `through`: at least one, if there is any.
+    pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryPage> {
+        let ledger = self.log.fresh().await?;
+        let collection = ledger.collection(collection)?;
+        let through = ledger.snapshot_for(collection, Some(through))?;
+        let bytes = self.settings.chunk_bytes * CHUNKS_A_PAGE / u64::from(collection.shard_count());
+        let account = RequestContext::current().account;
+        let touched = collection.keyed_shards().filter(|(_, shard)| shard.last_write() > after);
+        let asks = touched.map(|(key, shard)| {
+            self.ask_replicas(
+                shard,
+                Stretch { shard: key, needs: shard.needed_for(through), after, through, bytes, account },
+            )
+        });
+        let asks: Vec<_> = asks.collect();
+        Ok(joined(stream::iter(asks).buffered(SHARDS_AT_ONCE).try_collect().await?, through))
+    }
+
+    async fn ask_replicas(&self, shard: &Shard, stretch: Stretch) -> Result<HistoryPage> {
+        let mut nodes: Vec<NodeId> = shard.replicas.iter().map(|replica| replica.node).collect();
+        nodes.sort_by_key(|&node| (node != self.me(), !self.log.seems_alive(node)));
+        let silence = format!("no replica of {} answers", stretch.shard);
+        let mut outcome = Err(Error::new(ErrorCode::ShardUnavailable, silence).at([stretch.shard.shard]));
+        for node in nodes {
+            let reply = match node == self.me() {
+                true => Some(self.read_history(stretch, node).await),
+                false => {
+                    self.ask(node, Request::History(stretch), self.settings.chunk_bytes * CHUNKS_A_PAGE).await
+                }
+            };
+            outcome = reply.unwrap_or(outcome);
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    pub(crate) async fn read_history(&self, stretch: Stretch, asker: NodeId) -> Result<HistoryPage> {
+        let view = self.view(stretch.shard, stretch.needs, stretch.through, asker).await?;
+        let page =
+            self.host.compute_in(Lane::Long, move || view.history(stretch.after, stretch.bytes as usize));
+        page.await.inspect_err(|_| self.report_damage(stretch.shard))
+    }
+}
+
+/// The shards' pages as one, as far as all of them go.
+fn joined(pages: Vec<HistoryPage>, through: Snapshot) -> HistoryPage {
+    let through = pages.iter().map(|page| page.through).fold(through, Snapshot::min);
+    let (mut whole, mut writes) =
+        (HistoryPage { through, ..HistoryPage::default() }, BTreeMap::<Snapshot, Write>::new());
+    for page in pages {
+        whole.purged.extend(page.purged);
+        for (number, share) in page.writes.into_iter().take_while(|(number, _)| *number <= through) {
+            writes.entry(number).or_default().changes.extend(share.changes);
+        }
+    }
+    writes.values_mut().for_each(|write| write.changes.sort_by(|a, b| a.id().cmp(b.id())));
+    HistoryPage { writes: writes.into_iter().collect(), ..whole }
+}

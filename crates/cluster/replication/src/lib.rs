@@ -1,0 +1,304 @@
+//! Takes writes to the replicas of their shards, and keeps each replica equal to what the ledger says.
+//!
+//! A write goes around the log. Its coordinator splits it into one *part* for each shard and stores
+//! each on a majority of that shard's replicas (`write`, `parts`); the log then orders one small
+//! record. Replicas watch the ledger, find the parts that it names and apply them in order
+//! (`replica`). Every start is a rejoin: no replica serves before it has checked its files, replayed
+//! the log and found its content equal to the ledger's chain. Concurrent small writes share their
+//! calls and syncs (`group`), and replicas index them together (`replica/gather`).
+//!
+//! ```text
+//! parts/0000000000000007   the node's log of parts, which is also its write-ahead log
+//! shards/12-3/             the index of shard 3 of collection 12
+//! ```
+
+mod budget;
+mod exports;
+mod group;
+mod history;
+mod indexing;
+mod messages;
+mod parts;
+mod peers;
+mod replica;
+mod restore;
+mod room;
+mod serve;
+mod settings;
+mod supervisor;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod write;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
+use tideline_consensus::Log;
+use tideline_index::{Bases, View};
+use tideline_model::{CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_runtime::Host;
+use tideline_state::{Collection, IdBits, Incarnation, ShardKey};
+use tideline_transport::Network;
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::time::timeout;
+
+use budget::{Budget, Shares};
+use exports::Exports;
+pub use parts::Lease;
+use parts::{PartStore, PreparedCache};
+use replica::Replica;
+pub use replica::{EMPTY_REPLICA_BYTES, Phase, ReplicaStatus};
+use room::Room;
+pub use settings::Settings;
+pub use write::{Check, Checked, IdempotencyKey};
+
+/// One node's share of replication.
+pub struct Replication {
+    host: Host,
+    network: Arc<dyn Network>,
+    log: Arc<Log>,
+    settings: Settings,
+    /// Set once the parts on disk have been found.
+    parts: OnceLock<PartStore>,
+    prepared: PreparedCache,
+    exports: Exports,
+    /// The small writes that wait for the next group.
+    joining: mpsc::Sender<group::Joiner>,
+    roster: watch::Sender<Roster>,
+    /// The collections of the replicas that have lately left the roster.
+    retired: Mutex<BTreeSet<CollectionId>>,
+    has_retired: Notify,
+    /// Rung when a replica has progress to report.
+    progressed: Notify,
+    /// The bytes of the writes that this node coordinates, and of the parts that it is storing.
+    coordinating: Budget,
+    storing: Budget,
+    /// The bytes on their way to each peer, so that a paused one can't fill this node's memory.
+    sending: Shares,
+    turns: Turns,
+    room: Room,
+    /// What the open replicas of each collection share.
+    bases: Mutex<BTreeMap<CollectionId, Weak<Bases>>>,
+    merges: AtomicU64,
+}
+
+/// The replicas on this node.
+#[derive(Default)]
+struct Roster {
+    /// `None` until this start is registered. There are no replicas before.
+    incarnation: Option<Incarnation>,
+    /// The ledger's `placed_at` when it was last searched for this node's shards.
+    placed_at: Option<Snapshot>,
+    replicas: BTreeMap<ShardKey, Arc<Replica>>,
+}
+
+/// Bounds each kind of heavy work, however many replicas want it.
+struct Turns {
+    applying: Semaphore,
+    checking: Semaphore,
+    checkpoints: Semaphore,
+    /// For those that the memory has no room for. They must run, but not all at once.
+    tight_checkpoints: Semaphore,
+    merges: Semaphore,
+    copies: Semaphore,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// `None` until this start is registered.
+    pub incarnation: Option<Incarnation>,
+    pub replicas: Vec<ReplicaStatus>,
+    /// The size of the log of parts.
+    pub part_bytes: u64,
+    /// Merges of files since this start.
+    pub merges: u64,
+}
+
+impl Replication {
+    /// Returns at once; the node registers and its replicas rejoin in the background.
+    pub fn start(host: Host, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Arc<Self> {
+        let (joining, joiners) = mpsc::channel(group::MAX_WRITES);
+        let node = Arc::new(Self {
+            room: Room::new(&host, settings.reserve_bytes),
+            host,
+            network,
+            log,
+            parts: OnceLock::new(),
+            prepared: PreparedCache::new(settings.memory_bytes),
+            exports: Exports::new(settings.copy_bytes_per_second),
+            joining,
+            roster: watch::Sender::default(),
+            bases: Mutex::default(),
+            retired: Mutex::default(),
+            has_retired: Notify::new(),
+            progressed: Notify::new(),
+            coordinating: Budget::new(settings.memory_bytes),
+            storing: Budget::new(settings.memory_bytes),
+            // A write goes to three replicas or so, and the slowest may get it after its commit.
+            sending: Shares::new(settings.memory_bytes / 2, 4 * settings.memory_bytes),
+            turns: Turns {
+                applying: Semaphore::new(settings.cores.max(2)),
+                checking: Semaphore::new(settings.cores),
+                checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
+                tight_checkpoints: Semaphore::new(1),
+                merges: Semaphore::new(settings.cores.div_ceil(4)),
+                copies: Semaphore::new(settings::COPIES_AT_ONCE),
+            },
+            merges: AtomicU64::new(0),
+            settings,
+        });
+        tokio::spawn(node.clone().supervise());
+        tokio::spawn(node.clone().keep_grouping(joiners));
+        node
+    }
+
+    /// This node's replica at snapshot `at`. `needs` is the shard's last write in the coordinator's
+    /// ledger, or `at` if that is less. Waits briefly for a replica that is merely behind.
+    pub async fn view(
+        &self,
+        key: ShardKey,
+        needs: Snapshot,
+        at: Snapshot,
+        coordinator: NodeId,
+    ) -> Result<View> {
+        let view = async {
+            self.hurry_ledger_to(needs.max(Snapshot(key.collection.0)), coordinator).await;
+            self.await_replica(key).await?.view(needs, at).await
+        };
+        let behind = || Error::new(ErrorCode::ShardUnavailable, format!("has yet to apply write {needs}"));
+        let view = timeout(self.settings.patience, view).await.unwrap_or_else(|_| Err(behind()));
+        view.map_err(|error| error.within(format_args!("{key} on node {}", self.me())).at([key.shard]))
+    }
+
+    /// For each shard and the write that it needs, what [`Self::view`] gives if it need not wait and does
+    /// not fail. That is the usual case, and this way it costs far less.
+    pub fn views_at_once(
+        &self,
+        wanted: impl Iterator<Item = (ShardKey, Snapshot)>,
+        at: Snapshot,
+    ) -> Vec<Option<View>> {
+        let (position, roster) = (self.log.ledger().position(), self.roster.borrow());
+        let view = |(key, needs): (ShardKey, Snapshot)| {
+            let created = Snapshot(key.collection.0);
+            let is_known = position >= needs.max(created) && roster.placed_at >= Some(created);
+            roster
+                .replicas
+                .get(&key)
+                .filter(|_| is_known && roster.incarnation.is_some())?
+                .view_at_once(needs, at)
+        };
+        wanted.map(view).collect()
+    }
+
+    /// Whether this node can tell, with no message and no wait, that the newest snapshot of `collection` has the
+    /// document: its own replica has it, and none of the writes that that has yet to apply may delete it.
+    pub fn surely_has(&self, collection: &Collection, id: &DocId) -> bool {
+        let key = ShardKey { collection: collection.id, shard: id.shard(collection.shard_count()) };
+        let Some((shard, index)) =
+            collection.shard(key.shard).zip(self.replica(key).and_then(|it| it.serving_index()))
+        else {
+            return false;
+        };
+        let applied = index.applied();
+        !shard.may_have_changed(IdBits::of([id]), Some(&BTreeSet::new()), applied)
+            && index.view(applied).has(id)
+    }
+
+    /// A read found the replica damaged. It stops serving until it has rejoined.
+    pub fn report_damage(&self, key: ShardKey) {
+        if let Some(replica) = self.replica(key) {
+            replica.suspect();
+        }
+    }
+
+    /// Whether this start is registered and every replica on the node serves.
+    pub fn is_ready(&self) -> bool {
+        let (ledger, roster) = (self.log.ledger(), self.roster.borrow());
+        // Neither a move's newcomer nor a new collection's first moments take a node out of service.
+        let is_owed = |key| {
+            ledger.shard(key).is_some_and(|shard| shard.replicas.iter().any(|each| each.node == self.me()))
+        };
+        let is_fine = |replica: &Arc<Replica>| replica.phase().takes_searches() || !is_owed(replica.key);
+        roster.placed_at.is_some() && roster.replicas.values().all(is_fine)
+    }
+
+    pub fn status(&self) -> Status {
+        let incarnation = self.roster.borrow().incarnation;
+        Status {
+            incarnation,
+            replicas: self.replicas().iter().map(|replica| replica.status()).collect(),
+            part_bytes: self.parts.get().map_or(0, PartStore::bytes),
+            merges: self.merges.load(Relaxed),
+        }
+    }
+
+    /// The log's usual feed is paced, and may come through a node that is paused.
+    async fn hurry_ledger_to(&self, position: Snapshot, coordinator: NodeId) {
+        if self.log.ledger().position() >= position || self.roster.borrow().incarnation.is_none() {
+            return;
+        }
+        let mut changes = self.log.changes();
+        let pull = async {
+            self.log.pull_from(coordinator).await;
+            if self.log.ledger().position() < position {
+                _ = self.log.fresh().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = changes.wait_for(|ledger| ledger.position() >= position) => {}
+            _ = pull => {}
+        }
+    }
+
+    /// Waits if the collection is too new for the roster.
+    async fn await_replica(&self, key: ShardKey) -> Result<Arc<Replica>> {
+        let mut roster = self.roster.subscribe();
+        let knows = |roster: &Roster| roster.placed_at >= Some(Snapshot(key.collection.0));
+        let roster = roster.wait_for(|roster| roster.incarnation.is_none() || knows(roster)).await;
+        let roster = roster.expect("the node holds the sender");
+        match (roster.incarnation, roster.replicas.get(&key)) {
+            (None, _) => Err(Error::new(ErrorCode::ShardRejoining, "the node is starting")),
+            (_, None) => Err(Error::new(ErrorCode::ShardUnavailable, "the node has no such replica")),
+            (_, Some(replica)) => Ok(replica.clone()),
+        }
+    }
+
+    fn me(&self) -> NodeId {
+        self.network.me()
+    }
+
+    fn replica(&self, key: ShardKey) -> Option<Arc<Replica>> {
+        self.roster.borrow().replicas.get(&key).cloned()
+    }
+
+    fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.roster.borrow().replicas.values().cloned().collect()
+    }
+
+    fn bases_of(&self, collection: CollectionId) -> Arc<Bases> {
+        let mut all = self.bases.lock();
+        all.retain(|_, bases| bases.strong_count() > 0);
+        let bases = all.get(&collection).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(collection, Arc::downgrade(&bases));
+        bases
+    }
+
+    fn parts(&self) -> &PartStore {
+        self.parts.get().expect("parts are opened before the node registers")
+    }
+
+    /// Runs blocking `work` on about so many `bytes`, once there is a free turn.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        turns: &Semaphore,
+        bytes: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _turn = turns.acquire().await.expect("turns are never closed");
+        self.host.blocking_on(bytes, work).await
+    }
+}

@@ -1,0 +1,288 @@
+//! The log of parts on disk: numbered files under `parts/`, each a run of records.
+//!
+//! | bytes | little-endian |
+//! |---|---|
+//! | 4 | magic and version, `TLP1` |
+//! | 8, 4 | collection, shard |
+//! | 4 | the length of the part |
+//! | 32 | its name, which is the BLAKE3 hash of its bytes, checked whenever it is read |
+//! | 4 | CRC-32 of the above |
+//! | length | the part |
+//!
+//! A file is never appended to after a restart or a failure, so a torn record can only be its last.
+//! Leases are not stored: what an earlier start promised ends when this one registers.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use parking_lot::Mutex;
+use tideline_model::{CollectionId, Digest, ShardId, Snapshot};
+use tideline_runtime::{Disk, File};
+use tideline_state::{Ledger, ShardKey};
+use tokio::time::Instant;
+
+use super::{Lease, Part, Uncommitted};
+
+const FOLDER: &str = "parts";
+const MAGIC: &[u8; 4] = b"TLP1";
+const HEADER_BYTES: usize = 56;
+/// A full file is rewritten once less than one in this many of its bytes are needed.
+const SPARSE: u64 = 4;
+
+pub(super) struct PartFiles {
+    disk: Arc<dyn Disk>,
+    file_bytes: u64,
+    /// Moving parts frees a file only afterwards, so it must leave this much of the disk free.
+    floor_bytes: u64,
+    /// Held throughout an append or a collection. Readers never take it.
+    tail: Mutex<Tail>,
+    catalog: Mutex<Catalog>,
+}
+
+struct Tail {
+    number: u64,
+    /// `None` if the next append begins a new file.
+    file: Option<Box<dyn File>>,
+    length: u64,
+}
+
+#[derive(Default)]
+struct Catalog {
+    entries: BTreeMap<Digest, Entry>,
+    file_lengths: BTreeMap<u64, u64>,
+    /// The ledger's `discarded_at` when the files were last known to hold no purged content.
+    swept_at: Snapshot,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Entry {
+    shard: ShardKey,
+    file: u64,
+    offset: u64,
+    length: usize,
+    lease: Lease,
+    /// See [`Uncommitted::overdue_at`].
+    overdue_at: Instant,
+}
+
+impl PartFiles {
+    pub fn open(disk: Arc<dyn Disk>, file_bytes: u64, floor_bytes: u64) -> io::Result<Self> {
+        let mut catalog = Catalog::default();
+        for number in disk.list(FOLDER)?.iter().filter_map(|name| name.parse().ok()) {
+            let content = disk.map(&path_of(number))?;
+            catalog.entries.extend(scan(number, &content));
+            catalog.file_lengths.insert(number, content.len() as u64);
+        }
+        let number = catalog.file_lengths.last_key_value().map_or(0, |(&number, _)| number);
+        let tail = Mutex::new(Tail { number, file: None, length: 0 });
+        Ok(Self { disk, file_bytes, floor_bytes, tail, catalog: Mutex::new(catalog) })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.catalog.lock().file_lengths.values().sum()
+    }
+
+    /// Stores the parts with one sync. After a failure none of them counts as stored.
+    pub fn append(&self, parts: &[(Part, Lease)], overdue_at: Instant) -> io::Result<()> {
+        self.append_to(&mut self.tail.lock(), parts, overdue_at)
+    }
+
+    /// As far as the last collection could tell.
+    pub fn uncommitted(&self) -> Vec<Uncommitted> {
+        let describe = |&Entry { shard, length, lease, overdue_at, .. }: &Entry| match lease {
+            Lease::Until(expires) => Some(Uncommitted { shard, expires, bytes: length as u64, overdue_at }),
+            Lease::Committed(_) => None,
+        };
+        self.catalog.lock().entries.values().filter_map(describe).collect()
+    }
+
+    /// `None` if the part is absent or damaged.
+    pub fn read(&self, name: Digest) -> io::Result<Option<Part>> {
+        let entry = || self.catalog.lock().entries.get(&name).copied();
+        let Some(first) = entry() else { return Ok(None) };
+        if let Some(part) = self.read_entry(name, first)? {
+            return Ok(Some(part));
+        }
+        // A collection may have moved it meanwhile.
+        entry().filter(|now| *now != first).map_or(Ok(None), |moved| self.read_entry(name, moved))
+    }
+
+    pub fn extend(&self, name: Digest, lease: Lease) {
+        if let Some(entry) = self.catalog.lock().entries.get_mut(&name) {
+            entry.lease = entry.lease.extended(lease);
+        }
+    }
+
+    /// Forgets the parts whose leases are over and frees their files. The ledger must hold this
+    /// start's registration, or a commit could still count on a part that an earlier start stored.
+    pub fn collect(&self, ledger: &Ledger) -> io::Result<()> {
+        let tail = &mut *self.tail.lock();
+        let needed_bytes = self.catalog.lock().review(ledger);
+        let files = self.catalog.lock().file_lengths.clone();
+        let must_sweep = self.catalog.lock().swept_at < ledger.discarded_at();
+        let (mut sparse, mut tainted) = (None, Vec::new());
+        for (number, length) in files {
+            match needed_bytes.get(&number) {
+                None => self.remove(tail, number)?,
+                Some(&needed) if must_sweep && needed < length => tainted.push(number),
+                Some(needed) if needed * SPARSE < length && length >= self.file_bytes => {
+                    sparse = Some(number)
+                }
+                Some(_) => {}
+            }
+        }
+        if must_sweep {
+            self.sweep(tail, &tainted)?;
+            self.catalog.lock().swept_at = ledger.discarded_at();
+        }
+        sparse.map_or(Ok(()), |number| self.vacate(tail, number))
+    }
+
+    /// Removes these files now, after moving what is needed of them to a new one.
+    fn sweep(&self, tail: &mut Tail, files: &[u64]) -> io::Result<()> {
+        tail.file.take_if(|_| files.contains(&tail.number));
+        let mut outcome = Ok(());
+        for &file in files {
+            outcome = self.vacate(tail, file).and_then(|()| self.remove(tail, file)).and(outcome);
+        }
+        outcome
+    }
+
+    /// Copies a file's needed parts to the tail, so that the next collection frees it.
+    fn vacate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
+        let mut entries = self.catalog.lock().entries.clone();
+        entries.retain(|_, entry| entry.file == file);
+        let bytes: usize = entries.values().map(|entry| HEADER_BYTES + entry.length).sum();
+        if self.disk.free_bytes()? < self.floor_bytes + bytes as u64 {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, format!("no room to move {bytes} bytes")));
+        }
+        let mut parts = Vec::new();
+        for (name, entry) in entries {
+            parts.extend(self.read_entry(name, entry)?.map(|part| (part, entry.lease)));
+        }
+        if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts, Instant::now()) }
+    }
+
+    fn remove(&self, tail: &mut Tail, number: u64) -> io::Result<()> {
+        if number == tail.number {
+            tail.file = None;
+        }
+        self.disk.remove(&path_of(number))?;
+        self.catalog.lock().file_lengths.remove(&number);
+        Ok(())
+    }
+
+    fn append_to(&self, tail: &mut Tail, parts: &[(Part, Lease)], overdue_at: Instant) -> io::Result<()> {
+        // Put back only on success: after a failure nothing is known of the file's end.
+        let mut file = match tail.file.take().filter(|_| tail.length < self.file_bytes) {
+            Some(file) => file,
+            None => self.begin_file(tail)?,
+        };
+        let (mut records, mut entries) = (Vec::new(), Vec::new());
+        for (part, lease) in parts {
+            records.extend(header(part));
+            let (offset, length) = (tail.length + records.len() as u64, part.bytes.len());
+            entries.push((
+                part.name,
+                Entry { shard: part.shard, file: tail.number, offset, length, lease: *lease, overdue_at },
+            ));
+            records.extend_from_slice(&part.bytes);
+        }
+        // Counted first, so that a sweep knows of what a failed append leaves behind.
+        self.catalog.lock().file_lengths.insert(tail.number, tail.length + records.len() as u64);
+        file.append(&records)?;
+        file.sync()?;
+        (tail.file, tail.length) = (Some(file), tail.length + records.len() as u64);
+        let mut catalog = self.catalog.lock();
+        for (name, entry) in entries {
+            let old = catalog.entries.get(&name).copied().unwrap_or(entry);
+            let lease = old.lease.extended(entry.lease);
+            // A part that is only moved, or delivered twice, gets no more time.
+            let overdue_at = if lease == old.lease { old.overdue_at } else { overdue_at };
+            catalog.entries.insert(name, Entry { lease, overdue_at, ..entry });
+        }
+        Ok(())
+    }
+
+    fn begin_file(&self, tail: &mut Tail) -> io::Result<Box<dyn File>> {
+        (tail.number, tail.length) = (tail.number + 1, 0);
+        self.catalog.lock().file_lengths.insert(tail.number, 0);
+        let file = self.disk.create(&path_of(tail.number))?;
+        self.disk.sync_folder(FOLDER)?;
+        Ok(file)
+    }
+
+    /// `None` if the part is surely lost. After an error it may well be there.
+    fn read_entry(&self, name: Digest, entry: Entry) -> io::Result<Option<Part>> {
+        match self.disk.read_at(&path_of(entry.file), entry.offset, entry.length) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Some(Part { shard: entry.shard, name, bytes: bytes? }).filter(Part::is_intact)),
+        }
+    }
+}
+
+impl Catalog {
+    /// Returns how many bytes are still needed in each file that has any.
+    fn review(&mut self, ledger: &Ledger) -> BTreeMap<u64, u64> {
+        let mut needed_bytes = BTreeMap::new();
+        self.entries.retain(|&name, entry| {
+            let Some(lease) = entry.lease.reviewed(entry.shard, name, ledger) else {
+                // It may have arrived after the sweep that was meant for it.
+                if entry.lease.may_hold_discarded(entry.shard, ledger) {
+                    self.swept_at = Snapshot(0);
+                }
+                return false;
+            };
+            entry.lease = lease;
+            *needed_bytes.entry(entry.file).or_default() += (HEADER_BYTES + entry.length) as u64;
+            true
+        });
+        needed_bytes
+    }
+}
+
+fn path_of(number: u64) -> String {
+    format!("{FOLDER}/{number:016}")
+}
+
+fn header(part: &Part) -> Vec<u8> {
+    let mut header = MAGIC.to_vec();
+    header.put_u64_le(part.shard.collection.0);
+    header.put_u32_le(part.shard.shard.0);
+    header.put_u32_le(part.bytes.len().try_into().expect("a part is smaller than 4 GiB"));
+    header.put_slice(&part.name.0);
+    header.put_u32_le(crc32fast::hash(&header));
+    header
+}
+
+/// The shard, name and length of the whole record that `bytes` begin with, if they do.
+fn parse_header(bytes: &[u8]) -> Option<(ShardKey, Digest, usize)> {
+    let (covered, mut checksum) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
+    let mut fields = covered.strip_prefix(MAGIC)?;
+    let shard =
+        ShardKey { collection: CollectionId(fields.get_u64_le()), shard: ShardId(fields.get_u32_le()) };
+    let length = fields.get_u32_le() as usize;
+    let is_sound = checksum.get_u32_le() == crc32fast::hash(covered) && HEADER_BYTES + length <= bytes.len();
+    is_sound.then_some((shard, Digest(fields.try_into().ok()?), length))
+}
+
+/// A file's records. Damage costs only the records that it touches.
+fn scan(file: u64, content: &[u8]) -> Vec<(Digest, Entry)> {
+    let (mut entries, mut at) = (Vec::new(), 0);
+    while at < content.len() {
+        let Some((shard, name, length)) = parse_header(&content[at..]) else {
+            at += 1;
+            continue;
+        };
+        let offset = (at + HEADER_BYTES) as u64;
+        let lease = Lease::Until(Snapshot(0));
+        entries.push((name, Entry { shard, file, offset, length, lease, overdue_at: Instant::now() }));
+        at += HEADER_BYTES + length;
+    }
+    entries
+}
+
+#[cfg(test)]
+mod tests;

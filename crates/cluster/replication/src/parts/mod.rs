@@ -1,0 +1,145 @@
+//! Parts: how they are made, how a node keeps them, and for how long.
+
+mod abandoned;
+mod files;
+mod lease;
+mod prepared;
+mod store;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tideline_codec::stored::{self, Stored};
+use tideline_codec::v1;
+use tideline_model::{Change, Digest, Error, PatchGroup, Result, ShardId, Write};
+use tideline_state::{AttributeBits, Collection, IdBits, Link, ShardKey};
+
+pub(crate) use abandoned::{Uncommitted, worth_expiring};
+pub use lease::Lease;
+pub(crate) use prepared::PreparedCache;
+pub(crate) use store::PartStore;
+
+/// One shard's share of a write.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub shard: ShardKey,
+    /// The hash of `bytes`.
+    pub name: Digest,
+    /// Its stored [`Content`].
+    pub bytes: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Content {
+    /// Drawn for each request, so no two commits share a part, and one that has been committed and trimmed can be
+    /// collected at once.
+    salt: u128,
+    shares: Vec<StoredShare>,
+}
+
+/// A [`Share`] with each edit only once.
+#[derive(Serialize, Deserialize)]
+struct StoredShare {
+    restores: Option<Link>,
+    changes: Vec<Change>,
+    #[serde(default)]
+    patches: Vec<PatchGroup>,
+}
+
+impl From<Share> for StoredShare {
+    fn from(Share { restores, mut changes }: Share) -> Self {
+        Self { restores, patches: PatchGroup::extract(&mut changes), changes }
+    }
+}
+
+impl From<StoredShare> for Share {
+    fn from(StoredShare { restores, mut changes, patches }: StoredShare) -> Self {
+        changes.extend(patches.into_iter().flat_map(PatchGroup::into_changes));
+        Self { restores, changes }
+    }
+}
+
+impl Stored for Content {
+    type V1 = v1::data::Part;
+}
+
+/// A shard's changes from one write. A part has one, unless it restores a run of old writes.
+pub(crate) struct Share {
+    /// An old write's number, and the collection's chain after it. The log gives a new one's.
+    pub restores: Option<Link>,
+    pub changes: Vec<Change>,
+}
+
+/// A write, divided among the shards that it touches.
+#[derive(Default)]
+pub(crate) struct Split {
+    pub digest: Digest,
+    pub purges: bool,
+    /// These two are as in the write's [`tideline_state::Commit`].
+    pub patched: Option<AttributeBits>,
+    pub fingerprint: Option<Digest>,
+    /// In the shards' order, each with the digest of its changes and their ids.
+    pub parts: Vec<(Part, (Digest, IdBits))>,
+}
+
+impl Split {
+    pub fn new(collection: &Collection, write: Write, salt: u128) -> Self {
+        let (purges, mut parts, mut all_digests) = (write.purges(), Vec::new(), Vec::new());
+        let patched = patched_attributes(&write);
+        for (shard, changes) in by_shard(collection, write) {
+            let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
+            all_digests.extend(&digests);
+            let ids = IdBits::of(changes.iter().map(Change::id));
+            let part = Part::new(collection, shard, salt, vec![Share { restores: None, changes }]);
+            parts.push((part, (Digest::of_set(digests), ids)));
+        }
+        Self { digest: Digest::of_set(all_digests), purges, patched, fingerprint: None, parts }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|(part, _)| part.size()).sum()
+    }
+}
+
+/// `None` if the write does anything but patch.
+fn patched_attributes(write: &Write) -> Option<AttributeBits> {
+    let mut names = BTreeSet::new();
+    for change in &write.changes {
+        names.extend(change.patch()?.edit.operations().map(|(name, _)| name));
+    }
+    Some(AttributeBits::of(names))
+}
+
+pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardId, Vec<Change>> {
+    let mut shares = BTreeMap::<ShardId, Vec<Change>>::new();
+    for change in write.changes {
+        shares.entry(change.id().shard(collection.shard_count())).or_default().push(change);
+    }
+    shares
+}
+
+impl Part {
+    pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: Vec<Share>) -> Self {
+        let shares = shares.into_iter().map(StoredShare::from).collect();
+        let bytes = Bytes::from(stored::encode(&Content { salt, shares }));
+        Self { shard: ShardKey { collection: collection.id, shard }, name: Digest::of(&bytes), bytes }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    pub fn is_intact(&self) -> bool {
+        Digest::of(&self.bytes) == self.name
+    }
+
+    pub fn shares(&self) -> Result<Vec<Share>> {
+        if !self.is_intact() {
+            return Err(Error::corrupt(format!("part {} is damaged", self.name)));
+        }
+        let content: Content = stored::decode(&self.bytes)
+            .map_err(|error| Error::corrupt(format!("part {} can't be decoded: {error}", self.name)))?;
+        Ok(content.shares.into_iter().map(Share::from).collect())
+    }
+}

@@ -1,0 +1,103 @@
+use std::io;
+use std::sync::Arc;
+
+use tideline_model::{Digest, Error, Result, Snapshot};
+use tideline_runtime::{Host, is_shortage};
+use tideline_state::Ledger;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::files::PartFiles;
+use super::{Lease, Part, Uncommitted};
+use crate::room::require_room;
+use crate::settings::Settings;
+
+/// Requests that wait for the disk, and so the most that share one sync.
+const QUEUE_LENGTH: usize = 1024;
+
+/// A node's parts. Whatever arrives during one sync shares the next.
+pub(crate) struct PartStore {
+    host: Host,
+    files: Arc<PartFiles>,
+    queue: mpsc::Sender<Append>,
+}
+
+struct Append {
+    parts: Vec<Part>,
+    lease: Lease,
+    synced: oneshot::Sender<Result<()>>,
+}
+
+impl PartStore {
+    pub async fn open(host: Host, settings: &Settings) -> io::Result<Self> {
+        let (disk, file_bytes) = (host.disk.clone(), settings.part_file_bytes);
+        let floor_bytes = settings.reserve_bytes / 4;
+        let files = Arc::new(host.blocking(move || PartFiles::open(disk, file_bytes, floor_bytes)).await?);
+        let (queue, appends) = mpsc::channel(QUEUE_LENGTH);
+        tokio::spawn(append_in_groups(host.clone(), files.clone(), appends, settings.clone()));
+        Ok(Self { host, files, queue })
+    }
+
+    /// Returns once the parts are synced. Fails with `disk_full`.
+    pub async fn put(&self, parts: Vec<Part>, lease: Lease) -> Result<()> {
+        let (synced, outcome) = oneshot::channel();
+        let _ = self.queue.send(Append { parts, lease, synced }).await;
+        outcome
+            .await
+            .unwrap_or_else(|_| Err(Error::disk("storing parts", &io::ErrorKind::Interrupted.into())))
+    }
+
+    /// `None` if the part is absent, damaged or unreadable. It fails if the node is only short of descriptors or memory.
+    pub async fn get(&self, name: Digest) -> Result<Option<Part>> {
+        let files = self.files.clone();
+        self.host.blocking(move || files.read(name)).await.or_else(|cause| {
+            let error = Error::disk("reading a part", &cause);
+            self.host.failures.report("read_part", &error);
+            if is_shortage(&cause) { Err(error) } else { Ok(None) }
+        })
+    }
+
+    /// Lets the part go as soon as its write is trimmed, which may be long before it would expire.
+    pub fn note_commit(&self, name: Digest, number: Snapshot) {
+        self.files.extend(name, Lease::Committed(number));
+    }
+
+    /// See [`PartFiles::collect`].
+    pub async fn collect(&self, ledger: Arc<Ledger>) -> io::Result<()> {
+        let files = self.files.clone();
+        self.host.blocking(move || files.collect(&ledger)).await
+    }
+
+    pub fn uncommitted(&self) -> Vec<Uncommitted> {
+        self.files.uncommitted()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.bytes()
+    }
+}
+
+async fn append_in_groups(
+    host: Host,
+    files: Arc<PartFiles>,
+    mut appends: mpsc::Receiver<Append>,
+    settings: Settings,
+) {
+    let mut group = Vec::new();
+    while appends.recv_many(&mut group, QUEUE_LENGTH).await > 0 {
+        let leased =
+            group.iter().flat_map(|append| append.parts.iter().map(|part| (part.clone(), append.lease)));
+        let (disk, files, parts): (_, _, Vec<_>) = (host.disk.clone(), files.clone(), leased.collect());
+        let bytes = parts.iter().map(|(part, _)| part.size()).sum();
+        let room_bytes = settings.reserve_bytes + bytes;
+        let overdue_at = Instant::now() + settings.timeout_for(bytes);
+        let outcome = host.blocking_on(bytes, move || {
+            require_room(&*disk, room_bytes)?;
+            files.append(&parts, overdue_at).map_err(|error| Error::disk("storing parts", &error))
+        });
+        let outcome = outcome.await;
+        for append in group.drain(..) {
+            let _ = append.synced.send(outcome.clone());
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Asking other nodes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use serde::de::DeserializeOwned;
+use tideline_model::NodeId;
+use tideline_runtime::BULK_BYTES;
+use tideline_transport::{Service, decode, encode};
+use tokio::time::timeout;
+
+use crate::messages::{Request, Supply};
+use crate::{ReplicaStatus, Replication};
+
+/// How long a peer has to itself before the next is asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// Messages beyond this size are encoded and decoded off the async threads.
+const LARGE_BYTES: u64 = 1 << 20;
+
+impl Replication {
+    /// What each node that answers promptly says of its replicas. It is for operators only.
+    pub async fn replicas_everywhere(&self) -> BTreeMap<NodeId, Vec<ReplicaStatus>> {
+        let ask = |node| async move {
+            Some((node, timeout(self.settings.patience, self.ask(node, Request::Status, 0)).await.ok()??))
+        };
+        join_all(self.log.ledger().nodes().map(|node| ask(node.spec.id)))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    /// A call that moves about `bytes`, one way or the other. `None` if there is no reply.
+    pub(crate) async fn ask<Reply>(&self, to: NodeId, request: Request, bytes: u64) -> Option<Reply>
+    where
+        Reply: DeserializeOwned + Send + 'static,
+    {
+        self.ask_among(to, request, bytes, bytes).await
+    }
+
+    /// One of several calls that move `all_bytes` together. If that is little, they take the links that
+    /// searches keep open. Bulk would be in their way, and is worth connections of its own.
+    pub(crate) async fn ask_among<Reply>(
+        &self,
+        to: NodeId,
+        request: Request,
+        bytes: u64,
+        all_bytes: u64,
+    ) -> Option<Reply>
+    where
+        Reply: DeserializeOwned + Send + 'static,
+    {
+        let (service, limit) = (request.service(), self.settings.timeout_for(bytes));
+        let request = self.transcode(bytes, move || encode(&request)).await;
+        let reply = match service {
+            Service::Replication if all_bytes < BULK_BYTES => {
+                self.log.call(to, service, request, limit).await?
+            }
+            _ => self.network.call(to, service, request, limit).await.ok()?,
+        };
+        self.transcode(reply.len() as u64, move || decode(&reply)).await
+    }
+
+    pub(crate) async fn transcode<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes < LARGE_BYTES { work() } else { self.host.blocking_on(bytes, work).await }
+    }
+}
+
+/// Asks one peer after another, without waiting long for any, until one supplies. It is `Absent`
+/// only if all say so.
+pub(crate) async fn first_to_supply<T, Asking>(
+    peers: &[NodeId],
+    ask: impl Fn(NodeId) -> Asking,
+) -> Supply<(NodeId, T)>
+where
+    Asking: Future<Output = Supply<T>>,
+{
+    let (mut unasked, mut asking) = (peers.iter(), FuturesUnordered::new());
+    let mut verdict = Supply::Absent;
+    loop {
+        if let Some(&peer) = unasked.next() {
+            let reply = ask(peer);
+            asking.push(async move { (peer, reply.await) });
+        }
+        let reply = match unasked.len() {
+            0 => Ok(asking.next().await),
+            _ => timeout(HEDGE_AFTER, asking.next()).await,
+        };
+        match reply {
+            Ok(Some((peer, Supply::Here(supplied)))) => return Supply::Here((peer, supplied)),
+            Ok(Some((_, Supply::Unknown))) => verdict = Supply::Unknown,
+            Ok(Some((_, Supply::Absent))) | Err(_) => {}
+            Ok(None) => return verdict,
+        }
+    }
+}

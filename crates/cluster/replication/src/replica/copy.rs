@@ -1,0 +1,170 @@
+//! Replacing a replica's files with a peer's checkpoint.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tideline_index::{Import, Listing, Shard as Index};
+use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_runtime::{Charge, Purpose};
+use tideline_state::ShardKey;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::follow::{Files, Follower};
+use super::{Goal, Phase};
+use crate::Replication;
+use crate::messages::{Request, Supply};
+use crate::peers::first_to_supply;
+use crate::room::require_room;
+
+/// How often one chunk is asked for before the copy starts over, keeping what it has.
+const CHUNK_ATTEMPTS: usize = 3;
+/// With the pauses between attempts, this is about five seconds.
+const FAILURES_BEFORE_DISCARDING: u32 = 8;
+/// So that the peer's disk, the network and this disk all work at the same time.
+const CHUNKS_AHEAD: usize = 3;
+
+impl Follower {
+    /// Installs a peer's checkpoint that goes at least `through` a write. The old files stay until
+    /// the new are all here and checked, unless [`Self::make_room`] can do no better.
+    /// Fails with `corrupt_data` only if no peer has one.
+    pub(super) async fn copy(&mut self, goal: &Goal, through: Snapshot) -> Result<Arc<Index>> {
+        let node = self.node.clone();
+        self.supplier = None;
+        // A copy that proved wrong is replaced from another peer. One that is merely behind is topped up
+        // from the same, whose files it has: starting over each time, it might never catch up.
+        let is_damaged = self.replica.state.borrow().is_damaged;
+        self.rotation += usize::from(std::mem::take(&mut self.holds_copy) && is_damaged);
+        let _turn = node.turns.copies.acquire().await.expect("turns are never closed");
+        // How much memory a peer's files will take is not known before they are here.
+        drop(node.host.memory.reserve(0, Purpose::Upkeep).map_err(|error| error.within("waiting to copy"))?);
+        let (peer, listing) = self.find_checkpoint(goal, through).await?;
+        let room = self.make_room(goal, &listing).await.map_err(|error| error.within("waiting to copy"))?;
+        tracing::info!(shard = %self.replica.key, %peer, write = %listing.durable, "copying");
+        self.close().await;
+        let held_up = |error: Error| {
+            let is_shortage = matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull);
+            let code = if is_shortage { error.code } else { ErrorCode::ShardRejoining };
+            Error::new(code, format!("copying node {peer}: {error}"))
+        };
+        let durable = listing.durable;
+        let imported = tokio::select! {
+            biased;
+            imported = self.import(peer, listing, room) => imported,
+            never = self.stock_up(goal, durable) => match never {},
+        };
+        if let Err(error) = imported {
+            let got_nothing = matches!(self.replica.phase(), Phase::Copying { copied_bytes: 0, .. });
+            self.rotation += usize::from(got_nothing || error.code == ErrorCode::CorruptData);
+            return Err(held_up(error));
+        }
+        self.replica.state.send_modify(|state| (state.phase, state.is_damaged) = (Phase::Rejoining, false));
+        self.holds_copy = true;
+        self.open(goal, Files::JustChecked)
+            .await?
+            .ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))
+    }
+
+    async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, Listing)> {
+        // The peer may have to write a checkpoint first.
+        let (shard, bytes) = (self.replica.key, self.node.settings.checkpoint_after.bytes / 8);
+        let ask = |peer| async move {
+            self.node.ask(peer, Request::Export { shard, through }, bytes).await.unwrap_or(Supply::Unknown)
+        };
+        match first_to_supply(&self.peers(goal), ask).await {
+            Supply::Here(found) => Ok(found),
+            Supply::Unknown => Err(Error::new(ErrorCode::ShardRejoining, "no peer in reach has a copy")),
+            Supply::Absent => {
+                Err(Error::corrupt(format!("no replica has an intact copy of its writes up to {through}")))
+            }
+        }
+    }
+
+    /// Reserves the disk for a whole copy. One that has to wait keeps no half-copied file in the others' way.
+    async fn make_room(&self, goal: &Goal, listing: &Listing) -> Result<Charge> {
+        let (host, room) = (&self.node.host, self.node.room.clone());
+        let (disk, folder, wanted) = (host.disk.clone(), self.replica.folder(), listing.clone());
+        let reserve = move || {
+            let bytes = Import::bytes_to_fetch(disk.clone(), &folder, &wanted);
+            room.reserve_disk(bytes).inspect_err(|_| Import::abandon(disk, &folder))
+        };
+        let reserved = host.blocking(reserve).await;
+        if reserved.is_err() && self.must_discard_old_files(goal, listing).await? {
+            tracing::warn!(shard = %self.replica.key, "deleting out-of-date files, to make room for a copy");
+            self.close().await;
+            let (disk, folder) = (host.disk.clone(), self.replica.folder());
+            host.blocking(move || Import::discard_old_files(disk, &folder)).await?;
+        }
+        reserved
+    }
+
+    /// Whether the copy fits only in their place, and they are of no use to anyone. The ledger trims a write only
+    /// when a majority have it in their checkpoints, so files that end before it count towards no majority.
+    /// Damaged files are never given up like this, since they may be all that is left.
+    async fn must_discard_old_files(&self, goal: &Goal, listing: &Listing) -> Result<bool> {
+        let outdated = self.replica.index().filter(|index| index.applied() < goal.shard.trimmed.number);
+        // Another job that ends, or parts that are collected, may yet free enough.
+        let has_waited = self.failures >= FAILURES_BEFORE_DISCARDING && !self.node.room.is_in_use();
+        let Some(index) = outdated.filter(|_| has_waited) else { return Ok(false) };
+        let (old_bytes, room) = (index.export().listing().bytes(), self.node.room.clone());
+        let usable_bytes = self.node.host.blocking(move || room.usable_bytes()).await?;
+        Ok(old_bytes > 0 && listing.bytes() <= usable_bytes + old_bytes)
+    }
+
+    async fn import(&self, from: NodeId, listing: Listing, mut room: Charge) -> Result<()> {
+        let (host, folder) = (&self.node.host, self.replica.folder());
+        let (disk, total_bytes) = (host.disk.clone(), listing.bytes());
+        let mut import = host.blocking(move || Import::begin(disk, &folder, listing)).await?;
+        let (mut copied_bytes, mut ahead) = (0, VecDeque::new());
+        while let Some((file, offset)) = import.wanted() {
+            if self.replica.goal().is_none() {
+                return Err(Error::new(ErrorCode::NotFound, "the replica is no longer wanted"));
+            }
+            self.replica.set_phase(Phase::Copying { from, copied_bytes, total_bytes });
+            // A peer whose chunks are of another size, or a file that failed its check, breaks the run.
+            if ahead.front().is_some_and(|(place, _)| *place != (file, offset)) {
+                ahead.clear();
+            }
+            for place in import.upcoming(self.node.settings.chunk_bytes).take(CHUNKS_AHEAD).skip(ahead.len())
+            {
+                let chunk = self.node.clone().fetch_chunk(from, self.replica.key, place);
+                ahead.push_back((place, AbortOnDropHandle::new(tokio::spawn(chunk))));
+            }
+            let (_, chunk) = ahead.pop_front().expect("what is wanted comes first");
+            let chunk = chunk
+                .await
+                .map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))??;
+            let chunk_bytes = chunk.len() as u64;
+            copied_bytes += chunk_bytes;
+            // Writes don't heed reservations, so they may have taken the room meanwhile.
+            let (disk, needed_bytes) = (host.disk.clone(), self.node.settings.reserve_bytes + chunk_bytes);
+            let append = move || {
+                require_room(&*disk, needed_bytes).and_then(|()| import.append(&chunk)).map(|()| import)
+            };
+            import = host.blocking(append).await?;
+            room.resize(room.bytes().saturating_sub(chunk_bytes));
+        }
+        host.blocking(move || import.install()).await
+    }
+}
+
+impl Replication {
+    async fn fetch_chunk(
+        self: Arc<Self>,
+        from: NodeId,
+        shard: ShardKey,
+        (file, offset): (Digest, u64),
+    ) -> Result<Bytes> {
+        // Chunks share a connection, so each may have to wait for the others.
+        let bytes = self.settings.chunk_bytes * CHUNKS_AHEAD as u64;
+        for _ in 0..CHUNK_ATTEMPTS {
+            let request = Request::Chunk { shard, file, offset };
+            match self.ask::<Result<Bytes>>(from, request, bytes).await {
+                Some(Ok(chunk)) if chunk.is_empty() => return Err(Error::corrupt("its file is cut short")),
+                Some(reply) => return reply,
+                None => {}
+            }
+        }
+        Err(Error::new(ErrorCode::ShardUnavailable, "no reply"))
+    }
+}

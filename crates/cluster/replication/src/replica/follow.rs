@@ -1,0 +1,262 @@
+//! A replica's life. One task compares it with the ledger again and again, and closes the gap:
+//!
+//! ```text
+//! open and check files --> replay parts --> compare with the chain --> serve and replay
+//!        | damaged           | trimmed or lost      | differs               | damage reported
+//!        '---------------> copy a peer <------------'                       '--> open again
+//! ```
+//!
+//! Only this task opens, closes, replaces or deletes the index, and it is never cancelled.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_index::Shard as Index;
+use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
+use tideline_state::{Ledger, Link, ShardKey};
+use tokio::time::sleep;
+
+use super::{Goal, Phase, Replica};
+use crate::Replication;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How often a part is sought, while some peer is silent, before a whole copy is tried instead.
+const FAILURES_BEFORE_COPY: u32 = 5;
+
+pub(super) struct Follower {
+    pub node: Arc<Replication>,
+    pub replica: Arc<Replica>,
+    /// The peer that last had a part. It is asked first.
+    pub supplier: Option<NodeId>,
+    /// Which peer is asked first. It starts out the same after a restart, and changes only when that
+    /// peer is no good, because a copy can resume only from the files that it began with.
+    pub rotation: usize,
+    /// Whether its files came from that peer.
+    pub holds_copy: bool,
+    /// Attempts in a row that have failed.
+    pub failures: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Files {
+    Unchecked,
+    /// An import reads each back from the disk and compares it with its digest, as a scrub would.
+    JustChecked,
+}
+
+pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
+    let rotation = first_rotation(&node.log.ledger(), replica.key, node.me());
+    let follower = Follower {
+        node: node.clone(),
+        replica: replica.clone(),
+        supplier: None,
+        rotation,
+        holds_copy: false,
+        failures: 0,
+    };
+    let upkeep = [
+        tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
+        tokio::spawn(node.clone().keep_merging(replica.clone())),
+    ];
+    follower.follow().await;
+    upkeep.iter().for_each(|task| task.abort());
+    node.roster.send_modify(|roster| drop(roster.replicas.remove(&replica.key)));
+    node.retired.lock().insert(replica.key.collection);
+    node.has_retired.notify_one();
+}
+
+/// Deals a node's shards of one collection out to their other holders, so that its copies burden each alike.
+fn first_rotation(ledger: &Ledger, key: ShardKey, me: NodeId) -> usize {
+    let (mut dealt, mut rotation) = (BTreeMap::<NodeId, usize>::new(), 0);
+    let shards =
+        (0..=key.shard.0).filter_map(|shard| ledger.shard(ShardKey { shard: ShardId(shard), ..key }));
+    for shard in shards.filter(|shard| shard.holder(me).is_some()) {
+        let peers = shard.holders().map(|holder| holder.node).filter(|&node| node != me);
+        if let Some((place, peer)) = peers.enumerate().min_by_key(|(_, peer)| dealt.get(peer).copied()) {
+            *dealt.entry(peer).or_default() += 1;
+            rotation = place;
+        }
+    }
+    rotation
+}
+
+impl Follower {
+    /// Returns once the replica is deleted.
+    async fn follow(mut self) {
+        let mut goals = self.replica.goal.subscribe();
+        loop {
+            let goal = goals.borrow_and_update().clone();
+            let outcome = match &goal {
+                Some(goal) => self.reach(goal).await,
+                None => self.retire().await,
+            };
+            match outcome {
+                Ok(()) if goal.is_none() => return,
+                Ok(()) => {
+                    self.failures = 0;
+                    let _ = goals.changed().await;
+                    self.replica.gather_writes(&self.node.settings).await;
+                }
+                Err(error) => self.pause_after(error).await,
+            }
+        }
+    }
+
+    async fn reach(&mut self, goal: &Goal) -> Result<()> {
+        if self.replica.state.borrow().is_suspect {
+            self.close().await;
+        }
+        let mut index = match self.open(goal, Files::Unchecked).await? {
+            Some(index) if index.applied() >= goal.shard.trimmed.number => index,
+            _ => {
+                let index = self.copy(goal, goal.shard.trimmed.number).await?;
+                // Once it serves, its peers stop keeping writes for it. So it aims at the newest goal first.
+                if self.replica.goal().is_some_and(|newest| !Arc::ptr_eq(&newest.shard, &goal.shard)) {
+                    return Ok(());
+                }
+                index
+            }
+        };
+        while let Some(missing) = self.replay(goal, &index).await? {
+            if !missing.everywhere && self.failures < FAILURES_BEFORE_COPY {
+                let message = format!("no peer in reach has write {}", missing.number);
+                return Err(Error::new(ErrorCode::ShardUnavailable, message));
+            }
+            // A peer that was itself copied has the write in its checkpoint, and never saw the part.
+            index = self.copy(goal, missing.number).await.map_err(|error| missing.qualify(error))?;
+        }
+        // A copy may be ahead of this node's ledger. The goal will move.
+        if index.applied() > goal.shard.last_write() && self.replica.phase() != Phase::Serving {
+            return self.rule_out_fork(&index).await;
+        }
+        self.serve(goal, index).await
+    }
+
+    /// The index, with every byte of its files checked; `None` if they are damaged.
+    pub(super) async fn open(&self, goal: &Goal, files: Files) -> Result<Option<Arc<Index>>> {
+        if self.replica.index().is_some() || self.replica.state.borrow().is_damaged {
+            return Ok(self.replica.index());
+        }
+        let (disk, folder) = (self.node.host.disk.clone(), self.replica.folder());
+        let (schema, settings) = ((*goal.schema).clone(), self.node.settings.index);
+        let bases = self.node.bases_of(self.replica.key.collection);
+        let open = move || {
+            let index = Index::open(disk, &folder, schema, settings)?.sharing(bases);
+            while files == Files::Unchecked && !index.scrub(u64::MAX)? {}
+            Ok::<_, Error>(Arc::new(index))
+        };
+        match self.node.in_turn(&self.node.turns.checking, 0, open).await {
+            Ok(index) => self.replica.state.send_modify(|state| state.index = Some(index)),
+            Err(error) if error.code == ErrorCode::CorruptData => self.condemn(&error).await,
+            Err(error) => return Err(error),
+        }
+        self.replica.update_memory();
+        Ok(self.replica.index())
+    }
+
+    /// Starts serving, if the content equals the ledger's chain, and so that of every serving peer.
+    async fn serve(&self, goal: &Goal, index: Arc<Index>) -> Result<()> {
+        let is_serving = self.replica.phase() == Phase::Serving;
+        if is_serving && self.replica.state.borrow().since == Some(goal.since) {
+            return Ok(());
+        }
+        if !is_serving {
+            let Link { number, chain } = goal.shard.head();
+            let digest =
+                self.node.in_turn(&self.node.turns.checking, 0, move || index.view(number).digest()).await;
+            if digest != chain {
+                let error = Error::corrupt(format!("its content at write {number} is not what the log says"));
+                self.condemn(&error).await;
+                return Err(Error { code: ErrorCode::ShardRejoining, ..error });
+            }
+            tracing::debug!(shard = %self.replica.key, write = %number, "serving");
+        }
+        self.replica.state.send_modify(|state| {
+            if !state.is_suspect {
+                (state.phase, state.since) = (Phase::Serving, Some(goal.since));
+            }
+        });
+        self.node.progressed.notify_one();
+        self.replica.grown.notify_one();
+        Ok(())
+    }
+
+    /// Content that is ahead even of a fresh ledger came from some other history.
+    async fn rule_out_fork(&self, index: &Index) -> Result<()> {
+        let ledger = self.node.log.fresh().await?;
+        let last_write =
+            ledger.shard(self.replica.key).map_or(Snapshot(u64::MAX), |shard| shard.last_write());
+        if index.applied() <= last_write {
+            return Ok(());
+        }
+        let error = Error::corrupt(format!("it holds write {}, which the log does not", index.applied()));
+        self.condemn(&error).await;
+        Err(Error { code: ErrorCode::ShardRejoining, ..error })
+    }
+
+    async fn retire(&self) -> Result<()> {
+        let (ledger, key) = (self.node.log.fresh().await?, self.replica.key);
+        if ledger.shard(key).is_some_and(|shard| shard.holder(self.replica.me).is_some()) {
+            return Err(Error::new(ErrorCode::Conflict, "the replica is wanted again"));
+        }
+        self.close().await;
+        let (disk, folder) = (self.node.host.disk.clone(), self.replica.folder());
+        let removed = self.node.host.blocking(move || disk.remove(&folder)).await;
+        removed.map_err(|error| Error::disk("deleting the replica", &error))
+    }
+
+    /// Stops serving and lets go of the folder. Searches that have their views finish with them.
+    pub(super) async fn close(&self) {
+        let mut index = None;
+        self.replica.state.send_modify(|state| {
+            (index, state.is_suspect, state.since) = (state.index.take(), false, None);
+            state.phase = Phase::Rejoining;
+        });
+        if let Some(index) = index {
+            self.node.host.blocking(move || index.close()).await;
+        }
+        self.replica.update_memory();
+    }
+
+    async fn condemn(&self, cause: &Error) {
+        tracing::error!(shard = %self.replica.key, %cause, "the replica is damaged, and needs a peer's copy");
+        self.close().await;
+        self.replica.state.send_modify(|state| state.is_damaged = true);
+    }
+
+    async fn pause_after(&mut self, error: Error) {
+        let (shard, is_lost) = (self.replica.key, error.code == ErrorCode::CorruptData);
+        match self.replica.phase() {
+            Phase::Lost(_) if is_lost => {}
+            _ if is_lost => {
+                tracing::error!(%shard, %error, "no replica can supply this one");
+                self.replica.set_phase(Phase::Lost(error.clone()));
+            }
+            Phase::Starting | Phase::Lost(_) | Phase::Copying { .. } => {
+                self.replica.set_phase(Phase::Rejoining)
+            }
+            Phase::Rejoining | Phase::Serving => {}
+        }
+        // A part is often a moment late on its way to a peer, so the first few misses are no news.
+        let is_routine = error.code == ErrorCode::ShardUnavailable && self.failures < FAILURES_BEFORE_COPY;
+        if is_routine {
+            tracing::debug!(%shard, %error, "the replica is held up");
+        } else {
+            self.node.host.failures.report("catch_up", &error.within(shard));
+        }
+        sleep(FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_PAUSE)).await;
+        self.failures = self.failures.saturating_add(1);
+    }
+
+    /// The shard's other holders, the likeliest to answer first.
+    pub(super) fn peers(&self, goal: &Goal) -> Vec<NodeId> {
+        let holders = goal.shard.holders().map(|holder| holder.node);
+        let mut peers: Vec<NodeId> = holders.filter(|&node| node != self.replica.me).collect();
+        let start = self.rotation % peers.len().max(1);
+        peers.rotate_left(start);
+        peers.sort_by_key(|&peer| (!self.node.log.seems_alive(peer), Some(peer) != self.supplier));
+        peers
+    }
+}

@@ -1,0 +1,100 @@
+//! Gathers small writes, so that they share a segment.
+//!
+//! A segment for each write, and the merges that then keep their number down, cost several times as
+//! much as indexing the documents once. So a replica puts off applying committed writes for as long
+//! as nobody reads them. Most replicas are read rarely, since searches prefer one replica of a shard.
+//! The writes are safe meanwhile: their parts are on disk, and the ledger names them.
+
+use tideline_index::{CommittedWrite, Shard as Index};
+use tideline_model::{Result, Schema};
+use tideline_runtime::Charge;
+use tideline_state::{Backlog, Link, Pending};
+use tokio::time::sleep;
+
+use super::{Phase, Replica};
+use crate::Settings;
+use crate::indexing::{Ready, Shares};
+
+impl Replica {
+    /// Returns once the writes that the ledger names should be applied, which may be at once.
+    pub(super) async fn gather_writes(&self, settings: &Settings) {
+        let mut goals = self.goal.subscribe();
+        let mut wanted = self.wanted.subscribe();
+        let until_due = async {
+            while self.may_put_off_writes(settings.gather) {
+                tokio::select! {
+                    biased;
+                    _ = wanted.changed() => {}
+                    _ = goals.changed() => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = until_due => {}
+            () = sleep(settings.gather_age) => {}
+        }
+    }
+
+    /// Whether there are a few new writes, and nothing waits for them: no reader, purge or move.
+    fn may_put_off_writes(&self, limit: Backlog) -> bool {
+        let Some(goal) = self.goal() else { return false };
+        let wanted = *self.wanted.borrow();
+        let state = self.state.borrow();
+        let applied = state.applied();
+        let backlog = goal.shard.backlog_after(applied);
+        let is_settled = state.phase == Phase::Serving && state.since == Some(goal.since);
+        let is_awaited = wanted.max(goal.shard.last_purge) > applied || goal.shard.moving.is_some();
+        is_settled && !is_awaited && backlog.writes > 0 && !backlog.exceeds(limit)
+    }
+}
+
+/// Consecutive writes that are applied in one step.
+#[derive(Default)]
+pub(super) struct Run {
+    parts: Vec<(Pending, Ready)>,
+    bytes: u64,
+}
+
+impl Run {
+    pub fn add(&mut self, write: Pending, part: Ready) {
+        self.bytes += write.bytes;
+        self.parts.push((write, part));
+    }
+
+    /// A part that is indexed already gains nothing from waiting for more.
+    pub fn is_complete(&self, limit: Backlog) -> bool {
+        let size = Backlog { writes: self.parts.len() as u64, bytes: self.bytes };
+        size.exceeds(limit)
+            || self.parts.last().is_some_and(|(_, part)| matches!(part.shares, Shares::Indexed(_)))
+    }
+
+    pub fn writes(&self) -> Vec<Pending> {
+        self.parts.iter().map(|(write, _)| *write).collect()
+    }
+
+    /// Returns the memory that was reserved for the writes, to be held until the index is charged for them.
+    pub fn apply_to(self, index: &Index, schema: &Schema) -> Result<Vec<Charge>> {
+        let mut reserved = Vec::new();
+        let mut small = Vec::new();
+        for (write, part) in self.parts {
+            let logged = Link { number: write.link.number, chain: write.collection_chain };
+            reserved.push(part.memory);
+            match part.shares {
+                Shares::Small(shares) => small.extend(shares.into_iter().map(|share| {
+                    let Link { number, chain } = share.restores.unwrap_or(logged);
+                    CommittedWrite { number, chain, changes: share.changes }
+                })),
+                Shares::Indexed(shares) => {
+                    index.apply_run(schema, &std::mem::take(&mut small))?;
+                    for (restores, prepared) in shares {
+                        let Link { number, chain } = restores.unwrap_or(logged);
+                        index.apply(number, prepared.chained(chain))?;
+                    }
+                }
+            }
+        }
+        index.apply_run(schema, &small)?;
+        Ok(reserved)
+    }
+}

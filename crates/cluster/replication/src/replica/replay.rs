@@ -1,0 +1,156 @@
+//! Applying the writes that the ledger names, in order.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tideline_index::Shard as Index;
+use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_state::Pending;
+
+use super::Goal;
+use super::follow::Follower;
+use super::gather::Run;
+use crate::indexing::{Ready, Source};
+use crate::messages::{Request, Supply};
+use crate::parts::{Lease, Part};
+use crate::peers::first_to_supply;
+use crate::settings::COPIES_AT_ONCE;
+
+/// Parts that are fetched and indexed at once.
+const READ_AHEAD: usize = 8;
+/// A replica stops applying when it holds this many checkpoints' worth of unsaved writes.
+const MAX_UNSAVED_CHECKPOINTS: u64 = 8;
+
+/// A write whose part could not be found.
+pub(super) struct Missing {
+    pub number: Snapshot,
+    /// Every holder has said that it doesn't have it.
+    pub everywhere: bool,
+}
+
+impl Missing {
+    /// A write is lost only if no peer has its part either.
+    pub fn qualify(&self, error: Error) -> Error {
+        match error.code {
+            ErrorCode::CorruptData if !self.everywhere => {
+                Error { code: ErrorCode::ShardUnavailable, ..error }
+            }
+            _ => error,
+        }
+    }
+}
+
+impl Follower {
+    /// Applies the goal's writes as far as their parts can be found.
+    pub(super) async fn replay(&mut self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
+        let writes: Vec<Pending> = goal.shard.pending_after(index.applied()).copied().collect();
+        let (this, mut supplier) = (&*self, None);
+        let find = |write| async move { (write, this.find(goal, write).await) };
+        let mut found = stream::iter(writes).map(find).buffered(READ_AHEAD);
+        let mut run = Run::default();
+        let missing = loop {
+            let Some((write, supply)) = found.next().await else { break None };
+            let number = write.link.number;
+            let (from, ready) = match supply? {
+                Supply::Here(found) => found,
+                Supply::Unknown => break Some(Missing { number, everywhere: false }),
+                Supply::Absent => break Some(Missing { number, everywhere: true }),
+            };
+            supplier = from.or(supplier);
+            run.add(write, ready);
+            if run.is_complete(this.node.settings.gather) {
+                this.apply(goal, index, std::mem::take(&mut run)).await?;
+            }
+        };
+        drop(found);
+        self.apply(goal, index, run).await?;
+        self.supplier = supplier.or(self.supplier);
+        Ok(missing)
+    }
+
+    /// Fetches and indexes the first writes `after` a checkpoint that is being copied, so that the
+    /// replay need not wait for a peer's answer to each. It never returns, and may be dropped at any time.
+    /// What fails here is tried again by the replay, which reports it.
+    pub(super) async fn stock_up(&self, goal: &Goal, after: Snapshot) -> Infallible {
+        let stock = |write: Pending| async move {
+            if let Ok(Supply::Here((_, ready))) = self.find(goal, write).await {
+                _ = self.node.prepared.fill(write.part, write.bytes, async { Ok(ready) }).await;
+            }
+        };
+        // More would not fit the cache, and would take room on the disk that the copy may need.
+        let (room, mut bytes) = (self.node.settings.memory_bytes / COPIES_AT_ONCE as u64, 0);
+        let fits = |write: &Pending| {
+            bytes += write.bytes;
+            bytes <= room
+        };
+        let writes: Vec<Pending> = goal.shard.pending_after(after).copied().take_while(fits).collect();
+        stream::iter(writes).for_each_concurrent(READ_AHEAD, stock).await;
+        std::future::pending().await
+    }
+
+    async fn apply(&self, goal: &Goal, index: &Arc<Index>, run: Run) -> Result<()> {
+        let node = &self.node;
+        let writes = run.writes();
+        let Some(last) = writes.last().map(|write| write.link.number) else { return Ok(()) };
+        if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * MAX_UNSAVED_CHECKPOINTS {
+            node.checkpoint(index).await?;
+            self.replica.grown.notify_one();
+        }
+        let (index, schema) = (index.clone(), goal.schema.clone());
+        let reserved = node.in_turn(&node.turns.applying, 0, move || run.apply_to(&index, &schema)).await?;
+        self.replica.update_memory();
+        drop(reserved);
+        for write in writes {
+            node.parts().note_commit(write.part, write.link.number);
+        }
+        self.replica.state.send_modify(|state| state.sought.retain(|&sought| sought > last));
+        Ok(())
+    }
+
+    /// The write's part, ready to be applied, and the peer that it came from if it wasn't here.
+    async fn find(&self, goal: &Goal, write: Pending) -> Result<Supply<(Option<NodeId>, Ready)>> {
+        if let Some(prepared) = self.node.prepared.take(write.part).await {
+            return Ok(Supply::Here((None, prepared)));
+        }
+        let (from, part) = match self.node.parts().get(write.part).await? {
+            Some(part) => (None, part),
+            None => match self.seek(goal, write).await {
+                Supply::Here((peer, part)) => (Some(peer), part),
+                Supply::Unknown => return Ok(Supply::Unknown),
+                Supply::Absent => return Ok(Supply::Absent),
+            },
+        };
+        let source = if from.is_some() { Source::Peer } else { Source::Disk };
+        let admitted = self.node.admit(goal.schema.clone(), part.clone(), source, write.bytes).await?;
+        // It restores this node's share of the write's copies. A full disk is no reason not to serve.
+        if source == Source::Peer
+            && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
+        {
+            self.node.host.failures.report("store_fetched_part", &error.within(self.replica.key));
+        }
+        let is_small = write.bytes < self.node.settings.small_write_bytes;
+        Ok(Supply::Here((from, self.node.make_ready(admitted, is_small).await?)))
+    }
+
+    async fn seek(&self, goal: &Goal, write: Pending) -> Supply<(NodeId, Part)> {
+        let (state, number) = (&self.replica.state, write.link.number);
+        state.send_modify(|state| _ = state.sought.insert(number));
+        let supply = first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await;
+        if let Supply::Here(_) = supply {
+            state.send_modify(|state| _ = state.sought.remove(&number));
+        }
+        supply
+    }
+
+    async fn fetch(&self, peer: NodeId, write: Pending) -> Supply<Part> {
+        let part = match self.node.ask(peer, Request::Part(write.part), write.bytes).await {
+            Some(Supply::Here(bytes)) => Part { shard: self.replica.key, name: write.part, bytes },
+            Some(Supply::Absent) => return Supply::Absent,
+            Some(Supply::Unknown) | None => return Supply::Unknown,
+        };
+        self.node
+            .transcode(write.bytes, || if part.is_intact() { Supply::Here(part) } else { Supply::Unknown })
+            .await
+    }
+}

@@ -1,0 +1,164 @@
+//! Checkpoints, merges and the scrub. An idle replica has no timer.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tideline_index::Shard as Index;
+use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tideline_runtime::Purpose;
+use tideline_state::{Backlog, Shard};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Replica;
+use crate::Replication;
+use crate::room::require_room;
+use crate::settings::Settings;
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+const RETRY_MERGE_AFTER: Duration = Duration::from_secs(5);
+const UNSAVED_CHECKPOINTS_OF_A_LOAD: u64 = 3;
+
+impl Replication {
+    pub(super) async fn keep_checkpointing(self: Arc<Self>, replica: Arc<Replica>) {
+        let mut states = replica.state.subscribe();
+        let unsaved = || replica.index().filter(|index| index.applied() > index.durable());
+        loop {
+            while unsaved().is_none() {
+                let _ = states.changed().await;
+            }
+            let deadline = Instant::now() + self.settings.checkpoint_age;
+            let is_due = || replica.is_checkpoint_due(self.settings.checkpoint_after);
+            while !is_due() && timeout_at(deadline, states.changed()).await.is_ok() {}
+            let Some(index) = unsaved() else { continue };
+            let error = self.checkpoint(&index).await.err();
+            replica.state.send_modify(|state| state.disk_error = error.clone());
+            match error {
+                Some(error) => self.recover_from(&replica, "checkpoint", error).await,
+                None => replica.grown.notify_one(),
+            }
+        }
+    }
+
+    /// It is never refused for want of memory, since it frees more than it takes.
+    pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
+        let (_memory, _alone) = match self.host.memory.reserve(index.unsaved_bytes(), Purpose::Upkeep) {
+            Ok(memory) => (memory, None),
+            Err(_) => {
+                let alone = self.turns.tight_checkpoints.acquire().await.expect("turns are never closed");
+                (self.host.memory.charge(index.unsaved_bytes()), Some(alone))
+            }
+        };
+        let (disk, index, floor) =
+            (self.host.disk.clone(), index.clone(), self.settings.checkpoint_floor_bytes());
+        let bytes = index.unsaved_bytes();
+        let save =
+            move || require_room(&*disk, floor + index.unsaved_bytes()).and_then(|()| index.checkpoint());
+        self.in_turn(&self.turns.checkpoints, bytes, save).await?;
+        self.progressed.notify_one();
+        Ok(())
+    }
+
+    pub(super) async fn keep_merging(self: Arc<Self>, replica: Arc<Replica>) {
+        loop {
+            replica.grown.notified().await;
+            while let Err(error) = self.merge(&replica).await {
+                self.recover_from(&replica, "merge", error).await;
+                // A checkpoint ends the pause early, since it may have saved a purge.
+                _ = timeout(RETRY_MERGE_AFTER, replica.grown.notified()).await;
+            }
+        }
+    }
+
+    /// Merges for as long as that is worthwhile.
+    async fn merge(&self, replica: &Replica) -> Result<()> {
+        while let Some(index) = replica.serving_index() {
+            replica.update_memory();
+            if index.erased_through() < index.durable() {
+                self.erase(replica, index).await;
+                continue;
+            }
+            let (bytes, room) = (index.export().listing().bytes(), self.room.clone());
+            let merge = move || index.merge_once_within(|needs| room.reserve(needs));
+            if !self.in_turn(&self.turns.merges, bytes, merge).await? {
+                break;
+            }
+            self.merges.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// It comes before any merge, and is tried until it succeeds.
+    async fn erase(&self, replica: &Replica, index: Arc<Index>) {
+        let room = self.room.clone();
+        let erase = move || index.erase_once_within(|needs| room.reserve(needs));
+        match self.in_turn(&self.turns.merges, 0, erase).await {
+            Ok(()) => self.progressed.notify_one(),
+            Err(error) => self.recover_from(replica, "erase", error).await,
+        }
+    }
+
+    async fn recover_from(&self, replica: &Replica, task: &'static str, error: Error) {
+        if error.code == ErrorCode::CorruptData {
+            replica.suspect();
+        }
+        self.host.failures.report(task, &error.within(replica.key));
+        sleep(RETRY_AFTER).await;
+    }
+
+    /// Reads every replica's files against their checksums, slowly, again and again.
+    pub(crate) async fn keep_scrubbing(self: Arc<Self>) {
+        loop {
+            sleep(self.settings.scrub_interval).await;
+            for replica in self.replicas() {
+                if let Err(error) = self.scrub(&replica).await {
+                    self.recover_from(&replica, "scrub", error).await;
+                }
+            }
+        }
+    }
+
+    async fn scrub(&self, replica: &Replica) -> Result<()> {
+        let step_bytes = self.settings.chunk_bytes;
+        let pause = Duration::from_secs_f64(step_bytes as f64 / self.settings.scrub_bytes_per_second as f64);
+        while let Some(index) = replica.serving_index() {
+            if self.host.blocking(move || index.scrub(step_bytes)).await? {
+                break;
+            }
+            sleep(pause).await;
+        }
+        Ok(())
+    }
+}
+
+impl Replica {
+    /// Holds a load back while it outruns the disk. If it were let in, applying would have to stop
+    /// later, when its writes are committed and every search waits for them. Returns the bytes still unsaved.
+    pub(crate) async fn await_checkpoints(&self, settings: &Settings) -> u64 {
+        let (mut states, deadline) = (self.state.subscribe(), Instant::now() + settings.call_timeout);
+        let limit = settings.checkpoint_after.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD;
+        let unsaved_bytes = || self.index().map_or(0, |index| index.unsaved_bytes());
+        while unsaved_bytes() > limit && timeout_at(deadline, states.changed()).await.is_ok() {}
+        unsaved_bytes()
+    }
+
+    fn is_checkpoint_due(&self, limit: Backlog) -> bool {
+        let (Some(index), Some(goal)) = (self.index(), self.goal()) else { return false };
+        // Segments can be many times as large as their parts, such as those of bare ids.
+        index.unsaved_bytes() > limit.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD / 2
+            || is_checkpoint_due(&goal.shard, index.durable(), index.applied(), limit)
+    }
+}
+
+/// Whether much is unsaved, or a move or a purge waits for it, or the ledger no longer names it for a replay.
+fn is_checkpoint_due(shard: &Shard, durable: Snapshot, applied: Snapshot, limit: Backlog) -> bool {
+    let (since_checkpoint, ahead) = (shard.backlog_after(durable), shard.backlog_after(applied));
+    let unsaved = Backlog {
+        writes: since_checkpoint.writes.saturating_sub(ahead.writes),
+        bytes: since_checkpoint.bytes.saturating_sub(ahead.bytes),
+    };
+    let is_unsaved = |write: Snapshot| durable < write && write <= applied;
+    let is_awaited =
+        is_unsaved(shard.last_purge) || shard.moving.is_some_and(|moving| is_unsaved(moving.through));
+    unsaved.exceeds(limit) || is_awaited || durable < shard.trimmed.number
+}

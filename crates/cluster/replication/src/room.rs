@@ -1,0 +1,71 @@
+//! Room on the disk and in memory for the large jobs of the background: copies, merges and erasures.
+//!
+//! A job begins only when all that it will write fits beside what the running ones have yet to write. Otherwise
+//! several could each get halfway, and together hold the disk at its reserve, where writes are refused.
+
+use std::sync::Arc;
+
+use tideline_index::Needs;
+use tideline_model::{Error, ErrorCode, Result};
+use tideline_runtime::{Account, Charge, Disk, Host, Memory, Purpose};
+
+/// Clones share the reservations. Its methods may block on the disk.
+#[derive(Clone)]
+pub(crate) struct Room {
+    disk: Arc<dyn Disk>,
+    memory: Memory,
+    /// The disk's reserve, and a quarter more, so that small writes go on beside a job that only just fits.
+    margin_bytes: u64,
+    reserved: Account,
+}
+
+impl Room {
+    pub fn new(host: &Host, reserve_bytes: u64) -> Self {
+        Self {
+            disk: host.disk.clone(),
+            memory: host.memory.clone(),
+            margin_bytes: reserve_bytes + reserve_bytes / 4,
+            reserved: Account::default(),
+        }
+    }
+
+    /// Fails with `disk_full` or `memory_full`.
+    pub fn reserve(&self, needs: Needs) -> Result<[Charge; 2]> {
+        let memory = self.memory.reserve(needs.memory_bytes, Purpose::Upkeep)?;
+        Ok([self.reserve_disk(needs.disk_bytes)?, memory])
+    }
+
+    /// Fails with `disk_full`.
+    pub fn reserve_disk(&self, bytes: u64) -> Result<Charge> {
+        let usable_bytes = self.usable_bytes()?;
+        self.reserved.charge_within(bytes, usable_bytes).ok_or_else(|| {
+            let spare_bytes = usable_bytes.saturating_sub(self.reserved.bytes());
+            let message = format!("{bytes} bytes of disk are needed, and {spare_bytes} can be spared");
+            Error::new(ErrorCode::DiskFull, message)
+        })
+    }
+
+    /// What one job could have if no other ran.
+    pub fn usable_bytes(&self) -> Result<u64> {
+        Ok(free_bytes(&*self.disk)?.saturating_sub(self.margin_bytes))
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.reserved.bytes() > 0
+    }
+}
+
+pub(crate) fn free_bytes(disk: &dyn Disk) -> Result<u64> {
+    disk.free_bytes().map_err(|error| Error::disk("measuring free space", &error))
+}
+
+/// Fails with `disk_full` unless `bytes` are free.
+pub(crate) fn require_room(disk: &dyn Disk, bytes: u64) -> Result<()> {
+    match free_bytes(disk)? {
+        free if free >= bytes => Ok(()),
+        free => {
+            let message = format!("{free} bytes of disk are free, and with the reserve {bytes} are needed");
+            Err(Error::new(ErrorCode::DiskFull, message))
+        }
+    }
+}

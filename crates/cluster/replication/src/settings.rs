@@ -1,0 +1,134 @@
+use std::num::NonZero;
+use std::time::Duration;
+
+use tideline_state::{Backlog, Shard};
+
+const MIB: u64 = 1 << 20;
+
+pub(crate) const COPIES_AT_ONCE: usize = 4;
+/// A call may take this much longer for each byte: that is 1 MB a second.
+const TIME_PER_BYTE: Duration = Duration::from_micros(1);
+
+/// None of these bears on safety, and nodes need not agree on them.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub index: tideline_index::Settings,
+    /// Bounds indexing, checking and merging.
+    pub cores: usize,
+    /// Bounds each of: writes being coordinated, parts being stored, and parts indexed but not applied.
+    pub memory_bytes: u64,
+    /// Free space that is left to the log.
+    pub reserve_bytes: u64,
+    /// How long a small call to a peer may take.
+    pub call_timeout: Duration,
+    /// How long a request waits for a node or a replica that is nearly there.
+    pub patience: Duration,
+    /// How many log positions a stored part waits for its commit.
+    pub part_lifetime: u64,
+    /// How long an overdue part waits before its holder asks the log to expire it. See `parts/abandoned.rs`.
+    pub abandoned_part_grace: Duration,
+    pub part_file_bytes: u64,
+    /// A replica that has more than this to apply refuses new parts.
+    pub max_lag: Backlog,
+    /// A write of fewer bytes than this joins a group, and its replicas gather it with others.
+    pub small_write_bytes: u64,
+    /// The longest that a small write waits for others to join its group.
+    pub group_wait: Duration,
+    /// While no search needs them, a replica leaves up to this many committed writes unapplied, for
+    /// up to `gather_age`, so that it can index them together.
+    pub gather: Backlog,
+    pub gather_age: Duration,
+    /// A replica that falls further behind its peers' checkpoints has to copy one.
+    pub keep_for_stragglers: Backlog,
+    /// Kept instead for a replica that may be copying, so that the copy is not out of date when it ends.
+    /// It stays short of the length at which a queue refuses writes.
+    pub keep_for_copies: Backlog,
+    /// A shorter limit on that queue, so that a simulation can reach it.
+    pub max_pending: Option<usize>,
+    /// A replica checkpoints once it has applied more than this, or after `checkpoint_age`.
+    pub checkpoint_after: Backlog,
+    pub checkpoint_age: Duration,
+    /// The least time between two reports of progress, and between two collections of parts.
+    pub chore_interval: Duration,
+    /// The size of one step of a copy or a scrub. Less than a huge page would not be cached as one.
+    pub chunk_bytes: u64,
+    /// What a node sends to all that copy from it.
+    pub copy_bytes_per_second: u64,
+    pub scrub_bytes_per_second: u64,
+    /// The pause before each pass of the scrub.
+    pub scrub_interval: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            index: tideline_index::Settings::default(),
+            cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+            memory_bytes: 512 * MIB,
+            reserve_bytes: 128 * MIB,
+            call_timeout: Duration::from_secs(5),
+            patience: Duration::from_secs(1),
+            part_lifetime: 50_000,
+            abandoned_part_grace: Duration::from_secs(90),
+            part_file_bytes: 64 * MIB,
+            max_lag: Backlog { writes: 1024, bytes: 256 * MIB },
+            small_write_bytes: 64 << 10,
+            group_wait: Duration::from_millis(16),
+            gather: Backlog { writes: 128, bytes: MIB / 2 },
+            gather_age: Duration::from_secs(1),
+            keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
+            keep_for_copies: Backlog { writes: Shard::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
+            max_pending: None,
+            checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
+            checkpoint_age: Duration::from_secs(20),
+            chore_interval: Duration::from_millis(500),
+            chunk_bytes: 2 * MIB,
+            copy_bytes_per_second: 400 * MIB,
+            scrub_bytes_per_second: 16 * MIB,
+            scrub_interval: Duration::from_secs(3600),
+        }
+    }
+}
+
+impl Settings {
+    /// A few dozen small writes reach every threshold.
+    pub fn small() -> Self {
+        Self {
+            index: tideline_index::Settings::small(),
+            cores: 2,
+            call_timeout: Duration::from_secs(1),
+            part_lifetime: 24,
+            abandoned_part_grace: Duration::from_secs(5),
+            part_file_bytes: 2048,
+            max_lag: Backlog { writes: 16, bytes: 16 * MIB },
+            small_write_bytes: 1024,
+            gather: Backlog { writes: 2, bytes: 4096 },
+            gather_age: Duration::from_millis(200),
+            keep_for_stragglers: Backlog { writes: 6, bytes: MIB },
+            keep_for_copies: Backlog { writes: 1024, bytes: 64 * MIB },
+            checkpoint_after: Backlog { writes: 3, bytes: MIB },
+            checkpoint_age: Duration::from_secs(2),
+            chore_interval: Duration::from_millis(200),
+            chunk_bytes: 4096,
+            scrub_interval: Duration::from_secs(5),
+            ..Self::default()
+        }
+    }
+
+    /// Shrinks what a node holds at once to fit its limit. In particular no segment grows so large that it
+    /// could not be rewritten for a purge in the memory that writes leave free.
+    pub fn fit_memory(&mut self, limit_bytes: u64) {
+        self.memory_bytes = self.memory_bytes.min(limit_bytes / 8);
+        self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
+        self.checkpoint_after.bytes = self.checkpoint_after.bytes.min(limit_bytes / 64);
+    }
+
+    /// A checkpoint may use half of the reserve, because it lets parts be collected.
+    pub(crate) fn checkpoint_floor_bytes(&self) -> u64 {
+        self.reserve_bytes / 2
+    }
+
+    pub(crate) fn timeout_for(&self, bytes: u64) -> Duration {
+        self.call_timeout + TIME_PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX)
+    }
+}

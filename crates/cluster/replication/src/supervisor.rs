@@ -1,0 +1,196 @@
+//! The tasks that a node has one of: they register it, keep its roster, report and collect.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_model::{CollectionId, Error, ErrorCode, Result, ShardId, Snapshot};
+use tideline_state::{Command, Incarnation, Ledger, Progress, Shard, ShardKey};
+use tokio::time::{Instant, sleep};
+
+use crate::parts::{PartStore, worth_expiring};
+use crate::replica::{self, Replica};
+use crate::room::free_bytes;
+use crate::{Replication, Settings};
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// After a start every replica has news, and one entry of the log must stay small enough for any link.
+const REPLICAS_A_REPORT: usize = 2048;
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Chores are done this often even if the ledger stands still.
+const IDLE_CHORE_INTERVAL: Duration = Duration::from_secs(10);
+
+impl Replication {
+    pub(crate) async fn supervise(self: Arc<Self>) {
+        let on_disk = loop {
+            match self.survey_disk().await {
+                Ok(on_disk) => break on_disk,
+                Err(error) => tracing::error!(%error, "can't read the data folder"),
+            }
+            sleep(DISK_RETRY_AFTER).await;
+        };
+        let nonce = self.host.random();
+        let incarnation = loop {
+            match self.register(nonce).await {
+                Ok(incarnation) => break incarnation,
+                // A node that has just started has yet to hear of a leader, and `/readyz` says so.
+                Err(error) if error.code == ErrorCode::NoQuorum => {
+                    tracing::debug!(%error, "not registered yet")
+                }
+                Err(error) => self.host.failures.report("register", &error),
+            }
+            sleep(RETRY_AFTER).await;
+        };
+        tracing::info!(position = %incarnation.0, "registered");
+        // From here on the ledger holds the registration, and so every commit that counted on an earlier start.
+        tokio::spawn(self.clone().report_progress(incarnation));
+        tokio::spawn(self.clone().do_chores());
+        tokio::spawn(self.clone().keep_expiring_parts());
+        tokio::spawn(self.clone().keep_scrubbing());
+        self.keep_roster(incarnation, on_disk).await;
+    }
+
+    async fn survey_disk(&self) -> io::Result<Vec<ShardKey>> {
+        let disk = self.host.disk.clone();
+        let on_disk = self.host.blocking(move || replica::on_disk(&*disk)).await?;
+        let _ = self.parts.set(PartStore::open(self.host.clone(), &self.settings).await?);
+        Ok(on_disk)
+    }
+
+    async fn register(&self, nonce: u64) -> Result<Incarnation> {
+        let node = self.me();
+        let replaces = self.log.fresh().await?.incarnation(node);
+        let supports = self.log.versions().newest;
+        Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))
+    }
+
+    /// Starts a replica for each shard that is placed here or was left on the disk, and shows each
+    /// its shard whenever that changes. A node may hold tens of thousands, so it looks only at those
+    /// of the collections that have changed.
+    async fn keep_roster(self: &Arc<Self>, incarnation: Incarnation, mut on_disk: Vec<ShardKey>) {
+        let mut changes = self.log.changes();
+        let mut before = Arc::<Ledger>::default();
+        loop {
+            let ledger = changes.borrow_and_update().clone();
+            let changed = ledger.collections_changed_since(&before);
+            // A replica may be wanted again by the time that it has deleted itself.
+            let retired = std::mem::take(&mut *self.retired.lock());
+            if !retired.is_empty() || self.roster.borrow().placed_at != Some(ledger.placed_at()) {
+                let collections =
+                    changed.iter().chain(&retired).filter_map(|&id| ledger.collection_by_id(id).ok());
+                let shards = collections.flat_map(|collection| collection.keyed_shards());
+                let placed =
+                    shards.filter(|(_, shard)| shard.holder(self.me()).is_some()).map(|(key, _)| key);
+                self.enlist(&ledger, incarnation, placed.chain(on_disk.drain(..)));
+            }
+            changed.into_iter().for_each(|collection| self.aim_replicas(collection, &ledger));
+            before = ledger;
+            tokio::select! {
+                biased;
+                () = self.has_retired.notified() => {}
+                changed = changes.changed() => if changed.is_err() { return },
+            }
+        }
+    }
+
+    fn aim_replicas(&self, collection: CollectionId, ledger: &Ledger) {
+        let [first, last] = [0, u32::MAX].map(|shard| ShardKey { collection, shard: ShardId(shard) });
+        self.roster.borrow().replicas.range(first..=last).for_each(|(_, replica)| replica.aim(ledger));
+    }
+
+    fn enlist(
+        self: &Arc<Self>,
+        ledger: &Ledger,
+        incarnation: Incarnation,
+        keys: impl Iterator<Item = ShardKey>,
+    ) {
+        self.roster.send_modify(|roster| {
+            (roster.incarnation, roster.placed_at) = (Some(incarnation), Some(ledger.placed_at()));
+            for key in keys {
+                let is_new = Snapshot(key.collection.0) > incarnation.0;
+                roster
+                    .replicas
+                    .entry(key)
+                    .or_insert_with(|| Replica::start(self.clone(), key, ledger, is_new));
+            }
+        });
+    }
+
+    /// Tells the log, of every checkpoint that it doesn't know.
+    async fn report_progress(self: Arc<Self>, incarnation: Incarnation) {
+        loop {
+            self.progressed.notified().await;
+            sleep(self.settings.chore_interval).await;
+            let (ledger, node) = (self.log.ledger(), self.me());
+            let is_news = |progress: &Progress| {
+                let known = ledger.shard(progress.shard).and_then(|shard| shard.holder(node));
+                known.is_some_and(|known| {
+                    known.since == progress.since && known.durable < Some(progress.durable)
+                })
+            };
+            let (awaited, others): (Vec<_>, Vec<_>) = (self.replicas().iter())
+                .filter_map(|each| each.progress())
+                .filter(is_news)
+                .partition(|progress| ledger.shard(progress.shard).is_some_and(|it| self.awaits_copy(it)));
+            let Settings { keep_for_copies, keep_for_stragglers, .. } = self.settings;
+            let awaited =
+                awaited.chunks(REPLICAS_A_REPORT).map(|progress| (progress.to_vec(), keep_for_copies));
+            let others =
+                others.chunks(REPLICAS_A_REPORT).map(|progress| (progress.to_vec(), keep_for_stragglers));
+            for (progress, keep) in awaited.chain(others) {
+                if let Err(error) =
+                    self.log.commit(Command::Report { node, incarnation, progress, keep }).await
+                {
+                    self.host.failures.report("report_progress", &error);
+                    self.progressed.notify_one();
+                }
+            }
+        }
+    }
+
+    /// Whether a peer has not reported since it started, or is alive and behind the queue.
+    fn awaits_copy(&self, shard: &Shard) -> bool {
+        let mut peers = shard.holders().filter(|holder| holder.node != self.me());
+        peers.any(|peer| {
+            peer.durable.is_none_or(|it| it < shard.trimmed.number && self.log.seems_alive(peer.node))
+        })
+    }
+
+    async fn keep_expiring_parts(self: Arc<Self>) {
+        loop {
+            sleep(EXPIRY_INTERVAL).await;
+            if let Err(error) = self.expire_abandoned_parts().await {
+                self.host.failures.report("expire_parts", &error);
+            }
+        }
+    }
+
+    async fn expire_abandoned_parts(&self) -> Result<()> {
+        let parts = self.parts().uncommitted();
+        let now = Instant::now();
+        if parts.iter().all(|part| now < part.overdue_at) {
+            return Ok(());
+        }
+        let disk = self.host.disk.clone();
+        let free_bytes = self.host.blocking(move || free_bytes(&*disk)).await?;
+        if let Some(expires) = worth_expiring(&parts, &self.log.ledger(), free_bytes, now, &self.settings) {
+            self.log.commit(Command::Expire(expires)).await??;
+        }
+        Ok(())
+    }
+
+    async fn do_chores(self: Arc<Self>) {
+        let mut changes = self.log.changes();
+        loop {
+            let ledger = changes.borrow_and_update().clone();
+            if let Err(error) = self.parts().collect(ledger).await {
+                self.host.failures.report("collect_parts", &Error::disk("collecting parts", &error));
+            }
+            self.prepared.drop_stale();
+            self.exports.drop_stale();
+            sleep(self.settings.chore_interval).await;
+            let _ = tokio::time::timeout(IDLE_CHORE_INTERVAL, changes.changed()).await;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Counts the replies to one round of storing a write's parts. No IO.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId};
+use tideline_state::{Collection, Incarnation, Shard};
+
+pub(crate) struct Tally<'a> {
+    collection: &'a Collection,
+    /// The shards whose parts each node is sent.
+    shares: BTreeMap<NodeId, Vec<ShardId>>,
+    replies: BTreeMap<NodeId, Result<Incarnation>>,
+    /// Shards whose part is not yet on a majority.
+    lacking: BTreeSet<ShardId>,
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(collection: &'a Collection, touched: impl IntoIterator<Item = ShardId>) -> Self {
+        let lacking: BTreeSet<ShardId> = touched.into_iter().collect();
+        let mut shares = BTreeMap::<NodeId, Vec<ShardId>>::new();
+        for &shard in &lacking {
+            for replica in collection.shards[shard.0 as usize].holders() {
+                shares.entry(replica.node).or_default().push(shard);
+            }
+        }
+        Self { collection, shares, replies: BTreeMap::new(), lacking }
+    }
+
+    pub fn shares(&self) -> &BTreeMap<NodeId, Vec<ShardId>> {
+        &self.shares
+    }
+
+    /// Fails as soon as some shard can no longer reach a majority.
+    pub fn record(&mut self, node: NodeId, reply: Result<Incarnation>) -> Result<()> {
+        self.replies.insert(node, reply);
+        let mut hopeless = Vec::new();
+        for &id in &self.shares[&node] {
+            let reply = |node| self.replies.get(&node);
+            if self.shard(id).has_quorum(|replica| matches!(reply(replica.node), Some(Ok(_)))) {
+                self.lacking.remove(&id);
+            } else if !self.shard(id).has_quorum(|replica| !matches!(reply(replica.node), Some(Err(_)))) {
+                hopeless.push(id);
+            }
+        }
+        hopeless.first().copied().map_or(Ok(()), |first| Err(self.blame(first).at(hopeless)))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.lacking.is_empty()
+    }
+
+    pub fn holders(&self, shard: ShardId) -> Vec<(NodeId, Incarnation)> {
+        let stored = |node| Some((node, *self.replies.get(&node)?.as_ref().ok()?));
+        self.shard(shard).holders().filter_map(|replica| stored(replica.node)).collect()
+    }
+
+    /// Names the cause that a client or an operator can do most about.
+    fn blame(&self, shard: ShardId) -> Error {
+        let refusal = |node| Some((node, self.replies.get(&node)?.as_ref().err()?));
+        let refusals = self.shard(shard).holders().filter_map(|replica| refusal(replica.node));
+        let rank =
+            |code| [ErrorCode::DiskFull, ErrorCode::MemoryFull, ErrorCode::Overloaded].map(|it| it == code);
+        let (node, cause) = refusals.max_by_key(|(_, error)| rank(error.code)).expect("some node refused");
+        let name = &self.collection.name;
+        let message =
+            format!("too few replicas of shard {shard} of {name} took the write: node {node}: {cause}");
+        Error::new(cause.code, message)
+    }
+
+    fn shard(&self, id: ShardId) -> &'a Shard {
+        &self.collection.shards[id.0 as usize]
+    }
+}

@@ -1,0 +1,264 @@
+//! The coordinator's side of a write: split, store, commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Snapshot, Write};
+use tideline_runtime::BULK_BYTES;
+use tideline_scheduler::RequestContext;
+use tideline_state::{Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
+use tokio::sync::oneshot;
+
+use crate::Replication;
+use crate::group::{Group, StoreCall, reply_to_each};
+use crate::messages::{Request, Store};
+use crate::parts::Split;
+use crate::tally::Tally;
+
+/// How often a write is stored afresh because a node restarted, a replica moved or its parts expired.
+const MAX_ROUNDS: usize = 4;
+/// How often a checked write is checked afresh because another write came in between.
+const MAX_CHECKS: u64 = 16;
+
+/// Finds that a write may change what its ids hold in a ledger that is no older than the request. It says
+/// what it looked at if that must still be so at the commit.
+pub type Check<'a> = dyn Fn(Arc<Ledger>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
+
+/// No write that may change this comes between a passed [`Check`] and the commit.
+pub struct Checked {
+    pub at: Snapshot,
+    pub attributes: BTreeSet<String>,
+}
+
+/// The name under which a client may send a write again.
+#[derive(Clone, Copy)]
+pub struct IdempotencyKey<'a> {
+    name: &'a str,
+    /// See [`Commit::fingerprint`].
+    fingerprint: Option<Digest>,
+}
+
+impl<'a> IdempotencyKey<'a> {
+    /// For a write that is the same on every try.
+    pub fn new(name: &'a str) -> Self {
+        Self { name, fingerprint: None }
+    }
+
+    /// For a write that differs from try to try, although the `request` that it is made from doesn't.
+    /// The name is hashed in, so that the log can't confirm a guess at a tag without it.
+    pub fn for_request(name: &'a str, request: Digest) -> Self {
+        Self { name, fingerprint: Some(Digest::of_fields([name.as_bytes(), &request.0])) }
+    }
+}
+
+impl Replication {
+    /// Admits a client's write against the collection's schema, commits it and returns its number.
+    pub async fn write(
+        self: &Arc<Self>,
+        collection: &str,
+        write: Write,
+        key: Option<&str>,
+    ) -> Result<Snapshot> {
+        self.write_if(collection, write, key.map(IdempotencyKey::new), None).await
+    }
+
+    /// As [`Self::write`], but only if `check` passes.
+    pub async fn write_if(
+        self: &Arc<Self>,
+        collection: &str,
+        write: Write,
+        key: Option<IdempotencyKey<'_>>,
+        check: Option<&Check<'_>>,
+    ) -> Result<Snapshot> {
+        let bytes = write.total_bytes() as u64;
+        let is_small = bytes < self.settings.small_write_bytes;
+        // Fresh, or the write could be judged by the schema of a collection that has been replaced.
+        let (ledger, group) = match is_small {
+            true => self.join_group().await?,
+            false => (self.log.fresh().await?, Group::none()),
+        };
+        let collection = ledger.collection(collection)?.clone();
+        collection.require_whole()?;
+        let (id, salt) = (collection.id, self.salt());
+        let split =
+            move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
+        let split = if is_small { split() } else { self.host.compute(bytes, split).await }?;
+        let split = Split { fingerprint: key.and_then(|key| key.fingerprint), ..split };
+        let _loan = self.coordinating.lend(split.bytes())?;
+        let Some(key) = key.map(|key| Key::chosen(id, key.name)) else {
+            return self.store_and_commit(id, &split, Key::drawn(salt), Command::commit, check, group).await;
+        };
+        // One more entry in the log costs far less than storing and indexing a large write a second time.
+        if split.bytes() >= BULK_BYTES
+            && let Some(outcome) = self.recall(id, &split, key).await
+        {
+            return outcome;
+        }
+        match self.store_and_commit(id, &split, key, Command::commit, check, group).await {
+            Err(error)
+                if matches!(
+                    error.code,
+                    ErrorCode::ShardUnavailable
+                        | ErrorCode::DiskFull
+                        | ErrorCode::MemoryFull
+                        | ErrorCode::Forbidden
+                        | ErrorCode::NotFound
+                ) =>
+            {
+                self.recall(id, &split, key).await.unwrap_or(Err(error))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// What the write with this key and fingerprint was answered, if one has been committed.
+    pub async fn first_answer(&self, collection: &str, key: IdempotencyKey<'_>) -> Option<Result<Snapshot>> {
+        let id = self.log.ledger().collection(collection).ok()?.id;
+        let nothing = Split { fingerprint: key.fingerprint, ..Split::default() };
+        self.recall(id, &nothing, Key::chosen(id, key.name)).await
+    }
+
+    pub fn salt(&self) -> u128 {
+        u128::from(self.host.random()) << 64 | u128::from(self.host.random())
+    }
+
+    pub(crate) async fn store_and_commit(
+        self: &Arc<Self>,
+        id: CollectionId,
+        split: &Split,
+        key: Key,
+        command: impl Fn(Commit) -> Command,
+        check: Option<&Check<'_>>,
+        mut group: Group,
+    ) -> Result<Snapshot> {
+        let mut round = 1;
+        loop {
+            let commit = self.store(&self.log.ledger(), id, split, key, &mut group).await?;
+            match self.commit_if(commit, &command, check, &mut group).await? {
+                Err(Refusal::TooFewCopies(_) | Refusal::Expired) if round < MAX_ROUNDS => round += 1,
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    /// The parts are stored already, so the time in which a rival can overtake is short.
+    async fn commit_if(
+        &self,
+        commit: Commit,
+        command: impl Fn(Commit) -> Command,
+        check: Option<&Check<'_>>,
+        group: &mut Group,
+    ) -> Result<Outcome> {
+        let Some(check) = check else { return group.commit(&self.log, command(commit)).await };
+        let mut checks = 1;
+        loop {
+            // The write began with a read of the log, so only a rival is a reason for another.
+            let ledger = if checks == 1 { self.log.ledger() } else { self.log.fresh().await? };
+            let (checked_at, checked_attributes) =
+                check(ledger).await?.map(|it| (it.at, it.attributes)).unzip();
+            let checked = Commit { checked_at, checked_attributes, ..commit.clone() };
+            match group.commit(&self.log, command(checked)).await? {
+                Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
+                outcome => return Ok(outcome),
+            }
+            tokio::time::sleep(Duration::from_millis(self.host.random() % (checks * checks))).await;
+        }
+    }
+
+    /// What the log says of a key that it knows. The commit that asks has expired, so it can't take effect.
+    async fn recall(&self, collection: CollectionId, split: &Split, key: Key) -> Option<Result<Snapshot>> {
+        let Split { digest, purges, fingerprint, .. } = *split;
+        let commit = Commit { collection, key, digest, purges, fingerprint, ..Commit::default() };
+        match self.log.commit(Command::commit(commit)).await {
+            Ok(Err(Refusal::Expired)) => None,
+            Ok(outcome) => Some(outcome.map_err(Error::from)),
+            // This request's commit is harmless whatever became of it, but the key's fate is unknown.
+            Err(error) => Some(Err(error)),
+        }
+    }
+
+    /// Sends the parts to all their holders, and returns as soon as each is on a majority.
+    async fn store(
+        self: &Arc<Self>,
+        ledger: &Ledger,
+        id: CollectionId,
+        split: &Split,
+        key: Key,
+        group: &mut Group,
+    ) -> Result<Commit> {
+        let collection = ledger.collection_by_id(id)?;
+        let expires = ledger.expiry_after(self.settings.part_lifetime);
+        let mut tally = Tally::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
+        let is_small = split.bytes() < self.settings.small_write_bytes;
+        let account = (!is_small).then(|| RequestContext::current().account);
+        let mut replies = FuturesUnordered::new();
+        let mut calls = Vec::new();
+        for (&node, shards) in tally.shares() {
+            let parts = split.parts.iter().map(|(part, _)| part);
+            let parts = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
+            let store = Store { schema: collection.schema.clone(), expires, parts, is_small, account };
+            let (reply, replied) = oneshot::channel();
+            calls.push(StoreCall { node, store, reply });
+            replies.push(replied.map_ok(move |reply| (node, reply)));
+        }
+        group.store(self, calls);
+        while !tally.is_complete() {
+            let stopping = || Error::new(ErrorCode::ShardUnavailable, "the node is stopping");
+            let (node, reply) = replies.next().await.and_then(|reply| reply.ok()).ok_or_else(stopping)?;
+            tally.record(node, reply.flatten())?;
+        }
+        let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {
+            let (shard, name, bytes) = (part.shard.shard, part.name, part.size());
+            PartCopies { shard, name, bytes, changes, ids, holders: tally.holders(shard) }
+        });
+        Ok(Commit {
+            collection: id,
+            key,
+            digest: split.digest,
+            expires,
+            max_pending: self.settings.max_pending,
+            parts: parts.collect(),
+            purges: split.purges,
+            patched: split.patched,
+            fingerprint: split.fingerprint,
+            ..Commit::default()
+        })
+    }
+
+    /// Makes one call to each node. Each has a task of its own, so that slower replicas still get
+    /// their parts after the commit.
+    pub(crate) fn send_stores(self: &Arc<Self>, calls: impl IntoIterator<Item = StoreCall>) {
+        let mut by_node = BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new();
+        let mut all_bytes = 0;
+        for StoreCall { node, store, reply } in calls {
+            all_bytes += store.bytes();
+            by_node.entry(node).or_default().extend([(store, reply)]);
+        }
+        for (node, (stores, replies)) in by_node {
+            let this = self.clone();
+            tokio::spawn(async move {
+                let stored = this.store_on(node, stores, all_bytes).await;
+                reply_to_each(replies, stored);
+            });
+        }
+    }
+
+    async fn store_on(
+        &self,
+        node: NodeId,
+        stores: Vec<Store>,
+        all_bytes: u64,
+    ) -> Result<Vec<Result<Incarnation>>> {
+        if node == self.me() {
+            return Ok(self.keep_all(stores).await);
+        }
+        let bytes = stores.iter().map(Store::bytes).sum();
+        let _loans = self.sending.lend(node, bytes)?;
+        let replies = self.ask_among(node, Request::Store(stores), bytes, all_bytes).await;
+        replies.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "no reply"))
+    }
+}

@@ -1,0 +1,277 @@
+//! A cluster in one paused runtime. The log has one voter, which holds no replica and never fails,
+//! so that these tests are about replication alone. The simulation has everything fail together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tideline_consensus::{Config, Log};
+use tideline_index::View;
+use tideline_model::{Change, Document, NodeId, Result, ShardId, Snapshot, Write};
+use tideline_replication::{Phase, Replication, Settings};
+use tideline_runtime::{Host, MemoryDisk};
+use tideline_state::{Collection, CollectionSpec, Command, NodeSpec, ShardKey};
+use tideline_transport::{Network, NoReply, Service};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+/// Replicas go to nodes 1, 2 and 3. This one is a spare, and coordinates.
+pub const SPARE: u32 = 4;
+pub const VOTER: u32 = 5;
+
+pub struct Process {
+    pub log: Arc<Log>,
+    pub replication: Arc<Replication>,
+    pub disk: MemoryDisk,
+    pub host: Host,
+    is_dead: Arc<AtomicBool>,
+}
+
+#[derive(Default)]
+struct Wires {
+    processes: Mutex<BTreeMap<u32, Arc<Process>>>,
+    /// Calls from, to and of these wait, and arrive once they are released.
+    held: watch::Sender<BTreeSet<(u32, u32, Service)>>,
+    copied_bytes: AtomicU64,
+    /// How many calls each node has made to each service.
+    calls: Mutex<BTreeMap<(u32, Service), u64>>,
+}
+
+struct Port {
+    me: u32,
+    wires: Arc<Wires>,
+    is_dead: Arc<AtomicBool>,
+}
+
+#[async_trait]
+impl Network for Port {
+    fn me(&self) -> NodeId {
+        NodeId(self.me)
+    }
+
+    fn introduce(&self, _: NodeId, _: &str) {}
+
+    async fn call(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+        limit: Duration,
+    ) -> Result<Bytes, NoReply> {
+        let peer = self.wires.processes.lock().get(&to.0).cloned();
+        let peer = peer.filter(|_| !self.is_dead.load(Relaxed)).ok_or(NoReply::NotSent)?;
+        *self.wires.calls.lock().entry((self.me, service)).or_default() += 1;
+        let (from, wires) = (self.me(), self.wires.clone());
+        let delivery = tokio::spawn(async move {
+            _ = wires.held.subscribe().wait_for(|held| !held.contains(&(from.0, to.0, service))).await;
+            sleep(Duration::from_millis(1)).await;
+            let reply = match service {
+                Service::Log => peer.log.handle(from, request).await?,
+                _ => peer.replication.handle(from, request).await?,
+            };
+            wires
+                .copied_bytes
+                .fetch_add(if service == Service::Copy { reply.len() as u64 } else { 0 }, Relaxed);
+            (!peer.is_dead.load(Relaxed)).then_some(reply)
+        });
+        timeout(limit, delivery).await.ok().and_then(|reply| reply.unwrap()).ok_or(NoReply::Lost)
+    }
+
+    fn send(&self, _: NodeId, _: Bytes) {}
+}
+
+pub struct Cluster {
+    wires: Arc<Wires>,
+    settings: Settings,
+    starts: AtomicU64,
+    /// For the nodes that start from now on.
+    pub memory_limit_bytes: u64,
+    /// Every acknowledged write.
+    pub history: BTreeMap<Snapshot, Write>,
+}
+
+impl Cluster {
+    /// With a collection `cases` of two shards.
+    pub async fn new() -> Self {
+        Self::with(Settings::small(), 3).await
+    }
+
+    pub async fn with(settings: Settings, replicas: u32) -> Self {
+        let cluster = Self {
+            wires: Arc::default(),
+            settings,
+            starts: 0.into(),
+            memory_limit_bytes: u64::MAX,
+            history: BTreeMap::new(),
+        };
+        (1..=VOTER).for_each(|node| cluster.start(node, MemoryDisk::default()));
+        cluster.await_ready().await;
+        for node in [SPARE, VOTER] {
+            cluster.commit(Command::DrainNode { node: NodeId(node), draining: true }).await;
+        }
+        cluster.create("cases", 2, replicas).await;
+        cluster
+    }
+
+    pub fn start(&self, node: u32, disk: MemoryDisk) {
+        let host = Host::simulated(Arc::new(disk.clone()), self.starts.fetch_add(1, Relaxed));
+        host.memory.set_limit(self.memory_limit_bytes);
+        let is_dead = Arc::<AtomicBool>::default();
+        let port = Arc::new(Port { me: node, wires: self.wires.clone(), is_dead: is_dead.clone() });
+        let settings = tideline_consensus::Settings { concurrent_moves: 0, ..Default::default() };
+        let me = NodeSpec { id: NodeId(node), name: node.to_string(), ..NodeSpec::default() };
+        let (seeds, marks) = ([(NodeId(VOTER), String::new())].into(), Arc::new(MemoryDisk::default()));
+        let log = Log::start(host.clone(), port.clone(), Config { me, seeds, voters: 1, marks, settings });
+        let replication = Replication::start(host.clone(), port, log.clone(), self.settings.clone());
+        self.wires.processes.lock().insert(node, Arc::new(Process { log, replication, disk, host, is_dead }));
+    }
+
+    /// Cuts the node's power, and returns what is left on its disk. Its tasks run on, unheard.
+    pub fn kill(&self, node: u32) -> MemoryDisk {
+        let process = self.wires.processes.lock().remove(&node).unwrap();
+        process.is_dead.store(true, Relaxed);
+        process.disk.after_power_loss(self.starts.load(Relaxed))
+    }
+
+    pub async fn replace_disk(&self, node: u32, disk: MemoryDisk) {
+        self.kill(node);
+        self.start(node, disk);
+        until("the node is ready", || self.node(node).replication.is_ready()).await;
+    }
+
+    pub fn node(&self, node: u32) -> Arc<Process> {
+        self.wires.processes.lock()[&node].clone()
+    }
+
+    pub fn hold(&self, from: u32, to: impl IntoIterator<Item = u32>, service: Service) {
+        self.wires.held.send_modify(|held| held.extend(to.into_iter().map(|to| (from, to, service))));
+    }
+
+    pub fn release(&self, from: u32, to: impl IntoIterator<Item = u32>, service: Service) {
+        self.wires
+            .held
+            .send_modify(|held| to.into_iter().for_each(|to| _ = held.remove(&(from, to, service))));
+    }
+
+    pub fn copied_bytes(&self) -> u64 {
+        self.wires.copied_bytes.load(Relaxed)
+    }
+
+    pub fn calls(&self, from: u32, service: Service) -> u64 {
+        self.wires.calls.lock().get(&(from, service)).copied().unwrap_or_default()
+    }
+
+    pub async fn await_ready(&self) {
+        let is_ready = |process: &Arc<Process>| process.log.is_ready() && process.replication.is_ready();
+        until("all are ready", || self.wires.processes.lock().values().all(is_ready)).await;
+    }
+
+    pub async fn await_phase(&self, node: u32, is_awaited: impl Fn(&Phase) -> bool) {
+        let replicas = || self.node(node).replication.status().replicas;
+        until("a replica is in the phase", || replicas().iter().any(|replica| is_awaited(&replica.phase)))
+            .await;
+    }
+
+    /// Until every write is in checkpoints only.
+    pub async fn await_collection_of_parts(&self) {
+        let is_empty = |process: &Arc<Process>| process.replication.status().part_bytes == 0;
+        until("all parts are collected", || self.wires.processes.lock().values().all(is_empty)).await;
+    }
+
+    pub async fn commit(&self, command: Command) -> Snapshot {
+        self.node(VOTER).log.commit(command).await.unwrap().unwrap()
+    }
+
+    pub async fn create(&self, name: &str, shards: u32, replicas: u32) {
+        let (shards, replicas) = (Some(shards), Some(replicas));
+        let spec = CollectionSpec { name: name.into(), shards, replicas, ..CollectionSpec::default() };
+        self.commit(Command::CreateCollection { spec, seen: self.node(VOTER).log.ledger().position() }).await;
+    }
+
+    pub fn collection(&self, name: &str) -> Arc<Collection> {
+        self.node(VOTER).log.ledger().collection(name).unwrap().clone()
+    }
+
+    pub fn shard(&self, shard: u32) -> ShardKey {
+        ShardKey { collection: self.collection("cases").id, shard: ShardId(shard) }
+    }
+
+    pub async fn try_write(&mut self, write: Write, key: Option<&str>) -> Result<Snapshot> {
+        let number = self.node(SPARE).replication.write("cases", write.clone(), key).await?;
+        self.history.insert(number, write);
+        Ok(number)
+    }
+
+    pub async fn write(&mut self, count: usize) {
+        for _ in 0..count {
+            self.try_write(sample(self.history.len()), None).await.unwrap();
+        }
+    }
+
+    /// Some 20 writes a second, up to `count`. Says whether `stops` ended them.
+    pub async fn write_steadily(&mut self, count: usize, stops: impl Fn(&Self) -> bool) -> bool {
+        for _ in 0..count {
+            self.write(1).await;
+            sleep(Duration::from_millis(50)).await;
+            if stops(self) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// As a search of the newest snapshot would ask.
+    pub async fn view(&self, node: u32, shard: u32) -> Result<View> {
+        let cases = self.collection("cases");
+        let needs = cases.shards[shard as usize].last_write();
+        self.node(node).replication.view(self.shard(shard), needs, cases.last_write, NodeId(node)).await
+    }
+
+    /// Each live replica holds exactly the acknowledged writes.
+    pub async fn check(&self) {
+        self.await_ready().await;
+        for (key, shard) in self.collection("cases").keyed_shards() {
+            let share = |(&number, write): (&Snapshot, &Write)| {
+                let mut changes = write.changes.clone();
+                changes.retain(|change| change.id().shard(2) == key.shard);
+                changes.sort_by(|a, b| a.id().cmp(b.id()));
+                (!changes.is_empty()).then_some((number, changes))
+            };
+            let expected: Vec<_> = self.history.iter().filter_map(share).collect();
+            for node in shard.replicas.iter().map(|replica| replica.node.0) {
+                if self.wires.processes.lock().contains_key(&node) {
+                    let view = self.view(node, key.shard.0).await.unwrap();
+                    let writes = view.history(Snapshot(0), usize::MAX).unwrap().writes.into_iter();
+                    assert_eq!(
+                        writes.map(|(number, write)| (number, write.changes)).collect::<Vec<_>>(),
+                        expected
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// A write that touches both shards, and rewrites or deletes what earlier ones wrote.
+pub fn sample(seed: usize) -> Write {
+    let id = |offset| format!("d{}", (seed * 5 + offset) % 60).into();
+    let upsert =
+        |offset| Document { id: id(offset), text: format!("bid {seed} {offset}"), ..Document::default() };
+    Write { changes: (0..12).map(upsert).map(Change::Upsert).chain([Change::Delete(id(40))]).collect() }
+}
+
+/// The limit is in the runtime's paused time, so the machine's speed has no say.
+pub async fn until(what: &str, is_so: impl Fn() -> bool) {
+    let waiting = async {
+        while !is_so() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), waiting)
+        .await
+        .unwrap_or_else(|_| panic!("waited in vain until {what}"));
+}

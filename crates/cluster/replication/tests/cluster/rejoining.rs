@@ -1,0 +1,226 @@
+use std::time::Duration;
+
+use tideline_model::ErrorCode;
+use tideline_replication::{Phase, Settings};
+use tideline_runtime::{Disk, Fault, MemoryDisk};
+use tideline_transport::Service::{Copy, Log, Replication};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, SPARE, VOTER, until};
+
+async fn with_checkpoints(settings: Settings, replicas: u32) -> Cluster {
+    let mut cluster = Cluster::with(settings, replicas).await;
+    cluster.write(20).await;
+    cluster.await_collection_of_parts().await;
+    sleep(Duration::from_secs(2)).await;
+    cluster
+}
+
+async fn refusal(cluster: &Cluster, node: u32) -> ErrorCode {
+    cluster.view(node, 0).await.err().expect("a refusal").code
+}
+
+fn folder(cluster: &Cluster, shard: u32) -> String {
+    format!("shards/{}-{shard}", cluster.shard(shard).collection)
+}
+
+/// Flips a bit of shard 0's largest file, and returns the file's path.
+fn damage(cluster: &Cluster, disk: &MemoryDisk) -> String {
+    let files = disk.files().into_iter().filter(|(path, _)| path.starts_with(&folder(cluster, 0)));
+    let (path, length) = files.max_by_key(|&(_, length)| length).unwrap();
+    disk.flip_bit(&path, length * 4);
+    path
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_serves_only_after_a_copy_and_a_replay() {
+    let mut cluster = with_checkpoints(Settings::small(), 3).await;
+    cluster.hold(1, [2, 3], Copy);
+    cluster.kill(1);
+    cluster.start(1, MemoryDisk::default());
+    for _ in 0..10 {
+        assert_eq!(refusal(&cluster, 1).await, ErrorCode::ShardRejoining);
+        assert!(!cluster.node(1).replication.is_ready());
+        cluster.write(1).await;
+        sleep(Duration::from_secs(3)).await;
+    }
+    cluster.release(1, [2, 3], Copy);
+    cluster.write(2).await;
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_neither_serves_nor_deletes_without_the_log() {
+    let mut cluster = with_checkpoints(Settings::small(), 3).await;
+    let old = cluster.node(1).disk.copy();
+    let files = old.files();
+    cluster.write(10).await;
+    cluster.kill(1);
+    cluster.hold(1, 2..=VOTER, Log);
+    cluster.start(1, old.clone());
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(refusal(&cluster, 1).await, ErrorCode::ShardRejoining);
+    assert!(files.iter().all(|file| !file.0.starts_with("shards") || old.files().contains(file)));
+    cluster.release(1, 2..=VOTER, Log);
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_disk_can_be_lost_in_turn() {
+    let mut cluster = Cluster::new().await;
+    for node in [1, 2, 3, 1, 2, 3] {
+        cluster.write(node as usize * 2).await;
+        cluster.replace_disk(node, MemoryDisk::default()).await;
+    }
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_all_died_complete_each_other() {
+    let mut cluster = Cluster::new().await;
+    for left_out in 1..=3 {
+        cluster.hold(SPARE, [left_out], Replication);
+        cluster.hold(left_out, 1..=3, Replication);
+        cluster.write(1).await;
+        cluster.release(SPARE, [left_out], Replication);
+    }
+    let disks = [1, 2, 3].map(|node| (node, cluster.kill(node)));
+    for (node, disk) in disks {
+        cluster.release(node, 1..=3, Replication);
+        cluster.start(node, disk);
+    }
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_goes_on_where_a_restart_stopped_it() {
+    let settings = Settings { copy_bytes_per_second: 2000, chunk_bytes: 500, ..Settings::small() };
+    let cluster = with_checkpoints(settings, 3).await;
+    cluster.replace_disk(1, MemoryDisk::default()).await;
+    let whole = cluster.copied_bytes();
+    cluster.kill(1);
+    cluster.start(1, MemoryDisk::default());
+    until("most is copied", || cluster.copied_bytes() > whole + whole * 2 / 3).await;
+    let (before, disk) = (cluster.copied_bytes(), cluster.node(1).disk.copy());
+    cluster.replace_disk(1, disk).await;
+    assert!(cluster.copied_bytes() - before < whole * 2 / 3);
+    cluster.check().await;
+}
+
+/// Files grow faster here than they can be copied, so topping up a copy would never end.
+#[tokio::test(start_paused = true)]
+async fn a_replica_catches_up_while_the_writes_go_on() {
+    for loses_disk in [true, false] {
+        let settings = Settings { copy_bytes_per_second: 8_000, chunk_bytes: 1024, ..Settings::small() };
+        let mut cluster = with_checkpoints(settings, 3).await;
+        let disk = cluster.kill(1);
+        cluster.write_steadily(300, |_| false).await;
+        cluster.start(1, if loses_disk { MemoryDisk::default() } else { disk });
+        let is_ready = |cluster: &Cluster| cluster.node(1).replication.is_ready();
+        assert!(cluster.write_steadily(1000, is_ready).await, "it never caught up");
+        assert!(!cluster.write_steadily(100, |cluster| !is_ready(cluster)).await, "it fell behind again");
+        cluster.check().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_finds_damage_and_a_peer_repairs_it() {
+    let cluster = with_checkpoints(Settings::small(), 3).await;
+    cluster.hold(1, [2, 3], Copy);
+    damage(&cluster, &cluster.node(1).disk);
+    cluster.await_phase(1, |phase| *phase == Phase::Rejoining).await;
+    cluster.release(1, [2, 3], Copy);
+    cluster.check().await;
+    cluster.kill(2);
+    cluster.kill(3);
+    cluster.start(1, cluster.kill(1));
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peers_damaged_file_is_not_copied() {
+    let never = Duration::from_secs(1 << 20);
+    let cluster = with_checkpoints(Settings { scrub_interval: never, ..Settings::small() }, 3).await;
+    let disk = cluster.kill(2);
+    damage(&cluster, &disk);
+    cluster.hold(2, [3], Copy);
+    cluster.start(2, disk);
+    cluster.hold(1, [3], Copy);
+    cluster.kill(1);
+    cluster.start(1, MemoryDisk::default());
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!([refusal(&cluster, 1).await, refusal(&cluster, 2).await], [ErrorCode::ShardRejoining; 2]);
+    cluster.release(1, [3], Copy);
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sound_files_with_the_wrong_content_are_replaced() {
+    let cluster = with_checkpoints(Settings::small(), 3).await;
+    let disk = cluster.kill(1);
+    let (wrong, right) = (folder(&cluster, 1), folder(&cluster, 0));
+    disk.remove(&right).unwrap();
+    for name in disk.list(&wrong).unwrap() {
+        let content = disk.read(&format!("{wrong}/{name}")).unwrap().unwrap();
+        disk.replace(&format!("{right}/{name}"), &content).unwrap();
+    }
+    cluster.start(1, disk);
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_copy_is_kept_when_it_is_damaged() {
+    let cluster = with_checkpoints(Settings::small(), 1).await;
+    let disk = cluster.node(1).disk.clone();
+    let (path, files) = (damage(&cluster, &disk), disk.files());
+    cluster.node(1).replication.report_damage(cluster.shard(0));
+    cluster.await_phase(1, |phase| matches!(phase, Phase::Lost(_))).await;
+    assert_eq!((refusal(&cluster, 1).await, disk.files()), (ErrorCode::CorruptData, files));
+    assert_eq!(damage(&cluster, &disk), path, "the bit is flipped back");
+    cluster.start(1, cluster.kill(1));
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_report_of_damage_costs_only_a_check() {
+    let mut cluster = with_checkpoints(Settings::small(), 1).await;
+    cluster.write(1).await;
+    cluster.node(1).replication.report_damage(cluster.shard(0));
+    cluster.check().await;
+}
+
+/// Any majority of the old disks has the write. So has each single one, once it has had time to store it.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_every_replica_has_lost_is_named() {
+    for found in [&[1, 2][..], &[1, 3], &[2, 3], &[1], &[2], &[3]] {
+        let mut cluster = Cluster::new().await;
+        cluster.write(1).await;
+        if found.len() == 1 {
+            sleep(Duration::from_millis(500)).await;
+        }
+        let disks = [1, 2, 3].map(|node| (node, cluster.kill(node)));
+        (1..=3).for_each(|node| cluster.start(node, MemoryDisk::default()));
+        sleep(Duration::from_secs(10)).await;
+        for (node, shard) in [1, 2, 3].into_iter().flat_map(|node| [(node, 0), (node, 1)]) {
+            let error = cluster.view(node, shard).await.err().unwrap();
+            assert_eq!(error.code, ErrorCode::CorruptData);
+            assert!(error.message.ends_with(&cluster.collection("cases").last_write.to_string()), "{error}");
+        }
+        for (node, disk) in disks.into_iter().filter(|(node, _)| found.contains(node)) {
+            cluster.kill(node);
+            cluster.start(node, disk);
+        }
+        cluster.check().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shortage_of_descriptors_is_not_taken_for_damage() {
+    let mut cluster = with_checkpoints(Settings::small(), 3).await;
+    (1..=3).for_each(|node| cluster.node(node).disk.set_fault(Fault::NoDescriptors));
+    sleep(3 * Settings::small().scrub_interval).await;
+    (1..=3).for_each(|node| cluster.node(node).disk.set_fault(Fault::None));
+    cluster.write(2).await;
+    cluster.check().await;
+    assert_eq!(cluster.copied_bytes(), 0);
+}

@@ -1,0 +1,434 @@
+//! The modelled cluster. A rule of the ledger is taken out by having commands lie their way past
+//! it, so that the production code needs no switches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
+use tideline_replication::Lease;
+use tideline_state::{
+    Backlog, CollectionSpec, Command, Commit, Incarnation, Key, Keys, Ledger, NodeSpec, PartCopies, Progress,
+    Shard, ShardKey,
+};
+
+pub const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
+const LEAVER: NodeId = NODES[0];
+const NEWCOMER: NodeId = NODES[3];
+/// Created after the nodes have been added and have registered.
+const SHARD: ShardKey = ShardKey { collection: CollectionId(6), shard: ShardId(0) };
+const NEVER: Snapshot = Snapshot(u64::MAX);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    CommitNeedsMajority,
+    CommitNeedsNewMajority,
+    CopiesAreOfCurrentStart,
+    ExpiredCommitIsRefused,
+    KeysAreRemembered,
+    PartIsKeptUntilExpiry,
+    PartIsKeptUntilTrimmed,
+    CollectAfterRegistering,
+    ReportOnlyCheckpoints,
+    ReportIsOfCurrentStart,
+    ReportIsOfCurrentTenure,
+    TrimNeedsMajority,
+    NewcomerCatchesUp,
+    DeleteOnlyWhenTold,
+    ReplayBeforeServing,
+    LedgerHoldsRegistration,
+    FetchedPartIsStored,
+}
+
+/// How many of each kind of event may happen.
+#[derive(Clone, Copy)]
+pub struct Scenario {
+    pub writes: u8,
+    /// With ticks, parts expire after two positions, or sooner if a holder asks; without, never.
+    pub ticks: u64,
+    /// Crashes and lost disks. A disk is lost only when the last one to be lost has rejoined.
+    pub failures: u8,
+    pub fails_by: &'static [Step],
+    pub moves: u8,
+    /// Whether a replica checkpoints each write as it applies it.
+    pub saves_at_once: bool,
+    /// Whether one report may be held up for any time.
+    pub late_report: bool,
+    /// Whether a majority's checkpoints always suffice to trim.
+    pub trims_eagerly: bool,
+    pub without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Store(u8, NodeId),
+    Commit(u8),
+    Tick,
+    /// A holder gives up on a write, however soon.
+    Expire(u8),
+    Collect(NodeId, Sight),
+    Replay(NodeId),
+    Copy {
+        to: NodeId,
+        from: NodeId,
+    },
+    Checkpoint(NodeId),
+    Serve(NodeId, Sight),
+    Report(NodeId),
+    SendLateReport(NodeId),
+    DeliverLateReport,
+    Crash(NodeId),
+    LoseDisk(NodeId),
+    Register(NodeId),
+    StartMove,
+    CancelMove,
+    Delete(NodeId),
+}
+
+/// The ledger that a node acts on.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sight {
+    Fresh,
+    /// From just before the last write.
+    Stale,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct World {
+    ledger: Arc<Ledger>,
+    stale_ledger: Arc<Ledger>,
+    keys: Keys,
+    nodes: BTreeMap<NodeId, Node>,
+    /// For each write that has begun, its expiry and who has said that they stored it.
+    attempts: BTreeMap<u8, (Snapshot, BTreeSet<(NodeId, Incarnation)>)>,
+    committed: Vec<(Snapshot, u8)>,
+    late_report: Option<(NodeId, Incarnation, Progress)>,
+    failures: u8,
+    moves: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct Node {
+    incarnation: Option<Incarnation>,
+    parts: BTreeMap<u8, Lease>,
+    applied: Snapshot,
+    durable: Snapshot,
+    serves: bool,
+    /// From the loss of its disk until it serves again, the node is the failed minority.
+    has_failed: bool,
+}
+
+impl Scenario {
+    fn lacks(&self, rule: Rule) -> bool {
+        self.without == Some(rule)
+    }
+}
+
+impl World {
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut world = World::default();
+        world.log(Command::AddNodes(NODES.map(|id| NodeSpec { id, ..NodeSpec::default() }).into()));
+        for node in NODES {
+            world.nodes.insert(node, Node { serves: node != NEWCOMER, ..Node::default() });
+            world.register(node);
+        }
+        let spec = CollectionSpec { shards: Some(1), ..CollectionSpec::default() };
+        world.log(Command::CreateCollection { spec, seen: Snapshot(0) });
+        if scenario.moves == 0 {
+            world.nodes.remove(&NEWCOMER);
+        }
+        World { stale_ledger: world.ledger.clone(), ..world }
+    }
+
+    /// Each write is on the disks of a majority of the replicas, counting one that has just failed.
+    pub fn every_write_is_safe(&self) -> bool {
+        let shard = self.shard();
+        self.committed.iter().all(|&(number, write)| {
+            let has_part = |node: &Node| number > shard.trimmed.number && node.parts.contains_key(&write);
+            let replicas = shard.replicas.iter().map(|replica| &self.nodes[&replica.node]);
+            replicas.filter(|node| node.has_failed || node.durable >= number || has_part(node)).count() >= 2
+        })
+    }
+
+    pub fn no_write_is_doubled(&self) -> bool {
+        self.committed.iter().map(|(_, write)| write).collect::<BTreeSet<_>>().len() == self.committed.len()
+    }
+
+    /// All writes are trimmed and collected, after all failures and moves.
+    pub fn is_finished(&self, scenario: &Scenario) -> bool {
+        let has_moved = self.shard().holder(LEAVER).is_none();
+        (self.committed.len(), self.failures, self.moves)
+            == (scenario.writes.into(), scenario.failures, scenario.moves)
+            && has_moved == (scenario.moves > 0)
+            && self.shard().pending.is_empty()
+            && self.nodes.values().all(|node| node.parts.is_empty() && !node.has_failed)
+    }
+
+    pub fn steps(&self, scenario: &Scenario) -> Vec<Step> {
+        use Step::*;
+        let mut steps = vec![Tick, DeliverLateReport, StartMove, CancelMove];
+        steps.extend((0..scenario.writes).map(Commit));
+        steps.extend((0..scenario.writes).filter(|_| scenario.ticks > 0).map(Expire));
+        if scenario.late_report && self.late_report.is_none() {
+            steps.push(SendLateReport(if scenario.moves > 0 { NEWCOMER } else { NODES[1] }));
+        }
+        for &node in self.nodes.keys() {
+            steps.extend((0..scenario.writes).map(|write| Store(write, node)));
+            steps.extend(
+                [Sight::Fresh, Sight::Stale].into_iter().flat_map(|it| [Collect(node, it), Serve(node, it)]),
+            );
+            steps.extend(self.nodes.keys().map(|&from| Copy { to: node, from }));
+            steps.extend([Replay, Checkpoint, Report, Register, Delete].map(|step| step(node)));
+        }
+        if self.failures < scenario.failures {
+            steps.extend(scenario.fails_by);
+        }
+        steps
+    }
+
+    /// `None` if the step isn't possible.
+    pub fn after(&self, scenario: &Scenario, step: Step) -> Option<World> {
+        let mut next = self.clone();
+        match step {
+            Step::Store(write, node) => next.store(scenario, write, node)?,
+            Step::Commit(write) => next.commit(scenario, write)?,
+            Step::Tick => {
+                next.log(Command::Tick(Some(self.ledger.ticks() + 1).filter(|&n| n <= scenario.ticks)?))
+            }
+            Step::Expire(write) => next.log(Command::Expire(self.attempts.get(&write)?.0)),
+            Step::Collect(node, sight) => next.collect(scenario, node, sight)?,
+            Step::Replay(node) => next.replay(scenario, node)?,
+            Step::Copy { to, from } => next.copy(to, from)?,
+            Step::Checkpoint(node) => next.node(node).durable = self.nodes[&node].applied,
+            Step::Serve(node, sight) => next.serve(scenario, node, sight)?,
+            Step::Report(node) => next.deliver(scenario, self.report(scenario, node)?),
+            Step::SendLateReport(node) => next.late_report = Some(self.report(scenario, node)?),
+            Step::DeliverLateReport => next.deliver(scenario, self.late_report?),
+            Step::Crash(node) => next.crash(node),
+            Step::LoseDisk(_) if self.nodes.values().any(|node| node.has_failed) => return None,
+            Step::LoseDisk(node) => {
+                *next.node(node) = Node { has_failed: true, ..Node::default() };
+                next.failures += 1;
+            }
+            Step::Register(node) if self.nodes[&node].incarnation.is_some() => return None,
+            Step::Register(node) => next.register(node),
+            Step::StartMove | Step::CancelMove => next.plan_move(scenario, step == Step::StartMove)?,
+            Step::Delete(node) => next.delete(scenario, node)?,
+        }
+        // Where parts never expire, collecting at once is the worst case, and saves many states.
+        for &node in self.nodes.keys().filter(|_| scenario.ticks == 0) {
+            next.collect(scenario, node, Sight::Fresh);
+        }
+        Some(next)
+    }
+
+    fn store(&mut self, scenario: &Scenario, write: u8, id: NodeId) -> Option<()> {
+        let incarnation = self.active(id)?;
+        // Writes are alike, so they begin in order. A store after the commit acts like a fetch.
+        if write > self.attempts.len() as u8 || self.committed.iter().any(|done| done.1 == write) {
+            return None;
+        }
+        let expires = if scenario.ticks > 0 { self.ledger.expiry_after(2) } else { NEVER };
+        let (expires, holders) = self.attempts.entry(write).or_insert((expires, BTreeSet::new()));
+        holders.insert((id, incarnation));
+        let expires = if scenario.lacks(Rule::PartIsKeptUntilExpiry) { Snapshot(0) } else { *expires };
+        let lease = self.node(id).parts.entry(write).or_insert(Lease::Until(expires));
+        *lease = lease.extended(Lease::Until(expires));
+        Some(())
+    }
+
+    /// It may come at any time, and more than once.
+    fn commit(&mut self, scenario: &Scenario, write: u8) -> Option<()> {
+        let (mut expires, holders) = self.attempts.get(&write)?.clone();
+        let mut holders: Vec<_> = holders.into_iter().collect();
+        let current = |node| (node, self.ledger.incarnation(node).expect("all have registered"));
+        match scenario.without {
+            Some(Rule::CommitNeedsMajority) => holders = NODES.map(current).into(),
+            Some(Rule::CommitNeedsNewMajority) => holders.push(current(NEWCOMER)),
+            Some(Rule::CopiesAreOfCurrentStart) => holders.iter_mut().for_each(|it| *it = current(it.0)),
+            Some(Rule::ExpiredCommitIsRefused) => expires = NEVER,
+            Some(Rule::KeysAreRemembered) => self.keys = Keys::default(),
+            _ => {}
+        }
+        let (digest, key, before) = (name(write), Key::drawn(write.into()), self.ledger.clone());
+        let parts = vec![PartCopies {
+            shard: SHARD.shard,
+            name: digest,
+            bytes: 1,
+            changes: digest,
+            ids: Default::default(),
+            holders,
+        }];
+        self.log(Command::Commit(Commit {
+            collection: SHARD.collection,
+            key,
+            digest,
+            expires,
+            parts,
+            ..Commit::default()
+        }));
+        (self.ledger.position() > before.position()).then_some(())?;
+        self.committed.push((self.ledger.position(), write));
+        // Forget what can't matter any more. A duplicate is best off if it names every node.
+        self.attempts
+            .insert(write, (expires, NODES.map(|node| (node, before.incarnation(node).unwrap())).into()));
+        if scenario.failures > 0 {
+            self.stale_ledger = before;
+        }
+        Some(())
+    }
+
+    fn collect(&mut self, scenario: &Scenario, id: NodeId, sight: Sight) -> Option<()> {
+        let is_hasty = scenario.lacks(Rule::CollectAfterRegistering);
+        let ledger = if is_hasty { self.ledger.clone() } else { self.seen_by(scenario, id, sight)? };
+        let review = |(&write, lease): (&u8, &Lease)| {
+            let looks_for =
+                if scenario.lacks(Rule::PartIsKeptUntilTrimmed) { Digest::default() } else { name(write) };
+            Some((write, lease.reviewed(SHARD, looks_for, &ledger)?))
+        };
+        self.node(id).parts = self.nodes[&id].parts.iter().filter_map(review).collect();
+        Some(())
+    }
+
+    fn replay(&mut self, scenario: &Scenario, id: NodeId) -> Option<()> {
+        self.active(id)?;
+        let next = *self.shard().pending_after(self.nodes[&id].applied).next()?;
+        let (number, write) = (next.link.number, next.part.0[0]);
+        let is_found =
+            self.shard().holders().any(|holder| self.nodes[&holder.node].parts.contains_key(&write));
+        if !is_found || self.nodes[&id].applied < self.shard().trimmed.number {
+            return None;
+        }
+        let node = self.node(id);
+        if !scenario.lacks(Rule::FetchedPartIsStored) {
+            node.parts.insert(write, Lease::Committed(number));
+        }
+        node.applied = number;
+        if scenario.saves_at_once {
+            node.durable = number;
+        }
+        Some(())
+    }
+
+    fn copy(&mut self, to: NodeId, from: NodeId) -> Option<()> {
+        self.active(to)?;
+        let durable = Some(self.nodes[&from].durable).filter(|&durable| durable > self.nodes[&to].applied)?;
+        let node = self.node(to);
+        (node.applied, node.durable) = (durable, durable);
+        Some(())
+    }
+
+    fn serve(&mut self, scenario: &Scenario, id: NodeId, sight: Sight) -> Option<()> {
+        let ledger = self.seen_by(scenario, id, sight)?;
+        let shard = ledger.shard(SHARD).filter(|shard| shard.holder(id).is_some())?;
+        let node = self.node(id);
+        (node.applied >= shard.last_write() || scenario.lacks(Rule::ReplayBeforeServing)).then_some(())?;
+        (node.serves, node.has_failed) = (true, false);
+        Some(())
+    }
+
+    fn report(&self, scenario: &Scenario, id: NodeId) -> Option<(NodeId, Incarnation, Progress)> {
+        let is_hasty = id == NEWCOMER && scenario.lacks(Rule::NewcomerCatchesUp);
+        let node = Some(&self.nodes[&id]).filter(|node| node.serves || is_hasty)?;
+        let durable = match scenario.without {
+            Some(Rule::ReportOnlyCheckpoints) => node.applied,
+            _ if is_hasty => self.shard().moving?.through,
+            _ => node.durable,
+        };
+        // That a replica holds nothing matters only to a move that began before any write.
+        let matters = durable > Snapshot(0)
+            || self.shard().moving.is_some_and(|it| it.through == durable && id != LEAVER);
+        let progress = Progress { shard: SHARD, since: self.shard().holder(id)?.since, durable };
+        matters.then_some((id, node.incarnation?, progress))
+    }
+
+    fn deliver(
+        &mut self,
+        scenario: &Scenario,
+        (id, mut incarnation, mut progress): (NodeId, Incarnation, Progress),
+    ) {
+        let writes = if scenario.trims_eagerly { 0 } else { u64::MAX };
+        let keep = Backlog { writes, bytes: u64::MAX };
+        let current = |node| self.ledger.incarnation(node).expect("all have registered");
+        let mut reporters = vec![];
+        match scenario.without {
+            Some(Rule::ReportIsOfCurrentStart) => incarnation = current(id),
+            Some(Rule::ReportIsOfCurrentTenure) => {
+                progress.since = self.shard().holder(id).map_or(progress.since, |holder| holder.since);
+            }
+            Some(Rule::TrimNeedsMajority) => reporters.push((NODES[2], current(NODES[2]))),
+            _ => {}
+        }
+        for (node, incarnation) in reporters.into_iter().chain([(id, incarnation)]) {
+            self.log(Command::Report { node, incarnation, progress: vec![progress], keep });
+        }
+    }
+
+    fn crash(&mut self, id: NodeId) {
+        self.failures += 1;
+        let node = self.node(id);
+        (node.incarnation, node.applied, node.serves) = (None, node.durable, false);
+        node.parts.values_mut().for_each(|lease| *lease = Lease::Until(Snapshot(0)));
+    }
+
+    fn register(&mut self, node: NodeId) {
+        self.log(Command::Register {
+            node,
+            replaces: self.ledger.incarnation(node),
+            nonce: 0,
+            supports: Default::default(),
+        });
+        self.node(node).incarnation = self.ledger.incarnation(node);
+    }
+
+    fn plan_move(&mut self, scenario: &Scenario, starts: bool) -> Option<()> {
+        let (shard, placed_at) = (SHARD, self.shard().placed_at);
+        (self.moves < scenario.moves && starts == self.shard().moving.is_none()).then_some(())?;
+        self.shard().holder(LEAVER)?;
+        self.moves += u8::from(starts);
+        self.log(match starts {
+            true => Command::MoveReplica { shard, placed_at, from: LEAVER, to: NEWCOMER },
+            false => Command::CancelMove { shard, placed_at },
+        });
+        Some(())
+    }
+
+    fn delete(&mut self, scenario: &Scenario, id: NodeId) -> Option<()> {
+        let is_leaving = self.shard().moving.is_some_and(|moving| moving.from == id);
+        let is_hasty = is_leaving && scenario.lacks(Rule::DeleteOnlyWhenTold);
+        (self.shard().holder(id).is_none() || is_hasty).then_some(())?;
+        let node = self.node(id);
+        (node.applied, node.durable, node.serves) = (Snapshot(0), Snapshot(0), false);
+        Some(())
+    }
+
+    /// A node acts only on a ledger that holds its registration.
+    fn seen_by(&self, scenario: &Scenario, id: NodeId, sight: Sight) -> Option<Arc<Ledger>> {
+        let ledger = if sight == Sight::Fresh { &self.ledger } else { &self.stale_ledger };
+        let is_new_enough = ledger.position() >= self.nodes[&id].incarnation?.0;
+        (is_new_enough || scenario.lacks(Rule::LedgerHoldsRegistration)).then(|| ledger.clone())
+    }
+
+    /// The incarnation of a node that has registered and holds the shard.
+    fn active(&self, id: NodeId) -> Option<Incarnation> {
+        self.shard().holder(id).and(self.nodes[&id].incarnation)
+    }
+
+    fn log(&mut self, command: Command) {
+        let at = Snapshot(self.ledger.position().0 + 1);
+        let _ = self.keys.apply(Arc::make_mut(&mut self.ledger), at, &command);
+    }
+
+    fn shard(&self) -> &Shard {
+        self.ledger.shard(SHARD).expect("the collection exists")
+    }
+
+    fn node(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).expect("a node of the scenario")
+    }
+}
+
+fn name(write: u8) -> Digest {
+    let mut name = Digest([1; 32]);
+    name.0[0] = write;
+    name
+}

@@ -1,0 +1,74 @@
+//! Carries a request's context to the nodes that work for it, and their times back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_protocol::{Client, Spent};
+use tideline_scheduler::{Account, Permit, Phase, RequestContext};
+use tokio::time::Instant;
+
+use crate::rounds::Trace;
+
+/// A search that has been admitted. However it ends, admission learns how long it had to wait.
+pub(crate) struct Admitted<'a> {
+    permit: Permit,
+    trace: &'a Trace,
+    context: Arc<RequestContext>,
+    began: Instant,
+    pub is_served: bool,
+}
+
+impl<'a> Admitted<'a> {
+    pub fn new(permit: Permit, trace: &'a Trace) -> Self {
+        Self { permit, trace, context: RequestContext::current(), began: Instant::now(), is_served: false }
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        // One that failed for want of a shard says nothing of the load, and must not keep others out.
+        if self.is_served || self.trace.profile().failovers == 0 {
+            self.permit.report(&self.context, self.began.elapsed(), self.is_served);
+        }
+    }
+}
+
+/// What a node is told with each attempt. Times are relative, so clocks need not agree.
+pub(crate) fn client_of(context: &RequestContext) -> Client {
+    let Account { key, user, weight } = context.account;
+    let time_left_us = context.time_left().map_or(0, |left| microseconds(left).max(1));
+    Client { key, user, weight, age_us: microseconds(context.arrived.elapsed()), time_left_us }
+}
+
+/// The context of an attempt, on the node that works on it.
+pub(crate) fn context_for(client: Client) -> Arc<RequestContext> {
+    let Client { key, user, weight, age_us, time_left_us } = client;
+    let context = RequestContext::aged(Account { key, user, weight }, Duration::from_micros(age_us));
+    if time_left_us > 0 {
+        context.set_timeout(Duration::from_micros(time_left_us));
+    }
+    context
+}
+
+pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration) -> Spent {
+    let time_in = |phase| microseconds(context.time_in(phase));
+    Spent {
+        elapsed_us: microseconds(elapsed),
+        catch_up_us: time_in(Phase::CatchUp),
+        queue_us: time_in(Phase::Queue),
+        work_us: time_in(Phase::Work),
+        cpu_us: time_in(Phase::Cpu),
+    }
+}
+
+/// Explains a round that `took` so long by the node that answered `last`, since it waited for that one.
+pub(crate) fn explain_round(context: &RequestContext, took: Duration, last: Spent) {
+    context.add(Phase::Network, took.saturating_sub(Duration::from_micros(last.elapsed_us)));
+    context.add(Phase::CatchUp, Duration::from_micros(last.catch_up_us));
+    context.add(Phase::Queue, Duration::from_micros(last.queue_us));
+    context.add(Phase::Work, Duration::from_micros(last.work_us));
+}
+
+fn microseconds(time: Duration) -> u64 {
+    u64::try_from(time.as_micros()).unwrap_or(u64::MAX)
+}

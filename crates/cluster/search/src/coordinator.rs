@@ -1,0 +1,277 @@
+//! One search, step by step: a snapshot, statistics, a proven ranking, then the winners' documents.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use tideline_model::{
+    Answer, Details, DocId, Error, ErrorCode, Filter, NodeId, Query, RankKey, Ranking, Result, Rrf, Scope,
+    Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
+};
+use tideline_protocol::{Gather, Goal, Part, Plan, Ranked, Ranker, Target, Task, fuse};
+use tideline_scheduler::{Phase, timed};
+use tideline_state::{Collection, Ledger};
+use tideline_transport::{decode, encode};
+
+use crate::Searcher;
+use crate::choice::Aim;
+use crate::past::Salvage;
+use crate::rounds::Trace;
+
+/// The first try may leave the statistics to one node. After that they are summed here, and as they
+/// are a function of the snapshot, only a bug or damage makes them fail.
+const STATISTICS_TRIES: u32 = 4;
+
+/// Fusing no more takes a fraction of a millisecond.
+const QUICK_FUSION_HITS: usize = 2048;
+
+pub(crate) struct Coordinator<'a> {
+    pub searcher: &'a Searcher,
+    trace: &'a Trace,
+    pub collection: Arc<Collection>,
+    pub snapshot: Snapshot,
+    /// Admitted. It applies to every round.
+    pub scope: Option<Scope>,
+    /// Breaks ties between replicas, the same way in each round.
+    chance: u64,
+    /// Set for a rerun of a snapshot that has lost documents to purges.
+    pub salvage: Option<&'a Salvage>,
+    /// The filter that the asker's key forces, which limits the statistics that the answer states.
+    pub wall: Option<&'a Wall>,
+}
+
+pub(crate) struct Winners {
+    pub keys: Vec<RankKey>,
+    pub count: Option<u64>,
+    pub statistics: Option<StatedStatistics>,
+}
+
+impl<'a> Coordinator<'a> {
+    pub async fn begin(
+        searcher: &'a Searcher,
+        trace: &'a Trace,
+        name: &str,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Self> {
+        let ledger = timed(Phase::Snapshot, searcher.log.fresh()).await?;
+        Self::in_ledger(searcher, trace, &ledger, name, snapshot)
+    }
+
+    /// For a caller that knows `ledger` to be fresh enough.
+    pub fn in_ledger(
+        searcher: &'a Searcher,
+        trace: &'a Trace,
+        ledger: &Ledger,
+        name: &str,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Self> {
+        let collection = ledger.collection(name)?.clone();
+        let snapshot = ledger.snapshot_for(&collection, snapshot)?;
+        trace.profile().shards = collection.shard_count();
+        let chance = searcher.host.random();
+        Ok(Self { searcher, trace, collection, snapshot, scope: None, chance, salvage: None, wall: None })
+    }
+
+    pub async fn answer(&mut self, search: Search) -> Result<Answer> {
+        let mut search = self.collection.schema.admit_search(search)?;
+        self.scope.clone_from(&search.scope);
+        let _related = self.collect_related(search.filter.as_mut()).await?;
+        let (chain, Winners { keys, count, statistics }, facets) =
+            futures::try_join!(self.chain(), self.winners(&search), self.facets(&search))?;
+        let (keys, sorts) = match search.query.sort() {
+            Some(sort) => keys.iter().map(|key| sort.hit_of(key)).collect::<Result<_>>()?,
+            None => (keys, Vec::new()),
+        };
+        if search.after.is_some() {
+            // Counts take no notice of `after`.
+            self.trace.profile().hits_without_cutoff = None;
+        }
+        let hits = self.hits(keys, search).await?;
+        let details = Details { sorts, facets };
+        Ok(Answer { snapshot: self.snapshot, chain, hits, count, details, statistics, ..Answer::default() })
+    }
+
+    pub async fn winners(&self, search: &Search) -> Result<Winners> {
+        match &search.query {
+            Query::Rrf(rrf) => self.fused(rrf, search).await,
+            Query::Ranked(ranking) => {
+                let query = shard_query(ranking.clone(), search.k, search);
+                let after = search.after.as_ref().map(|after| match search.query.sort() {
+                    Some(sort) => sort.rank_key_of_hit(search.after_sort.as_ref(), &after.id),
+                    None => after.clone(),
+                });
+                self.ranked(ShardQuery { after, ..query }).await
+            }
+        }
+    }
+
+    /// Two proofs at the window's depth. `after` and the count concern the fused list.
+    async fn fused(&self, rrf: &Rrf, search: &Search) -> Result<Winners> {
+        let side = |ranking| self.ranked(shard_query(ranking, rrf.window, search));
+        let text = side(Ranking::Text(rrf.text.clone()));
+        let (text, vector) = futures::try_join!(text, side(Ranking::Vector(rrf.vector.clone())))?;
+        let constant = rrf.constant;
+        let is_quick = text.keys.len() + vector.keys.len() <= QUICK_FUSION_HITS;
+        let fusion = move || fuse(constant, text.keys, vector.keys);
+        let mut keys = if is_quick { fusion() } else { self.searcher.host.compute(0, fusion).await };
+        let count = search.count.then_some(keys.len() as u64);
+        keys.retain(|key| search.after.as_ref().is_none_or(|after| key > after));
+        keys.truncate(search.k as usize);
+        Ok(Winners { keys, count, statistics: text.statistics })
+    }
+
+    async fn ranked(&self, query: ShardQuery) -> Result<Winners> {
+        if let Some(salvage) = self.salvage {
+            return self.salvaged(query, salvage).await;
+        }
+        let (mut known, visible) = self.statistics_behind_wall(&query).await?.unzip();
+        for tries in 0..STATISTICS_TRIES {
+            match self.rank(&query, known.take(), tries == 0).await? {
+                Ranked::Proven { hits, count, sums } => {
+                    let stated = visible.as_deref().into_iter().fold(sums.into(), StatedStatistics::within);
+                    return Ok(Winners {
+                        keys: hits,
+                        count,
+                        statistics: query.ranking.text().map(|_| stated),
+                    });
+                }
+                Ranked::WrongStatistics => self.trace.profile().repairs += self.collection.shard_count(),
+            }
+        }
+        tracing::error!(collection = %self.collection.name, "replicas disagree on their statistics");
+        Err(Error::new(
+            ErrorCode::Incomplete,
+            "the shards' statistics did not add up, so the search was cut off",
+        ))
+    }
+
+    /// A node that scans every shard needs no round of statistics first.
+    async fn rank(
+        &self,
+        query: &ShardQuery,
+        known: Option<Statistics>,
+        is_first_try: bool,
+    ) -> Result<Ranked> {
+        let aim = Aim::of(query);
+        let mut targets = self.targets(self.every_shard(), aim);
+        let related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
+        let sums = match query.ranking.text() {
+            None => Some(Statistics::default()),
+            Some(_) if known.is_some() => known,
+            // Such a node's own sums would not hold the values of `related` to anything.
+            Some(_) if is_first_try && is_for_one_node(&targets) && related == 0 => None,
+            Some(text) => {
+                let sums = self.statistics(text).await?;
+                // The round may have shown some replicas to be down.
+                targets = self.targets(self.every_shard(), aim);
+                Some(sums)
+            }
+        };
+        let sums = sums.map(|sums| Statistics { related, ..sums });
+        let task = match sums.clone() {
+            Some(statistics) => Task::Scan(ShardQuery { statistics, ..query.clone() }),
+            None => Task::ScanWhole(query.clone()),
+        };
+        let goal = Goal { k: query.limit, sums, side: query.ranking.side() };
+        let ranker = Ranker::new(self.plan(&task, targets), goal);
+        timed(Phase::Scan, self.searcher.rounds.run(self.trace, ranker)).await
+    }
+
+    async fn statistics(&self, text: &TextQuery) -> Result<Statistics> {
+        let shares = self.gather(&Task::Statistics(text.clone()), self.every_shard()).await?;
+        let mut sums = Statistics::default();
+        shares.values().for_each(|share| sums.add(share));
+        Ok(sums)
+    }
+
+    /// For a search with text by a key with a filter: the statistics, and which terms that key can see.
+    async fn statistics_behind_wall(&self, query: &ShardQuery) -> Result<Option<(Statistics, Vec<bool>)>> {
+        let Some((text, wall)) = query.ranking.text().zip(self.wall) else { return Ok(None) };
+        let task = Task::StatisticsWithin(text.clone(), wall.admitted(&self.collection.schema)?);
+        let shares = self.gather::<(Statistics, Vec<bool>)>(&task, self.every_shard()).await?;
+        let mut sums = Statistics::default();
+        let mut visible = vec![false; text.terms.len()];
+        for (share, held) in shares.values() {
+            sums.add(share);
+            visible.iter_mut().zip(held).for_each(|(is_visible, is_held)| *is_visible |= is_held);
+        }
+        Ok(Some((sums, visible)))
+    }
+
+    /// One answer from each of `shards`, which come with the ids to fetch from them.
+    pub async fn gather<T: DeserializeOwned>(
+        &self,
+        task: &Task,
+        shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
+    ) -> Result<BTreeMap<ShardId, T>> {
+        // A term report is long work, which should keep all nodes busy.
+        let aim = if let Task::Terms(_) = task { Aim::Homes } else { Aim::FewNodes };
+        let plan = self.plan(task, self.targets(shards, aim));
+        let phase = match task {
+            Task::Statistics(_) => Phase::Statistics,
+            Task::Fetch(_) => Phase::Fetch,
+            _ => Phase::OtherRounds,
+        };
+        let answers = timed(phase, self.searcher.rounds.run(self.trace, Gather::new(plan))).await?;
+        let garbled = |shard| {
+            Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} gave an unreadable answer"))
+                .at([shard])
+        };
+        answers
+            .into_iter()
+            .map(|(shard, bytes)| Ok((shard, decode(&bytes).ok_or_else(|| garbled(shard))?)))
+            .collect()
+    }
+
+    pub fn every_shard(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {
+        (0..self.collection.shard_count()).map(|shard| (ShardId(shard), Vec::new()))
+    }
+
+    fn targets(&self, shards: impl Iterator<Item = (ShardId, Vec<DocId>)>, aim: Aim) -> Vec<Target> {
+        let target = |(shard, ids)| {
+            let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
+            let replicas = placed.replicas.iter().map(|replica| replica.node).collect();
+            Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
+        };
+        let mut targets: Vec<Target> = shards.map(target).collect();
+        for node in self.searcher.rounds.prefer_replicas(&mut targets, aim, self.chance) {
+            self.check(node, &targets);
+        }
+        targets
+    }
+
+    /// Asks `node` alone for the cheapest thing that needs its replicas to have caught up.
+    fn check(&self, node: NodeId, targets: &[Target]) {
+        let held = targets.iter().filter(|target| target.replicas.contains(&node));
+        let alone = held.map(|target| Target { part: target.part.clone(), replicas: vec![node] });
+        tokio::spawn(self.searcher.rounds.clone().check(
+            node,
+            self.plan(&Task::Chain, alone.collect()),
+            self.trace.is_patient,
+        ));
+    }
+
+    fn plan(&self, task: &Task, targets: Vec<Target>) -> Plan {
+        let (collection, snapshot) = (self.collection.id, self.snapshot);
+        let (round, lineage) = (self.searcher.rounds.new_id(), self.searcher.log.lineage());
+        Plan {
+            round,
+            lineage,
+            is_watched: self.trace.is_watched,
+            collection,
+            snapshot,
+            scope: self.scope.clone(),
+            task: encode(task),
+            targets,
+        }
+    }
+}
+
+fn is_for_one_node(targets: &[Target]) -> bool {
+    targets.windows(2).all(|pair| pair[0].replicas.first() == pair[1].replicas.first())
+}
+
+fn shard_query(ranking: Ranking, limit: u32, search: &Search) -> ShardQuery {
+    let (statistics, filter) = (Statistics::default(), search.filter.clone());
+    ShardQuery { ranking, statistics, filter, after: None, limit, count: search.count }
+}

@@ -1,0 +1,366 @@
+//! Runs searches across the cluster. The protocol is in `tideline-protocol`; this crate gives it a
+//! network, a clock, replicas and a scan engine.
+//!
+//! Every node has one [`Searcher`], which both coordinates the searches sent to the node
+//! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`). In a large
+//! cluster it also passes on the frames of others (`relay`, by the ways of `routes`).
+
+mod accounting;
+mod choice;
+mod coordinator;
+mod counters;
+mod fetch;
+mod health;
+mod line;
+mod lookups;
+mod outbox;
+mod past;
+mod relay;
+mod report;
+mod requests;
+mod retry_budget;
+mod rounds;
+mod routes;
+mod stragglers;
+mod tally;
+mod turns;
+mod worker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tideline_consensus::Log;
+use tideline_model::{
+    Answer, DocId, Document, Error, ErrorCode, NodeId, Report, Reported, Result, Search, ShardId, Snapshot,
+    Wall,
+};
+use tideline_protocol::{Frame, TallySizes, name_shards};
+use tideline_replication::Replication;
+use tideline_runtime::Host;
+use tideline_scan::Engine;
+use tideline_scheduler::{Admission, Demand, RequestContext};
+use tideline_transport::{Network, decode, decode_first, encode};
+
+use accounting::Admitted;
+use coordinator::Coordinator;
+pub use counters::Counters;
+use counters::Totals;
+pub use past::{Lifetimes, Salvage};
+use relay::{Origin, Relay};
+use requests::{Call, Requests};
+use rounds::{Rounds, Trace};
+use routes::Way;
+use worker::Worker;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Searches that one node coordinates at once. More are `overloaded`.
+    pub max_searches: usize,
+    /// Under a load that would make searches take longer than this, some wait and some are `overloaded`.
+    pub latency_goal: Duration,
+    /// Requests of any coordinators that one node works on at once.
+    pub max_attempts: usize,
+    /// A shard's answer to a fetch ends with the document that takes it past this size.
+    pub fetch_bytes: usize,
+    /// The most that one answer's documents may hold: `k` alone would allow terabytes. All that are
+    /// being fetched may hold twice that.
+    pub content_bytes: usize,
+    /// The most hits in a frame.
+    pub page_hits: usize,
+    /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
+    pub reporting_rows: u64,
+    /// How many values each shard first sends for a facet, and how many all shards send in a page.
+    pub tally_sizes: TallySizes,
+    /// About the most that all shards together send about families in one round of a term report.
+    pub report_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            max_searches: 4096,
+            latency_goal: Duration::from_secs(1),
+            max_attempts: 8192,
+            fetch_bytes: 256 << 10,
+            content_bytes: 1 << 30,
+            page_hits: 1024,
+            reporting_rows: 1 << 18,
+            tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
+            report_bytes: 128 << 20,
+        }
+    }
+}
+
+impl Settings {
+    /// Keeps one answer's documents within a quarter of the node's memory.
+    pub fn fit_memory(&mut self, limit_bytes: u64) {
+        self.content_bytes = (limit_bytes / 4).min(self.content_bytes as u64) as usize;
+    }
+
+    /// Limits that a few small searches reach.
+    pub fn small() -> Self {
+        Self {
+            max_searches: 16,
+            max_attempts: 32,
+            fetch_bytes: 256,
+            content_bytes: 32 << 20,
+            page_hits: 4,
+            reporting_rows: 0,
+            tally_sizes: TallySizes { commonest: 2, page: 8 },
+            report_bytes: 2 << 10,
+            ..Self::default()
+        }
+    }
+}
+
+/// What shapes a request's handling but not its answer.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub timeout: Duration,
+    /// The name to cancel it by.
+    pub request_id: Option<String>,
+    /// Someone wants to see the cutoff rise, so nodes report even where that doesn't pay.
+    pub is_watched: bool,
+    /// The filter that the asker's key forces. The search's own filter must include it already: this
+    /// only keeps the statistics of terms that lie wholly beyond it out of the answer.
+    pub wall: Option<Wall>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false, wall: None }
+    }
+}
+
+pub struct Searcher {
+    host: Host,
+    network: Arc<dyn Network>,
+    log: Arc<Log>,
+    requests: Requests,
+    /// Writes and backups that this node coordinates pass it too.
+    pub admission: Arc<Admission>,
+    room: fetch::Room,
+    rounds: Arc<Rounds>,
+    relay: Relay,
+    worker: Arc<Worker>,
+    totals: Totals,
+    tally_sizes: TallySizes,
+    report_bytes: usize,
+}
+
+impl Searcher {
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        log: Arc<Log>,
+        replication: Arc<Replication>,
+        engine: Engine,
+        settings: Settings,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            room: fetch::Room::new(settings.content_bytes),
+            requests: Requests::new(settings.max_searches),
+            admission: Admission::new(settings.latency_goal),
+            rounds: Arc::new(Rounds::new(host.random(), network.clone(), log.clone())),
+            relay: Relay::new(network.clone()),
+            worker: Worker::start(host.clone(), network.clone(), log.clone(), replication, engine, &settings),
+            host,
+            network,
+            log,
+            totals: Totals::default(),
+            tally_sizes: settings.tally_sizes,
+            report_bytes: settings.report_bytes,
+        })
+    }
+
+    /// The exact answer, or an error and no hits. Dropping the future stops the work on every shard.
+    ///
+    /// `search` is as the client sent it. It is admitted here, under the schema of the collection
+    /// that is really searched, since a name can be dropped and used again at any time.
+    pub async fn search(&self, collection: &str, search: Search, options: Options) -> Result<Answer> {
+        let asked = search.snapshot;
+        self.run(collection, search, options, None).await.map_err(|error| past::overtaken(error, asked))
+    }
+
+    /// Searches what purges have left of a snapshot. This is not that snapshot's answer unless the
+    /// caller proves it so, by the digest in a receipt.
+    pub async fn salvage(
+        &self,
+        collection: &str,
+        search: Search,
+        options: Options,
+        salvage: &Salvage,
+    ) -> Result<Answer> {
+        self.run(collection, search, options, Some(salvage)).await
+    }
+
+    async fn run(
+        &self,
+        collection: &str,
+        search: Search,
+        mut options: Options,
+        salvage: Option<&Salvage>,
+    ) -> Result<Answer> {
+        let mut trace = Trace::default();
+        (trace.is_watched, trace.is_patient) = (options.is_watched, self.admission.is_overloaded());
+        let wall = options.wall.take();
+        let work = async {
+            self.admission.set_cluster_size(self.log.grid().nodes().len());
+            let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
+            let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
+            coordinator.salvage = salvage;
+            coordinator.wall = wall.as_ref();
+            coordinator.answer(search).await.inspect(|_| admitted.is_served = true)
+        };
+        let answer = self.supervise(&trace, options, work).await;
+        let profile = trace.into_profile();
+        self.totals.add(&profile);
+        answer.map(|answer| Answer { profile, ..answer })
+    }
+
+    /// The exact figures, or an error. `report` is as the client sent it, and is admitted here.
+    pub async fn report(&self, collection: &str, report: Report, options: Options) -> Result<Reported> {
+        let asked = report.snapshot;
+        self.run_report(collection, report, options, None)
+            .await
+            .map_err(|error| past::overtaken(error, asked))
+    }
+
+    /// What [`Self::salvage`] is to a search.
+    pub async fn salvage_report(
+        &self,
+        collection: &str,
+        report: Report,
+        options: Options,
+    ) -> Result<Reported> {
+        self.run_report(collection, report, options, Some(&Salvage { statistics: None })).await
+    }
+
+    async fn run_report(
+        &self,
+        collection: &str,
+        report: Report,
+        options: Options,
+        salvage: Option<&Salvage>,
+    ) -> Result<Reported> {
+        let mut trace = Trace::default();
+        trace.is_patient = true;
+        let work = async {
+            // A report takes seconds by nature, so its time says nothing of the load.
+            let _permit = self.admission.admit(Demand::Read).await?;
+            let mut coordinator = Coordinator::begin(self, &trace, collection, report.snapshot).await?;
+            coordinator.salvage = salvage;
+            coordinator.report(report).await
+        };
+        self.supervise(&trace, options, work).await
+    }
+
+    /// The document as it was at `snapshot` or is now, and the snapshot that was read.
+    pub async fn document(
+        &self,
+        collection: &str,
+        id: DocId,
+        snapshot: Option<Snapshot>,
+    ) -> Result<(Snapshot, Option<Document>)> {
+        let trace = Trace::default();
+        let work = async { Coordinator::begin(self, &trace, collection, snapshot).await?.document(id).await };
+        self.supervise(&trace, Options::default(), work)
+            .await
+            .map_err(|error| past::overtaken(error, snapshot))
+    }
+
+    /// Those of the documents that exist now, with attributes only, and the snapshot that was read.
+    pub async fn attributes(&self, collection: &str, ids: &[DocId]) -> Result<(Snapshot, Vec<Document>)> {
+        let trace = Trace::default();
+        let work = async { Coordinator::begin(self, &trace, collection, None).await?.attributes(ids).await };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// Which snapshots show any of the documents, or did until a purge.
+    pub async fn lifetimes(&self, collection: &str, ids: &[DocId]) -> Result<Lifetimes> {
+        let trace = Trace::default();
+        let work = async { Coordinator::begin(self, &trace, collection, None).await?.lifetimes(ids).await };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// Cancels the searches sent to any node under `request_id`. Returns whether one was found.
+    pub async fn cancel(&self, request_id: &str) -> bool {
+        requests::cancel_everywhere(&self.log, self.network.me(), request_id).await
+    }
+
+    pub fn counters(&self) -> Counters {
+        Counters {
+            running_searches: self.requests.running(),
+            waiting_searches: self.admission.waiting(Demand::Read),
+            running_scans: self.worker.running(),
+            ..self.totals.read()
+        }
+    }
+
+    /// Answers a call to `Service::Search`.
+    pub fn handle(&self, request: &[u8]) -> Option<Bytes> {
+        Some(match decode(request)? {
+            Call::Cancel { request_id } => encode(&self.requests.cancel(&request_id)),
+        })
+    }
+
+    pub fn frame(&self, peer: NodeId, bytes: &[u8]) {
+        let direct = Origin { node: peer, way: Way::Direct };
+        let (origin, frame) = match decode(bytes) {
+            Some(Frame::Relayed { from, to }) if from == peer && to != self.network.me() => {
+                return self.relay.pass(to, bytes);
+            }
+            Some(Frame::Relayed { from, to }) if to == self.network.me() => {
+                let frame = decode_first::<Frame>(bytes).and_then(|(_, rest)| decode(rest));
+                (Origin { node: from, way: Way::Via(peer) }, frame)
+            }
+            other => (direct, other),
+        };
+        match frame {
+            Some(Frame::Order(attempt, order)) => self.worker.obey(origin, attempt, order),
+            Some(Frame::Reply(attempt, reply)) => {
+                self.rounds.deliver(origin.node, attempt, reply, bytes.len())
+            }
+            Some(Frame::Batch(attempt, batch)) => {
+                self.rounds.deliver_batch(origin.node, attempt, batch, bytes.len())
+            }
+            Some(Frame::Spread(spread)) => self.relay.spread(peer, spread),
+            Some(Frame::Unreachable(node)) => self.rounds.unreachable(node, Way::Via(peer)),
+            Some(Frame::Relayed { .. }) | None => tracing::debug!(%peer, "dropped a malformed search frame"),
+        }
+    }
+
+    pub fn link_lost(&self, peer: NodeId) {
+        self.rounds.link_lost(peer);
+        self.relay.link_lost(peer);
+    }
+
+    /// Runs `work` if there is room for it, until it ends, is cancelled or runs out of time.
+    async fn supervise<T>(
+        &self,
+        trace: &Trace,
+        options: Options,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let ticket = self.requests.admit(options.request_id)?;
+        let context = RequestContext::current();
+        context.set_timeout(options.timeout);
+        let work = context.scope(work);
+        let cause = tokio::select! {
+            biased;
+            () = ticket.cancelled() => "was cancelled",
+            result = work => if ticket.end() { "was cancelled" } else { return result },
+            () = tokio::time::sleep(options.timeout) => "ran past its deadline",
+        };
+        Err(incomplete(cause, trace.abandoned()))
+    }
+}
+
+fn incomplete(cause: &str, shards: Vec<ShardId>) -> Error {
+    let message = match shards.is_empty() {
+        true => format!("the search {cause} while no shard was at work"),
+        false => format!("the search {cause} while waiting for {}", name_shards(&shards)),
+    };
+    Error::new(ErrorCode::Incomplete, message).at(shards)
+}

@@ -1,0 +1,77 @@
+//! One attempt's line to its coordinator: cutoffs come in, and reports and answers go out.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tideline_model::{Advisor, RankKey, Score};
+use tideline_protocol::{AttemptId, Batch, Frame, NodeScan, Reply};
+use tideline_transport::Network;
+
+use crate::relay::Origin;
+
+pub(crate) struct Line {
+    network: Arc<dyn Network>,
+    pub coordinator: Origin,
+    pub attempt: AttemptId,
+    pub scan: Mutex<NodeScan>,
+    cancelled: AtomicBool,
+}
+
+/// The engine's view of a line.
+pub(crate) struct Advice {
+    pub line: Arc<Line>,
+    /// Whether the scan is long enough for a cutoff to repay the frames that it takes.
+    pub reports: bool,
+}
+
+impl Line {
+    pub fn new(network: Arc<dyn Network>, coordinator: Origin, attempt: AttemptId, scan: NodeScan) -> Self {
+        Self { network, coordinator, attempt, scan: Mutex::new(scan), cancelled: AtomicBool::new(false) }
+    }
+
+    pub fn cancel(&self) {
+        self.cancelled.store(true, Ordering::Release);
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancelled.load(Ordering::Acquire)
+    }
+
+    pub fn send(&self, reply: Reply) {
+        self.send_frame(&Frame::Reply(self.attempt, reply));
+    }
+
+    /// In as few frames as `page` allows. See [`Batch::pack`].
+    pub fn send_all(&self, replies: Vec<Reply>, page: usize) {
+        Batch::pack(self.attempt, replies, page).iter().for_each(|frame| self.send_frame(frame));
+    }
+
+    fn send_frame(&self, frame: &Frame) {
+        // A cancelled scan may have stopped short, so nothing that it found may leave the node.
+        if !self.is_cancelled() {
+            self.coordinator.reply(&*self.network, frame);
+        }
+    }
+}
+
+impl Advisor for Advice {
+    fn cutoff(&self) -> Option<RankKey> {
+        self.line.scan.lock().cutoff().cloned()
+    }
+
+    fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
+        if self.reports {
+            let report = self.line.scan.lock().report(found, done);
+            report.into_iter().for_each(|reply| self.line.send(reply));
+        }
+    }
+
+    fn listens(&self) -> bool {
+        self.reports && self.line.scan.lock().reports()
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.line.is_cancelled()
+    }
+}

@@ -1,0 +1,64 @@
+//! Small questions about ids and writes, which the write path and purges put to the shards.
+
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use tideline_model::{DocId, Error, ErrorCode, Filter, Presence, Result, ShardId, Snapshot};
+use tideline_protocol::Task;
+use tideline_state::Ledger;
+
+use crate::coordinator::Coordinator;
+use crate::rounds::Trace;
+use crate::{Options, Searcher, past};
+
+/// Keeps a long list of ids from filling the streams that searches share.
+const IDS_A_ROUND: usize = 16_384;
+
+impl Searcher {
+    /// What the newest snapshot in `ledger` has under each id, and which snapshot that was. `filter` has been admitted.
+    pub async fn presence(
+        &self,
+        ledger: &Ledger,
+        collection: &str,
+        ids: &[DocId],
+        filter: Option<&Filter>,
+    ) -> Result<(Snapshot, Vec<Presence>)> {
+        let trace = Trace::default();
+        let work = async {
+            let coordinator = Coordinator::in_ledger(self, &trace, ledger, collection, None)?;
+            Ok((coordinator.snapshot, coordinator.ask_about(&Task::Presence(filter.cloned()), ids).await?))
+        };
+        self.supervise(&trace, Options::default(), work).await.map_err(|error| past::overtaken(error, None))
+    }
+
+    /// How many changes the write `number` made.
+    pub async fn write_size(&self, collection: &str, number: Snapshot) -> Result<u64> {
+        let trace = Trace::default();
+        let work = async {
+            let coordinator = Coordinator::begin(self, &trace, collection, Some(number)).await?;
+            Ok(coordinator.gather::<u64>(&Task::WriteSize, coordinator.every_shard()).await?.values().sum())
+        };
+        self.supervise(&trace, Options::default(), work).await
+    }
+}
+
+impl Coordinator<'_> {
+    /// For a task that is answered with one item for each of a part's ids. They come in the order of `ids`.
+    pub async fn ask_about<T: DeserializeOwned>(&self, task: &Task, ids: &[DocId]) -> Result<Vec<T>> {
+        let mut items = Vec::with_capacity(ids.len());
+        for ids in ids.chunks(IDS_A_ROUND) {
+            let shards: Vec<ShardId> = ids.iter().map(|id| id.shard(self.collection.shard_count())).collect();
+            let mut parts = BTreeMap::<ShardId, Vec<DocId>>::new();
+            ids.iter().zip(&shards).for_each(|(id, &shard)| parts.entry(shard).or_default().push(id.clone()));
+            let answers = self.gather::<Vec<T>>(task, parts.into_iter()).await?;
+            let mut answers: BTreeMap<_, _> =
+                answers.into_iter().map(|(shard, it)| (shard, it.into_iter())).collect();
+            for shard in shards {
+                let short =
+                    || Error::new(ErrorCode::ShardUnavailable, format!("shard {shard} left out an id"));
+                items.push(answers.get_mut(&shard).and_then(Iterator::next).ok_or_else(short)?);
+            }
+        }
+        Ok(items)
+    }
+}

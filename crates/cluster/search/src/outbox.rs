@@ -1,0 +1,44 @@
+//! Sends a coordinator's orders, each by its node's way, and keeps the ways up to date.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use tideline_consensus::Log;
+use tideline_model::NodeId;
+use tideline_protocol::{AttemptId, Frame, Order, Spread};
+use tideline_transport::{Network, encode};
+
+use crate::routes::{Routes, Way};
+
+pub(crate) struct Outbox {
+    network: Arc<dyn Network>,
+    log: Arc<Log>,
+    routes: Mutex<Routes>,
+}
+
+impl Outbox {
+    pub fn new(network: Arc<dyn Network>, log: Arc<Log>) -> Self {
+        Self { network, log, routes: Mutex::default() }
+    }
+
+    pub fn routes(&self) -> MutexGuard<'_, Routes> {
+        let mut routes = self.routes.lock();
+        routes.lay_out(self.log.grid());
+        routes
+    }
+
+    /// Each relay gets one frame for all like orders.
+    pub fn send(&self, orders: impl IntoIterator<Item = (Way, NodeId, AttemptId, Order)>) {
+        let mut spreads = BTreeMap::new();
+        for (way, node, attempt, order) in orders {
+            match way {
+                Way::Direct => self.network.send(node, encode(&Frame::Order(attempt, order))),
+                Way::Via(relay) => Spread::add(spreads.entry(relay).or_default(), node, attempt, order),
+            }
+        }
+        for (relay, spreads) in spreads {
+            spreads.into_iter().for_each(|spread| self.network.send(relay, encode(&Frame::Spread(spread))));
+        }
+    }
+}

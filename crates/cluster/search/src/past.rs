@@ -1,0 +1,143 @@
+//! What only old snapshots need: their hash chain, and a way around purged documents.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_index::View;
+use tideline_model::{
+    Digest, DocId, Error, ErrorCode, NoAdvice, Result, ShardHits, ShardQuery, Snapshot, StatedStatistics,
+    Statistics, TextQuery,
+};
+use tideline_protocol::Task;
+use tideline_runtime::Host;
+use tideline_scan::Engine;
+use tideline_scheduler::Lane;
+
+use crate::coordinator::{Coordinator, Winners};
+
+/// A salvage first asks each shard for this many times its even share of the hits, and some more.
+const SHARE_FACTOR: u32 = 2;
+const SPARE_HITS: u32 = 64;
+
+/// What a receipt remembers of a snapshot, and its shards no longer know.
+pub struct Salvage {
+    /// The purged documents counted in these, so text can't be scored without them.
+    pub statistics: Option<StatedStatistics>,
+}
+
+/// When a collection had any of some documents.
+#[derive(Debug, Default)]
+pub struct Lifetimes {
+    /// The newest snapshot that was looked at.
+    pub snapshot: Snapshot,
+    /// How many of the ids ever had a document.
+    pub documents: u64,
+    /// Each stretch's first snapshot, and the first after it if it has ended. They ascend, and none touch.
+    pub stretches: Vec<Stretch>,
+}
+
+type Stretch = (Snapshot, Option<Snapshot>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Remains {
+    found: ShardHits,
+    share: Statistics,
+    purged: u64,
+}
+
+impl Coordinator<'_> {
+    /// The ledger has only the newest chain. Each older one is with the shards that its write touched.
+    pub async fn chain(&self) -> Result<Digest> {
+        if self.snapshot >= self.collection.last_write {
+            return Ok(self.collection.chain);
+        }
+        let links = self.gather::<Option<(Snapshot, Digest)>>(&Task::Chain, self.every_shard()).await?;
+        Ok(links.into_values().flatten().max().unwrap_or_default().1)
+    }
+
+    pub async fn salvaged(&self, query: ShardQuery, salvage: &Salvage) -> Result<Winners> {
+        let unscorable =
+            || Error::new(ErrorCode::SnapshotPurged, "the statistics of the snapshot are lost to a purge");
+        let fits = |text: &TextQuery, sums: &StatedStatistics| {
+            sums.holding.len() == text.terms.len()
+                && sums.holding.iter().flatten().all(|&holding| holding <= sums.documents)
+        };
+        let known = |text| salvage.statistics.clone().filter(|sums| fits(text, sums)).ok_or_else(unscorable);
+        let (statistics, k) = (query.ranking.text().map(known).transpose()?, query.limit);
+        let mut limit = k.min(SHARE_FACTOR * k / self.collection.shard_count() + SPARE_HITS);
+        loop {
+            let statistics_used = statistics.as_ref().map(StatedStatistics::for_scoring).unwrap_or_default();
+            let task = Task::Salvage(ShardQuery { statistics: statistics_used, limit, ..query.clone() });
+            let remains = self.gather::<Remains>(&task, self.every_shard()).await?;
+            let Remains { found, share, purged } = joined(remains.into_values(), k);
+            if statistics.as_ref().is_some_and(|sums| !sums.could_leave(&share, purged)) {
+                return Err(unscorable());
+            }
+            let last = found.hits.get(k as usize - 1);
+            if limit == k || found.floor.as_ref().is_none_or(|floor| last.is_some_and(|last| last <= floor)) {
+                return Ok(Winners { keys: found.hits, count: found.count, statistics });
+            }
+            limit = k;
+        }
+    }
+
+    pub async fn lifetimes(&self, ids: &[DocId]) -> Result<Lifetimes> {
+        let each = self.ask_about::<Vec<Stretch>>(&Task::Lifetimes, ids).await?;
+        let documents = each.iter().filter(|stretches| !stretches.is_empty()).count() as u64;
+        Ok(Lifetimes { snapshot: self.snapshot, documents, stretches: united(each.concat()) })
+    }
+}
+
+fn united(mut stretches: Vec<Stretch>) -> Vec<Stretch> {
+    stretches.sort_unstable();
+    let mut united: Vec<Stretch> = Vec::new();
+    for (start, end) in stretches {
+        match united.last_mut() {
+            Some((_, last_end)) if last_end.is_none_or(|last_end| start <= last_end) => {
+                *last_end = last_end.zip(end).map(|(last_end, end)| last_end.max(end));
+            }
+            _ => united.push((start, end)),
+        }
+    }
+    united
+}
+
+fn joined(shards: impl Iterator<Item = Remains>, k: u32) -> Remains {
+    let mut all = Remains { found: ShardHits::default(), share: Statistics::default(), purged: 0 };
+    for Remains { found, share, purged } in shards {
+        all.found.hits.extend(found.hits);
+        all.found.floor = all.found.floor.into_iter().chain(found.floor).min();
+        all.found.count = found.count.map(|count| count + all.found.count.unwrap_or(0));
+        all.share.add(&share);
+        all.purged += purged;
+    }
+    all.found.hits.sort_unstable();
+    all.found.hits.truncate(k as usize);
+    all
+}
+
+/// A shard's end of a salvage.
+pub(crate) async fn scan_remains(
+    host: &Host,
+    engine: &Engine,
+    view: View,
+    query: ShardQuery,
+) -> Result<Remains> {
+    let text = query.ranking.text().cloned().unwrap_or_default();
+    let survey = move || {
+        let (view, purged) = view.remains();
+        view.statistics(&text).map(|share| (view, share, purged))
+    };
+    let (view, share, purged) = host.compute_in(Lane::Long, survey).await?;
+    Ok(Remains { found: engine.search(view, query, Arc::new(NoAdvice)).await?, share, purged })
+}
+
+/// A request for the newest snapshot that a purge overtakes need only be sent again.
+pub(crate) fn overtaken(error: Error, asked: Option<Snapshot>) -> Error {
+    match (error.code, asked) {
+        (ErrorCode::SnapshotPurged, None) => {
+            Error::new(ErrorCode::Incomplete, "the search was cut off by a purge")
+        }
+        _ => error,
+    }
+}

@@ -1,0 +1,135 @@
+//! Reports: the expansions of `explain`, which are counted as facets are, and the term report.
+
+mod shard;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+pub(crate) use shard::count_terms;
+use tideline_model::{
+    Bucket, Error, ErrorCode, Expandable, Expansion, Facet, Figures, Filter, Match, Partition, Ranking,
+    Report, Reported, Result, Search, ShardTerms, Subject, TallyQuery, TallySource, TermReport, TermShare,
+    TermTable, Value,
+};
+use tideline_protocol::Task;
+use tideline_runtime::{Charge, Host, Purpose};
+use tideline_scheduler::Lane;
+use tideline_transport::decode;
+
+use crate::coordinator::Coordinator;
+
+/// Each takes some tens of kilobytes of a shard's answer.
+const PATTERNS_A_ROUND: usize = 16;
+/// A shard's answer is one frame on a link that searches share, so however few the shards are, it may
+/// take only this part of what a round may.
+const FEWEST_SHARES: usize = 8;
+/// Decoded and joined, shares take about this many times their size.
+const JOINING_FACTOR: usize = 6;
+
+/// A shard's answer in a round of a term report.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ShardAnswer {
+    /// An encoded [`TermShare`]. It is large, so it is encoded and decoded off the async threads.
+    Share(Bytes),
+    /// The share would be too long, and should be asked for in about so many pieces.
+    TooLong { pieces: usize },
+}
+
+impl Coordinator<'_> {
+    pub async fn report(&mut self, report: Report) -> Result<Reported> {
+        let Report { subject, within, scope, .. } = self.collection.schema.admit_report(report)?;
+        self.scope = scope;
+        let figures = async {
+            match subject {
+                Subject::Expansions(expression) => {
+                    self.expansions(&expression, within).await.map(Figures::Expansions)
+                }
+                Subject::Terms(terms) => self.term_table(terms, within).await.map(Figures::Terms),
+            }
+        };
+        let (chain, figures) = futures::try_join!(self.chain(), figures)?;
+        Ok(Reported { snapshot: self.snapshot, chain, figures })
+    }
+
+    async fn expansions(&self, expression: &Match, within: Option<Filter>) -> Result<Vec<Expansion>> {
+        let query = TallyQuery { filter: within, ..TallyQuery::default() };
+        let facet =
+            |it: &Expandable| (TallySource::Tokens(it.clone()), Facet::Top(Report::MAX_TOKENS as u32));
+        let token = |Bucket { value, count }| match value {
+            Value::Keyword(token) => Ok((token, count)),
+            _ => Err(unreadable()),
+        };
+        let expandables = expression.expandables();
+        let is_before_a_purge = self.collection.shards.iter().any(|shard| self.snapshot < shard.last_purge);
+        if expandables.is_empty() && is_before_a_purge {
+            // There is nothing to count, but only the shards know whether a search would be refused.
+            self.winners(&Search::top(1, Ranking::Listing)).await?;
+        }
+        let mut expansions = Vec::new();
+        for patterns in expandables.chunks(PATTERNS_A_ROUND) {
+            for buckets in self.buckets(&query, patterns.iter().map(facet).collect()).await? {
+                expansions.push(buckets.into_iter().map(token).collect::<Result<_>>()?);
+            }
+        }
+        Ok(expansions)
+    }
+
+    async fn term_table(&self, mut report: TermReport, within: Option<Filter>) -> Result<TermTable> {
+        let related = self.collect_related(report.filter.as_mut()).await?;
+        if related.is_some() {
+            // Only a ranking's proof vouches for the values, so a listing is made for its sake.
+            self.winners(&Search { filter: report.filter.clone(), ..Search::top(1, Ranking::Listing) })
+                .await?;
+        }
+        let mut table = TermTable::new(report.terms.len());
+        let max_bytes =
+            self.searcher.report_bytes / FEWEST_SHARES.max(self.collection.shard_count() as usize);
+        let is_salvage = self.salvage.is_some();
+        let asked = ShardTerms { report, within, partition: Partition::WHOLE, max_bytes, is_salvage };
+        let mut partitions = vec![Partition::WHOLE];
+        while let Some(partition) = partitions.pop() {
+            let task = Task::Terms(Box::new(ShardTerms { partition, ..asked.clone() }));
+            let mut shares = Vec::new();
+            let mut most_pieces = None;
+            for answer in self.gather(&task, self.every_shard()).await?.into_values() {
+                match answer {
+                    ShardAnswer::Share(share) => shares.push(share),
+                    ShardAnswer::TooLong { pieces } => most_pieces = most_pieces.max(Some(pieces)),
+                }
+            }
+            match most_pieces {
+                Some(pieces) if partition.can_be_divided() => partitions.extend(partition.divided(pieces)),
+                Some(_) => return Err(unreadable()),
+                None => {
+                    let host = &self.searcher.host;
+                    let _memory =
+                        reserve(host, JOINING_FACTOR * shares.iter().map(Bytes::len).sum::<usize>())?;
+                    table = host.compute_in(Lane::Long, move || with_shares(table, &shares)).await?;
+                }
+            }
+            asked.report.check_split_values(table.split.keys().flatten().count())?;
+        }
+        Ok(table.finished())
+    }
+}
+
+/// Adds all shards' shares of one partition to the table.
+fn with_shares(mut table: TermTable, shares: &[Bytes]) -> Result<TermTable> {
+    let mut segments = Vec::new();
+    for share in shares {
+        let share: TermShare = decode(share).ok_or_else(unreadable)?;
+        table.add(share.table);
+        segments.extend(share.segments);
+    }
+    table.add_families(&segments).ok_or_else(unreadable)?;
+    Ok(table)
+}
+
+/// Any number of reports may run at once, so each must find room. It will once others have ended.
+fn reserve(host: &Host, bytes: usize) -> Result<Charge> {
+    let reserved = host.memory.reserve(bytes as u64, Purpose::Report);
+    reserved.map_err(|error| Error::new(ErrorCode::Overloaded, format!("the term report must wait: {error}")))
+}
+
+fn unreadable() -> Error {
+    Error::new(ErrorCode::ShardUnavailable, "a shard gave an unreadable part of a report")
+}

@@ -1,0 +1,372 @@
+//! Drives the coordinator's state machines with frames and ticks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tideline_consensus::Log;
+use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
+use tideline_protocol::{
+    AttemptId, Batch, Fault, Gather, Hedge, Order, Plan, Reply, Round, RoundId, Spent, TICK, Target,
+};
+use tideline_scheduler::{Phase, RequestContext};
+use tideline_transport::Network;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+
+use crate::accounting::{client_of, explain_round};
+use crate::choice::{Aim, Holders};
+use crate::health::Peers;
+use crate::outbox::Outbox;
+use crate::retry_budget::RetryBudget;
+use crate::routes::Way;
+use crate::stragglers::Stragglers;
+
+/// A frame that finds its round's inbox full is lost, like any other.
+const INBOX_EVENTS: usize = 65_536;
+const EVENTS_A_STEP: usize = 256;
+const CHECK_LIMIT: Duration = Duration::from_secs(2);
+
+enum Event {
+    Reply {
+        from: NodeId,
+        attempt: AttemptId,
+        reply: Reply,
+        bytes: usize,
+    },
+    Batch {
+        from: NodeId,
+        attempt: AttemptId,
+        batch: Batch,
+        bytes: usize,
+    },
+    /// The last link of that way to the node broke.
+    Unreachable(NodeId, Way),
+    RelayLost(NodeId),
+}
+
+/// The rounds that this node coordinates.
+pub(crate) struct Rounds {
+    life: u64,
+    begun: AtomicU64,
+    me: NodeId,
+    outbox: Outbox,
+    log: Arc<Log>,
+    peers: Peers,
+    budget: RetryBudget,
+    inboxes: Mutex<BTreeMap<RoundId, mpsc::Sender<Event>>>,
+}
+
+/// What a search's rounds leave behind, also when they are dropped halfway.
+pub(crate) struct Trace {
+    pub is_watched: bool,
+    /// It came while searches were waiting long, or is long by nature. Then a node that is late is most
+    /// likely only busy, so only the shards of silent nodes move.
+    pub is_patient: bool,
+    began: Instant,
+    profile: Mutex<Profile>,
+    abandoned: Mutex<BTreeSet<ShardId>>,
+}
+
+/// A round under way. Dropping it cancels whatever it still waits for.
+struct Running<'a, R: Round> {
+    rounds: &'a Rounds,
+    trace: &'a Trace,
+    stragglers: Stragglers<'a>,
+    round: R,
+    /// By attempt. All its frames take one way, so a probe's answer doesn't overtake an ending.
+    paths: Vec<Path>,
+    context: Arc<RequestContext>,
+    began: Instant,
+    /// Of the attempt that has ended last.
+    last_spent: Spent,
+}
+
+struct Path {
+    node: NodeId,
+    /// `None` once it has broken.
+    way: Option<Way>,
+}
+
+impl Rounds {
+    /// `life` tells this start of the node from all others.
+    pub fn new(life: u64, network: Arc<dyn Network>, log: Arc<Log>) -> Self {
+        Self {
+            life,
+            begun: AtomicU64::new(0),
+            me: network.me(),
+            outbox: Outbox::new(network, log.clone()),
+            log,
+            peers: Peers::default(),
+            budget: RetryBudget::default(),
+            inboxes: Mutex::default(),
+        }
+    }
+
+    pub fn new_id(&self) -> RoundId {
+        RoundId { life: self.life, number: self.begun.fetch_add(1, Ordering::Relaxed) }
+    }
+
+    /// Puts each target's healthiest and least loaded replica first. Returns the nodes to [check](Self::check).
+    pub fn prefer_replicas(&self, targets: &mut [Target], aim: Aim, chance: u64) -> Vec<NodeId> {
+        let holders = Holders::of(targets);
+        let (standings, to_check) = self.peers.judge(&holders.nodes, |node| self.log.seems_alive(node));
+        holders.choose(targets, &standings, aim, self.me, chance);
+        self.probe(&to_check);
+        to_check
+    }
+
+    /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.
+    /// That it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
+    /// In an overload that has to do for one that was only late, since rounds would add to the load.
+    pub async fn check(self: Arc<Self>, node: NodeId, plan: Plan, is_in_overload: bool) {
+        if !self.peers.await_word(node).await {
+            return self.peers.checked(node, None);
+        }
+        if is_in_overload && !self.peers.has_refused(node) {
+            return self.peers.checked(node, Some(Duration::ZERO));
+        }
+        // Patient, as in an overload: asking again would tell nothing, and add to any queue.
+        let trace = Trace { is_patient: true, ..Trace::default() };
+        let began = Instant::now();
+        let answers = timeout(CHECK_LIMIT, self.run(&trace, Gather::new(plan))).await;
+        self.peers.checked(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
+    }
+
+    /// Sends the probes that no search waits for: to those of `nodes` that are down, and along ways that failed.
+    fn probe(&self, nodes: &[NodeId]) {
+        let down = Vec::from_iter(nodes.iter().copied().filter(|&node| self.peers.is_down(node)));
+        let (mut routes, now) = (self.outbox.routes(), Instant::now());
+        let [trial, nobodys] = [self.new_id(), self.new_id()].map(|round| AttemptId { round, number: 0 });
+        let trials =
+            routes.trials(trial.round, now).into_iter().filter(|&(node, _)| self.log.seems_alive(node));
+        let mut probes = Vec::from_iter(trials.map(|(node, way)| (way, node, trial, Order::Probe)));
+        for node in down {
+            routes.still_mute(node, now);
+            probes.push((routes.way_to(node), node, nobodys, Order::Probe));
+        }
+        drop(routes);
+        self.outbox.send(probes);
+    }
+
+    pub async fn run<R: Round>(&self, trace: &Trace, mut round: R) -> Result<R::Output> {
+        let (sender, mut inbox) = mpsc::channel(INBOX_EVENTS);
+        self.inboxes.lock().insert(round.dispatch().round(), sender);
+        self.budget.earn(round.dispatch().shard_count());
+        let mut running = Running {
+            rounds: self,
+            trace,
+            stragglers: Stragglers::new(&self.peers),
+            round,
+            paths: Vec::new(),
+            context: RequestContext::current(),
+            began: Instant::now(),
+            last_spent: Spent::default(),
+        };
+        let mut ticks = interval_at(Instant::now() + TICK, TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut events = Vec::new();
+        loop {
+            if let Some(outcome) = running.round.advance() {
+                return outcome;
+            }
+            running.flush();
+            // Replies first, so that no node is called silent while its word waits in the inbox.
+            tokio::select! {
+                biased;
+                _ = inbox.recv_many(&mut events, EVENTS_A_STEP) => events.drain(..).for_each(|it| running.take(it)),
+                _ = ticks.tick() => running.tick(),
+            }
+        }
+    }
+
+    pub fn deliver(&self, from: NodeId, attempt: AttemptId, reply: Reply, bytes: usize) {
+        if !matches!(reply, Reply::Spent(_)) {
+            self.peers.heard_from(from);
+        }
+        if let Some(inbox) = self.inboxes.lock().get(&attempt.round) {
+            inbox.try_send(Event::Reply { from, attempt, reply, bytes }).ok();
+        } else if let Reply::Running(_) = reply {
+            self.outbox.routes().probe_answered(from, attempt.round, Instant::now());
+        }
+    }
+
+    pub fn deliver_batch(&self, from: NodeId, attempt: AttemptId, batch: Batch, bytes: usize) {
+        self.peers.heard_from(from);
+        if let Some(inbox) = self.inboxes.lock().get(&attempt.round) {
+            inbox.try_send(Event::Batch { from, attempt, batch, bytes }).ok();
+        }
+    }
+
+    pub fn link_lost(&self, peer: NodeId) {
+        self.outbox.routes().relay_lost(peer, Instant::now());
+        self.tell_all(|| Event::RelayLost(peer));
+        self.unreachable(peer, Way::Direct);
+    }
+
+    pub fn unreachable(&self, node: NodeId, way: Way) {
+        if self.outbox.routes().way_to(node) == way {
+            self.blame(node, Some(way), &Fault::Unreachable, false);
+        }
+        self.tell_all(|| Event::Unreachable(node, way));
+    }
+
+    fn tell_all(&self, event: impl Fn() -> Event) {
+        for inbox in self.inboxes.lock().values() {
+            inbox.try_send(event()).ok();
+        }
+    }
+
+    /// There is no telling a relay's silence from that of a node behind it, so both are doubted.
+    fn blame(&self, node: NodeId, way: Option<Way>, fault: &Fault, is_in_overload: bool) {
+        if let (Some(way), Fault::Slow | Fault::Silent | Fault::Unreachable) = (way, fault) {
+            let may_go_direct = *fault != Fault::Slow && self.peers.is_down(node);
+            self.outbox.routes().failed(node, way, may_go_direct, Instant::now());
+        }
+        self.peers.blame(node, fault, is_in_overload);
+    }
+}
+
+impl<R: Round> Running<'_, R> {
+    fn take(&mut self, event: Event) {
+        match event {
+            Event::Unreachable(node, way) => {
+                if self.latest_way_to(node) == Some(way) {
+                    self.round.dispatch().link_lost(node);
+                }
+            }
+            Event::RelayLost(relay) => {
+                let broken = self.paths.iter_mut().filter(|path| path.way == Some(Way::Via(relay)));
+                let behind = Vec::from_iter(broken.filter_map(|path| path.way.take().map(|_| path.node)));
+                self.round.dispatch().relay_lost(&behind);
+            }
+            Event::Reply { reply: Reply::Spent(spent), .. } => {
+                self.context.add(Phase::Cpu, Duration::from_micros(spent.cpu_us));
+                self.last_spent = spent;
+            }
+            Event::Reply { from, attempt, reply, bytes } => {
+                self.trace.profile().bytes_received += bytes as u64;
+                self.receive(from, attempt, reply);
+            }
+            Event::Batch { from, attempt, batch, bytes } => {
+                self.trace.profile().bytes_received += bytes as u64;
+                batch.unpack(attempt, |reply| self.receive(from, attempt, reply));
+            }
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
+        if matches!(reply, Reply::Ended(..) | Reply::Answer(..) | Reply::Refused(..)) {
+            self.stragglers.answered(from, attempt.number);
+        }
+        self.round.receive(from, attempt, reply);
+    }
+
+    fn tick(&mut self) {
+        let (budget, before) = (&self.rounds.budget, self.round.dispatch().failovers());
+        self.round
+            .dispatch()
+            .set_patient(budget.is_spent() || self.trace.is_patient || self.stragglers.awaits_most());
+        self.round.tick();
+        // Moving work that is merely slow is a luxury. Leaving a node that is silent is not.
+        let may_move_any = budget.allows_a_hedge() && !self.trace.is_patient;
+        if let Some(hedge) = self.stragglers.hedge().filter(|_| !budget.is_spent()) {
+            self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive });
+        }
+        budget.spend(self.round.dispatch().failovers() - before);
+    }
+
+    fn flush(&mut self) {
+        if let Some(rise) = self.round.take_rise() {
+            let ms = self.trace.began.elapsed().as_secs_f32() * 1000.0;
+            self.trace.profile().cutoffs.push(Rise { ms, ..rise });
+        }
+        let mut faults = self.round.dispatch().take_faults();
+        faults.dedup();
+        for (node, fault) in faults {
+            tracing::debug!(%node, ?fault, "a replica gave no answer");
+            self.rounds.blame(node, self.latest_way_to(node), &fault, self.trace.is_patient);
+        }
+        let orders = self.round.dispatch().take_orders();
+        if !orders.is_empty() {
+            self.send(orders);
+        }
+    }
+
+    fn send(&mut self, mut orders: Vec<(NodeId, AttemptId, Order)>) {
+        let outbox = &self.rounds.outbox;
+        self.stragglers.asked(orders.iter().filter_map(|(node, _, order)| match order {
+            Order::Ask(ask) => Some((*node, ask.parts.len() as i32)),
+            _ => None,
+        }));
+        let routes = outbox.routes();
+        let client = client_of(&self.context);
+        for (node, _, order) in &mut orders {
+            match order {
+                Order::Ask(ask) => {
+                    ask.client = client;
+                    self.paths.push(Path { node: *node, way: Some(routes.way_to(*node)) });
+                }
+                Order::Cutoff(_) => self.trace.profile().cutoffs_sent += 1,
+                Order::Probe | Order::Cancel => {}
+            }
+        }
+        drop(routes);
+        // An attempt whose way has broken is left to its lease.
+        let way_of = |attempt: AttemptId| self.paths[attempt.number as usize].way;
+        outbox.send(orders.into_iter().filter_map(|(node, id, order)| Some((way_of(id)?, node, id, order))));
+    }
+
+    /// Otherwise the nodes behind a slow relay would take the blame, and lose their shards.
+    fn leave_late_relays(&self) {
+        let late = self.stragglers.were_late().zip(&self.paths);
+        let ways = late.filter_map(|(was_late, path)| Some((path.way?, was_late)));
+        self.rounds.outbox.routes().leave_late_relays(ways, Instant::now());
+    }
+
+    fn latest_way_to(&self, node: NodeId) -> Option<Way> {
+        self.paths.iter().rfind(|path| path.node == node)?.way
+    }
+}
+
+impl<R: Round> Drop for Running<'_, R> {
+    fn drop(&mut self) {
+        let dispatch = self.round.dispatch();
+        self.rounds.inboxes.lock().remove(&dispatch.round());
+        self.trace.abandoned.lock().extend(dispatch.awaited());
+        dispatch.cancel();
+        self.flush();
+        self.leave_late_relays();
+        explain_round(&self.context, self.began.elapsed(), self.last_spent);
+        self.round.add_costs_to(&mut self.trace.profile());
+    }
+}
+
+impl Default for Trace {
+    fn default() -> Self {
+        Self {
+            is_watched: false,
+            is_patient: false,
+            began: Instant::now(),
+            profile: Mutex::default(),
+            abandoned: Mutex::default(),
+        }
+    }
+}
+
+impl Trace {
+    pub fn profile(&self) -> MutexGuard<'_, Profile> {
+        self.profile.lock()
+    }
+
+    pub fn into_profile(self) -> Profile {
+        self.profile.into_inner()
+    }
+
+    /// The shards that had yet to answer when their round was dropped.
+    pub fn abandoned(&self) -> Vec<ShardId> {
+        self.abandoned.lock().iter().copied().collect()
+    }
+}

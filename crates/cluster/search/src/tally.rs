@@ -1,0 +1,201 @@
+//! The rounds in which shards count documents by value, at both ends: facets, and the values of `related`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tideline_index::View;
+use tideline_model::{
+    Bucket, Counts, Error, ErrorCode, Facet, Filter, Query, Related, Result, Search, Tally, TallyColumn,
+    TallyQuery, TallySource, Value,
+};
+use tideline_postings::{Pace, run_steps};
+use tideline_protocol::{FacetCount, TallySizes, Task, add_page, first_page};
+use tideline_runtime::Host;
+use tideline_scheduler::Lane;
+
+use crate::coordinator::Coordinator;
+use crate::fetch::Claim;
+use crate::line::Line;
+use crate::turns::in_turns;
+
+/// Adding up no more values than this takes less time than a change of threads.
+const QUICK_VALUES: usize = 2048;
+/// What a collected value takes beside its key, and how often it is held: in the filter, and encoded for the shards.
+const ENTRY_BYTES: usize = 16;
+const COPIES: usize = 2;
+
+impl Coordinator<'_> {
+    /// Puts its values into each `related` of the filter, the innermost first.
+    ///
+    /// Nothing is proven here. Each shard that later scans with the filter works out its own share of
+    /// the values again, and the ranking is served only if those shares add up to what was collected.
+    ///
+    /// The values count against this node's memory until the claim is dropped.
+    pub async fn collect_related(&self, filter: Option<&mut Filter>) -> Result<Option<Claim>> {
+        let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(None) };
+        let mut claim = self.searcher.room.claim();
+        let mut room = Room { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
+        while let Some(related) = filter.next_uncollected() {
+            let values = self.values_of(related, room).await?;
+            room = room.after(&values)?;
+            claim.take(COPIES * (values.key_bytes() + ENTRY_BYTES * values.len()))?;
+            related.values = Some(Arc::new(values));
+        }
+        Ok(Some(claim))
+    }
+
+    async fn values_of(&self, related: &Related, room: Room) -> Result<Counts> {
+        let mut values = Counts::default();
+        let mut next = Some(first_page(self.tally_sizes().page));
+        while let Some(selection) = next {
+            let column = TallyColumn {
+                source: TallySource::Attribute(related.by.clone()),
+                period: None,
+                selection: selection.clone(),
+            };
+            let query = TallyQuery {
+                filter: Some(related.to.clone()),
+                columns: vec![column],
+                ..TallyQuery::default()
+            };
+            let tallies = self.tallies(query).await?.swap_remove(0);
+            let add = move |tallies: &[Tally]| {
+                let next = add_page(&mut values, tallies, Some(selection));
+                (values, next)
+            };
+            (values, next) = self.add_up(tallies, add).await;
+            room.after(&values)?;
+        }
+        Ok(values)
+    }
+
+    pub async fn facets(&self, search: &Search) -> Result<BTreeMap<String, Vec<Bucket>>> {
+        let (Query::Ranked(ranking), false) = (&search.query, search.facets.is_empty()) else {
+            return Ok(BTreeMap::new());
+        };
+        let query =
+            TallyQuery { filter: search.filter.clone(), matching: ranking.into(), ..TallyQuery::default() };
+        let facets = search.facets.iter().map(|(name, &facet)| (TallySource::Attribute(name.clone()), facet));
+        let buckets = self.buckets(&query, facets.collect()).await?;
+        Ok(search.facets.keys().cloned().zip(buckets).collect())
+    }
+
+    /// The buckets of each facet, among the documents that `query` counts. All facets share each round, and
+    /// most need only one.
+    pub async fn buckets(
+        &self,
+        query: &TallyQuery,
+        facets: Vec<(TallySource, Facet)>,
+    ) -> Result<Vec<Vec<Bucket>>> {
+        let mut finished = vec![Vec::new(); facets.len()];
+        let begin = |place: usize| (place, FacetCount::new(facets[place].1, self.tally_sizes()));
+        let mut open: Vec<(usize, FacetCount)> = (0..facets.len()).map(begin).collect();
+        while !open.is_empty() {
+            let columns = open.iter().map(|(place, count)| column(&facets[*place], count)).collect();
+            let answers = self.tallies(TallyQuery { columns, ..query.clone() }).await?;
+            for ((place, mut count), tallies) in std::mem::take(&mut open).into_iter().zip(answers) {
+                let take = move |tallies: &[Tally]| {
+                    count.take(tallies);
+                    count
+                };
+                let count = self.add_up(tallies, take).await;
+                if count.key_bytes() > Value::MAX_RETURNED_BYTES {
+                    return Err(Error::too_many_values("top"));
+                }
+                match count.next() {
+                    Some(_) => open.push((place, count)),
+                    None => finished[place] = count.buckets().ok_or_else(unreadable)?,
+                }
+            }
+        }
+        Ok(finished)
+    }
+
+    /// For each of the query's columns, the tally of every shard.
+    async fn tallies(&self, query: TallyQuery) -> Result<Vec<Vec<Tally>>> {
+        let mut columns = vec![Vec::new(); query.columns.len()];
+        let task = Task::Tally(TallyQuery { is_salvage: self.salvage.is_some(), ..query.clone() });
+        for tallies in self.gather::<Vec<Tally>>(&task, self.every_shard()).await?.into_values() {
+            let fits = |(tally, column): (&Tally, &TallyColumn)| tally.makes_progress(&column.selection);
+            if tallies.len() != columns.len() || !tallies.iter().zip(&query.columns).all(fits) {
+                return Err(unreadable());
+            }
+            columns.iter_mut().zip(tallies).for_each(|(column, tally)| column.push(tally));
+        }
+        Ok(columns)
+    }
+
+    async fn add_up<T: Send + 'static>(
+        &self,
+        tallies: Vec<Tally>,
+        add: impl FnOnce(&[Tally]) -> T + Send + 'static,
+    ) -> T {
+        match tallies.iter().map(|tally| tally.counts.len()).sum::<usize>() <= QUICK_VALUES {
+            true => add(&tallies),
+            false => self.searcher.host.compute(0, move || add(&tallies)).await,
+        }
+    }
+
+    /// The shards share the room of a page, so that a round's answers have a bound however many they are.
+    fn tally_sizes(&self) -> TallySizes {
+        let TallySizes { commonest, page } = self.searcher.tally_sizes;
+        TallySizes { commonest, page: commonest.max(page / self.collection.shard_count()) }
+    }
+}
+
+/// What is left for the values of a filter's `related`.
+#[derive(Clone, Copy)]
+struct Room {
+    values: usize,
+    bytes: usize,
+}
+
+impl Room {
+    fn after(self, values: &Counts) -> Result<Self> {
+        match (self.values.checked_sub(values.len()), self.bytes.checked_sub(values.key_bytes())) {
+            (Some(values), Some(bytes)) => Ok(Self { values, bytes }),
+            _ => {
+                let (values, mib) = (Related::MAX_VALUES, Related::MAX_BYTES >> 20);
+                let message = format!(
+                    "filter: `related` finds more than {values} distinct values, or {mib} MiB of them; narrow its `to`"
+                );
+                Err(Error::new(ErrorCode::TooLarge, message))
+            }
+        }
+    }
+}
+
+fn column((source, facet): &(TallySource, Facet), count: &FacetCount) -> TallyColumn {
+    let selection = count.next().expect("only open facets are asked for").clone();
+    TallyColumn { source: source.clone(), period: facet.period(), selection }
+}
+
+fn unreadable() -> Error {
+    Error::new(ErrorCode::ShardUnavailable, "a shard gave an unreadable tally")
+}
+
+/// A shard's end of a tally.
+pub(crate) async fn tally(
+    host: &Host,
+    line: &Arc<Line>,
+    view: View,
+    query: TallyQuery,
+) -> Result<Vec<Tally>> {
+    let has_tokens = query.columns.iter().any(|column| matches!(column.source, TallySource::Tokens(_)));
+    let (line, its_line) = (line.clone(), line.clone());
+    let count = async move {
+        let view = if query.is_salvage { view.remains().0 } else { view };
+        view.tally(&query, &mut Pace::default(), &|| its_line.is_cancelled()).await
+    };
+    match has_tokens {
+        true => host.compute_in(Lane::Long, move || run_steps(count, &|| line.is_cancelled())).await,
+        false => in_turns(host, count).await,
+    }
+}
+
+/// A shard's share of the fingerprint of the filter's `related` values. It is 0 if there are none.
+pub(crate) async fn related_share(host: &Host, view: &View, filter: Option<&Filter>) -> Result<u64> {
+    let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
+    let (view, filter) = (view.clone(), filter.clone());
+    in_turns(host, async move { view.related_share(&filter, &mut Pace::default()).await }).await
+}

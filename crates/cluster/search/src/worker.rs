@@ -1,0 +1,401 @@
+//! Works on this node's shards for any coordinator. An attempt is one task and one scan, however
+//! many shards it is for.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tideline_consensus::Log;
+use tideline_index::View;
+use tideline_model::{Error, ErrorCode, Filter, RankKey, Result, ShardQuery, Statistics, TextQuery};
+use tideline_protocol::{Ask, AttemptId, Basis, Desk, Frame, Job, NodeScan, Order, Part, Reply, TICK, Task};
+use tideline_replication::Replication;
+use tideline_runtime::Host;
+use tideline_scan::Engine;
+use tideline_scheduler::{Phase, RequestContext, charged, timed};
+use tideline_state::ShardKey;
+use tideline_transport::{Network, decode, encode};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout};
+
+use crate::accounting::{context_for, spent_by};
+use crate::line::{Advice, Line};
+use crate::relay::Origin;
+use crate::routes::Way;
+use crate::{Settings, fetch, past, report, tally};
+
+/// Statistics of no more rows and terms than this take less time than a change of threads.
+const QUICK_ROWS: u64 = 1 << 18;
+const QUICK_TERMS: usize = 32;
+/// Likewise, looking up no more ids than this.
+const QUICK_IDS: usize = 32;
+
+pub(crate) struct Worker {
+    host: Host,
+    network: Arc<dyn Network>,
+    log: Arc<Log>,
+    replication: Arc<Replication>,
+    engine: Engine,
+    settings: Settings,
+    runtime: Handle,
+    desk: Mutex<Desk<Started>>,
+    has_work: Notify,
+    running: AtomicUsize,
+}
+
+/// What the desk holds of a job. Dropping it stops the job.
+struct Started {
+    line: Arc<Line>,
+    task: AbortHandle,
+}
+
+/// An attempt at work. However its task ends, it leaves the desk, or it would be reported as running.
+struct Shift {
+    worker: Arc<Worker>,
+    line: Arc<Line>,
+    ask: Ask,
+    /// When the node received it.
+    began: Instant,
+    has_waited: AtomicBool,
+}
+
+/// A shard that is ready to be scanned, with its share of the statistics.
+struct Member {
+    key: ShardKey,
+    view: View,
+    share: Statistics,
+}
+
+impl Worker {
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        log: Arc<Log>,
+        replication: Arc<Replication>,
+        engine: Engine,
+        settings: &Settings,
+    ) -> Arc<Self> {
+        let worker = Arc::new(Self {
+            host,
+            network,
+            log,
+            replication,
+            engine,
+            settings: settings.clone(),
+            runtime: Handle::current(),
+            desk: Mutex::new(Desk::new(settings.max_attempts)),
+            has_work: Notify::new(),
+            running: AtomicUsize::new(0),
+        });
+        tokio::spawn(worker.clone().expire_leases());
+        worker
+    }
+
+    /// How many shards are at work.
+    pub fn running(&self) -> usize {
+        self.running.load(Ordering::Relaxed)
+    }
+
+    pub fn obey(self: &Arc<Self>, from: Origin, attempt: AttemptId, order: Order) {
+        // A request's vector is decoded before the lock is taken.
+        let task = if let Order::Ask(ask) = &order { decode(&ask.task) } else { None };
+        let start = |ask| Some(self.start_job(from, attempt, ask, task?));
+        let replies = self.desk.lock().obey(from.node, attempt, order, start);
+        replies.into_iter().for_each(|reply| from.reply(&*self.network, &Frame::Reply(attempt, reply)));
+    }
+
+    async fn expire_leases(self: Arc<Self>) {
+        loop {
+            self.has_work.notified().await;
+            while !self.desk.lock().is_empty() {
+                tokio::time::sleep(TICK).await;
+                self.desk.lock().tick();
+            }
+        }
+    }
+
+    fn start_job(self: &Arc<Self>, coordinator: Origin, attempt: AttemptId, ask: Ask, task: Task) -> Started {
+        self.has_work.notify_one();
+        let k = if let Task::Scan(query) | Task::ScanWhole(query) = &task { query.limit } else { 0 };
+        let scan = NodeScan::new(attempt, &ask, k);
+        let line = Arc::new(Line::new(self.network.clone(), coordinator, attempt, scan));
+        let (worker, its_line) = (self.clone(), line.clone());
+        let began = Instant::now();
+        let context = context_for(ask.client);
+        let time_left = context.time_left().unwrap_or(Duration::MAX);
+        // At the deadline the work is dropped without a word, since its coordinator has given up too.
+        let job =
+            async move { timeout(time_left, Shift::begin(worker, its_line, ask, began).run(task)).await };
+        Started { line, task: self.runtime.spawn(context.scope(job)).abort_handle() }
+    }
+
+    async fn statistics(&self, view: &View, text: &TextQuery) -> Result<Statistics> {
+        if is_quick(view, text) {
+            return charged(|| view.statistics(text));
+        }
+        let (view, text) = (view.clone(), text.clone());
+        self.host.compute(0, move || view.statistics(&text)).await
+    }
+
+    async fn statistics_within(
+        &self,
+        view: &View,
+        text: &TextQuery,
+        filter: &Filter,
+    ) -> Result<(Statistics, Vec<bool>)> {
+        let is_quick = is_quick(view, text) && matches!(filter, Filter::In { .. });
+        let (view, text, filter) = (view.clone(), text.clone(), filter.clone());
+        let count = move || Ok((view.statistics(&text)?, view.terms_within(&text, &filter)?));
+        if is_quick { charged(count) } else { self.host.compute(0, count).await }
+    }
+}
+
+fn is_quick(view: &View, text: &TextQuery) -> bool {
+    text.terms.len() <= QUICK_TERMS && view.rows() <= QUICK_ROWS && view.is_in_memory()
+}
+
+impl Shift {
+    fn begin(worker: Arc<Worker>, line: Arc<Line>, ask: Ask, began: Instant) -> Self {
+        worker.running.fetch_add(ask.parts.len(), Ordering::Relaxed);
+        Self { worker, line, ask, began, has_waited: AtomicBool::new(false) }
+    }
+
+    async fn run(&self, task: Task) {
+        timed(Phase::CatchUp, self.catch_up()).await;
+        match task {
+            Task::Scan(query) => self.scan(self.members(&query).await, query).await,
+            Task::ScanWhole(mut query) => {
+                let members = self.members(&query).await;
+                members.iter().for_each(|member| query.statistics.add(&member.share));
+                self.scan(members, query).await;
+            }
+            Task::Statistics(ref text) => {
+                let (members, others) = self.members_at_once(Some(text));
+                if others.is_empty() {
+                    self.report_times();
+                }
+                let answers = members.iter().map(|it| Reply::Answer(it.key.shard, encode(&it.share)));
+                self.line.send_all(answers.collect(), self.worker.settings.page_hits);
+                self.answer_each(others, &task).await;
+            }
+            task => self.answer_each(self.ask.parts.iter().collect(), &task).await,
+        }
+    }
+
+    async fn answer_each(&self, parts: Vec<&Part>, task: &Task) {
+        let open = AtomicUsize::new(parts.len());
+        let answer = async |part: &Part| {
+            let answer = self.answer(part, task).await;
+            if open.fetch_sub(1, Ordering::Relaxed) == 1 {
+                self.report_times();
+            }
+            match answer {
+                Ok(answer) => self.line.send(Reply::Answer(part.shard, answer)),
+                Err(error) => self.refuse(self.key(part), error),
+            }
+        };
+        join_all(parts.into_iter().map(answer)).await;
+    }
+
+    /// Call before the last frame, which may end the round.
+    fn report_times(&self) {
+        self.line.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed())));
+    }
+
+    /// Left to itself, a replica that is behind would connect to the coordinator for the log.
+    async fn catch_up(&self) {
+        let needs = self.ask.parts.iter().map(|part| part.needs).max().unwrap_or_default();
+        if let Origin { node, way: Way::Via(relay) } = self.line.coordinator {
+            self.worker.log.pull_through(relay, node, needs).await;
+        }
+    }
+
+    async fn answer(&self, part: &Part, task: &Task) -> Result<Bytes> {
+        let (worker, view) = (&self.worker, self.view(part).await?);
+        Ok(match task {
+            Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
+            Task::StatisticsWithin(text, filter) => {
+                encode(&worker.statistics_within(&view, text, filter).await?)
+            }
+            Task::Lifetimes => {
+                let ids = part.ids.clone();
+                let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
+                encode(&worker.host.compute(0, lifetimes).await)
+            }
+            Task::Tally(query) => encode(&tally::tally(&worker.host, &self.line, view, query.clone()).await?),
+            Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids, None)?),
+            Task::Presence(filter) => {
+                let (ids, filter) = (part.ids.clone(), filter.clone());
+                encode(&worker.host.compute(0, move || view.presence(&ids, filter.as_ref())).await?)
+            }
+            Task::WriteSize => encode(&worker.host.compute(0, move || view.changes_in_last_write()).await),
+            Task::Terms(asked) => encode(&report::count_terms(&worker.host, view, asked).await?),
+            Task::Chain => encode(&view.chain()),
+            Task::Salvage(query) => {
+                encode(&past::scan_remains(&worker.host, &worker.engine, view, query.clone()).await?)
+            }
+            &Task::Fetch(include) => {
+                let (ids, bytes) = (part.ids.clone(), worker.settings.fetch_bytes);
+                encode(&worker.host.compute(0, move || fetch::page(&view, &ids, include, bytes)).await?)
+            }
+            Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
+        })
+    }
+
+    /// The shards that can be scanned. The others are refused at once.
+    async fn members(&self, query: &ShardQuery) -> Vec<Member> {
+        let ready = async |part: &Part| {
+            let view = self.view(part).await?;
+            let mut share = match query.ranking.text() {
+                Some(text) => self.worker.statistics(&view, text).await?,
+                None => Statistics::default(),
+            };
+            share.related = tally::related_share(&self.worker.host, &view, query.filter.as_ref()).await?;
+            Ok(Member { key: self.key(part), view, share })
+        };
+        let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();
+        let (mut members, others) = match &query.filter {
+            Some(filter) if !filter.all_related().is_empty() => (Vec::new(), self.ask.parts.iter().collect()),
+            _ => self.members_at_once(query.ranking.text()),
+        };
+        members.extend(join_all(others.into_iter().map(member)).await.into_iter().flatten());
+        members
+    }
+
+    /// The shards that need no waiting and no other thread, and then the parts that do or that fail.
+    /// With hundreds of small shards, a future for each would cost more than their work.
+    fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&Part>) {
+        let wanted = self.ask.parts.iter().map(|part| (self.key(part), part.needs));
+        let views = self.worker.replication.views_at_once(wanted, self.ask.snapshot);
+        let (mut ready, mut others) = (Vec::with_capacity(views.len()), Vec::new());
+        let is_usable = self.check_lineage().is_ok();
+        for (part, view) in self.ask.parts.iter().zip(views) {
+            match view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok()) {
+                Some(view) if text.is_none_or(|text| is_quick(&view, text)) => ready.push((part, view)),
+                _ => others.push(part),
+            }
+        }
+        let shares = match text {
+            Some(text) => View::statistics_of_each(&Vec::from_iter(ready.iter().map(|it| &it.1)), text),
+            None => vec![Ok(Statistics::default()); ready.len()],
+        };
+        let mut members = Vec::with_capacity(ready.len());
+        for ((part, view), share) in ready.into_iter().zip(shares) {
+            match share {
+                Ok(share) => members.push(Member { key: self.key(part), view, share }),
+                Err(_) => others.push(part),
+            }
+        }
+        (members, others)
+    }
+
+    async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
+        query.limit = self.line.scan.lock().limit();
+        query.statistics.related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
+        match self.scan_together(&members, &query).await {
+            Ok(()) => {}
+            // The error doesn't say whose the damage is, and the others must not be blamed for it.
+            Err(error) if error.code == ErrorCode::CorruptData && members.len() > 1 => {
+                for member in members {
+                    let key = member.key;
+                    self.scan_together(&[member], &query)
+                        .await
+                        .unwrap_or_else(|error| self.refuse(key, error));
+                }
+            }
+            Err(error) => members.iter().for_each(|member| self.refuse(member.key, error.clone())),
+        }
+    }
+
+    /// The basis and the share are read off what is really scanned, not echoed from the request.
+    async fn scan_together(&self, members: &[Member], query: &ShardQuery) -> Result<()> {
+        let Worker { engine, settings, .. } = &*self.worker;
+        let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
+        let reports =
+            self.ask.is_watched || views.iter().map(View::rows).sum::<u64>() >= settings.reporting_rows;
+        let advice = Arc::new(Advice { line: self.line.clone(), reports });
+        let results = engine.search_together(views, query.clone(), advice).await?;
+        self.report_times();
+        let (mut replies, mut basis) = (Vec::with_capacity(members.len()), None::<Basis>);
+        for (Member { key, view, share }, result) in members.iter().zip(results) {
+            let is_same = |basis: &Basis| basis.snapshot == view.snapshot();
+            let own = basis.filter(is_same).unwrap_or_else(|| Basis::new(view.snapshot(), &query.statistics));
+            replies.extend(self.line.scan.lock().end(
+                key.shard,
+                result,
+                own,
+                share.clone(),
+                settings.page_hits,
+            ));
+            basis = Some(own);
+        }
+        self.line.send_all(replies, settings.page_hits);
+        Ok(())
+    }
+
+    async fn view(&self, part: &Part) -> Result<View> {
+        let coordinator = self.line.coordinator.node;
+        let view = self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot, coordinator);
+        // The shards wait side by side, so the first one's wait stands for all.
+        let is_timed = !self.has_waited.swap(true, Ordering::Relaxed);
+        let view = if is_timed { timed(Phase::CatchUp, view).await? } else { view.await? };
+        self.check_lineage()?;
+        self.scoped(view)
+    }
+
+    fn check_lineage(&self) -> Result<()> {
+        if self.worker.log.lineage() != self.ask.lineage {
+            let why = "one of the two nodes has run since before the log was recovered by force";
+            return Err(Error::new(ErrorCode::ShardUnavailable, why));
+        }
+        Ok(())
+    }
+
+    /// What a peer says was admitted is checked again, or a wrong attribute would pass for damage.
+    fn scoped(&self, view: View) -> Result<View> {
+        Ok(match view.schema().admit_scope(self.ask.scope.clone())? {
+            Some(scope) => view.within(Some(&scope)),
+            None => view,
+        })
+    }
+
+    fn key(&self, part: &Part) -> ShardKey {
+        ShardKey { collection: self.ask.collection, shard: part.shard }
+    }
+
+    fn refuse(&self, key: ShardKey, error: Error) {
+        if error.code == ErrorCode::CorruptData {
+            tracing::warn!(%error, "a search found {key} damaged");
+            self.worker.replication.report_damage(key);
+        }
+        self.line.send(Reply::Refused(key.shard, error));
+    }
+}
+
+impl Drop for Shift {
+    fn drop(&mut self) {
+        let Self { worker, line, ask, .. } = self;
+        if !line.is_cancelled() {
+            worker.desk.lock().finish(line.coordinator.node, line.attempt);
+        }
+        worker.running.fetch_sub(ask.parts.len(), Ordering::Relaxed);
+    }
+}
+
+impl Job for Started {
+    fn advise(&mut self, cutoff: &RankKey) {
+        self.line.scan.lock().advise(cutoff);
+    }
+}
+
+impl Drop for Started {
+    fn drop(&mut self) {
+        self.line.cancel();
+        self.task.abort();
+    }
+}

@@ -1,0 +1,42 @@
+//! A log that version 0.1 applied must replay to the same outcomes and states for good. Otherwise a node that
+//! starts from an old snapshot and one that replays the entries before it would disagree.
+//!
+//! The fixture has 600 random commands of every kind, made by that version's own rules. If this test fails,
+//! leave the fixture alone, and put the new behaviour behind a new command or field.
+
+use tideline_codec::stored::convert_by_name;
+use tideline_codec::v1;
+use tideline_state::{Command, Keys, Ledger};
+
+/// Each command with the position that it gave, unless it was refused. Then the state after some numbers of them.
+type Fixture = (Vec<(v1::ledger::Command, Option<u64>)>, Vec<(u64, v1::ledger::Ledger, v1::ledger::Keys)>);
+
+const FIXTURE: &[u8] = include_bytes!("../fixtures/log-0.1");
+
+type Converted = (Vec<(Command, Option<u64>)>, Vec<(u64, Ledger, Keys)>);
+
+fn converted() -> Converted {
+    convert_by_name(&postcard::from_bytes::<Fixture>(FIXTURE).unwrap()).unwrap()
+}
+
+#[test]
+fn an_old_log_has_the_outcomes_and_states_that_it_had() {
+    let (commands, states) = converted();
+    let mut ledger = Ledger::default();
+    let mut keys = Keys::default();
+    for (index, (command, old_outcome)) in (1..).zip(commands) {
+        let at = ledger.position_of(index);
+        let outcome = keys.apply(&mut ledger, at, &command);
+        assert_eq!(outcome.ok().map(|position| position.0), old_outcome, "entry {index}: {command:?}");
+        if let Some((_, old_ledger, old_keys)) = states.iter().find(|state| state.0 == index) {
+            assert_eq!((&ledger, &keys), (old_ledger, old_keys), "after entry {index}");
+        }
+    }
+}
+
+/// The decoder skips what it doesn't know, so a field that was renamed or removed would vanish in silence.
+#[test]
+fn todays_types_keep_every_field_of_the_old_ones() {
+    let back: Fixture = convert_by_name(&converted()).unwrap();
+    assert!(postcard::to_stdvec(&back).unwrap() == FIXTURE);
+}

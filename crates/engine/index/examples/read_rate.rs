@@ -1,0 +1,64 @@
+//! What it costs to score scattered f32 rows, beside a bare read of as many bytes, which nothing can beat.
+//!
+//!     cargo run --release -p tideline-index --example read_rate -- FOLDER DOCUMENTS
+//!
+//! The shard is built in the folder once and then used again. One row in a hundred is read.
+
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tideline_corpus::{Corpus, Dice, Settings};
+use tideline_index::{Shard, prepare};
+use tideline_kernels::{Isa, LINE_BYTES};
+use tideline_model::{Result, Snapshot};
+use tideline_runtime::{Disk, RealDisk};
+
+const ROUNDS: usize = 201;
+/// The fastest of 1, 2, 4 and 8.
+const BARE_ROWS: usize = 8;
+
+fn main() -> Result<()> {
+    let argument = |place| std::env::args().nth(place).expect("a folder and a number");
+    let documents = argument(2).parse().expect("a number");
+    let corpus = Corpus::new(Settings { documents, words: 1, ..Settings::default() });
+    let (disk, schema) = (Arc::new(RealDisk::open(argument(1).into()).expect("a folder")), corpus.schema());
+    let shard = Shard::open(disk.clone(), "shard", schema.clone(), Default::default())?;
+    if shard.applied() == Snapshot(0) {
+        shard
+            .apply(Snapshot(1), prepare(&schema, &schema.admit_write(corpus.write(0..documents))?.changes))?;
+        shard.checkpoint()?;
+    }
+    let name = disk.list("shard").expect("just opened").into_iter().find(|name| name.ends_with(".segment"));
+    let file = disk.map_scattered(&format!("shard/{}", name.expect("one was written"))).expect("just opened");
+    let (view, query) = (shard.view(Snapshot(1)), vec![0.5; corpus.settings().dimensions as usize]);
+    let segment = &view.segments()?[0];
+    let ways: Vec<_> = Isa::available().map(Some).chain([None]).collect();
+    let (mut times, mut dice) = (vec![Vec::new(); ways.len()], Dice::new(&[0]));
+    for _ in 0..ROUNDS {
+        for (way, times) in ways.iter().zip(&mut times) {
+            let ordinals: Vec<u32> = (0..segment.rows()).filter(|_| dice.percent(1)).collect();
+            let start = Instant::now();
+            match way {
+                Some(isa) => drop(segment.dots(*isa, &query, &ordinals)?),
+                None => read_bare(&file, size_of_val(&query[..]), &ordinals),
+            }
+            times.push(start.elapsed() / ordinals.len() as u32);
+        }
+    }
+    for (way, mut times) in ways.into_iter().zip(times) {
+        times.sort();
+        let name = way.map_or("bare".into(), |isa| format!("{isa:?}"));
+        println!("{name:16} a row: {:.0?} at best, {:.0?} in the median", times[0], times[ROUNDS / 2]);
+    }
+    Ok(())
+}
+
+/// Touches each cache line of each row. The vectors are the first section of a segment's file.
+fn read_bare(file: &[u8], row_bytes: usize, ordinals: &[u32]) {
+    for ordinals in ordinals.as_chunks::<BARE_ROWS>().0 {
+        let rows = ordinals.map(|ordinal| &file[ordinal as usize * row_bytes..][..row_bytes]);
+        let touch = |sum, at: usize| rows.iter().fold(sum, |sum: u8, row| sum ^ row[at]);
+        black_box((0..row_bytes).step_by(LINE_BYTES).fold(0, touch));
+    }
+}

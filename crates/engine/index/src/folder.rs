@@ -1,0 +1,198 @@
+//! A shard's folder, and the one step that changes what it durably holds.
+//!
+//! ```text
+//! manifest           "TLMF", version (u32), a stored `Listing`, CRC-32 of all that; little-endian
+//! <digest>.segment   named by the BLAKE3 hash of its bytes
+//! <count>.draft      a segment that is being written
+//! <digest>.part      a segment that is being copied from a peer
+//! ```
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_codec::stored::{self, Stored};
+use tideline_codec::v1;
+use tideline_model::{Digest, Error, ErrorCode, Result, Snapshot};
+use tideline_runtime::{Disk, is_shortage};
+
+const MAGIC: &[u8] = b"TLMF";
+/// Of the file's layout. The listing inside has a version of its own.
+const VERSION: u32 = 1;
+const MANIFEST: &str = "manifest";
+const NEXT_MANIFEST: &str = "manifest.draft";
+pub(crate) const SEGMENT: &str = ".segment";
+pub(crate) const DRAFT: &str = ".draft";
+pub(crate) const PART: &str = ".part";
+
+/// The files that together hold exactly the changes numbered up to `durable`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub durable: Snapshot,
+    pub files: Vec<SegmentFile>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentFile {
+    pub digest: Digest,
+    pub length: u64,
+}
+
+impl SegmentFile {
+    pub(crate) fn name(&self, suffix: &str) -> String {
+        format!("{}{suffix}", self.digest)
+    }
+}
+
+impl Stored for Listing {
+    type V1 = v1::data::Listing;
+}
+
+impl Listing {
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.length).sum()
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = [MAGIC, &VERSION.to_le_bytes(), &stored::encode(self)].concat();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let (content, sum) = bytes.split_last_chunk().ok_or_else(|| Error::corrupt("cut short"))?;
+        verify(content, u32::from_le_bytes(*sum))?;
+        let body = content.strip_prefix(MAGIC).and_then(|rest| rest.strip_prefix(&VERSION.to_le_bytes()));
+        decode(body.ok_or_else(|| Error::corrupt("not a manifest of a known version"))?)
+    }
+
+    pub(crate) fn names(&self, name: &str, suffix: &str) -> bool {
+        self.files.iter().any(|file| file.name(suffix) == name)
+    }
+}
+
+pub(crate) struct Folder {
+    pub disk: Arc<dyn Disk>,
+    path: String,
+}
+
+impl Folder {
+    pub fn new(disk: Arc<dyn Disk>, path: &str) -> Self {
+        Self { disk, path: path.to_owned() }
+    }
+
+    pub fn path_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.path)
+    }
+
+    /// What the folder durably holds. Without a manifest that is nothing, unless segments show
+    /// that there once was one.
+    pub fn listing(&self) -> Result<Listing> {
+        let path = self.path_of(MANIFEST);
+        if let Some(bytes) = self.disk.read(&path).map_err(unreadable(&path))? {
+            return Listing::decode(&bytes).map_err(|error| error.within(path));
+        }
+        let names = self.disk.list(&self.path).map_err(unreadable(&self.path))?;
+        match names.iter().any(|name| name.ends_with(SEGMENT)) {
+            true => Err(Error::corrupt("missing").within(path)),
+            false => Ok(Listing::default()),
+        }
+    }
+
+    /// Gives each synced file in `arrivals` its name as a segment, makes `listing` the manifest, and
+    /// removes the segments that it omits. One call at a time.
+    ///
+    /// After a failure or a crash the manifest is the old one or the new, and both are whole.
+    pub fn commit(&self, listing: &Listing, arrivals: &[(String, SegmentFile)]) -> Result<()> {
+        self.replace_manifest(listing, arrivals).map_err(unwritable(&self.path))?;
+        self.sweep(|name| name.ends_with(SEGMENT) && !listing.names(name, SEGMENT));
+        Ok(())
+    }
+
+    fn replace_manifest(&self, listing: &Listing, arrivals: &[(String, SegmentFile)]) -> io::Result<()> {
+        let (manifest, next) = (self.path_of(MANIFEST), self.path_of(NEXT_MANIFEST));
+        if self.disk.length(&manifest).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            // Otherwise a crash below would leave segments that look as if they had lost theirs.
+            self.disk.replace(&manifest, &Listing::default().encode())?;
+        }
+        // First the step that needs room: if the disk is full, the arrivals are still only drafts.
+        let mut file = self.disk.create(&next)?;
+        file.append(&listing.encode())?;
+        file.sync()?;
+        for (path, arrival) in arrivals {
+            self.disk.rename(path, &self.path_of(&arrival.name(SEGMENT)))?;
+        }
+        self.disk.sync_folder(&self.path)?;
+        self.disk.rename(&next, &manifest)?;
+        self.disk.sync_folder(&self.path)
+    }
+
+    /// Removes what a crash left behind. A copy in progress stays, so that it can be resumed.
+    pub fn tidy(&self, listing: &Listing) {
+        self.sweep(|name| name.ends_with(DRAFT));
+        // If this fails they only waste room, until a commit or an erasure removes them.
+        if let Err(error) = self.remove_strays(listing) {
+            tracing::warn!(%error, "cannot remove segments that are no longer needed");
+        }
+    }
+
+    /// Removes the segments that are neither in the manifest nor `in_use`. No commit may be under way.
+    pub fn remove_strays(&self, in_use: &Listing) -> Result<()> {
+        let (saved, mut names) =
+            (self.listing()?, self.disk.list(&self.path).map_err(unwritable(&self.path))?);
+        names.retain(|name| {
+            name.ends_with(SEGMENT) && !saved.names(name, SEGMENT) && !in_use.names(name, SEGMENT)
+        });
+        if names.is_empty() {
+            return Ok(());
+        }
+        // After a failed commit, the manifest that we read may not yet be the one on the disk.
+        self.disk.sync_folder(&self.path).map_err(unwritable(&self.path))?;
+        names
+            .iter()
+            .try_for_each(|name| self.disk.remove(&self.path_of(name)))
+            .map_err(unwritable(&self.path))
+    }
+
+    /// A file that cannot be removed only wastes room until the next sweep.
+    pub fn sweep(&self, is_waste: impl Fn(&str) -> bool) {
+        match self.disk.list(&self.path) {
+            Ok(names) => {
+                names.iter().filter(|name| is_waste(name)).for_each(|name| self.discard(&self.path_of(name)))
+            }
+            Err(error) => {
+                tracing::warn!(self.path, %error, "cannot look for files that are no longer needed")
+            }
+        }
+    }
+
+    pub fn discard(&self, path: &str) {
+        if let Err(error) = self.disk.remove(path) {
+            tracing::warn!(path, %error, "cannot remove a file that is no longer needed");
+        }
+    }
+}
+
+pub(crate) fn verify(bytes: &[u8], checksum: u32) -> Result<()> {
+    compare(crc32fast::hash(bytes), checksum)
+}
+
+pub(crate) fn compare(checksum: u32, expected: u32) -> Result<()> {
+    if checksum == expected { Ok(()) } else { Err(Error::corrupt("checksum mismatch")) }
+}
+
+pub(crate) fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
+    stored::decode(bytes).map_err(|error| Error::corrupt(error.to_string()))
+}
+
+/// A damaged replica is given up, so a shortage must not pass for damage: it may strike every node at once.
+pub(crate) fn unreadable(path: &str) -> impl Fn(io::Error) -> Error {
+    move |error| {
+        let code = if is_shortage(&error) { Error::code_for(&error) } else { ErrorCode::CorruptData };
+        Error::new(code, format!("reading {path}: {error}"))
+    }
+}
+
+pub(crate) fn unwritable(path: &str) -> impl Fn(io::Error) -> Error {
+    move |error| Error::disk(format_args!("writing {path}"), &error)
+}

@@ -1,0 +1,258 @@
+//! A segment's file. Integers are little-endian.
+//!
+//! ```text
+//! vectors    see `content`
+//! records    see `content`
+//! postings   see `tideline-postings`
+//! codes      see `tideline-vectors`
+//! rows       see `rows`
+//! footer     for each section its length (u64) and CRC-32; "TLSG"; the version (u32); CRC-32 of the footer
+//! ```
+//!
+//! Zeros pad each section to a multiple of 64 bytes.
+
+use std::convert::Infallible;
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
+use tideline_model::{Digest, Error, Result};
+use tideline_postings::Postings;
+use tideline_runtime::{Disk, File, aligned_bytes};
+use tideline_vectors::{Codes, Head};
+
+use super::{Body, Rows, Segment};
+use crate::bases;
+use crate::folder::{Folder, SegmentFile, compare, unreadable, unwritable, verify};
+use crate::scrub::READ_BYTES;
+
+const MAGIC: &[u8] = b"TLSG";
+/// Of the footer and the list of sections. A change within a section is announced by a field of the rows.
+const VERSION: u32 = 1;
+const SECTIONS: usize = 5;
+const FOOTER_BYTES: usize = SECTIONS * 12 + MAGIC.len() + 8;
+const ALIGNMENT: usize = 64;
+/// Writes are whole multiples of a huge page, so that Linux can cache and map them as such. A scattered
+/// read then seldom waits for the page tables.
+const WRITE_BYTES: usize = 2 << 20;
+/// Smaller files are mapped once: a process has only so many maps, and reading ahead costs them little.
+const SECOND_MAP_BYTES: usize = 16 << 20;
+/// A large merge syncs as it goes, or its dirty pages would delay the syncs that clients wait for.
+const SYNC_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Section {
+    Vectors,
+    Records,
+    Postings,
+    Codes,
+    Rows,
+}
+
+/// Takes a segment's sections in the order of the file.
+pub(crate) trait Sink {
+    fn write(&mut self, bytes: &[u8]) -> Result<()>;
+
+    fn end_section(&mut self) -> Result<()>;
+
+    fn finish(self, rows: Rows) -> Result<Segment>;
+}
+
+#[derive(Default)]
+pub(crate) struct Memory {
+    sections: Vec<Bytes>,
+    current: Vec<u8>,
+}
+
+impl Sink for Memory {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.current.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn end_section(&mut self) -> Result<()> {
+        self.sections.push(aligned_copy(&self.current));
+        self.current.clear();
+        Ok(())
+    }
+
+    fn finish(self, rows: Rows) -> Result<Segment> {
+        let [vectors, records, postings, codes] =
+            self.sections.try_into().expect("four sections precede rows");
+        Ok(Segment::in_memory(rows, Body { vectors, records, postings, codes }))
+    }
+}
+
+/// A file that is being written.
+pub(crate) struct Draft<'a> {
+    disk: &'a dyn Disk,
+    path: &'a str,
+    file: Box<dyn File>,
+    buffer: Vec<u8>,
+    whole: blake3::Hasher,
+    synced: u64,
+    section: (usize, crc32fast::Hasher),
+    footer: Vec<u8>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn create(folder: &'a Folder, path: &'a str) -> Result<Self> {
+        let file = folder.disk.create(path).map_err(unwritable(path))?;
+        let (buffer, whole, synced, section, footer) = Default::default();
+        Ok(Self { disk: &*folder.disk, path, file, buffer, whole, synced, section, footer })
+    }
+
+    fn flush(&mut self, is_last: bool) -> Result<()> {
+        let length = self.buffer.len() - if is_last { 0 } else { self.buffer.len() % WRITE_BYTES };
+        self.file.append(&self.buffer[..length]).map_err(unwritable(self.path))?;
+        self.whole.update(&self.buffer[..length]);
+        self.buffer.drain(..length);
+        if is_last || self.whole.count() - self.synced >= SYNC_BYTES {
+            self.file.sync().map_err(unwritable(self.path))?;
+            self.synced = self.whole.count();
+        }
+        Ok(())
+    }
+}
+
+impl Sink for Draft<'_> {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        for piece in bytes.chunks(WRITE_BYTES) {
+            self.section.0 += piece.len();
+            self.section.1.update(piece);
+            self.buffer.extend_from_slice(piece);
+            if self.buffer.len() >= WRITE_BYTES {
+                self.flush(false)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_section(&mut self) -> Result<()> {
+        let (length, checksum) = std::mem::take(&mut self.section);
+        self.footer.extend((length as u64).to_le_bytes());
+        self.footer.extend(checksum.finalize().to_le_bytes());
+        self.buffer.extend(std::iter::repeat_n(0, length.next_multiple_of(ALIGNMENT) - length));
+        Ok(())
+    }
+
+    /// Opens the synced file as a restart would, so what is served is known to be what is stored.
+    fn finish(mut self, rows: Rows) -> Result<Segment> {
+        self.write(&tideline_codec::stored::encode(&rows))?;
+        self.end_section()?;
+        self.footer.extend([MAGIC, &VERSION.to_le_bytes()].concat());
+        self.footer.extend(crc32fast::hash(&self.footer).to_le_bytes());
+        self.buffer.append(&mut self.footer);
+        self.flush(true)?;
+        let listed = SegmentFile { digest: Digest(self.whole.finalize().into()), length: self.whole.count() };
+        Segment::open(self.disk, self.path, listed, false)
+    }
+}
+
+/// An open file. It stays readable after it is removed.
+pub(crate) struct Mapped {
+    pub listed: SegmentFile,
+    /// For reading long runs.
+    pub whole: Bytes,
+    /// The same bytes, for reading one row without pulling its neighbours into the page cache.
+    scattered: Bytes,
+    sections: [(Range<usize>, u32); SECTIONS],
+}
+
+impl Mapped {
+    pub(super) fn open(disk: &dyn Disk, path: &str, listed: SegmentFile) -> Result<Self> {
+        let whole = disk.map(path).map_err(unreadable(path))?;
+        if whole.len() as u64 != listed.length {
+            return Err(Error::corrupt(format!("{} bytes, expected {}", whole.len(), listed.length)));
+        }
+        let body_bytes = whole.len().saturating_sub(FOOTER_BYTES);
+        let footer = disk.read_at(path, body_bytes as u64, FOOTER_BYTES).map_err(unreadable(path))?;
+        let sections = read_footer(&footer, body_bytes).map_err(|error| error.within("footer"))?;
+        let scattered = match whole.len() < SECOND_MAP_BYTES {
+            true => whole.clone(),
+            false => disk.map_scattered(path).map_err(unreadable(path))?,
+        };
+        Ok(Self { listed, whole, scattered, sections })
+    }
+
+    pub(super) fn section_bytes(&self, section: Section) -> u64 {
+        self.sections[section as usize].0.len() as u64
+    }
+
+    pub(super) fn scattered(&self, section: Section) -> Bytes {
+        self.scattered.slice(self.sections[section as usize].0.clone())
+    }
+
+    pub(super) fn unchecked(&self, section: Section) -> Bytes {
+        self.whole.slice(self.sections[section as usize].0.clone())
+    }
+
+    pub(super) fn postings(&self, is_foreign: bool) -> Result<Postings> {
+        let open = if is_foreign { Postings::open_foreign } else { Postings::open_mapped };
+        open(self.unchecked(Section::Postings), self.sections[Section::Postings as usize].1)
+    }
+
+    /// A checked copy on the heap.
+    pub(super) fn copy(&self, disk: &dyn Disk, path: &str, section: Section) -> Result<Bytes> {
+        let copy = self.read(self.sections[section as usize].0.clone(), Some((disk, path)))?;
+        self.check(section, &[&copy]).map(|()| copy)
+    }
+
+    /// Checked, and on the heap. They are copied from the map if the file's `place` is not known.
+    pub(super) fn codes(&self, rows: &Rows, place: Option<(&dyn Disk, &str)>) -> Result<Option<Codes>> {
+        let Range { start, end } = self.sections[Section::Codes as usize].0;
+        let peeked = self.read(start..end.min(start + Head::PEEK_BYTES), place)?;
+        let head_end = end.min(start + Head::length(&peeked));
+        let head = self.read(start..head_end, place)?;
+        let blocks = self.read(head_end..end, place)?;
+        self.check(Section::Codes, &[&head, &blocks])?;
+        let Some(dimensions) = rows.dimensions else { return Ok(None) };
+        let mut head = Head::read(&head, dimensions)?;
+        head.basis = head.basis.map(bases::intern);
+        Codes::new(head, blocks, dimensions, rows.documents()).map(Some)
+    }
+
+    /// It is read from its `place` if there is one, and not from the map, so that a bad sector is just an error.
+    fn read(&self, range: Range<usize>, place: Option<(&dyn Disk, &str)>) -> Result<Bytes> {
+        let Some((disk, path)) = place else { return Ok(aligned_copy(&self.whole[range])) };
+        aligned_bytes(range.len(), |copy: &mut [u8]| {
+            for (piece, offset) in
+                copy.chunks_mut(READ_BYTES as usize).zip((range.start as u64..).step_by(READ_BYTES as usize))
+            {
+                let read = disk.read_at(path, offset, piece.len()).map_err(unreadable(path))?;
+                piece[..read.len()].copy_from_slice(&read);
+            }
+            Ok(())
+        })
+    }
+
+    fn check(&self, section: Section, pieces: &[&[u8]]) -> Result<()> {
+        let mut checksum = crc32fast::Hasher::new();
+        pieces.iter().for_each(|piece| checksum.update(piece));
+        let checked = compare(checksum.finalize(), self.sections[section as usize].1);
+        checked.map_err(|error| error.within(format_args!("section {section:?}")))
+    }
+}
+
+fn read_footer(footer: &[u8], body_bytes: usize) -> Result<[(Range<usize>, u32); SECTIONS]> {
+    let whole = footer.split_last_chunk().filter(|_| footer.len() == FOOTER_BYTES);
+    let (mut content, checksum) = whole.ok_or_else(|| Error::corrupt("cut short"))?;
+    verify(content, u32::from_le_bytes(*checksum))?;
+    let mut end = 0;
+    let sections = std::array::from_fn(|_| {
+        let (start, length) = (end, content.get_u64_le().min(body_bytes as u64 + 1) as usize);
+        end += length.next_multiple_of(ALIGNMENT);
+        (start..start + length, content.get_u32_le())
+    });
+    if content.strip_prefix(MAGIC) != Some(&VERSION.to_le_bytes()) {
+        return Err(Error::corrupt("not a segment of a known version"));
+    }
+    if end == body_bytes { Ok(sections) } else { Err(Error::corrupt("the sections do not fill the file")) }
+}
+
+pub(super) fn aligned_copy(bytes: &[u8]) -> Bytes {
+    let Ok(copy) = aligned_bytes(bytes.len(), |copy| {
+        copy.copy_from_slice(bytes);
+        Ok::<_, Infallible>(())
+    });
+    copy
+}

@@ -1,0 +1,267 @@
+//! A segment: an immutable batch of changes, in memory or in one file.
+//!
+//! Each change has an ordinal. Upserts come first, ordered by `cluster_by`, id and number, and only
+//! they have postings, codes and content. Deletes, purges and erased changes follow, and patches come last.
+
+mod build;
+mod clusters;
+mod column;
+mod content;
+mod dots;
+mod file;
+mod members;
+mod memory;
+mod merge;
+mod patch_rows;
+mod rows;
+mod vectors;
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tideline_kernels::Isa;
+use tideline_model::{Change, Document, ErasedScope, Error, Patch, Result};
+use tideline_postings::Postings;
+use tideline_runtime::Disk;
+use tideline_vectors::{Basis, Codes};
+
+pub(crate) use build::build_run;
+pub use build::{CommittedWrite, Prepared, prepare};
+pub(crate) use clusters::Clusters;
+pub(crate) use column::{Column, keys_of};
+pub(crate) use file::{Draft, Mapped, Memory};
+pub(crate) use members::Members;
+pub(crate) use merge::{Merge, Source, check_open};
+pub(crate) use rows::{Mark, Rows};
+pub(crate) use vectors::Vectors;
+
+use crate::folder::{SegmentFile, decode};
+use crate::history::Removals;
+use crate::patched::PatchLog;
+use file::Section;
+use rows::IdTable;
+
+/// Less than a token of any ordinary text takes on disk.
+const LEAST_TOKEN_BYTES: u64 = 2;
+
+pub(crate) struct Segment {
+    pub rows: Rows,
+    pub removals: Removals,
+    /// What later writes have patched in its documents.
+    pub patch_log: PatchLog,
+    /// `None` until a checkpoint.
+    pub file: Option<Mapped>,
+    /// What it takes on disk, or about what it will.
+    pub bytes: u64,
+    /// The same, unless its text repeats itself. That takes next to nothing, but a merge unpacks every token.
+    pub merge_bytes: u64,
+    pub id_descents: Box<[u32]>,
+    /// Set by the first view, which knows the schema.
+    pub clusters: OnceLock<Option<Clusters>>,
+    /// When a basis was last sought for it in vain: see [`crate::Shard::file_to_rotate`].
+    pub basis_round: AtomicU64,
+    ids: IdTable,
+    vectors: Bytes,
+    records: Bytes,
+    resident: Mutex<Resident>,
+}
+
+#[derive(Default)]
+struct Resident {
+    /// Held for as long as the present may need them, or old snapshots go on asking for them.
+    readers: Option<Arc<Readers>>,
+    was_asked_for: bool,
+    /// This process did not write the file, and has yet to check the shape of its postings and codes.
+    is_foreign: bool,
+}
+
+/// What a scan reads, already checked.
+pub(crate) struct Readers {
+    pub postings: Postings,
+    /// `None` in a collection without vectors.
+    pub codes: Option<Codes>,
+}
+
+/// All of a segment that is only in memory, but for its rows.
+struct Body {
+    vectors: Bytes,
+    records: Bytes,
+    postings: Bytes,
+    codes: Bytes,
+}
+
+impl Readers {
+    fn new(rows: &Rows, postings: Postings, codes: Option<Codes>) -> Result<Arc<Self>> {
+        if postings.documents() != rows.documents() {
+            return Err(Error::corrupt("the postings are of other documents"));
+        }
+        Ok(Arc::new(Self { postings, codes }))
+    }
+}
+
+impl Segment {
+    fn new(rows: Rows, vectors: Bytes, records: Bytes, bytes: u64, file: Option<Mapped>) -> Self {
+        let rows = rows.with_id_length();
+        let (ids, removals) = (IdTable::new(&rows), Removals::new(&rows));
+        let merge_bytes = bytes.max(LEAST_TOKEN_BYTES * rows.tokens());
+        let id_descents = rows.id_descents();
+        let patch_log = PatchLog::default();
+        Self {
+            rows,
+            removals,
+            patch_log,
+            file,
+            bytes,
+            merge_bytes,
+            id_descents,
+            clusters: OnceLock::new(),
+            basis_round: AtomicU64::new(0),
+            ids,
+            vectors,
+            records,
+            resident: Mutex::default(),
+        }
+    }
+
+    fn in_memory(rows: Rows, body: Body) -> Self {
+        let parts = [&body.vectors, &body.records, &body.postings, &body.codes];
+        let bytes = parts.map(Bytes::len).iter().sum::<usize>() + rows.rough_bytes();
+        let codes = rows.dimensions.map(|dimensions| Codes::read(&body.codes, dimensions, rows.documents()));
+        let readers = Postings::open(body.postings)
+            .and_then(|it| Readers::new(&rows, it, codes.transpose()?))
+            .expect("just built");
+        let segment = Self::new(rows, body.vectors, body.records, bytes as u64, None);
+        segment.resident.lock().readers = Some(readers);
+        segment
+    }
+
+    /// Leaves the postings and codes on disk, until [`Self::make_resident`].
+    pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile, is_foreign: bool) -> Result<Self> {
+        let open = || {
+            let file = Mapped::open(disk, path, listed)?;
+            // Decoding leaves up to half of each vector spare, and a clone none.
+            let rows = decode::<Rows>(&file.copy(disk, path, Section::Rows)?)?.clone();
+            if is_foreign && !rows.are_well_formed() {
+                return Err(Error::corrupt("malformed rows"));
+            }
+            let [vectors, records] = [Section::Vectors, Section::Records].map(|part| file.scattered(part));
+            let mut segment = Self::new(rows, vectors, records, listed.length, Some(file));
+            segment.resident.get_mut().is_foreign = is_foreign;
+            Ok(segment)
+        };
+        open().map_err(|error: Error| error.within(path))
+    }
+
+    /// Copies what scans read to the heap, where later damage to the file cannot reach it.
+    pub fn make_resident(&self, disk: &dyn Disk, path: &str) -> Result<()> {
+        let Some(file) = self.file.as_ref().filter(|_| !self.removals.is_history()) else { return Ok(()) };
+        let mut resident = self.resident.lock();
+        let readers = file
+            .codes(&self.rows, Some((disk, path)))
+            .and_then(|codes| self.load(file, codes, &mut resident));
+        resident.readers = Some(readers.map_err(|error| error.within(path))?);
+        Ok(())
+    }
+
+    /// Gives the heap copy up if only old snapshots can need it.
+    pub fn release_if_history(&self) {
+        if self.file.is_some() && self.removals.is_history() {
+            self.resident.lock().readers = None;
+        }
+    }
+
+    /// Likewise, unless a view has asked for it since the last call.
+    pub fn release_if_idle(&self) {
+        // If it is locked, a view is asking right now.
+        if self.resident.try_lock().is_some_and(|mut it| !std::mem::take(&mut it.was_asked_for)) {
+            self.release_if_history();
+        }
+    }
+
+    pub fn readers(&self) -> Result<Arc<Readers>> {
+        let mut resident = self.resident.lock();
+        resident.was_asked_for = true;
+        let readers = resident.readers.take().map_or_else(|| self.copy_history(&mut resident), Ok)?;
+        Ok(resident.readers.insert(readers).clone())
+    }
+
+    /// A lock that is held for more than a moment is held by a view that is reading the file.
+    pub fn is_resident(&self) -> bool {
+        self.resident.try_lock().is_some_and(|resident| resident.readers.is_some())
+    }
+
+    /// From the map, since a merge may have removed the file's name.
+    fn copy_history(&self, resident: &mut Resident) -> Result<Arc<Readers>> {
+        let file = self.file.as_ref().expect("a segment without a file stays resident");
+        let readers = file.codes(&self.rows, None).and_then(|codes| self.load(file, codes, resident));
+        readers.map_err(|error| self.blame(error))
+    }
+
+    fn load(&self, file: &Mapped, codes: Option<Codes>, resident: &mut Resident) -> Result<Arc<Readers>> {
+        let readers = Readers::new(&self.rows, file.postings(resident.is_foreign)?, codes)?;
+        if resident.is_foreign && readers.codes.as_ref().is_some_and(|codes| !codes.is_well_formed()) {
+            return Err(Error::corrupt("malformed codes"));
+        }
+        resident.is_foreign = false;
+        Ok(readers)
+    }
+
+    /// That of its codes, if they are in memory.
+    pub fn basis(&self) -> Option<Arc<Basis>> {
+        self.resident.lock().readers.as_ref()?.codes.as_ref()?.basis().cloned()
+    }
+
+    pub fn vector_count(&self) -> usize {
+        let vector_bytes = |dimensions: u32| dimensions as usize * size_of::<f32>();
+        self.rows.dimensions.map_or(0, |it| self.rows.vectors.total_bytes() / vector_bytes(it))
+    }
+
+    /// Every change to `id` here, oldest first.
+    pub fn versions_of(&self, id: &str) -> impl Iterator<Item = u32> {
+        self.ids.versions_of(&self.rows, id)
+    }
+
+    pub fn dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
+        self.rows.vectors.dots(&self.vectors, isa, query, ordinals).map_err(|error| self.blame(error))
+    }
+
+    /// As it was upserted, without any patch.
+    pub fn document(&self, ordinal: u32) -> Result<Document> {
+        let mut vector = Vec::new();
+        self.rows.vectors.read_floats(&self.vectors, ordinal, &mut vector).map_err(|it| self.blame(it))?;
+        let vector = Some(vector).filter(|vector| !vector.is_empty());
+        let record = self.rows.records.read(&self.records, ordinal);
+        let stored = record.and_then(|record| content::decode_record(&record));
+        let (attributes, text) = stored.map_err(|error| self.blame(error))?;
+        Ok(Document { id: self.rows.id(ordinal).into(), text, vector, attributes })
+    }
+
+    /// The change as it was written, proven by its digest.
+    pub fn change(&self, ordinal: u32) -> Result<Change> {
+        let id = self.rows.id(ordinal).into();
+        let change = match self.rows.marks.get(&ordinal) {
+            None if self.rows.is_upsert(ordinal) => Change::Upsert(self.document(ordinal)?),
+            None => match self.rows.patch(ordinal) {
+                Some((edit, salt)) => Change::Patch(Patch { id, salt, edit: edit.clone() }),
+                None => Change::Delete(id),
+            },
+            Some(Mark::Purge) => Change::Purge(id),
+            Some(&Mark::Erased(content)) => Change::Erased { id, content, scope: ErasedScope::Unknown },
+            Some(Mark::ErasedFrom(content, value)) => {
+                Change::Erased { id, content: *content, scope: ErasedScope::Known(value.clone()) }
+            }
+            Some(&Mark::ErasedPatch(content)) => Change::ErasedPatch { id, content },
+        };
+        let is_intact = change.digest() == self.rows.digests[ordinal as usize];
+        is_intact.then_some(change).ok_or_else(|| self.blame(Error::corrupt("digest mismatch")))
+    }
+
+    fn blame(&self, error: Error) -> Error {
+        match &self.file {
+            Some(file) => error.within(format_args!("segment {:?}", file.listed.digest)),
+            None => error.within("segment in memory"),
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! One replica of one shard, and the locks that let its writes, merges and searches run at once.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use tideline_model::{Error, Result, Schema, Snapshot};
+use tideline_runtime::Disk;
+
+use crate::folder::{Folder, Listing, SEGMENT};
+use crate::scrub::Pass;
+use crate::segment::{Rows, Segment, build_run};
+use crate::view::Searchable;
+use crate::{Bases, CommittedWrite, Export, Prepared, Settings, View, history};
+
+/// Locks are taken in the order of the fields.
+pub struct Shard {
+    pub(crate) folder: Folder,
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) settings: Settings,
+    pub(crate) bases: Arc<Bases>,
+    pub(crate) closed: AtomicBool,
+    pub(crate) drafts: AtomicU64,
+    /// The files hold nothing that a write up to this number purged.
+    pub(crate) erased_through: AtomicU64,
+    pub(crate) scrubbing: Mutex<Pass>,
+    /// Shared by all that writes to the folder, so that `close` can wait for it.
+    pub(crate) writing: RwLock<()>,
+    pub(crate) checkpointing: Mutex<()>,
+    /// Held from reading the list of files until the next one is both on disk and in `state`.
+    pub(crate) committing: Mutex<()>,
+    /// Held to log removals or to change the list of segments. Searches never wait for it.
+    pub(crate) changing: Mutex<()>,
+    /// The segments that a running merge or checkpoint will replace.
+    pub(crate) claimed: Mutex<Vec<Arc<Segment>>>,
+    /// Held only to copy or replace it.
+    pub(crate) state: Mutex<State>,
+}
+
+/// The files hold exactly the changes up to `durable`, and the other segments the rest.
+#[derive(Clone)]
+pub(crate) struct State {
+    pub applied: Snapshot,
+    pub durable: Snapshot,
+    pub segments: Arc<[Arc<Segment>]>,
+    /// All snapshots from `applied` on are alike, so their views share it.
+    present: Arc<Searchable>,
+}
+
+impl State {
+    pub fn new(applied: Snapshot, durable: Snapshot, segments: Arc<[Arc<Segment>]>) -> Self {
+        Self { applied, durable, segments, present: Arc::default() }
+    }
+
+    pub fn listing(&self) -> Listing {
+        let files = self.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.listed));
+        Listing { durable: self.durable, files: files.collect() }
+    }
+}
+
+impl Shard {
+    /// Opens the last checkpoint in `folder`, or an empty shard if there is none. Damage and missing
+    /// files are `corrupt_data`.
+    pub fn open(disk: Arc<dyn Disk>, folder: &str, schema: Schema, settings: Settings) -> Result<Self> {
+        let folder = Folder::new(disk, folder);
+        let listing = folder.listing()?;
+        let segments = load(&folder, &listing, &schema)?;
+        folder.tidy(&listing);
+        Ok(Self {
+            folder,
+            schema: Arc::new(schema),
+            settings,
+            bases: Arc::default(),
+            closed: AtomicBool::new(false),
+            drafts: AtomicU64::new(0),
+            erased_through: AtomicU64::new(0),
+            scrubbing: Mutex::default(),
+            writing: RwLock::default(),
+            checkpointing: Mutex::default(),
+            committing: Mutex::default(),
+            changing: Mutex::default(),
+            claimed: Mutex::default(),
+            state: Mutex::new(State::new(listing.durable, listing.durable, segments)),
+        })
+    }
+
+    /// Makes a write visible, all at once. A number that is not above [`Self::applied`] is ignored.
+    ///
+    /// It touches no file. Now and then it goes on to merge small recent segments, which takes
+    /// milliseconds; left to the background, they would pile up behind a long merge. An error is from
+    /// that merge: the write is applied all the same.
+    pub fn apply(&self, number: Snapshot, prepared: Prepared) -> Result<()> {
+        self.append(number, prepared.numbered(number))
+    }
+
+    /// Indexes and applies writes that are in the order of their numbers. They share segments, which
+    /// costs far less than a segment for each and the merges that would follow. Only one thread at a
+    /// time may apply writes to a shard.
+    pub fn apply_run(&self, schema: &Schema, writes: &[CommittedWrite]) -> Result<()> {
+        let mut rest = &writes[writes.partition_point(|write| write.number <= self.applied())..];
+        while !rest.is_empty() {
+            let (run, later) = rest.split_at(count_with_distinct_ids(rest));
+            self.append(run[run.len() - 1].number, build_run(schema, run))?;
+            rest = later;
+        }
+        Ok(())
+    }
+
+    /// `new` holds the changes of all writes after [`Self::applied`] and up to `number`.
+    fn append(&self, number: Snapshot, new: Option<Segment>) -> Result<()> {
+        let _changing = self.changing.lock();
+        let State { applied, durable, mut segments, .. } = self.state();
+        if number <= applied {
+            return Ok(());
+        }
+        if let Some(new) = new {
+            history::supersede(&segments, &new.rows);
+            segments = segments.iter().cloned().chain([Arc::new(new)]).collect();
+        }
+        *self.state.lock() = State::new(number, durable, segments);
+        self.merge_recent()
+    }
+
+    /// The last write that views can see.
+    pub fn applied(&self) -> Snapshot {
+        self.state.lock().applied
+    }
+
+    /// The last write that would survive a power loss.
+    pub fn durable(&self) -> Snapshot {
+        self.state.lock().durable
+    }
+
+    /// About how much memory the next checkpoint would move to disk.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.state().segments.iter().filter(|segment| segment.file.is_none()).map(|it| it.bytes).sum()
+    }
+
+    /// About how much memory the segments keep, apart from files that are mapped.
+    pub fn heap_bytes(&self) -> u64 {
+        self.state().segments.iter().map(|segment| segment.heap_bytes()).sum()
+    }
+
+    /// Every write to this shard that is numbered up to `snapshot` must have been applied.
+    pub fn view(&self, snapshot: Snapshot) -> View {
+        let State { applied, segments, present, .. } = self.state();
+        let searchable = if snapshot >= applied { present } else { Arc::default() };
+        View::new(self.schema.clone(), &self.settings, snapshot, segments, searchable)
+    }
+
+    /// Pins the last checkpoint, for an [`Import`](crate::Import) elsewhere.
+    pub fn export(&self) -> Export {
+        let state = self.state();
+        let contents = state.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.whole.clone()));
+        Export { listing: state.listing(), contents: contents.collect() }
+    }
+
+    /// Stops any merge or checkpoint and waits for it. From then on the folder is not written to, so
+    /// it may be removed or imported into. Views and exports go on working.
+    pub fn close(&self) {
+        self.closed.store(true, Ordering::Relaxed);
+        drop(self.writing.write());
+    }
+
+    /// There is no clock here, so checkpoints and scrubs stand in for one.
+    pub(crate) fn release_idle_history(&self) {
+        self.state().segments.iter().for_each(|segment| segment.release_if_idle());
+    }
+
+    /// Does now what the next search of each patched attribute would otherwise have to do.
+    pub(crate) fn fold_patches(&self) -> Result<()> {
+        let state = self.state();
+        state.segments.iter().try_for_each(|segment| segment.fold_patches(state.applied))
+    }
+
+    pub(crate) fn state(&self) -> State {
+        self.state.lock().clone()
+    }
+}
+
+/// How many of the first writes share no id. A new segment never replaces a version of its own, so
+/// that only older segments have removals to log.
+fn count_with_distinct_ids(writes: &[CommittedWrite]) -> usize {
+    let mut ids = BTreeSet::new();
+    let is_all_new =
+        |write: &&CommittedWrite| write.changes.iter().all(|change| ids.insert(change.id().clone()));
+    writes.iter().take_while(is_all_new).count().max(1)
+}
+
+fn load(folder: &Folder, listing: &Listing, schema: &Schema) -> Result<Arc<[Arc<Segment>]>> {
+    let paths: Vec<String> = listing.files.iter().map(|file| folder.path_of(&file.name(SEGMENT))).collect();
+    let open = |(path, &file): (&String, _)| Segment::open(&*folder.disk, path, file, true).map(Arc::new);
+    let segments: Arc<[_]> = paths.iter().zip(&listing.files).map(open).collect::<Result<_>>()?;
+    let belongs = |rows: &Rows| rows.dimensions == schema.dimensions && rows.last_number <= listing.durable;
+    if !segments.iter().all(|segment| belongs(&segment.rows)) {
+        return Err(Error::corrupt("a segment is of another collection or a later checkpoint"));
+    }
+    history::link(&segments);
+    for (segment, path) in segments.iter().zip(&paths) {
+        segment.make_resident(&*folder.disk, path)?;
+        segment.fold_patches(listing.durable)?;
+    }
+    Ok(segments)
+}

@@ -1,0 +1,140 @@
+//! When a shard fits a basis, and which files get it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tideline_corpus::{Corpus, Shape};
+use tideline_index::{Bases, Settings, Shard, prepare};
+use tideline_model::{Change, Digest, ErrorCode, Snapshot};
+use tideline_runtime::{Disk, MemoryDisk};
+use tideline_vectors::Basis;
+
+use crate::world::{FOLDER, copy, scrub};
+
+const FILE_DOCUMENTS: u64 = 1500;
+
+/// Each seed is another model.
+fn corpus(seed: u64, shape: Shape) -> Corpus {
+    Corpus::new(tideline_corpus::Settings { seed, documents: 1 << 30, dimensions: 192, words: 1, shape })
+}
+
+fn open(disk: &MemoryDisk, min_vectors_for_basis: usize) -> tideline_model::Result<Shard> {
+    let settings = Settings { min_vectors_for_basis, max_segment_bytes: 32 << 20, ..Settings::default() };
+    Shard::open(Arc::new(disk.clone()), FOLDER, corpus(0, Shape::Embedding).schema(), settings)
+}
+
+fn save(shard: &Shard, changes: &[Change]) {
+    shard
+        .apply(Snapshot(shard.applied().0 + 1), prepare(&corpus(0, Shape::Embedding).schema(), changes))
+        .unwrap();
+    shard.checkpoint().unwrap();
+}
+
+/// Each is followed by the merges that are due. These files are too few and too large to be joined.
+fn save_files(shard: &Shard, corpus: &Corpus, files: Range<u64>) {
+    for file in files {
+        save(shard, &corpus.write(file * FILE_DOCUMENTS..(file + 1) * FILE_DOCUMENTS).changes);
+        while shard.merge_once().unwrap() {}
+    }
+}
+
+/// Of each segment, oldest first.
+fn bases(shard: &Shard) -> Vec<Option<Arc<Basis>>> {
+    let view = shard.view(shard.applied());
+    view.segments().unwrap().iter().map(|segment| segment.codes().unwrap().basis().cloned()).collect()
+}
+
+fn digests(shard: &Shard) -> Vec<Option<Digest>> {
+    bases(shard).iter().map(|basis| basis.as_ref().map(|basis| basis.digest())).collect()
+}
+
+#[test]
+fn a_shard_gets_a_basis_once_it_is_large_and_its_older_files_follow() {
+    let shard = open(&MemoryDisk::default(), 4000).unwrap();
+    save_files(&shard, &corpus(1, Shape::Embedding), 0..2);
+    assert_eq!(digests(&shard), [None; 2]);
+    save(&shard, &corpus(1, Shape::Embedding).write(10_000..11_500).changes);
+    assert_eq!(digests(&shard), [None; 3], "a checkpoint doesn't wait for a fit");
+    while shard.merge_once().unwrap() {}
+    save(&shard, &corpus(1, Shape::Embedding).write(20_000..21_500).changes);
+    let fitted = digests(&shard)[0];
+    assert!(fitted.is_some() && digests(&shard) == [fitted; 4]);
+}
+
+#[test]
+fn files_from_before_there_were_bases_get_one() {
+    let disk = MemoryDisk::default();
+    save_files(&open(&disk, usize::MAX).unwrap(), &corpus(2, Shape::Embedding), 0..3);
+    let shard = open(&disk, 4000).unwrap();
+    let (content, before) = (shard.view(shard.applied()).digest(), digests(&shard));
+    while shard.merge_once().unwrap() {}
+    let after = digests(&shard);
+    assert!(before == [None; 3] && after[0].is_some() && after == [after[0]; 3]);
+    assert_eq!(shard.view(shard.applied()).digest(), content);
+}
+
+#[test]
+fn a_change_of_model_gets_a_basis_of_its_own() {
+    let shard = open(&MemoryDisk::default(), 1000).unwrap();
+    for (file, model) in (0..).zip([3, 3, 4, 4, 3]) {
+        save_files(&shard, &corpus(model, Shape::Embedding), file..file + 1);
+    }
+    let [old, new] = [0, 2].map(|file| digests(&shard)[file]);
+    assert!(old.is_some() && new.is_some() && old != new);
+    assert_eq!(digests(&shard), [old, old, new, new, old]);
+}
+
+#[test]
+fn vectors_without_strong_directions_stay_whole() {
+    let (shard, mut dice) = (open(&MemoryDisk::default(), 1000).unwrap(), tideline_corpus::Dice::new(&[0]));
+    let mut changes = corpus(0, Shape::Plain).write(0..2 * FILE_DOCUMENTS).changes;
+    for change in &mut changes {
+        let Change::Upsert(document) = change else { continue };
+        document.vector.iter_mut().flatten().for_each(|x| *x = dice.normal());
+    }
+    save(&shard, &changes);
+    assert!(!shard.merge_once().unwrap() && digests(&shard) == [None]);
+}
+
+#[test]
+fn shards_of_a_collection_share_a_basis_even_if_they_are_small() {
+    let shared = Arc::new(Bases::default());
+    let shards = [(); 2].map(|()| open(&MemoryDisk::default(), 4000).unwrap().sharing(shared.clone()));
+    save_files(&shards[0], &corpus(5, Shape::Embedding), 0..3);
+    save_files(&shards[1], &corpus(5, Shape::Embedding), 3..4);
+    assert!(digests(&shards[1])[0].is_some() && digests(&shards[1])[0] == digests(&shards[0])[2]);
+}
+
+#[test]
+fn a_copy_brings_its_basis_along_and_holds_it_once() {
+    let (source, disk) = (open(&MemoryDisk::default(), 1000).unwrap(), MemoryDisk::default());
+    save_files(&source, &corpus(6, Shape::Embedding), 0..2);
+    copy(&source.export(), &disk).unwrap();
+    let fitted = digests(&source)[0];
+    drop(source);
+    let shard = open(&disk, 1000).unwrap();
+    scrub(&shard).unwrap();
+    save_files(&shard, &corpus(6, Shape::Embedding), 2..3);
+    save(&shard, &[Change::Purge(Corpus::id(7))]);
+    while shard.erased_through() < shard.durable() {
+        shard.erase_once().unwrap();
+    }
+    let copies = BTreeSet::from_iter(bases(&shard).iter().flatten().map(Arc::as_ptr));
+    assert!(fitted.is_some() && digests(&shard) == [fitted; 3] && copies.len() == 1);
+}
+
+#[test]
+fn damage_to_a_basis_is_found() {
+    let disk = MemoryDisk::default();
+    save_files(&open(&disk, 1000).unwrap(), &corpus(7, Shape::Embedding), 0..1);
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.ends_with(".segment")).unwrap();
+    let bytes = disk.read(&path).unwrap().unwrap().to_vec();
+    let head = 64 * bytes.chunks(64).position(|line| line.starts_with(&[2, 0xff, 0xff, 0xff])).unwrap();
+    for offset in [0, 4, 7, 64, 1000, 30_000] {
+        let mut damaged = bytes.clone();
+        damaged[head + offset] ^= 1;
+        disk.replace(&path, &damaged).unwrap();
+        assert_eq!(open(&disk, 1000).err().map(|error| error.code), Some(ErrorCode::CorruptData));
+    }
+}

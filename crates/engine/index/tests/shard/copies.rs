@@ -1,0 +1,91 @@
+use std::sync::Arc;
+
+use tideline_index::{Export, Import, Listing, SegmentFile};
+use tideline_model::{Digest, ErrorCode};
+use tideline_runtime::{Fault, MemoryDisk};
+
+use crate::world::{FOLDER, World, assert_no_leftovers, copy, scrub};
+
+fn exported(seed: u64) -> (World, Export) {
+    let mut world = World::new(seed);
+    let source = world.open(&MemoryDisk::default()).unwrap();
+    world.grow(&source, 6);
+    let export = source.export();
+    // These merges remove the files that were exported.
+    world.grow(&source, 10);
+    (world, export)
+}
+
+fn begin(export: &Export, disk: &MemoryDisk) -> Import {
+    Import::begin(Arc::new(disk.clone()), FOLDER, export.listing().clone()).unwrap()
+}
+
+#[test]
+fn a_copy_taken_during_merges_catches_up_and_equals_its_source() {
+    let ((mut world, export), disk) = (exported(1), MemoryDisk::default());
+    copy(&export, &disk).unwrap();
+    let shard = world.open(&disk).unwrap();
+    assert_eq!(shard.durable(), export.listing().durable);
+    world.replay(&shard);
+    world.check_all(&shard).unwrap();
+}
+
+#[test]
+fn an_import_resumes_after_a_restart_and_after_a_full_disk() {
+    let ((mut world, export), disk) = (exported(2), MemoryDisk::default());
+    let mut import = begin(&export, &disk);
+    let (file, _) = import.wanted().unwrap();
+    import.append(&export.read(file, 0, 100).unwrap()).unwrap();
+    drop(world.open(&disk).unwrap());
+    let mut import = begin(&export, &disk);
+    assert_eq!(import.wanted(), Some((file, 100)));
+    disk.set_fault(Fault::Full);
+    assert_eq!(import.append(&export.read(file, 100, 100).unwrap()).unwrap_err().code, ErrorCode::DiskFull);
+    disk.set_fault(Fault::None);
+    while let Some((file, offset)) = import.wanted() {
+        import.append(&export.read(file, offset, 777).unwrap()).unwrap();
+    }
+    import.install().unwrap();
+    world.check_all(&world.open(&disk).unwrap()).unwrap();
+}
+
+#[test]
+fn a_file_damaged_on_the_way_is_fetched_again() {
+    let ((_, export), disk) = (exported(3), MemoryDisk::default());
+    let mut import = begin(&export, &disk);
+    let (file, _) = import.wanted().unwrap();
+    let mut bytes = export.read(file, 0, usize::MAX).unwrap().to_vec();
+    bytes[7] ^= 1;
+    assert_eq!(import.append(&bytes).unwrap_err().code, ErrorCode::CorruptData);
+    assert_eq!((import.wanted(), disk.files()), (Some((file, 0)), Vec::new()));
+}
+
+#[test]
+fn a_repair_fetches_only_the_damaged_file() {
+    let ((world, export), disk) = (exported(4), MemoryDisk::default());
+    copy(&export, &disk).unwrap();
+    let damaged = export.listing().files[1].digest;
+    disk.flip_bit(&format!("{FOLDER}/{damaged}.segment"), 9);
+    let mut import = begin(&export, &disk);
+    assert_eq!(import.wanted(), Some((damaged, 0)));
+    import.append(&export.read(damaged, 0, usize::MAX).unwrap()).unwrap();
+    import.install().unwrap();
+    let shard = world.open(&disk).unwrap();
+    scrub(&shard).unwrap();
+    assert_no_leftovers(&disk, &shard);
+}
+
+#[test]
+fn a_large_file_is_checked_in_steps_that_miss_no_byte() {
+    let content = Vec::from_iter((0..20u32 << 20).map(|at| (at / 4099) as u8));
+    let file = SegmentFile { digest: Digest(blake3::hash(&content).into()), length: content.len() as u64 };
+    for damaged in [None, Some(9), Some(content.len() / 2), Some(content.len() - 1)] {
+        let listing = Listing { files: vec![file], ..Listing::default() };
+        let mut import = Import::begin(Arc::new(MemoryDisk::default()), FOLDER, listing).unwrap();
+        let mut sent = content.clone();
+        damaged.into_iter().for_each(|at| sent[at] ^= 1);
+        let outcome = sent.chunks(3 << 20).try_for_each(|chunk| import.append(chunk));
+        assert_eq!(outcome.map_err(|error| error.code).err(), damaged.map(|_| ErrorCode::CorruptData));
+        assert_eq!(import.wanted(), damaged.map(|_| (file.digest, 0)));
+    }
+}

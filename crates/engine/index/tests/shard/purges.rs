@@ -1,0 +1,147 @@
+//! A purged shard must look the same before and after its files are rewritten.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tideline_index::{Settings, Shard, prepare};
+use tideline_model::{
+    Change, DocId, Document, ErrorCode, Ranking, Schema, Search, Snapshot, TextQuery, Write,
+};
+use tideline_reference::History;
+use tideline_runtime::{Disk, Fault, MemoryDisk};
+
+use crate::world::{FOLDER, World, assert_no_leftovers};
+
+/// `world` does not know of the purge.
+fn check(world: &mut World, shard: &Shard, purged: &BTreeSet<DocId>) {
+    let (mut whole, mut left) = (History::default(), History::default());
+    for (number, write) in &world.writes {
+        let changes = write.changes.iter().filter(|change| !purged.contains(change.id())).cloned().collect();
+        whole.apply(*number, write);
+        left.apply(*number, &Write { changes });
+    }
+    for at in (0..=world.last().0).map(Snapshot) {
+        let (view, text) = (shard.view(at), TextQuery::new(&world.adversary.text()));
+        let lost = (whole.live(at).count() - left.live(at).count()) as u64;
+        let refusal = view.segments().err().map(|error| error.code);
+        assert_eq!(refusal, (lost > 0).then_some(ErrorCode::SnapshotPurged), "at {at}");
+        let ((remains, missing), search) = (view.remains(), Search::top(1, Ranking::Text(text.clone())));
+        assert_eq!((remains.statistics(&text).unwrap(), missing), (left.statistics(&search, at), lost));
+        if let Some(scope) = world.adversary.scope() {
+            let in_scope =
+                |history: &History| history.live(at).filter(|it| scope.contains(&it.document)).count();
+            let lost = (in_scope(&whole) - in_scope(&left)) as u64;
+            let view = view.within(Some(&scope));
+            assert_eq!((view.segments().is_err(), view.remains().1), (lost > 0, lost), "at {at}, {scope:?}");
+        }
+        assert!(purged.iter().all(|id| view.document(id).is_err() == whole.document(id, at).is_some()));
+    }
+    let exported = shard.view(world.last()).history(Snapshot(0), usize::MAX).unwrap().writes;
+    assert!(exported.iter().map(|it| it.1.digest()).eq(world.writes.iter().map(|it| it.1.digest())));
+    let has_content = |change: &&Change| change.document().is_some() || change.patch().is_some();
+    let mut kept = exported.iter().flat_map(|it| &it.1.changes).filter(has_content);
+    assert!(kept.all(|change| !purged.contains(change.id())));
+}
+
+#[test]
+fn a_purge_is_seen_at_once_and_erased_without_a_change() {
+    for seed in 0..12 {
+        let (mut world, disk) = (World::new(seed), MemoryDisk::default());
+        let shard = world.open(&disk).unwrap();
+        world.grow(&shard, 8);
+        world.invent(2);
+        world.replay(&shard);
+        let purged: BTreeSet<DocId> = (0..3).map(|_| world.adversary.id()).collect();
+        let changes: Vec<Change> = purged.iter().cloned().map(Change::Purge).collect();
+        let purge = Snapshot(world.last().0 + 1);
+        shard.apply(purge, prepare(world.adversary.schema(), &changes)).unwrap();
+        let digest = shard.view(purge).digest();
+        check(&mut world, &shard, &purged);
+
+        shard.checkpoint().unwrap();
+        assert!(shard.erased_through() < purge);
+        while shard.erased_through() < purge {
+            shard.erase_once().unwrap();
+            check(&mut world, &shard, &purged);
+        }
+        while shard.merge_once().unwrap() {}
+        let reopened = world.open(&disk.after_power_loss(seed)).unwrap();
+        check(&mut world, &reopened, &purged);
+        assert_eq!(reopened.view(purge).digest(), digest);
+    }
+}
+
+#[test]
+fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
+    let (disk, schema) = (MemoryDisk::default(), Schema::default());
+    let shard = Shard::open(Arc::new(disk.clone()), FOLDER, schema.clone(), Settings::small()).unwrap();
+    let apply = |number, change| shard.apply(Snapshot(number), prepare(&schema, &[change])).unwrap();
+    let version =
+        |text: &str| Change::Upsert(Document { id: "a".into(), text: text.into(), ..Document::default() });
+    let erase = || (0..9).for_each(|_| shard.erase_once().unwrap());
+    let is_on_disk = |word: &str| {
+        let mut files = disk.files().into_iter().map(|(path, _)| disk.read(&path).unwrap().unwrap());
+        files.any(|file| file.windows(word.len()).any(|bytes| bytes == word.as_bytes()))
+    };
+    apply(1, version("before"));
+    shard.checkpoint().unwrap();
+    apply(2, Change::Purge("a".into()));
+    erase();
+    assert!(is_on_disk("before") && shard.erased_through() == Snapshot(1));
+
+    shard.checkpoint().unwrap();
+    erase();
+    assert!(!is_on_disk("before") && shard.erased_through() == Snapshot(2));
+
+    // The purge comes to share a file with later writes, and is not owed again for that.
+    for number in 3..=9 {
+        apply(number, version("between"));
+        shard.checkpoint().unwrap();
+    }
+    while shard.merge_once().unwrap() {}
+    assert_eq!(shard.erased_through(), Snapshot(9));
+    apply(10, Change::Purge("a".into()));
+    apply(11, version("afterwards"));
+    shard.checkpoint().unwrap();
+    erase();
+    assert_eq!(["between", "afterwards"].map(is_on_disk), [false, true]);
+}
+
+/// The machine stops at each step of an erasure in turn, and comes back with a disk that can't sync,
+/// so that opening the shard can't tidy it.
+#[test]
+fn an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone() {
+    let (mut world, before) = (World::new(1), MemoryDisk::default());
+    let shard = world.open(&before).unwrap();
+    world.grow(&shard, 2);
+    let mut documents = world.writes.iter().flat_map(|it| &it.1.changes).filter_map(Change::document);
+    let changes = [Change::Purge(documents.next().unwrap().id.clone())];
+    let purge = Snapshot(world.last().0 + 1);
+    shard.apply(purge, prepare(world.adversary.schema(), &changes)).unwrap();
+    shard.checkpoint().unwrap();
+    let erase = |shard: &Shard| {
+        while shard.erased_through() < purge {
+            shard.erase_once()?;
+        }
+        Ok::<_, tideline_model::Error>(())
+    };
+
+    for steps in 0.. {
+        let disk = before.copy();
+        let shard = world.open(&disk).unwrap();
+        disk.set_fault(Fault::StopAfter(steps));
+        let has_ended = erase(&shard).is_ok();
+
+        let disk = disk.copy();
+        disk.set_fault(Fault::FailingSync);
+        let shard = world.open(&disk).unwrap();
+        if erase(&shard).is_err() {
+            disk.set_fault(Fault::None);
+            erase(&shard).unwrap();
+        }
+        assert_no_leftovers(&disk, &shard);
+        if has_ended {
+            break;
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Seeded writes, and the check of a shard against what they must amount to.
+
+use std::sync::Arc;
+
+use tideline_corpus::{Adversary, Limits};
+use tideline_index::{CommittedWrite, Export, Import, Settings, Shard, View, prepare};
+use tideline_kernels::Isa;
+use tideline_model::{Digest, DocId, Filter, Ranking, Result, Search, Snapshot, TextQuery, Write};
+use tideline_reference::{History, passes};
+use tideline_runtime::{Disk, MemoryDisk};
+
+pub const FOLDER: &str = "shards/7";
+
+#[derive(Clone)]
+pub struct World {
+    pub adversary: Adversary,
+    pub settings: Settings,
+    pub writes: Vec<(Snapshot, Write)>,
+    history: History,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        Self::with(seed, Limits::SMALL, Settings::small())
+    }
+
+    pub fn with(seed: u64, limits: Limits, settings: Settings) -> Self {
+        let adversary = Adversary::with_limits(seed, limits);
+        Self { adversary, settings, writes: Vec::new(), history: History::default() }
+    }
+
+    pub fn open(&self, disk: &MemoryDisk) -> Result<Shard> {
+        self.open_on(Arc::new(disk.clone()))
+    }
+
+    pub fn open_on(&self, disk: Arc<dyn Disk>) -> Result<Shard> {
+        Shard::open(disk, FOLDER, self.adversary.schema().clone(), self.settings)
+    }
+
+    pub fn last(&self) -> Snapshot {
+        self.writes.last().map_or(Snapshot(0), |write| write.0)
+    }
+
+    /// Makes up more writes, with gaps between their numbers.
+    pub fn invent(&mut self, writes: usize) {
+        for _ in 0..writes {
+            let number = Snapshot(self.last().0 + 1 + self.adversary.dice().below(3));
+            let has_patches = self.adversary.dice().percent(50);
+            let write =
+                if has_patches { self.adversary.write_with_patches() } else { self.adversary.write() };
+            self.history.apply(number, &write);
+            self.writes.push((number, write));
+        }
+    }
+
+    /// Applies what the shard lacks, as after a restart: half of the time as one run, or else write by write.
+    pub fn replay(&self, shard: &Shard) {
+        if self.last().0.is_multiple_of(2) {
+            let committed = |(number, write): &(Snapshot, Write)| CommittedWrite {
+                number: *number,
+                chain: Digest::default(),
+                changes: write.changes.clone(),
+            };
+            let all: Vec<_> = self.writes.iter().map(committed).collect();
+            return shard.apply_run(self.adversary.schema(), &all).unwrap();
+        }
+        for (number, write) in self.writes.iter().filter(|write| write.0 > shard.applied()) {
+            shard.apply(*number, prepare(self.adversary.schema(), &write.changes)).unwrap();
+        }
+    }
+
+    /// Writes, checkpoints and merges until there are several files, history among them.
+    pub fn grow(&mut self, shard: &Shard, rounds: usize) {
+        for _ in 0..rounds {
+            self.invent(3);
+            self.replay(shard);
+            shard.checkpoint().unwrap();
+            while shard.merge_once().unwrap() {}
+        }
+    }
+
+    pub fn any_snapshot(&mut self) -> Snapshot {
+        let end = self.last().0 + 1;
+        Snapshot(self.adversary.dice().below(end))
+    }
+
+    /// Panics at a wrong answer, and returns the first refusal.
+    pub fn check(&mut self, view: &View) -> Result<()> {
+        let at = view.snapshot();
+        for _ in 0..3 {
+            let text = TextQuery::new(&self.adversary.text());
+            let expected = self.history.statistics(&Search::top(1, Ranking::Text(text.clone())), at);
+            assert_eq!(view.statistics(&text)?, expected, "at {at}");
+            let scoped =
+                Search { scope: self.adversary.scope(), ..Search::top(1, Ranking::Text(text.clone())) };
+            let expected = self.history.statistics(&scoped, at);
+            assert_eq!(
+                view.within(scoped.scope.as_ref()).statistics(&text)?,
+                expected,
+                "at {at} in {:?}",
+                scoped.scope
+            );
+            let filter = self.adversary.filter();
+            self.check_filter(view, &filter)?;
+            let id = self.adversary.id();
+            assert_eq!(view.document(&id)?.as_ref(), self.history.document(&id, at), "at {at}");
+        }
+        self.check_filter(view, &Filter::And(Vec::new()))?;
+        let after = self.any_snapshot();
+        self.check_history(view, after)
+    }
+
+    /// Reads every version that there ever was.
+    pub fn check_all(&mut self, shard: &Shard) -> Result<()> {
+        let end = shard.applied();
+        for at in (0..=end.0).step_by(5).map(Snapshot).chain([end]) {
+            self.check(&shard.view(at))?;
+        }
+        self.check_history(&shard.view(end), Snapshot(0))
+    }
+
+    pub fn check_filter(&self, view: &View, filter: &Filter) -> Result<()> {
+        let mut found = Vec::new();
+        let query = Vec::from_iter((0..view.schema().dimensions.unwrap_or(0)).map(|i| 0.7 + i as f32));
+        for segment in view.segments()? {
+            let passing = segment.passing(Some(filter), &|| false)?;
+            let in_id_order: Vec<u32> = segment.by_id("").filter(|&it| passing.contains(it)).collect();
+            assert!(in_id_order.is_sorted_by_key(|&ordinal| segment.id(ordinal)));
+            assert_eq!(in_id_order.len(), passing.len() as usize);
+            let dots = segment.dots(Isa::best(), &query, &in_id_order)?;
+            for (ordinal, dot) in in_id_order.into_iter().zip(dots) {
+                let has_vector = segment.codes().unwrap().has_vector(ordinal);
+                assert!(has_vector || dot == 0.0);
+                let (id, length) = (DocId::from(segment.id(ordinal)), segment.postings().length(ordinal));
+                found.push((id, length as usize, has_vector.then_some(dot)));
+            }
+        }
+        found.sort_by(|a, b| a.0.cmp(&b.0));
+        let expected = self.history.live(view.snapshot()).filter(|document| passes(filter, document));
+        let dot = |vector: &Vec<f32>| Isa::best().exact_dot(&query, vector);
+        let expected = expected
+            .map(|it| (it.document.id.clone(), it.tokens.len(), it.document.vector.as_ref().map(dot)));
+        assert_eq!(found, expected.collect::<Vec<_>>(), "at {}, {filter:?}", view.snapshot());
+        Ok(())
+    }
+
+    fn check_history(&self, view: &View, after: Snapshot) -> Result<()> {
+        let seen = || self.writes.iter().filter(|write| write.0 <= view.snapshot());
+        let digests = |(number, write): &(Snapshot, Write)| (*number, write.digest());
+        let chain = seen().map(digests).fold(Digest::default(), |chain, it| chain.then(it.0, it.1));
+        assert_eq!(view.digest(), chain);
+        let exported = view.history(after, usize::MAX)?.writes;
+        assert!(exported.iter().map(digests).eq(seen().filter(|write| write.0 > after).map(digests)));
+        Ok(())
+    }
+}
+
+pub fn copy(export: &Export, to: &MemoryDisk) -> Result<()> {
+    let mut import = Import::begin(Arc::new(to.clone()), FOLDER, export.listing().clone())?;
+    while let Some((file, offset)) = import.wanted() {
+        import.append(&export.read(file, offset, 5_000)?)?;
+    }
+    import.install()
+}
+
+pub fn scrub(shard: &Shard) -> Result<()> {
+    while !shard.scrub(3_000)? {}
+    Ok(())
+}
+
+pub fn assert_no_leftovers(disk: &MemoryDisk, shard: &Shard) {
+    let files = disk.files().into_iter().filter(|(path, _)| !path.ends_with("/manifest"));
+    assert_eq!(files.count(), shard.export().listing().files.len(), "{:?}", disk.files());
+}

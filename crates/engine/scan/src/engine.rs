@@ -1,0 +1,119 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_index::View;
+use tideline_kernels::Isa;
+use tideline_model::{Advisor, Error, ErrorCode, Result, ShardHits, ShardQuery};
+use tideline_scheduler::Scheduler;
+use tideline_vectors::BLOCK_ROWS;
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::job::{Job, Next};
+use crate::shards::Shards;
+use crate::turns::Turns;
+
+/// What a turn takes on the simulated clock of an engine without threads.
+const SIMULATED_TURN: Duration = Duration::from_micros(10);
+
+/// None of these changes an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The cores to use. With none, the scheduler is a simulated one, and searches share no sweeps.
+    pub threads: usize,
+    pub isa: Isa,
+    /// The rows whose vectors a thread scans before the next search has its turn. A power of two.
+    pub slice_rows: u32,
+    /// Searches running or waiting. One more is refused as `overloaded`.
+    pub max_searches: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { threads, slice_rows: BLOCK_ROWS, ..Self::small() }
+    }
+}
+
+impl Settings {
+    /// No threads, and several slices in a few dozen documents.
+    pub fn small() -> Self {
+        Self { threads: 0, isa: Isa::best(), slice_rows: 16, max_searches: 16_384 }
+    }
+}
+
+/// Runs the searches of all of a node's shards. Clones share the threads, which end with the last.
+#[derive(Clone)]
+pub struct Engine {
+    settings: Settings,
+    turns: Arc<Turns>,
+    places: Arc<Semaphore>,
+}
+
+impl Engine {
+    pub fn new(threads: usize) -> Self {
+        Self::with_settings(Settings { threads, ..Settings::default() })
+    }
+
+    /// For the simulation: starts no thread, and does the same on every run.
+    pub fn inline() -> Self {
+        Self::with_settings(Settings::small())
+    }
+
+    pub fn with_settings(settings: Settings) -> Self {
+        let scheduler = match settings.threads {
+            0 => Scheduler::simulated(1, SIMULATED_TURN),
+            threads => Scheduler::new(threads),
+        };
+        Self::on(scheduler, settings)
+    }
+
+    pub fn on(scheduler: Scheduler, settings: Settings) -> Self {
+        assert!(BLOCK_ROWS.is_multiple_of(settings.slice_rows), "a slice lies within one block of codes");
+        let turns = Turns::new(scheduler, settings.threads);
+        Self { settings, turns, places: Arc::new(Semaphore::new(settings.max_searches)) }
+    }
+
+    /// All of a node's other CPU work runs on it too.
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.turns.scheduler
+    }
+
+    /// The best `query.limit` documents of `view` that `advisor` did not rule out.
+    ///
+    /// Dropping the future stops the scan. A search that `advisor` cancels fails as `incomplete`.
+    pub async fn search(
+        &self,
+        view: View,
+        query: ShardQuery,
+        advisor: Arc<dyn Advisor>,
+    ) -> Result<ShardHits> {
+        Ok(self.search_together(vec![view], query, advisor).await?.swap_remove(0))
+    }
+
+    /// Like [`Self::search`], for the best `query.limit` of all the shards together. Each shard's
+    /// answer has its own hits and count, and the floor of them all.
+    pub async fn search_together(
+        &self,
+        views: Vec<View>,
+        query: ShardQuery,
+        advisor: Arc<dyn Advisor>,
+    ) -> Result<Vec<ShardHits>> {
+        let Ok(place) = self.places.clone().try_acquire_owned() else {
+            let message = format!("{} searches are scanning on this node", self.settings.max_searches);
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        };
+        let (reply, answer) = oneshot::channel();
+        let job = Job::new(Shards::new(views), query, advisor, self.settings, place, reply);
+        if self.settings.threads > 0 && job.is_tiny() {
+            let whole = move || {
+                while job.take_turn() != Next::Turns(0) {}
+                job.finish();
+            };
+            self.scheduler().run_tiny(whole).await;
+        } else {
+            tideline_runtime::expect_searches();
+            self.turns.submit(Arc::new(job));
+        }
+        answer.await.unwrap_or_else(|_| Err(Error::new(ErrorCode::Incomplete, "the scan was abandoned")))
+    }
+}

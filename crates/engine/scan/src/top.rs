@@ -1,0 +1,152 @@
+//! The best documents that a scan has found, and the highest cutoff that it has obeyed.
+
+use tideline_index::SegmentView;
+use tideline_model::{DocId, RankKey, Score};
+
+use crate::shards::Shards;
+
+const IDS_AT_ONCE: usize = 128;
+
+/// A scored document. Its id is looked up only to break a tie.
+#[derive(Clone, Copy)]
+pub struct Found {
+    pub score: Score,
+    pub segment: u32,
+    pub ordinal: u32,
+}
+
+pub struct Top {
+    limit: usize,
+    /// Mostly in the order of the scan, and trimmed to `limit` whenever it has doubled.
+    found: Vec<Found>,
+    /// The last document kept by the latest trim. `None` until the limit has withheld one.
+    last_kept: Option<RankKey>,
+    /// Advice can fall, but what it made the scan skip stays skipped.
+    highest_advice: Option<RankKey>,
+}
+
+impl Found {
+    #[inline]
+    pub fn place(self, segments: &[SegmentView]) -> (Score, &str) {
+        (self.score, segments[self.segment as usize].id(self.ordinal))
+    }
+
+    fn key(self, segments: &[SegmentView]) -> RankKey {
+        RankKey { score: self.score, id: self.place(segments).1.into() }
+    }
+}
+
+impl Top {
+    pub fn new(limit: u32) -> Self {
+        let before_all = || RankKey { score: Score::new(f32::INFINITY), id: DocId::default() };
+        let last_kept = (limit == 0).then(before_all);
+        Self { limit: limit as usize, found: Vec::new(), last_kept, highest_advice: None }
+    }
+
+    pub fn add(&mut self, found: &[Found], segments: &[SegmentView]) {
+        if self.found.is_empty() && !found.is_empty() {
+            self.found.reserve(2 * (self.limit + found.len()));
+        }
+        self.found.extend_from_slice(found);
+        if self.found.len() > 2 * self.limit {
+            self.trim(segments);
+        }
+    }
+
+    /// The key after which documents may be withheld, given `advice`. The floor will cover it.
+    pub fn cutoff(&mut self, advice: Option<RankKey>) -> Option<RankKey> {
+        self.highest_advice = higher(self.highest_advice.take(), advice.clone());
+        higher(self.last_kept.clone(), advice)
+    }
+
+    /// Each shard's hits that the last `advice` lets through, and the floor.
+    pub fn finish(
+        mut self,
+        advice: Option<RankKey>,
+        shards: &Shards,
+        segments: &[SegmentView],
+    ) -> (Vec<Vec<RankKey>>, Option<RankKey>) {
+        self.trim(segments);
+        if let Some(advice) = &advice {
+            self.found.retain(|found| reaches(advice, found.score, || found.place(segments).1));
+        }
+        let usual = self.found.len().div_ceil(shards.views.len().max(1));
+        let mut hits = Vec::from_iter(shards.views.iter().map(|_| Vec::with_capacity(usual + usual / 8)));
+        for run in self.found.chunk_by(|a, b| a.segment == b.segment) {
+            let (segment, keys) =
+                (&segments[run[0].segment as usize], &mut hits[shards.owner(run[0].segment)]);
+            for some in run.chunks(IDS_AT_ONCE) {
+                let ids = segment.ids(some.iter().map(|found| found.ordinal));
+                keys.extend(
+                    some.iter().zip(ids).map(|(found, id)| RankKey { score: found.score, id: id.into() }),
+                );
+            }
+        }
+        let hits = hits.into_iter().map(RankKey::sorted).collect();
+        (hits, higher(self.last_kept, higher(self.highest_advice, advice)))
+    }
+
+    /// Makes the cutoff as high as what was found allows. Ties are common, and an id costs two cache
+    /// misses, so only those that tie with the last are looked at.
+    pub fn trim(&mut self, segments: &[SegmentView]) {
+        if self.found.len() <= self.limit {
+            return;
+        }
+        let mut places = Vec::from_iter(self.found.iter().map(|found| found.score.descending()));
+        let last = *places.select_nth_unstable(self.limit - 1).1;
+        let (mut kept, mut tied) = (0, Vec::new());
+        // Half are kept, so a branch would be guessed wrong half the time.
+        for index in 0..self.found.len() {
+            let found = self.found[index];
+            self.found[kept] = found;
+            kept += usize::from(found.score.descending() < last);
+            if found.score.descending() == last {
+                tied.push(found);
+            }
+        }
+        self.found.truncate(kept);
+        let room = self.limit - kept;
+        let by_rank = |a: &Found, b: &Found| RankKey::compare(a.place(segments), b.place(segments));
+        self.last_kept = Some(tied.select_nth_unstable_by(room - 1, by_rank).1.key(segments));
+        self.found.extend(&tied[..room]);
+    }
+}
+
+/// Whether a document ranks at or before `key`.
+#[inline]
+pub fn reaches<'a>(key: &RankKey, score: Score, id: impl FnOnce() -> &'a str) -> bool {
+    if score != key.score {
+        return score > key.score;
+    }
+    RankKey::compare((score, id()), (key.score, key.id.as_str())).is_le()
+}
+
+fn higher(a: Option<RankKey>, b: Option<RankKey>) -> Option<RankKey> {
+    a.into_iter().chain(b).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tideline_index::{Settings, Shard, prepare};
+    use tideline_model::{Change, Document, Schema, Snapshot};
+    use tideline_runtime::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn no_more_than_twice_the_limit_is_held() {
+        let schema = Schema::default();
+        let shard =
+            Shard::open(Arc::new(MemoryDisk::default()), "shard", schema.clone(), Settings::small()).unwrap();
+        let upsert = |id: u32| Change::Upsert(Document { id: id.to_string().into(), ..Document::default() });
+        shard.apply(Snapshot(1), prepare(&schema, &Vec::from_iter((0..8).map(upsert)))).unwrap();
+        let (view, mut top) = (shard.view(Snapshot(1)), Top::new(3));
+        let held = (0..8).map(|ordinal| {
+            top.add(&[Found { score: Score::ZERO, segment: 0, ordinal }], view.segments().unwrap());
+            top.found.len()
+        });
+        assert_eq!(Vec::from_iter(held), [1, 2, 3, 4, 5, 6, 3, 4]);
+    }
+}

@@ -1,0 +1,78 @@
+//! A real node that holds the sample, with a disk in memory and a clock that never waits.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_model::NodeId;
+use tideline_node::{Config, Node, Settings};
+use tideline_runtime::{Host, MemoryDisk};
+use tideline_scan::Engine;
+use tideline_state::{CollectionSpec, NodeSpec};
+use tideline_transport::LocalHub;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::sample;
+use crate::tap::Tap;
+
+pub const COLLECTION: &str = "cases";
+pub const ME: NodeId = NodeId(1);
+/// A new node for each input would be slow, and one for all would fill up with their writes.
+const INPUTS_PER_NODE: usize = 500;
+
+thread_local! {
+    static LIVE: RefCell<Option<(Runtime, Live, usize)>> = const { RefCell::new(None) };
+}
+
+pub struct Live {
+    pub node: Arc<Node>,
+    pub tap: Arc<Tap>,
+    hub: LocalHub,
+}
+
+impl Drop for Live {
+    fn drop(&mut self) {
+        self.hub.disband();
+    }
+}
+
+pub fn with_node(work: impl AsyncFnOnce(&Live)) {
+    let (runtime, live, inputs) = LIVE.take().filter(|live| live.2 < INPUTS_PER_NODE).unwrap_or_else(|| {
+        let runtime = runtime();
+        let live = runtime.block_on(start());
+        (runtime, live, 0)
+    });
+    runtime.block_on(work(&live));
+    LIVE.set(Some((runtime, live, inputs + 1)));
+}
+
+pub fn runtime() -> Runtime {
+    Builder::new_current_thread().enable_time().start_paused(true).build().expect("it needs no resource")
+}
+
+async fn start() -> Live {
+    let config = Config {
+        me: NodeSpec { id: ME, ..NodeSpec::default() },
+        seeds: [(ME, String::new())].into(),
+        voters: 1,
+        marks: Arc::new(MemoryDisk::default()),
+        engine: Engine::inline(),
+        settings: Settings::default(),
+    };
+    let tap = Arc::new(Tap::default());
+    let its_tap = tap.clone();
+    let hub = LocalHub::default();
+    let network = hub.join(ME).intercepted(move |plain, to, frame| its_tap.carry(plain, to, frame));
+    let node = Node::start(Host::simulated(Arc::new(MemoryDisk::default()), 0), network.clone(), config);
+    network.serve(node.clone());
+    while !node.is_ready() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let spec =
+        CollectionSpec { name: COLLECTION.into(), schema: sample::schema(), shards: Some(2), replicas: None };
+    node.create_collection(spec).await.expect("nothing fails here");
+    for write in sample::writes() {
+        node.replication.write(COLLECTION, write, None).await.expect("nothing fails here");
+    }
+    Live { node, tap, hub }
+}

@@ -1,0 +1,40 @@
+//! Overhears a node's frames, and forestalls them.
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use tideline_model::NodeId;
+use tideline_protocol::{Frame, Reply};
+use tideline_transport::{LocalNetwork, Network, decode, encode};
+
+const FRAMES_KEPT: usize = 150;
+
+#[derive(Default)]
+pub struct Tap {
+    frames: Mutex<Vec<Bytes>>,
+    forged_reply: Mutex<Option<Reply>>,
+}
+
+impl Tap {
+    pub fn take_frames(&self) -> Vec<Bytes> {
+        std::mem::take(&mut self.frames.lock())
+    }
+
+    /// It arrives just ahead of each true reply.
+    pub fn forged_reply(&self) -> MutexGuard<'_, Option<Reply>> {
+        self.forged_reply.lock()
+    }
+
+    pub fn carry(&self, network: &LocalNetwork, to: NodeId, frame: Bytes) {
+        let forged = self.forged_reply().clone();
+        if let (Some(mut forged), Some(Frame::Reply(attempt, _))) = (forged, decode(&frame)) {
+            if let Reply::Ended(_, _, ending) = &mut forged {
+                ending.attempt = attempt;
+            }
+            network.send(to, encode(&Frame::Reply(attempt, forged)));
+        }
+        network.send(to, frame.clone());
+        let mut frames = self.frames.lock();
+        frames.push(frame);
+        frames.truncate(FRAMES_KEPT);
+    }
+}

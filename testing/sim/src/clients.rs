@@ -1,0 +1,311 @@
+//! Clients that send their requests to any node, and write down what comes back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_corpus::{Adversary, Dice};
+use tideline_model::{
+    Answer, AttributeKind, Digest, Error, ErrorCode, Include, NodeId, PatchByFilter, Ranking, Report,
+    Reported, Result, Search, Snapshot, Write,
+};
+use tideline_node::{Node, Writer};
+use tideline_search::Options;
+use tideline_state::CollectionSpec;
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::task::AbortHandle;
+
+use crate::check::{Acknowledged, Counted, Record, Served};
+use crate::cluster::Cluster;
+
+const COLLECTION: &str = "cases";
+const WRITERS: usize = 3;
+const SEARCHERS: usize = 3;
+const LONGEST_THOUGHT_MS: u64 = 500;
+const PATIENCE_MS: u64 = 4_000;
+
+#[derive(Clone)]
+enum Request {
+    Create(CollectionSpec),
+    /// Once it is acknowledged, writes and searches use them at once, on any node.
+    AddAttributes(BTreeMap<String, AttributeKind>),
+    /// Sent again until it is acknowledged, so every write's number is known in the end.
+    Write {
+        key: u64,
+        write: Write,
+        began_ms: u64,
+    },
+    /// Likewise. What it came to is read back from the collection's history.
+    Patch {
+        key: u64,
+        patch: PatchByFilter,
+        began_ms: u64,
+    },
+    Search {
+        search: Search,
+        began_ms: u64,
+    },
+    Report {
+        report: Report,
+        began_ms: u64,
+    },
+}
+
+#[allow(clippy::large_enum_variant, reason = "nearly every reply is an answer")]
+enum Reply {
+    Created,
+    Added,
+    Written(Snapshot),
+    Patched { number: Snapshot, count: u64, write: Write },
+    Found(Answer),
+    Counted(Reported),
+}
+
+#[derive(Default)]
+struct Client {
+    request: Option<Request>,
+    call: Option<Call>,
+    /// When it next sends, or gives up on its call.
+    wakes_ms: u64,
+}
+
+struct Call {
+    to: NodeId,
+    reply: oneshot::Receiver<Result<Reply>>,
+    task: AbortHandle,
+}
+
+pub struct Clients {
+    clients: Vec<Client>,
+    adversary: Adversary,
+    dice: Dice,
+    record: Record,
+    pub created: bool,
+    keys_used: u64,
+    /// `Some` after the faults: the nodes that have since served the whole collection.
+    audited: Option<BTreeSet<NodeId>>,
+    unaudited: Option<NodeId>,
+    last_refusal: Option<Error>,
+}
+
+impl Clients {
+    pub fn new(seed: u64, cluster: &Cluster) -> Self {
+        let (adversary, mut dice) = (Adversary::new(seed), Dice::new(&[seed, 2]));
+        let schema = adversary.schema().clone();
+        let spec = CollectionSpec {
+            name: COLLECTION.to_owned(),
+            schema: schema.clone(),
+            shards: Some(*dice.pick(&[1, 2, 3, 5])),
+            replicas: Some(cluster.machines.len().min(3) as u32),
+        };
+        let mut clients: Vec<Client> = (0..WRITERS + SEARCHERS).map(|_| Client::default()).collect();
+        clients[0].request = Some(Request::Create(spec));
+        let (record, unaudited) = (Record::new(schema), Some(NodeId(1)));
+        let (audited, last_refusal) = (None, None);
+        Self {
+            clients,
+            adversary,
+            dice,
+            record,
+            created: false,
+            keys_used: 0,
+            audited,
+            unaudited,
+            last_refusal,
+        }
+    }
+
+    /// No new writes begin, and searchers ask each node in turn for everything.
+    pub fn wind_down(&mut self) {
+        self.audited = Some(BTreeSet::new());
+    }
+
+    pub fn unsettled(&self) -> Option<String> {
+        let what = match self.unaudited {
+            _ if self.is_writing() => "a write is still not acknowledged".to_owned(),
+            Some(id) => format!("node {id} still serves no search"),
+            None => return None,
+        };
+        Some(format!("{what}; the last refusal was {:?}", self.last_refusal))
+    }
+
+    pub fn into_record(self) -> Record {
+        self.record
+    }
+
+    pub fn step(&mut self, cluster: &Cluster) -> Result<(), String> {
+        if let Some(audited) = &self.audited {
+            self.unaudited = cluster.machines.keys().copied().find(|id| !audited.contains(id));
+        }
+        for index in 0..self.clients.len() {
+            if self.clients[index].call.is_some() {
+                self.listen(index, cluster.now_ms)?;
+            } else if cluster.now_ms >= self.clients[index].wakes_ms {
+                self.send(index, cluster);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_writing(&self) -> bool {
+        self.clients[..WRITERS].iter().any(|client| client.request.is_some())
+    }
+
+    fn send(&mut self, index: usize, cluster: &Cluster) {
+        let request = self.clients[index].request.take().or_else(|| self.think_of(index, cluster.now_ms));
+        self.clients[index].request = request.clone();
+        let any = *self.dice.pick(&cluster.ids());
+        let to = self.unaudited.filter(|_| index >= WRITERS && self.audited.is_some()).unwrap_or(any);
+        let (Some(request), Some(process)) = (request, &cluster.machines[&to].process) else { return };
+        let (node, (sender, reply)) = (process.node.clone(), oneshot::channel());
+        let timeout = Duration::from_millis(self.dice.weighted(&[(2_000, 9), (30, 1)]));
+        let task =
+            process.runtime.spawn(async move { _ = sender.send(perform(node, request, timeout).await) });
+        self.clients[index].call = Some(Call { to, reply, task: task.abort_handle() });
+        self.clients[index].wakes_ms = cluster.now_ms + PATIENCE_MS;
+    }
+
+    fn think_of(&mut self, index: usize, began_ms: u64) -> Option<Request> {
+        if !self.created || self.audited.is_some() && (index < WRITERS || self.is_writing()) {
+            return None;
+        }
+        if self.audited.is_some() {
+            return Some(Request::Search { search: everything(), began_ms });
+        }
+        let writes = &self.record.writes;
+        let earlier = (!writes.is_empty() && self.dice.percent(15)).then(|| self.dice.pick(writes));
+        if index >= WRITERS && self.dice.percent(12) {
+            let report = Report { snapshot: earlier.map(|write| write.number), ..self.adversary.report() };
+            return Some(Request::Report { report, began_ms });
+        }
+        if index >= WRITERS {
+            let search =
+                Search { snapshot: earlier.map(|write| write.number), ..self.adversary.any_search() };
+            return Some(Request::Search { search, began_ms });
+        }
+        if let Some(Acknowledged { key, write, patch, began_ms, .. }) = earlier.cloned() {
+            return Some(match patch {
+                Some(patch) => Request::Patch { key, patch, began_ms },
+                None => Request::Write { key, write, began_ms },
+            });
+        }
+        if self.dice.percent(3) {
+            return Some(Request::AddAttributes(self.adversary.attributes_to_add()));
+        }
+        self.keys_used += 1;
+        let key = self.keys_used;
+        Some(match self.dice.below(10) {
+            0 => Request::Patch { key, patch: self.patch_by_filter(), began_ms },
+            1..4 => Request::Write { key, write: self.adversary.write_with_patches(), began_ms },
+            _ => Request::Write { key, write: self.adversary.write(), began_ms },
+        })
+    }
+
+    fn patch_by_filter(&mut self) -> PatchByFilter {
+        let writes = &self.record.writes;
+        let snapshot = (!writes.is_empty() && self.dice.percent(30)).then(|| self.dice.pick(writes).number);
+        let (filter, scope) = (Some(self.adversary.filter()), self.adversary.scope());
+        let listing = Search { filter, scope, snapshot, ..Search::top(Search::MAX_K, Ranking::Listing) };
+        PatchByFilter { listing, edit: self.adversary.edit().into(), request: Digest::default() }
+    }
+
+    fn listen(&mut self, index: usize, now_ms: u64) -> Result<(), String> {
+        let client = &mut self.clients[index];
+        let reply = match client.call.as_mut().map(|call| call.reply.try_recv()) {
+            Some(Err(TryRecvError::Empty)) if now_ms < client.wakes_ms => return Ok(()),
+            reply => reply.and_then(Result::ok),
+        };
+        let (Some(call), Some(request)) = (client.call.take(), client.request.take()) else { return Ok(()) };
+        client.wakes_ms = now_ms + self.dice.below(LONGEST_THOUGHT_MS);
+        match (request, reply) {
+            (Request::Create(_), Some(Ok(Reply::Created))) => self.created = true,
+            (Request::AddAttributes(attributes), Some(Ok(Reply::Added))) => {
+                self.adversary.add_attributes(&attributes);
+                self.record.schema = self.adversary.schema().clone();
+            }
+            (Request::Write { key, write, began_ms }, Some(Ok(Reply::Written(number)))) => {
+                tracing::info!(ms = now_ms, key, %number, "acknowledged");
+                self.record.writes.push(Acknowledged {
+                    key,
+                    write,
+                    patch: None,
+                    number,
+                    began_ms,
+                    ended_ms: now_ms,
+                });
+            }
+            (Request::Patch { key, patch, began_ms }, Some(Ok(Reply::Patched { number, count, write }))) => {
+                if count != write.changes.len() as u64 {
+                    return Err(format!("patch {number} counted {count} documents, but is {write:?}"));
+                }
+                let patch = Some(patch);
+                self.record.writes.push(Acknowledged {
+                    key,
+                    write,
+                    patch,
+                    number,
+                    began_ms,
+                    ended_ms: now_ms,
+                });
+            }
+            (Request::Search { search, began_ms }, Some(Ok(Reply::Found(answer)))) => {
+                if let Some(audited) = self.audited.as_mut().filter(|_| search == everything()) {
+                    audited.insert(call.to);
+                }
+                self.record.searches.push(Served { search, answer, began_ms });
+            }
+            (Request::Report { report, began_ms }, Some(Ok(Reply::Counted(reported)))) => {
+                self.record.reports.push(Counted { report, reported, began_ms });
+            }
+            (request, reply) => {
+                // A client that hangs up ends its search, but its write goes on without it.
+                match request {
+                    Request::Search { .. } | Request::Report { .. } => call.task.abort(),
+                    _ => client.request = Some(request.clone()),
+                }
+                return reply.and_then(Result::err).map_or(Ok(()), |error| self.refused(&request, error));
+            }
+        }
+        Ok(())
+    }
+
+    fn refused(&mut self, request: &Request, error: Error) -> Result<(), String> {
+        tracing::info!(?error, "refused");
+        self.record.refused += 1;
+        // While the cluster is being founded, there may be too few nodes for the replicas.
+        let is_early = matches!(request, Request::Create(_)) && error.code == ErrorCode::InvalidRequest;
+        if !(error.code.is_retryable() || error.code == ErrorCode::CorruptData || is_early) {
+            return Err(format!("a sound request was refused for good: {error:?}"));
+        }
+        self.last_refusal = Some(error);
+        Ok(())
+    }
+}
+
+fn everything() -> Search {
+    let include = Include { text: true, attributes: true, vector: true, highlights: false };
+    Search { include, count: true, ..Search::top(Search::MAX_K, Ranking::Listing) }
+}
+
+async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result<Reply> {
+    Ok(match request {
+        Request::Create(spec) => node.create_collection(spec).await.map(|_| Reply::Created)?,
+        Request::AddAttributes(more) => node.add_attributes(COLLECTION, more).await.map(|_| Reply::Added)?,
+        Request::Write { key, write, .. } => {
+            Reply::Written(node.replication.write(COLLECTION, write, Some(&key.to_string())).await?)
+        }
+        Request::Report { report, .. } => Reply::Counted(
+            node.searcher.report(COLLECTION, report, Options { timeout, ..Options::default() }).await?,
+        ),
+        Request::Patch { key, patch, .. } => {
+            let writer =
+                Writer { collection: COLLECTION, idempotency_key: Some(&key.to_string()), wall: None };
+            let (number, count) = node.patch_by_filter(writer, patch).await?;
+            let mut page = node.replication.history(COLLECTION, Snapshot(number.0 - 1), number).await?;
+            Reply::Patched { number, count, write: page.writes.pop().unwrap_or_default().1 }
+        }
+        Request::Search { search, .. } => Reply::Found(
+            node.searcher.search(COLLECTION, search, Options { timeout, ..Options::default() }).await?,
+        ),
+    })
+}

@@ -1,0 +1,330 @@
+//! A client with a collection of its own, which it restores, adds to, purges and reads back.
+//!
+//! It sends one request at a time, again and again until it is answered, so it always knows exactly
+//! what the collection must say. In the end no disk may hold a note that it purged.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tideline_corpus::Dice;
+use tideline_model::{
+    Answer, AttributeKind, Change, Digest, DocId, Document, Edit, ErrorCode, HistoryPage, Operation, Patch,
+    Ranking, Result, Schema, Search, Snapshot, TextQuery, Value, Write,
+};
+use tideline_node::Node;
+use tideline_reference::History;
+use tideline_runtime::Disk;
+use tideline_search::{Options, Salvage};
+use tideline_state::{CollectionSpec, Origin};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::task::AbortHandle;
+
+use crate::cluster::Cluster;
+
+const COLLECTION: &str = "memos";
+const NOTE: &str = "privileged-";
+const PATIENCE_MS: u64 = 4_000;
+const LONGEST_THOUGHT_MS: u64 = 400;
+const RESTORED_RUNS: usize = 3;
+
+#[derive(Clone, Copy)]
+enum Step {
+    Upsert,
+    /// Of the next memo to be purged. It holds that memo's note too.
+    Patch,
+    Repeat,
+    Purge,
+    SearchBeforePurge,
+    Search,
+    Salvage,
+    History,
+}
+
+/// A repeated write leaves parts that are never committed. The first holds the note that is purged;
+/// the second keeps the file that they share from being collected as a whole.
+const HARD_PURGE: &[Step] = &[
+    Step::Patch,
+    Step::Upsert,
+    Step::Repeat,
+    Step::Purge,
+    Step::SearchBeforePurge,
+    Step::Upsert,
+    Step::Repeat,
+];
+const PLANS: [&[Step]; 6] =
+    [HARD_PURGE, &[Step::Upsert], &[Step::Patch], &[Step::Search], &[Step::Salvage], &[Step::History]];
+
+#[derive(Clone)]
+enum Request {
+    Begin(CollectionSpec, Origin),
+    Restore(Vec<(Snapshot, Write)>, Digest),
+    /// With its place among the writes, which is also its key.
+    Write(Write, usize),
+    Search(Snapshot),
+    Salvage(Snapshot, Arc<Salvage>),
+    History(Snapshot, Snapshot),
+}
+
+#[allow(clippy::large_enum_variant, reason = "there is only one at a time")]
+enum Reply {
+    Done,
+    Written(Snapshot),
+    Found(Answer),
+    Page(HistoryPage),
+}
+
+pub struct Custodian {
+    dice: Dice,
+    plan: VecDeque<Step>,
+    /// The first is sent until it is answered.
+    requests: VecDeque<Request>,
+    call: Option<(oneshot::Receiver<Result<Reply>>, AbortHandle)>,
+    wakes_ms: u64,
+    is_winding_down: bool,
+    /// As they were made, with nothing erased.
+    writes: Vec<(Snapshot, Write)>,
+    /// The newest snapshot that the restored archive knew.
+    through: Snapshot,
+    /// Memos are numbered, and a purged one is never written again.
+    purged: u64,
+}
+
+impl Custodian {
+    pub fn new(mut dice: Dice, cluster: &Cluster) -> Self {
+        let (step, shards) = (*dice.pick(&[1, 3, 1_000]), Some(*dice.pick(&[1, 2, 3])));
+        let through = Snapshot((2 * RESTORED_RUNS as u64 + 2) * step);
+        let (plan, requests, call, wakes_ms, is_winding_down, writes, purged) = Default::default();
+        let mut this =
+            Self { dice, plan, requests, call, wakes_ms, is_winding_down, writes, through, purged };
+        for _ in 0..RESTORED_RUNS {
+            for is_patch in [false, this.dice.percent(50)] {
+                let write = if is_patch { this.patch() } else { this.upserts() };
+                this.writes.push((Snapshot((this.writes.len() as u64 + 2) * step), write));
+            }
+            let run = this.writes[this.writes.len() - 2..].to_vec();
+            this.requests.push_back(Request::Restore(run, this.chain_at(through)));
+        }
+        let schema =
+            Schema { attributes: [("note".to_owned(), AttributeKind::Keyword)].into(), ..Schema::default() };
+        let replicas = Some(cluster.machines.len().min(3) as u32);
+        let spec = CollectionSpec { name: COLLECTION.to_owned(), schema, shards, replicas };
+        let (last_write, chain, (signers, holds)) =
+            (this.last_write(), this.chain_at(through), Default::default());
+        let origin = Origin { created: Snapshot(step), last_write, through, chain, signers, holds };
+        this.requests.push_front(Request::Begin(spec, origin));
+        this
+    }
+
+    /// A restore that has not begun may never: drained nodes can leave too few for its replicas.
+    pub fn wind_down(&mut self) {
+        self.is_winding_down = true;
+        if matches!(self.requests.front(), Some(Request::Begin(..))) {
+            (self.plan, self.requests, self.call) = Default::default();
+        } else {
+            self.plan.extend(HARD_PURGE);
+        }
+    }
+
+    pub fn unsettled(&self, cluster: &Cluster) -> Option<String> {
+        if !(self.requests.is_empty() && self.plan.is_empty()) {
+            return Some(format!("a request for {COLLECTION} is still not answered"));
+        }
+        let notes: BTreeSet<Vec<u8>> = (0..self.purged).map(|number| note(number).into_bytes()).collect();
+        cluster.machines.iter().find_map(|(id, machine)| {
+            let ledger = machine.process.as_ref()?.node.log.ledger();
+            if let Some(erasing) = ledger.collection(COLLECTION).ok()?.erasing().first() {
+                return Some(format!("node {erasing} is still erasing"));
+            }
+            let holds_note = |path: &String| {
+                let bytes = machine.disk.read(path).ok().flatten().unwrap_or_default();
+                bytes.windows(note(0).len()).any(|it| it.starts_with(NOTE.as_bytes()) && notes.contains(it))
+            };
+            let path = machine.disk.files().into_iter().map(|(path, _)| path).find(holds_note)?;
+            Some(format!("{path} on node {id} still holds a purged note"))
+        })
+    }
+
+    pub fn step(&mut self, cluster: &Cluster) -> Result<(), String> {
+        let Some((reply, task)) = &mut self.call else {
+            if cluster.now_ms >= self.wakes_ms {
+                self.send(cluster);
+            }
+            return Ok(());
+        };
+        let reply = match reply.try_recv() {
+            Err(TryRecvError::Empty) if cluster.now_ms < self.wakes_ms => return Ok(()),
+            reply => reply.ok(),
+        };
+        // A write that went on could store its notes anew after their purge.
+        task.abort();
+        let thought_ms = if self.plan.is_empty() || !matches!(reply, Some(Ok(_))) {
+            self.dice.below(LONGEST_THOUGHT_MS)
+        } else {
+            0
+        };
+        (self.call, self.wakes_ms) = (None, cluster.now_ms + thought_ms);
+        reply.map_or(Ok(()), |reply| self.hear(reply)).map_err(|why| format!("{COLLECTION}: {why}"))
+    }
+
+    fn send(&mut self, cluster: &Cluster) {
+        if self.plan.is_empty() && !self.is_winding_down {
+            self.plan.extend(*self.dice.pick(&PLANS));
+        }
+        if let Some(step) = self.plan.pop_front_if(|_| self.requests.is_empty()) {
+            let request = self.think(step);
+            self.requests.push_back(request);
+        }
+        let process = &cluster.machines[self.dice.pick(&cluster.ids())].process;
+        let (Some(request), Some(process)) = (self.requests.front().cloned(), process) else { return };
+        let (node, (sender, reply)) = (process.node.clone(), oneshot::channel());
+        let task = process.runtime.spawn(async move { _ = sender.send(perform(&node, request).await) });
+        (self.call, self.wakes_ms) = (Some((reply, task.abort_handle())), cluster.now_ms + PATIENCE_MS);
+    }
+
+    fn think(&mut self, step: Step) -> Request {
+        let (at, count) = (self.dice.pick(&self.writes).0, self.writes.len());
+        match step {
+            Step::Upsert => Request::Write(self.upserts(), count),
+            Step::Patch => Request::Write(self.patch(), count),
+            Step::Repeat => Request::Write(self.writes[count - 1].1.clone(), count - 1),
+            Step::Purge => Request::Write(Write { changes: vec![Change::Purge(memo(self.purged))] }, count),
+            Step::SearchBeforePurge => Request::Search(self.writes[count - 2].0),
+            Step::Search => Request::Search(at),
+            Step::Salvage => {
+                let statistics = Some(self.history().statistics(&search(at), at).into());
+                Request::Salvage(at, Arc::new(Salvage { statistics }))
+            }
+            Step::History => Request::History(at, self.last_write()),
+        }
+    }
+
+    /// One of them is the next to be purged.
+    fn upserts(&mut self) -> Write {
+        let numbers = BTreeSet::from([self.purged, self.purged + self.dice.below(6)]);
+        let upsert = |number| {
+            let text =
+                "bid ".repeat(self.dice.below(3) as usize) + &"rig ".repeat(self.dice.below(3) as usize);
+            let attributes = [("note".to_owned(), Value::Keyword(note(number)))].into();
+            Change::Upsert(Document { id: memo(number), text, vector: None, attributes })
+        };
+        Write { changes: numbers.into_iter().map(upsert).collect() }
+    }
+
+    fn patch(&mut self) -> Write {
+        let edit = Edit::new([("note".to_owned(), Operation::Set(Value::Keyword(note(self.purged))))].into());
+        let mut write = Write { changes: vec![Change::Patch(Patch::new(memo(self.purged), edit))] };
+        write.salt(self.dice.roll().into());
+        write
+    }
+
+    fn hear(&mut self, reply: Result<Reply>) -> Result<(), String> {
+        match (self.requests[0].clone(), reply) {
+            (_, Err(error)) if error.code.is_retryable() || error.code == ErrorCode::CorruptData => {
+                return Ok(());
+            }
+            (Request::Begin(..), Err(error)) if error.code == ErrorCode::InvalidRequest => return Ok(()),
+            (Request::Search(at), Err(error))
+                if error.code == ErrorCode::SnapshotPurged && self.has_lost(at) => {}
+            (_, Err(error)) => return Err(format!("a sound request was refused for good: {error:?}")),
+            (Request::Write(_, place), Ok(Reply::Written(number))) if place < self.writes.len() => {
+                let again = || format!("a repeated write took effect again, as {number}");
+                (number == self.writes[place].0).then_some(()).ok_or_else(again)?;
+            }
+            (Request::Write(write, _), Ok(Reply::Written(number))) => {
+                if number <= self.through.max(self.last_write()) {
+                    return Err(format!("write {number} is not above the snapshots before it"));
+                }
+                self.purged += u64::from(write.purges());
+                self.writes.push((number, write));
+            }
+            (Request::Search(at), Ok(_)) if self.has_lost(at) => {
+                return Err(format!("purged snapshot {at} was served"));
+            }
+            (Request::Search(at) | Request::Salvage(at, _), Ok(Reply::Found(answer))) => {
+                self.check_answer(at, &answer)?
+            }
+            (Request::History(after, _), Ok(Reply::Page(page))) => self.check_page(after, &page)?,
+            _ => {}
+        }
+        self.requests.pop_front();
+        Ok(())
+    }
+
+    fn check_answer(&self, at: Snapshot, answer: &Answer) -> Result<(), String> {
+        let mut expected = self.history().search(&search(at), at).hits;
+        expected.retain(|key| !self.is_purged(&key.id));
+        let is_right =
+            answer.hits.iter().map(|hit| &hit.key).eq(&expected) && answer.chain == self.chain_at(at);
+        is_right.then_some(()).ok_or_else(|| format!("got {answer:?}, not {expected:?}"))
+    }
+
+    fn check_page(&self, after: Snapshot, page: &HistoryPage) -> Result<(), String> {
+        let stored = |change: &Change| match self.is_purged(change.id()) {
+            true => change.clone().erased(None),
+            false => change.clone(),
+        };
+        let within = self.writes.iter().filter(|(number, _)| after < *number && *number <= page.through);
+        let expected = within
+            .map(|(number, write)| (*number, Write { changes: write.changes.iter().map(stored).collect() }));
+        expected
+            .eq(page.writes.iter().cloned())
+            .then_some(())
+            .ok_or_else(|| format!("the history after {after} is not {page:?}"))
+    }
+
+    fn has_lost(&self, at: Snapshot) -> bool {
+        self.history().live(at).any(|live| self.is_purged(&live.document.id))
+    }
+
+    fn is_purged(&self, id: &DocId) -> bool {
+        *id < memo(self.purged)
+    }
+
+    fn last_write(&self) -> Snapshot {
+        self.writes.last().map_or(Snapshot(0), |write| write.0)
+    }
+
+    fn chain_at(&self, at: Snapshot) -> Digest {
+        let seen = self.writes.iter().filter(|write| write.0 <= at);
+        seen.fold(Digest::default(), |chain, (number, write)| chain.then(*number, write.digest()))
+    }
+
+    fn history(&self) -> History {
+        let mut history = History::default();
+        self.writes.iter().for_each(|(number, write)| history.apply(*number, write));
+        history
+    }
+}
+
+fn memo(number: u64) -> DocId {
+    format!("memo-{number:04}").into()
+}
+
+/// Parts and segments store it as it is.
+fn note(number: u64) -> String {
+    format!("{NOTE}{number:04}")
+}
+
+fn search(at: Snapshot) -> Search {
+    Search { snapshot: Some(at), ..Search::top(Search::MAX_K, Ranking::Text(TextQuery::new("bid rig"))) }
+}
+
+async fn perform(node: &Node, request: Request) -> Result<Reply> {
+    let (Node { replication, searcher, .. }, options) = (node, Options::default());
+    match request {
+        Request::Begin(spec, origin) => node.begin_restore(spec, origin).await.map(|_| Reply::Done),
+        Request::Restore(writes, chain) => {
+            replication.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)
+        }
+        Request::Write(write, place) => {
+            replication.write(COLLECTION, write, Some(&place.to_string())).await.map(Reply::Written)
+        }
+        Request::Search(at) => searcher.search(COLLECTION, search(at), options).await.map(Reply::Found),
+        Request::Salvage(at, known) => {
+            searcher.salvage(COLLECTION, search(at), options, &known).await.map(Reply::Found)
+        }
+        Request::History(after, through) => {
+            replication.history(COLLECTION, after, through).await.map(Reply::Page)
+        }
+    }
+}

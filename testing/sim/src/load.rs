@@ -1,0 +1,222 @@
+//! Runs in which the nodes' cores are the limit. Each turn of their schedulers takes simulated time,
+//! and many users send more than the cluster can do. Every answer is held against the reference.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_corpus::{Corpus, Dice, Kind, Mix, Shape};
+use tideline_model::{ErrorCode, NodeId, RankKey, Result, Search, Snapshot};
+use tideline_node::{Node, Settings};
+use tideline_reference::History;
+use tideline_scan::Engine;
+use tideline_scheduler::{Account, RequestContext, Scheduler};
+use tideline_search::Options;
+use tideline_state::CollectionSpec;
+use tokio::sync::oneshot;
+
+use crate::cluster::{Cluster, STEP_MS};
+use crate::network::SimulatedNetwork;
+
+const COLLECTION: &str = "cases";
+const NODES: u32 = 3;
+const CORES: usize = 2;
+const TURN: Duration = Duration::from_millis(1);
+const DOCUMENTS: u64 = 1200;
+/// Of each kind. They are sent over and over, so that the reference need answer only these.
+const DISTINCT_SEARCHES: u64 = 50;
+const GOAL_MS: u64 = 1000;
+
+/// Some clients of one key.
+#[derive(Clone, Copy)]
+pub struct Senders {
+    pub key: &'static str,
+    pub weight: u32,
+    /// Each search is from one of the users with these numbers.
+    pub users: (u64, u64),
+    /// Whether they ask for every document, where others ask for ten.
+    pub are_heavy: bool,
+    pub pace: Pace,
+}
+
+#[derive(Clone, Copy)]
+pub enum Pace {
+    PerSecond(f64),
+    InFlight(usize),
+}
+
+/// What became of the searches of one group of senders.
+#[derive(Debug, Default)]
+pub struct Outcomes {
+    /// Ascending.
+    pub served_after_ms: Vec<u64>,
+    pub refused_after_ms: Vec<u64>,
+    /// How many were served before the senders stopped.
+    pub served_meanwhile: usize,
+}
+
+impl Outcomes {
+    pub fn in_time(&self) -> usize {
+        self.served_after_ms.partition_point(|&ms| ms < GOAL_MS)
+    }
+
+    pub fn missed(&self) -> usize {
+        self.served_after_ms.len() - self.in_time() + self.refused_after_ms.len()
+    }
+}
+
+/// Three nodes that hold a small corpus.
+pub struct BusyCluster {
+    cluster: Cluster,
+    dice: Dice,
+    /// The light ones and the heavy ones, each with its answer.
+    searches: [Vec<(Search, Arc<Vec<RankKey>>)>; 2],
+}
+
+struct Pending {
+    group: usize,
+    sent_ms: u64,
+    expected: Arc<Vec<RankKey>>,
+    answer: oneshot::Receiver<Result<Vec<RankKey>>>,
+}
+
+impl BusyCluster {
+    pub fn start(seed: u64) -> Self {
+        let engine = || {
+            let scan = tideline_scan::Settings { threads: CORES, ..tideline_scan::Settings::small() };
+            Engine::on(Scheduler::simulated(CORES, TURN), scan)
+        };
+        let network = SimulatedNetwork::new(Dice::new(&[seed, 2]));
+        let cluster = Cluster::of(NODES, NODES, network, Settings::default(), engine, Dice::new(&[seed, 0]));
+        let mut busy = Self { cluster, dice: Dice::new(&[seed, 1]), searches: Default::default() };
+        let settings = tideline_corpus::Settings {
+            seed,
+            documents: DOCUMENTS,
+            dimensions: 8,
+            words: 8,
+            shape: Shape::Plain,
+        };
+        let corpus = Corpus::new(settings);
+        let snapshot = busy.load(&corpus);
+        let mut history = History::default();
+        history
+            .apply(snapshot, &corpus.schema().admit_write(corpus.write(0..DOCUMENTS)).expect("it is sound"));
+        let light = Mix { depths: vec![(10, 1)], ..Mix::default() };
+        let heavy = Mix { kinds: vec![(Kind::Sum, 1)], depths: vec![(10_000, 1)], in_one_matter_percent: 0 };
+        busy.searches = [light, heavy].map(|mix| {
+            let with_answer = |number| {
+                let search = corpus.search(&mix, number).1;
+                let admitted = corpus.schema().admit_search(search.clone()).expect("it is sound");
+                (search, Arc::new(history.search(&admitted, snapshot).hits))
+            };
+            (0..DISTINCT_SEARCHES).map(with_answer).collect()
+        });
+        busy
+    }
+
+    /// Lets the groups send for so long, and then waits for all their searches to end.
+    pub fn run(&mut self, seconds: u64, groups: &[Senders]) -> Vec<Outcomes> {
+        let mut outcomes = Vec::from_iter(groups.iter().map(|_| Outcomes::default()));
+        let mut pending = Vec::<Pending>::new();
+        let end_ms = self.cluster.now_ms + seconds * 1000;
+        while self.cluster.now_ms < end_ms || !pending.is_empty() {
+            let is_sending = self.cluster.now_ms < end_ms;
+            for (group, senders) in groups.iter().enumerate().filter(|_| is_sending) {
+                let count = match senders.pace {
+                    Pace::PerSecond(rate) => self.arrivals(rate),
+                    Pace::InFlight(count) => count - pending.iter().filter(|it| it.group == group).count(),
+                };
+                pending.extend((0..count).map(|_| self.send(group, senders)));
+            }
+            self.cluster.step();
+            pending.retain_mut(|search| !search.settle(self.cluster.now_ms, is_sending, &mut outcomes));
+        }
+        for group in &mut outcomes {
+            group.served_after_ms.sort_unstable();
+            group.refused_after_ms.sort_unstable();
+        }
+        outcomes
+    }
+
+    fn load(&mut self, corpus: &Corpus) -> Snapshot {
+        self.settle();
+        let spec = CollectionSpec {
+            name: COLLECTION.into(),
+            schema: corpus.schema(),
+            shards: Some(NODES),
+            replicas: None,
+        };
+        let write = corpus.write(0..DOCUMENTS);
+        let mut written = self.spawn(NodeId(1), async |node| {
+            node.create_collection(spec).await?;
+            node.replication.write(COLLECTION, write, None).await
+        });
+        loop {
+            self.settle();
+            if let Ok(snapshot) = written.try_recv() {
+                return snapshot.expect("nothing has failed");
+            }
+        }
+    }
+
+    fn settle(&mut self) {
+        let least_ms = self.cluster.now_ms + 1000;
+        while self.cluster.now_ms < least_ms || self.cluster.unsettled().is_some() {
+            self.cluster.step();
+        }
+    }
+
+    /// How many of a Poisson process fall in one step.
+    fn arrivals(&mut self, per_second: f64) -> usize {
+        let mut left = per_second * STEP_MS as f64 / 1000.0;
+        let next = || {
+            left -= self.dice.exponential();
+            (left > 0.0).then_some(())
+        };
+        std::iter::from_fn(next).count()
+    }
+
+    fn send(&mut self, group: usize, senders: &Senders) -> Pending {
+        let (search, expected) = self.dice.pick(&self.searches[usize::from(senders.are_heavy)]).clone();
+        let (first, last) = senders.users;
+        let user = first + self.dice.below(last + 1 - first);
+        let account = Account::new(senders.key, &user.to_string(), senders.weight);
+        let node = *self.dice.pick(&self.cluster.ids());
+        let answer = self.spawn(node, async move |node| {
+            let search = node.searcher.search(COLLECTION, search, Options::default());
+            let answer = RequestContext::new(account).scope(search).await?;
+            Ok(answer.hits.into_iter().map(|hit| hit.key).collect())
+        });
+        Pending { group, sent_ms: self.cluster.now_ms, expected, answer }
+    }
+
+    fn spawn<F>(&self, id: NodeId, work: impl FnOnce(Arc<Node>) -> F) -> oneshot::Receiver<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let process = self.cluster.machines[&id].process.as_ref().expect("no node stops");
+        let (sender, output) = oneshot::channel();
+        let work = work(process.node.clone());
+        process.runtime.spawn(async move { _ = sender.send(work.await) });
+        output
+    }
+}
+
+impl Pending {
+    /// Returns whether the search has ended. Panics if its answer is wrong, or it failed but for load.
+    fn settle(&mut self, now_ms: u64, is_sending: bool, outcomes: &mut [Outcomes]) -> bool {
+        let Ok(answer) = self.answer.try_recv() else { return false };
+        let outcomes = &mut outcomes[self.group];
+        match answer {
+            Ok(hits) => {
+                assert_eq!(hits, *self.expected);
+                outcomes.served_after_ms.push(now_ms - self.sent_ms);
+                outcomes.served_meanwhile += usize::from(is_sending);
+            }
+            Err(error) => {
+                assert_eq!(error.code, ErrorCode::Overloaded, "{error}");
+                outcomes.refused_after_ms.push(now_ms - self.sent_ms);
+            }
+        }
+        true
+    }
+}

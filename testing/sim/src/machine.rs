@@ -1,0 +1,120 @@
+//! One machine: its disks, and the node's process if it runs. A process is a tokio runtime whose
+//! clock moves only when it is stepped, so a pause is not stepping it and a crash is dropping it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_model::NodeId;
+use tideline_node::{Config, Node, Settings};
+use tideline_runtime::{Host, MemoryDisk};
+use tideline_scan::Engine;
+use tideline_state::NodeSpec;
+use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
+
+use crate::network::Port;
+
+pub struct Machine {
+    pub spec: NodeSpec,
+    pub disk: MemoryDisk,
+    /// The folder of the node's configuration, which outlives a replaced disk.
+    pub marks: MemoryDisk,
+    pub process: Option<Process>,
+    pub paused: bool,
+    /// How fast its clock runs, in percent.
+    pub clock_rate: u64,
+    /// Time that has passed but is less than the millisecond that timers count in.
+    owed_us: u64,
+    settings: Settings,
+    engine: fn() -> Engine,
+    memory_limit_bytes: u64,
+}
+
+pub struct Process {
+    pub runtime: Runtime,
+    pub node: Arc<Node>,
+    port: Arc<Port>,
+}
+
+impl Machine {
+    pub fn new(id: NodeId, settings: Settings, engine: fn() -> Engine) -> Self {
+        let name = format!("n{id}");
+        let zone = format!("z{}", id.0 % 3);
+        let spec =
+            NodeSpec { id, address: name.clone(), url: name.clone(), machine: name.clone(), name, zone };
+        let (disk, marks) = Default::default();
+        Self {
+            spec,
+            disk,
+            marks,
+            process: None,
+            paused: false,
+            clock_rate: 100,
+            owed_us: 0,
+            settings,
+            engine,
+            memory_limit_bytes: u64::MAX,
+        }
+    }
+
+    pub fn start(&mut self, port: Port, seeds: BTreeMap<NodeId, String>, seed: u64) {
+        let runtime = Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
+            .build()
+            .expect("a runtime without IO needs nothing of the system");
+        let mut settings = self.settings.clone();
+        // Half the processes search and write through relays, and half directly, as a small cluster does.
+        if seed.is_multiple_of(2) {
+            settings.log.direct_nodes = usize::MAX;
+        }
+        let config = Config {
+            me: self.spec.clone(),
+            voters: seeds.len(),
+            seeds,
+            marks: Arc::new(self.marks.clone()),
+            engine: (self.engine)(),
+            settings,
+        };
+        let host = Host::simulated(Arc::new(self.disk.clone()), seed);
+        host.memory.set_limit(self.memory_limit_bytes);
+        let port = Arc::new(port);
+        let node = runtime.block_on(async { Node::start(host, port.clone(), config) });
+        self.process = Some(Process { runtime, node, port });
+    }
+
+    /// The disks and the network are taken before the process is dropped, since a real crash runs no destructor.
+    pub fn stop(&mut self, surviving: impl Fn(&MemoryDisk) -> MemoryDisk) {
+        (self.disk, self.marks) = (surviving(&self.disk), surviving(&self.marks));
+        self.process.iter().for_each(|process| process.port.unplug());
+        (self.process, self.paused) = (None, false);
+    }
+
+    /// It holds across restarts.
+    pub fn limit_memory(&mut self, bytes: u64) {
+        self.memory_limit_bytes = bytes;
+        self.process.iter().for_each(|process| process.node.host.memory.set_limit(bytes));
+    }
+
+    pub fn run_for(&mut self, ms: u64) {
+        let Some(process) = self.process.as_ref().filter(|_| !self.paused) else { return };
+        self.owed_us += ms * 10 * self.clock_rate;
+        let whole = Duration::from_millis(self.owed_us / 1000);
+        self.owed_us %= 1000;
+        let _span = tracing::error_span!("node", id = self.spec.id.0).entered();
+        process.runtime.block_on(async { tokio::time::sleep(whole).await });
+    }
+
+    /// Fires every timer of the next `ms` at once, as after a pause.
+    pub fn jump_clock(&self, ms: u64) {
+        if let Some(process) = &self.process {
+            process.runtime.block_on(tokio::time::advance(Duration::from_millis(ms)));
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.node.is_ready())
+    }
+}

@@ -1,0 +1,203 @@
+//! A network that loses, delays, repeats and reorders, forges cutoffs, and may be cut one way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tideline_corpus::Dice;
+use tideline_model::{Digest, NodeId, RankKey, Score};
+use tideline_protocol::{Frame, Order, Spread};
+use tideline_transport::{Handler, Network, NoReply, Service, decode, encode};
+use tokio::sync::mpsc;
+
+use crate::machine::Machine;
+
+/// A straggler is late enough to outlive elections and restarts.
+const STRAGGLER_MS: u64 = 8_000;
+
+/// Chances in 1,000.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub lost: u64,
+    pub repeated: u64,
+    pub straggling: u64,
+    pub forged: u64,
+    pub jitter_ms: u64,
+}
+
+type Caller = mpsc::UnboundedSender<Result<Bytes, NoReply>>;
+type Outbox = Arc<Mutex<Vec<Packet>>>;
+
+#[derive(Clone)]
+struct Packet {
+    from: NodeId,
+    to: NodeId,
+    body: Body,
+}
+
+#[derive(Clone)]
+enum Body {
+    Call(Service, Bytes, Caller),
+    Reply(Result<Bytes, NoReply>, Caller),
+    Frame(Bytes),
+    LinkLost,
+}
+
+pub struct SimulatedNetwork {
+    pub weather: Weather,
+    /// What the first sends the second never gets.
+    pub cut: BTreeSet<(NodeId, NodeId)>,
+    /// A larger one never arrives, as on a link that is too slow for the call's timeout.
+    pub max_log_reply_bytes: usize,
+    pub trace: Digest,
+    dice: Dice,
+    outbox: Outbox,
+    /// By arrival time, then by the order of sending.
+    in_flight: BTreeMap<(u64, u64), Packet>,
+    sent: u64,
+}
+
+impl SimulatedNetwork {
+    pub fn new(dice: Dice) -> Self {
+        let (weather, cut, trace, outbox, in_flight) = Default::default();
+        Self { weather, cut, max_log_reply_bytes: usize::MAX, trace, dice, outbox, in_flight, sent: 0 }
+    }
+
+    pub fn port(&self, me: NodeId) -> Port {
+        Port { me, outbox: self.outbox.clone(), known: Mutex::new([me].into()) }
+    }
+
+    pub fn step(&mut self, now_ms: u64, machines: &BTreeMap<NodeId, Machine>) {
+        let outgoing = std::mem::take(&mut *self.outbox.lock());
+        for packet in outgoing {
+            self.route(now_ms, packet, machines);
+        }
+        while let Some(due) = self.in_flight.first_entry().filter(|first| first.key().0 <= now_ms) {
+            let packet = due.remove();
+            let facts = [now_ms, packet.from.0.into(), packet.to.0.into()].map(u64::to_le_bytes);
+            self.trace = Digest::of_fields([&self.trace.0[..], facts.as_flattened()]);
+            self.deliver(&machines[&packet.to], packet);
+        }
+    }
+
+    fn route(&mut self, now_ms: u64, mut packet: Packet, machines: &BTreeMap<NodeId, Machine>) {
+        let Packet { from, to, .. } = packet;
+        if from == to {
+            return self.schedule(now_ms, packet);
+        }
+        if self.cut.contains(&(from, to)) || self.happens(self.weather.lost) {
+            return;
+        }
+        if machines[&to].process.is_none() {
+            let body = match packet.body {
+                Body::Call(_, _, caller) => Body::Reply(Err(NoReply::NotSent), caller),
+                Body::Frame(_) => Body::LinkLost,
+                Body::Reply(..) | Body::LinkLost => return,
+            };
+            return self.schedule(now_ms, Packet { from: to, to: from, body });
+        }
+        if let Body::Frame(frame) = &mut packet.body
+            && self.happens(self.weather.forged)
+        {
+            self.forge(frame);
+        }
+        for _ in 0..1 + u8::from(self.happens(self.weather.repeated)) {
+            let longest =
+                if self.happens(self.weather.straggling) { STRAGGLER_MS } else { self.weather.jitter_ms };
+            let arrival_ms = now_ms + self.dice.below(longest + 1);
+            self.schedule(arrival_ms, packet.clone());
+        }
+    }
+
+    /// Turns a cutoff or a probe into a cutoff that the coordinator never sent.
+    fn forge(&mut self, frame: &mut Bytes) {
+        let mut forged = decode(frame);
+        let Some(Frame::Order(_, order) | Frame::Spread(Spread { order, .. })) = &mut forged else { return };
+        if let Order::Cutoff(_) | Order::Probe = order {
+            let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
+            *order = Order::Cutoff(RankKey { score: Score::new(*self.dice.pick(&scores)), id: "d2".into() });
+            *frame = encode(&forged.expect("it has an order"));
+        }
+    }
+
+    fn happens(&mut self, in_a_thousand: u64) -> bool {
+        in_a_thousand > 0 && self.dice.below(1000) < in_a_thousand
+    }
+
+    fn schedule(&mut self, arrival_ms: u64, packet: Packet) {
+        self.sent += 1;
+        self.in_flight.insert((arrival_ms, self.sent), packet);
+    }
+
+    /// All that reaches a paused process waits in its runtime, as it would in its sockets.
+    fn deliver(&self, machine: &Machine, Packet { from, to, body }: Packet) {
+        let Some(process) = &machine.process else { return };
+        let (node, outbox) = (process.node.clone(), self.outbox.clone());
+        let max_log_reply_bytes = self.max_log_reply_bytes;
+        process.runtime.spawn(async move {
+            match body {
+                Body::Call(service, request, caller) => {
+                    let reply = node.call(from, service, request).await;
+                    let fits = |reply: &Bytes| service != Service::Log || reply.len() <= max_log_reply_bytes;
+                    let reply = reply.filter(fits).ok_or(NoReply::Lost);
+                    outbox.lock().push(Packet { from: to, to: from, body: Body::Reply(reply, caller) });
+                }
+                Body::Reply(reply, caller) => _ = caller.send(reply),
+                Body::Frame(frame) => node.frame(from, frame),
+                Body::LinkLost => node.link_lost(from),
+            }
+        });
+    }
+}
+
+/// One process's end of the network.
+pub struct Port {
+    me: NodeId,
+    outbox: Outbox,
+    known: Mutex<BTreeSet<NodeId>>,
+}
+
+impl Port {
+    pub fn unplug(&self) {
+        self.known.lock().clear();
+    }
+
+    fn post(&self, to: NodeId, body: Body) -> Result<(), NoReply> {
+        if !self.known.lock().contains(&to) {
+            return Err(NoReply::NotSent);
+        }
+        self.outbox.lock().push(Packet { from: self.me, to, body });
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Network for Port {
+    fn me(&self) -> NodeId {
+        self.me
+    }
+
+    fn introduce(&self, node: NodeId, _: &str) {
+        self.known.lock().insert(node);
+    }
+
+    async fn call(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, NoReply> {
+        let (caller, mut replies) = mpsc::unbounded_channel();
+        // The sender that stays here makes a lost request cost the whole timeout.
+        self.post(to, Body::Call(service, request, caller.clone()))?;
+        tokio::time::timeout(timeout, replies.recv()).await.ok().flatten().unwrap_or(Err(NoReply::Lost))
+    }
+
+    fn send(&self, to: NodeId, frame: Bytes) {
+        _ = self.post(to, Body::Frame(frame));
+    }
+}

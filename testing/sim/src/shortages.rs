@@ -1,0 +1,128 @@
+//! Runs in which nodes also run out of things, on top of the other faults.
+//!
+//! Three limits hold throughout: no reply of the log may be large, a shard's queue of writes is short, and parts
+//! never expire by position. Disks, memory, descriptors, maps and threads run short for a while, on one node or on all at once. In the end the cluster
+//! must also have freed every part, and have carried out every erasure.
+
+use tideline_corpus::Dice;
+use tideline_model::NodeId;
+use tideline_node::Settings;
+use tideline_runtime::Fault as DiskFault;
+
+use crate::cluster::Cluster;
+
+/// A ledger is often larger than this, and so is a run of commands.
+pub const MAX_LOG_REPLY_BYTES: usize = 4 << 10;
+/// About as much as a few writes take.
+const RESERVE_BYTES: u64 = 16 << 10;
+/// A majority that can't save fills a queue of this length within a few seconds.
+const MAX_PENDING: usize = 12;
+const MEAN_GAP_MS: u64 = 2_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Resource {
+    Disk,
+    Memory,
+    Descriptors,
+    Maps,
+    Threads,
+}
+
+const RESOURCES: [(Resource, u32); 5] = [
+    (Resource::Disk, 4),
+    (Resource::Memory, 4),
+    (Resource::Descriptors, 1),
+    (Resource::Maps, 1),
+    (Resource::Threads, 1),
+];
+
+pub fn settings() -> Settings {
+    let mut settings = Settings::small();
+    settings.replication.reserve_bytes = RESERVE_BYTES;
+    settings.replication.part_lifetime = 1 << 40;
+    settings.replication.max_pending = Some(MAX_PENDING);
+    settings.replication.keep_for_copies.writes = MAX_PENDING as u64 * 3 / 4;
+    settings
+}
+
+pub struct Shortages {
+    dice: Dice,
+    next_ms: u64,
+    /// When each one that has begun ends.
+    endings: Vec<(u64, Resource, NodeId)>,
+}
+
+impl Shortages {
+    pub fn new(mut dice: Dice) -> Self {
+        Self { next_ms: dice.below(2 * MEAN_GAP_MS), dice, endings: Vec::new() }
+    }
+
+    pub fn step(&mut self, cluster: &mut Cluster) {
+        let now_ms = cluster.now_ms;
+        let _span = tracing::error_span!("at", ms = now_ms).entered();
+        for (_, resource, id) in self.endings.extract_if(.., |ending| ending.0 <= now_ms) {
+            end(resource, id, cluster);
+        }
+        if now_ms < self.next_ms {
+            return;
+        }
+        self.next_ms = now_ms + self.dice.below(2 * MEAN_GAP_MS);
+        let resource = self.dice.weighted(&RESOURCES);
+        let ends_ms = now_ms + self.dice.weighted(&[(500, 2), (4_000, 2), (15_000, 1)]);
+        // The nodes of a cluster are alike and hold alike, so they often run out together.
+        let ids = if self.dice.percent(30) { cluster.ids() } else { vec![*self.dice.pick(&cluster.ids())] };
+        for id in ids {
+            self.begin(resource, id, cluster);
+            self.endings.push((ends_ms, resource, id));
+        }
+    }
+
+    /// On every node, since an old disk may have brought an old capacity back.
+    pub fn heal(cluster: &mut Cluster) {
+        for id in cluster.ids() {
+            RESOURCES.into_iter().for_each(|(resource, _)| end(resource, id, cluster));
+        }
+    }
+
+    /// What a cluster that has recovered would have freed by now, if this one has not.
+    pub fn unsettled(cluster: &Cluster) -> Option<String> {
+        cluster.machines.iter().find_map(|(id, machine)| {
+            let node = &machine.process.as_ref()?.node;
+            if let bytes @ 1.. = node.replication.status().part_bytes {
+                return Some(format!("node {id} still has {bytes} bytes of parts"));
+            }
+            let ledger = node.log.ledger();
+            let owing = ledger.collections().find(|collection| !collection.erasing().is_empty())?;
+            Some(format!("{} is still being erased by {:?}", owing.name, owing.erasing()))
+        })
+    }
+
+    fn begin(&mut self, resource: Resource, id: NodeId, cluster: &mut Cluster) {
+        tracing::warn!(?resource, node = id.0, "shortage");
+        let machine = cluster.machine(id);
+        match resource {
+            Resource::Disk => {
+                let capacity_bytes = machine.disk.used_bytes() + self.dice.below(4 * RESERVE_BYTES);
+                machine.disk.set_capacity(Some(capacity_bytes));
+            }
+            Resource::Memory => {
+                let used_bytes = machine.process.as_ref().map_or(0, |it| it.node.host.memory.used_bytes());
+                machine.limit_memory(used_bytes / 2 + self.dice.below(2 * used_bytes + 1));
+            }
+            Resource::Descriptors => machine.disk.set_fault(DiskFault::NoDescriptors),
+            Resource::Maps => machine.disk.set_fault(DiskFault::NoMaps),
+            Resource::Threads => machine.process.iter().for_each(|it| it.node.host.take_threads(true)),
+        }
+    }
+}
+
+fn end(resource: Resource, id: NodeId, cluster: &mut Cluster) {
+    tracing::warn!(?resource, node = id.0, "the shortage ends");
+    let machine = cluster.machine(id);
+    match resource {
+        Resource::Disk => machine.disk.set_capacity(None),
+        Resource::Memory => machine.limit_memory(u64::MAX),
+        Resource::Descriptors | Resource::Maps => machine.disk.set_fault(DiskFault::None),
+        Resource::Threads => machine.process.iter().for_each(|it| it.node.host.take_threads(false)),
+    }
+}
