@@ -6,7 +6,7 @@
     benchmarks/capacity.py costs.json --cores 2 --machines 10 --documents 1e6 --kinds vector   the highest rate
 
 The mix is given as for `tideline bench`, and documents are like its own: 768 dimensions and 200 words.
-docs/capacity.md explains the model, and says how well it predicted.
+docs/explanation/capacity.md explains the model, and says how well it predicted.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures searches while one machine fails, and as it comes back. It needs root; docs/scale.md explains the table.
+"""Measures searches while one machine fails, and as it comes back. It needs root.
 
 sudo benchmarks/failures.py --nodes 9 --documents 20000 --writes 50
 sudo benchmarks/failures.py --nodes 28 --documents 15000 --voters-apart

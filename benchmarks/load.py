@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Holds programs at the same fixed rates, in turn: beside a greedy user, and in an overload. docs/load.md has results.
+"""Holds programs at the same fixed rates, in turn: beside a greedy user, and in an overload.
 
 benchmarks/load.py --programs old/tideline target/release/tideline --cases deep wildcards writes bulk
 benchmarks/load.py --nodes 8 --cores 1 --documents 20000 --highest 2000 --cases 2 5 2:paused --https

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Offers more than the highest rate, all of a sudden. It needs root; docs/scale.md explains the table.
+"""Offers more than the highest rate, all of a sudden. It needs root; docs/explanation/scale.md explains the table.
 
 sudo benchmarks/overload.py --nodes 9 --documents 30000
 sudo benchmarks/overload.py --nodes 36 --voters-apart --times 1.2 2 4

@@ -1,4 +1,4 @@
-"""Turns figures into the table and the plots of docs/performance.md."""
+"""Turns figures into the table and the plots of docs/explanation/performance.md."""
 
 import json
 import re
@@ -9,7 +9,7 @@ from rig import ROOT
 from targets import TARGETS
 
 RESULTS = ROOT / "benchmarks/results"
-PAGE = ROOT / "docs/performance.md"
+PAGE = ROOT / "docs/explanation/performance.md"
 # Results are kept apart by the instructions that multiply codes.
 MACHINES = ("vnni", "avx2")
 

@@ -53,7 +53,7 @@ stream of large batches could still starve one, which then gets `overloaded`.
 Receipts were to hold the statistics. With those, a key that only reads could ask for any word's frequency in the
 other matters, so its receipts leave them out. Scores still tell of the words that it can see, and that can't be
 closed without giving each key its own ranking. We also found that a hold's label, which anyone could read in a
-collection's description, is likely to name a matter. `docs/access.md` lists what remains.
+collection's description, is likely to name a matter. `docs/guides/access.md` lists what remains.
 
 ## 1,000 collections
 

@@ -1,7 +1,7 @@
 # A benchmark that can't flatter
 
 The number is searches a second per core with p99 under 1 s and every answer right.
-[docs/bench.md](../docs/bench.md) says how it is counted; this says why.
+[docs/guides/bench.md](../docs/guides/bench.md) says how it is counted; this says why.
 
 **Open loop.** A client that waits for each answer sends less when the cluster is slow, and never
 sees the queue that real users would. Closed loops are used only to guess the first rate and to

@@ -3,7 +3,7 @@
 A node reserves disk and memory before it begins anything large, and refuses by name what doesn't fit. Work that frees resources or
 serves what is already committed is never refused. Whatever grows with the cluster travels in pieces, and small files take no memory map.
 
-[docs/limits.md](../docs/limits.md) lists the bounds. [Abandoned parts](abandoned-parts.md) have an entry of their own. All figures here are single runs of
+[docs/reference/limits.md](../docs/reference/limits.md) lists the bounds. [Abandoned parts](abandoned-parts.md) have an entry of their own. All figures here are single runs of
 three nodes in the dev profile, on one machine whose load was two to four times its 32 cores, so the times are only rough.
 
 ## Memory

@@ -2,7 +2,7 @@
 
 The simulation has a fake disk and network, one thread, and no HTTP. `tideline chaos` covers what that leaves out.
 Its load and checker were written from the specification and the documents, before reading the engine.
-[docs/promises.md](../docs/promises.md) lists the promises.
+[docs/reference/promises.md](../docs/reference/promises.md) lists the promises.
 
 ## Decisions
 
@@ -437,5 +437,5 @@ Read by someone who had changed none of them.
 - **As strict, or stricter:** the damaged journal, whose zeros now go right up to the last frame; the sweep after a purge; the feed's unit tests; the version handshake; and the checker's rules for purges.
   The tests of pacing went with pacing, and the bound on stalled peers is unchanged.
 
-**Deleting outdated files to make room** can't lose an acknowledged write under [the promised faults](../docs/faults.md). It happens only to files that end before a write which a majority have in their
+**Deleting outdated files to make room** can't lose an acknowledged write under [the promised faults](../docs/reference/faults.md). It happens only to files that end before a write which a majority have in their
 checkpoints, and only after a peer has listed its own. But the peer's files are not read first. If that majority then proves damaged or lost, the old part of the shard is no longer there to be salvaged by hand.

@@ -42,8 +42,8 @@ demo was then ready in 3.6 s. Importing the dictionary into three nodes took 9 s
 - A key whose filter misspells an attribute is made without complaint, since it may be for a future collection. Its
   first search fails and gives the right spelling, but its name is then used up.
 - Words can't be searched by meaning from the console or the command line: that needs the user's model.
-  *5 January 2027: this is no longer so. Both can [search by meaning](../docs/meaning.md), and [the tutorial](../docs/tutorial.md) does it with a real model.*
-- In the demo we saw no cutoff rise in more than one step. [Quotas and cutoffs](../docs/cutoffs.md) says when one does.
+  *5 January 2027: this is no longer so. Both can [search by meaning](../docs/guides/search-by-meaning.md), and [the tutorial](../docs/tutorial.md) does it with a real model.*
+- In the demo we saw no cutoff rise in more than one step. [Quotas and cutoffs](../docs/explanation/cutoffs.md) says when one does.
 
 ## A second walk, on real mail (5 January 2027)
 

@@ -4,7 +4,7 @@ Everything that nodes store or send is now MessagePack, with each field and vari
 read through frozen copies of its types, and converted by name. The log holds a version for the cluster, which rises when a new
 feature is first used and every node supports it.
 
-[docs/formats.md](../docs/formats.md) says how to work with it.
+[docs/explanation/formats.md](../docs/explanation/formats.md) says how to work with it.
 
 ## The problem
 

@@ -13,7 +13,7 @@ where 760 was allowed. A leader that was only slow was never replaced at all.
 - **An election when a connection breaks.** It misses a pause and a partition.
 - **A challenge** (kept). A voter whose read has waited 40 ms has the others call the leader. If a majority get no answer in
   100 ms, but answer each other in 50, the best log campaigns at once, as if the leader had handed over to it. That is an
-  ordinary election, so [the argument](../docs/safety/voters.md) for reads is as it was. An idle cluster pays nothing, and a network
+  ordinary election, so [the argument](../docs/explanation/safety/voters.md) for reads is as it was. An idle cluster pays nothing, and a network
   that is slow everywhere keeps its leader.
 
 The longest read on any healthy node, in simulated time (1 ms each way, 50 commits a second, 3 and 5 voters, 80 seeds):

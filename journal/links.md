@@ -25,7 +25,7 @@ By reading, since a socket doesn't say. N is the number of nodes, and a link may
 A small call goes in a *parcel* (e40bc0d), which a relay passes on. Voters had such a request already, for broken links, so that was
 widened, and the grid moved to the log, which knows the nodes. Parcels take the connections of the searches, and so are as warm as those.
 [Before](relays.md#not-done), we had declined to trust a relay with an acknowledgement. With a digest from end to end it is trusted with no more than
-a network is: [the argument](../docs/safety/writes.md#relays).
+a network is: [the argument](../docs/explanation/safety/writes.md#relays).
 
 - **No memory of ways.** A parcel takes the other corner after a sixteenth of its time, and goes direct after half. A write needs only
   two of three replicas, so one silent relay seldom delays it, and the searches' detours and probes were not worth sharing.

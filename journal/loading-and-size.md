@@ -1,7 +1,7 @@
 # Loading, and what a document takes
 
 The targets: 4,000 documents a second per core and replica, with search p99 at most doubling meanwhile, and 1.2 KB of
-memory a document. [Performance](../docs/performance.md) has the final figures. Those here are single runs on a busy
+memory a document. [Performance](../docs/explanation/performance.md) has the final figures. Those here are single runs on a busy
 machine unless said otherwise.
 
 ## Term lists leave the heap

@@ -1,6 +1,6 @@
 # From three nodes to 400 machines
 
-[docs/400-machines.md](../docs/400-machines.md) has the results and the machines. [Load](load.md) has replica choice and admission.
+[docs/explanation/400-machines.md](../docs/explanation/400-machines.md) has the results and the machines. [Load](load.md) has replica choice and admission.
 
 The first large run (88ef731) held 1,500 searches a second at p99 736 ms on 8 million documents, and failed on 20 million. It
 kept 78% of the rate of ten machines on a hundred, and 39% on 400. A coordinator took 12 to 30 ms for a search, an overload through

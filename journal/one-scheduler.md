@@ -2,7 +2,7 @@
 
 Each node runs all CPU work of requests in short turns, and charges each turn to a key and a user. Each coordinator admits searches by how long
 its own have lately waited, with no counts pooled between nodes, and sheds the heaviest users first. One health state for a node replaces
-probation, trust and four kinds of doubt. [docs/load.md](../docs/load.md) explains the result on one page.
+probation, trust and four kinds of doubt. [docs/explanation/load.md](../docs/explanation/load.md) explains the result on one page.
 
 ## The problem
 

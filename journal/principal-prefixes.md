@@ -5,7 +5,7 @@ length of the rest prove that it can't win. Sixteen rows share a register and ea
 planned or sampled. It pays where the hits are rare, as on a full shard; where they are one row in a thousand it gains nothing.
 
 The proofs are in `crates/engine/vectors/src/prefix/bound.rs` and `crates/engine/vectors/src/basis/dual.rs`.
-[docs/vectors.md](../docs/vectors.md) has the figures through HTTP.
+[docs/explanation/vectors.md](../docs/explanation/vectors.md) has the figures through HTTP.
 
 ## The problem
 
@@ -75,7 +75,7 @@ with no weights and no mixing within a plane. All losses are the row's own, so a
 before it was fast again, just when the cluster is short of a machine. With a copy in each file, copies, the scrub and the logical digests needed no change.
 
 **One for a collection on a node, not one for each file.** A basis for each file would have had no state, and a purge would have refitted it. But a full shard has
-14 files, and a search of one matter would have spent more on rotations than on its scan. The price is [a note on purges](../docs/reruns.md#purges).
+14 files, and a search of one matter would have spent more on rotations than on its scan. The price is [a note on purges](../docs/guides/reruns.md#purges).
 
 **In 8 bits, with a dual.** The first version (`b2b94c3`) kept the matrix in f32, and every search read 2.4 MB to rotate its query. On a quiet Zen 3 a search of 1% of a
 million rows went from 0.35 ms to 0.51. Rounding an orthogonal matrix to 16 bits would have widened the bounds by a quarter, we reckoned. But the bound needs no orthogonality,
@@ -112,7 +112,7 @@ it would be wrong whenever the hits lie in a few matters, and was not built. Kee
 ## The full shard falls short
 
 We wanted twice the rate on a full shard. With AVX2 the CPU for a request fell from 10.8 ms to 5.9, but the highest rate with p99 under a second rose only from 77 to 95 a core
-([the figures](../docs/vectors.md#what-it-gains)). The scheduler had changed too by then. Its passes are thinner in an open loop, and after a burst a few long scans wait for a second while the
+([the figures](../docs/explanation/vectors.md#what-it-gains)). The scheduler had changed too by then. Its passes are thinner in an open loop, and after a burst a few long scans wait for a second while the
 median is 80 ms. We suspect that each search leads from a place of its own, and that a scan counts as long from its tenth millisecond. Neither has been tested. We had no quiet machine with VNNI.
 
 ## Do the tests notice?

@@ -20,7 +20,7 @@ text receipt of every such key, and those are the keys that reviewers use.
 | State the numbers for the words of the hits | Not enough. A word that only lower candidates hold still decides that they are lower, and `after` and rank fusion depend on documents that aren't returned. The coordinator doesn't know the hits' words either. |
 | **State the numbers for the words that any document within the key's filter holds** | Chosen. |
 
-The chosen rule is exactly what `docs/access.md` already said that scores reveal. It is also enough: every candidate
+The chosen rule is exactly what `docs/guides/access.md` already said that scores reveal. It is also enough: every candidate
 passes the key's filter, so no candidate holds a withheld word, and its weight is in no score. A word that occurs nowhere
 and one that occurs only beyond the filter both show as `null`.
 

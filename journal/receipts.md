@@ -1,7 +1,7 @@
 # Receipts
 
 A receipt must let a stranger check an answer years later, must cost under 3% of the search rate, and passes
-through whatever JSON library a law firm has. [docs/reruns.md](../docs/reruns.md) has the format.
+through whatever JSON library a law firm has. [docs/guides/reruns.md](../docs/guides/reruns.md) has the format.
 
 ## Who signs
 

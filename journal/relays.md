@@ -19,7 +19,7 @@ there must be fewer links.
   twelve hops, so by arithmetic it pays about 120 ms at 400 nodes under load. A cluster of three or four never waits.
 
 **Replies are not merged at the relay.** It passes their bytes on unread and keeps nothing of a search, so the proof did
-not change. [What it is trusted with](../docs/safety/searches.md#relays) did. Merging would save the
+not change. [What it is trusted with](../docs/explanation/safety/searches.md#relays) did. Merging would save the
 coordinator work for each shard, but a coordinator's profile had no function of ours above 2%.
 
 ## Figures
@@ -34,7 +34,7 @@ had other gains too, and the machines were not the same ones.
 
 With b950ef6, p99 by the second stayed between 200 and 560 ms, as without faults, while a node was killed, paused, cut off
 or slow; every node was a relay. ([That run had two stuck nodes.](many-machines.md#what-went-wrong-this-time))
-[docs/400-machines.md](../docs/400-machines.md) has the later runs.
+[docs/explanation/400-machines.md](../docs/explanation/400-machines.md) has the later runs.
 
 On the development machine: 100 processes and shards, one coordinator, 150 searches a second at k = 10 for 6 s, three
 runs of each in turn. The load average was 90 to 130, **most runs missed most of their searches**, and a starved process

@@ -2,7 +2,7 @@
 
 The aim was the plain scheme, in which the coordinator streams its k-th best back, in a shape that can
 later reach 400 nodes at 10 ms of coordinator CPU a search. The argument for safety is in
-[docs/safety/searches.md](../docs/safety/searches.md).
+[docs/explanation/safety/searches.md](../docs/explanation/safety/searches.md).
 
 Reports and what a shard keeps have changed since: see [predicted cutoffs](predicted-cutoffs.md).
 

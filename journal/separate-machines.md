@@ -11,7 +11,7 @@ Ten nodes of two cores, with 100,000 documents each, served 3,460 searches a sec
 machine, beside 200 writes a second. Ten two-core virtual machines [had served 1,100](many-machines.md#the-second-time-on-400-machines).
 The two figures were from different programs and processors, and no request recorded where its time went.
 
-We first made each request record [its time in every phase](../docs/load.md#where-a-requests-time-goes), and changed
+We first made each request record [its time in every phase](../docs/explanation/load.md#where-a-requests-time-goes), and changed
 nothing else (e14f58a has those timings; the program that ran was 005fbfd with them). Then we ran that one program on virtual machines
 that all had the same kind of processor, a Zen 5 with VNNI. Their traffic goes through a tunnel that uses their own cores.
 Each figure is one run.

@@ -14,7 +14,7 @@ Only the third was built; the others were ruled out on paper.
 - **Ask the leader for a linearizable position and catch up to it.** No election, but with five
   voters a forgotten vote still counts: C holds it in a higher term, the old leader confirms itself
   with two others and commits with my help, and then one more vote elects C.
-- **Survey, reserve an era, fence, floor** ([the argument](../docs/safety/voters.md)). One mechanism
+- **Survey, reserve an era, fence, floor** ([the argument](../docs/explanation/safety/voters.md)). One mechanism
   with or without a leader, and stable ids. It costs an election for each voter's start.
 
 That election is cheap if the recovering node asks the best log to campaign at once. Longest gap in

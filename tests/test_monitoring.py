@@ -71,7 +71,7 @@ def test_each_alert_fires_when_it_should():
 
 
 def test_each_alert_leads_to_a_heading_of_the_runbook():
-    headings = re.findall(r"^## (.*)", (ROOT / "docs/runbook.md").read_text(), re.M)
+    headings = re.findall(r"^## (.*)", (ROOT / "docs/guides/runbook.md").read_text(), re.M)
     assert {it["labels"]["runbook"] for it in ALERTS} <= {it.lower().replace(" ", "-") for it in headings}
 
 

@@ -32,7 +32,9 @@ def test_pip_installs_it_with_its_types():
 def test_the_examples_in_its_page_run(cluster, monkeypatch):
     for name, value in cluster.env.items():
         monkeypatch.setenv(name, value)
-    exec("\n".join(re.findall(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.S)), {})
+    exec(
+        "\n".join(re.findall(r"```python\n(.*?)```", (ROOT / "docs/guides/python.md").read_text(), re.S)), {}
+    )
 
 
 def test_threads_share_one_connection_of_http2(cluster, cases):

@@ -1,4 +1,4 @@
-"""The steps of `docs/runbook.md`, and the drain that an upgrade relies on."""
+"""The steps of `docs/guides/runbook.md`, and the drain that an upgrade relies on."""
 
 import http.client
 import json

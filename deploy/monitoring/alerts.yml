@@ -1,4 +1,4 @@
-# `runbook` is a heading of docs/runbook.md.
+# `runbook` is a heading of docs/guides/runbook.md.
 groups:
   - name: tideline
     rules:
@@ -57,7 +57,7 @@ groups:
         labels: {severity: warning, runbook: slow-or-refused-searches}
         annotations: {summary: "A replica on {{ $labels.instance }} can't keep up with the writes"}
 
-      # The rest warn of what a node can run out of. docs/limits.md has the list.
+      # The rest warn of what a node can run out of. docs/reference/limits.md has the list.
       - alert: TidelineDiskFilling
         expr: predict_linear(tideline_disk_free_bytes[1h], 6 * 3600) < 2^30
         for: 10m

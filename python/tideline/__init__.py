@@ -1,4 +1,4 @@
-"""A client of Tideline. `docs/python.md` shows how to use it."""
+"""A client of Tideline. `docs/guides/python.md` shows how to use it."""
 
 from .client import Client
 from .collection import Collection, Edit, Query

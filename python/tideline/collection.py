@@ -27,7 +27,7 @@ AttributeKind = Literal["keyword", "keywords", "integer", "date", "boolean", "te
 
 
 class Query(TypedDict, total=False):
-    """What a search and a ranking have in common. The fields are those of `docs/api.md`."""
+    """What a search and a ranking have in common. The fields are those of `docs/reference/api.md`."""
 
     text: str | None
     vector: ArrayLike | None
@@ -41,7 +41,7 @@ class Query(TypedDict, total=False):
 
 
 class ReportOptions(TypedDict, total=False):
-    """What `explain` and `terms` have in common. The fields are those of `docs/reports.md`."""
+    """What `explain` and `terms` have in common. The fields are those of `docs/guides/term-reports.md`."""
 
     syntax: Literal["tideline", "dtsearch"] | None
     within: Mapping[str, Any] | None

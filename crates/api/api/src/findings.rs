@@ -111,7 +111,7 @@ pub struct GroupBody {
 }
 
 impl Findings {
-    /// Frozen. `docs/reruns.md` spells it out.
+    /// Frozen. `docs/guides/reruns.md` spells it out.
     pub fn digest(&self) -> Digest {
         Digest::of_fields(self.lines().iter().map(String::as_bytes))
     }

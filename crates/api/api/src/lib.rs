@@ -1,4 +1,4 @@
-//! The JSON that clients send and get, as `docs/api.md` describes it.
+//! The JSON that clients send and get, as `docs/reference/api.md` describes it.
 //!
 //! Reading a request checks only its shape. Whether it fits a collection is for the model's
 //! admission to say. Requests refuse unknown fields; responses allow them, so that an old client

@@ -2,7 +2,7 @@
 //!
 //! What is signed is a digest of the values, not the JSON, so the order of keys and the spacing don't
 //! matter. Outside `request`, which is one string, there are no floats and no integer above 2^53, so
-//! a receipt survives any JSON library. `docs/reruns.md` spells the digests out.
+//! a receipt survives any JSON library. `docs/guides/reruns.md` spells the digests out.
 
 use std::time::SystemTime;
 

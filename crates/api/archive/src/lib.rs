@@ -1,7 +1,7 @@
 //! Archives: a collection's whole history, in a folder or on S3, in a form that outlives this program.
 //!
 //! [`backup`] and [`restore`] work on a live cluster through its HTTP API. [`verify`] needs none.
-//! The format is in `format`, and `docs/reruns.md` says what each of them proves.
+//! The format is in `format`, and `docs/guides/reruns.md` says what each of them proves.
 
 mod backup;
 mod format;

@@ -1,4 +1,4 @@
-//! The files that people bring and take away, as `docs/import-and-export.md` describes them.
+//! The files that people bring and take away, as `docs/guides/import-and-export.md` describes them.
 //! Both directions stream, so a file may be larger than memory.
 
 mod load_file;

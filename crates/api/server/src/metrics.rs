@@ -115,7 +115,7 @@ impl Page {
         }
     }
 
-    /// What a node can run out of. `docs/limits.md` has the list.
+    /// What a node can run out of. `docs/reference/limits.md` has the list.
     fn resources(&mut self, node: &Node) {
         let (memory, maps) = (&node.host.memory, Maps::now());
         self.put("tideline_memory_used_bytes", memory.used_bytes(), "Memory in the node's account");

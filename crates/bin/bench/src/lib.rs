@@ -1,7 +1,7 @@
 //! Measures searches a second per core, with p99 under a second and the answers right.
 //!
 //! [`load`] fills a collection, [`Bench::run`] offers it traffic and prints a report, and
-//! `docs/bench.md` says how to read one.
+//! `docs/guides/bench.md` says how to read one.
 
 mod check;
 mod cost;

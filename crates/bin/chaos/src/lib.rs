@@ -1,4 +1,4 @@
-//! Checks Tideline's promises from outside, while nodes fail. `docs/promises.md` lists them.
+//! Checks Tideline's promises from outside, while nodes fail. `docs/reference/promises.md` lists them.
 //!
 //! Three parts, which share nothing but the [record](record):
 //!

@@ -1,4 +1,4 @@
-//! `tideline chaos`. `docs/faults.md` describes it.
+//! `tideline chaos`. `docs/reference/faults.md` describes it.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

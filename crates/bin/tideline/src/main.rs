@@ -1,4 +1,4 @@
-//! The command line. Each subcommand has a module; `docs/commands.md` describes them.
+//! The command line. Each subcommand has a module; `docs/reference/commands.md` describes them.
 
 mod bench;
 mod chaos;

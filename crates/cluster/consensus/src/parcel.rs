@@ -1,6 +1,6 @@
 //! A call that another node passes on. TLS covers only each hop, so a digest covers the request from
 //! end to end, and another ties the reply to it. A relay can then only lose, delay or repeat the
-//! call, as any network may: see `docs/safety/writes.md`.
+//! call, as any network may: see `docs/explanation/safety/writes.md`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Keeps what is new out of a cluster until all of its nodes can take it. See `docs/formats.md`.
+//! Keeps what is new out of a cluster until all of its nodes can take it. See `docs/explanation/formats.md`.
 
 use tideline_model::{Error, ErrorCode, Result, Version, VersionRange};
 use tideline_state::Command;

@@ -16,7 +16,7 @@
 //!
 //! [`Dispatch`] gets every shard answered by some replica. [`Gather`] and [`Ranker`] are rounds
 //! built on it. Only [`prove`] and the floor that [`NodeScan`] ends with decide what is served;
-//! a mistake anywhere else costs time. `docs/safety/searches.md` has the argument.
+//! a mistake anywhere else costs time. `docs/explanation/safety/searches.md` has the argument.
 
 mod batch;
 mod desk;

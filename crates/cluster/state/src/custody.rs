@@ -1,4 +1,4 @@
-//! What keeps old answers provable: signing keys, legal holds and restores. See `docs/reruns.md`.
+//! What keeps old answers provable: signing keys, legal holds and restores. See `docs/guides/reruns.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -5,7 +5,7 @@
 //! position is the command's afterwards. Other nodes need only those commands, and apply them with
 //! [`Ledger::apply`]. Any command may reach the log twice, or long after its sender died.
 //!
-//! `docs/safety/writes.md` argues why these rules lose no write.
+//! `docs/explanation/safety/writes.md` argues why these rules lose no write.
 
 mod access;
 mod collection;

@@ -1,4 +1,4 @@
-//! How values become bytes, on the disk and between nodes. `docs/formats.md` says how to change a type.
+//! How values become bytes, on the disk and between nodes. `docs/explanation/formats.md` says how to change a type.
 //!
 //! The encoding is MessagePack in which every field and variant is tagged with its name. A reader skips a field
 //! that it doesn't know, and takes the default for one that is absent, so types can grow.

@@ -1,4 +1,4 @@
-//! What an API key may do. `docs/access.md` says it for users.
+//! What an API key may do. `docs/guides/access.md` says it for users.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;

@@ -1,7 +1,7 @@
 //! The words that every other crate shares: documents, queries, scores, the rank key and errors.
 //!
 //! Nothing here does IO. The serde forms are those that nodes store and exchange, so the names of fields and
-//! variants must not change: see `docs/formats.md`. The JSON that clients see is in `tideline-api`.
+//! variants must not change: see `docs/explanation/formats.md`. The JSON that clients see is in `tideline-api`.
 
 mod admit;
 mod admit_filter;

@@ -1,4 +1,4 @@
-//! Versions of what nodes say to each other. `docs/formats.md` explains how a cluster moves from one to the next.
+//! Versions of what nodes say to each other. `docs/explanation/formats.md` explains how a cluster moves from one to the next.
 
 use std::fmt;
 use std::str::FromStr;

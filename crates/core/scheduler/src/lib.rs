@@ -3,7 +3,7 @@
 //! A [`RequestContext`] says whose request a piece of work is for. The [`Scheduler`] runs that work in
 //! turns, and charges each turn's CPU time. [`Admission`] decides at the coordinator which requests
 //! begin at all. The policies (`fair_queue`, `admission::policy`) do no IO, and the simulation runs
-//! the same ones. `docs/load.md` explains the whole.
+//! the same ones. `docs/explanation/load.md` explains the whole.
 
 mod admission;
 mod context;

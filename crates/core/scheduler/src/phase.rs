@@ -1,6 +1,6 @@
 //! The steps and queues in which a request spends its time.
 
-/// `docs/load.md` explains them to users. They can overlap: rounds may run side by side, and those
+/// `docs/explanation/load.md` explains them to users. They can overlap: rounds may run side by side, and those
 /// from [`Phase::Network`] on are parts of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {

@@ -1,4 +1,4 @@
-//! Each error against the table in `docs/api.md`, which is written out again here on purpose.
+//! Each error against the table in `docs/reference/api.md`, which is written out again here on purpose.
 
 use serde::Deserialize;
 use tideline_api::ErrorDetail;

@@ -68,7 +68,7 @@ pub async fn force_recovery(ForceRecovery { accept_data_loss, via }: ForceRecove
     ensure!(
         accept_data_loss,
         "{} is waiting for {reason}. If the missing voters can come back, start them instead. If not, \
-         read docs/runbook.md, and add --accept-data-loss",
+         read docs/guides/runbook.md, and add --accept-data-loss",
         status.node
     );
     client.force_recovery().await?;

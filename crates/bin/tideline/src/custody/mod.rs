@@ -1,4 +1,4 @@
-//! The commands of `docs/reruns.md`.
+//! The commands of `docs/guides/reruns.md`.
 
 mod archive;
 mod receipt;

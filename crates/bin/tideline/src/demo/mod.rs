@@ -78,7 +78,7 @@ async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
     println!("Loaded {documents} emails and memos of an invented company into {SHARDS} shards in {took:.1?}");
     println!(
         "Its embeddings come from a stand-in, not from a language model: a short list of words that mean \
-         much the same.\nThat is enough for this case. For your own documents, see docs/meaning.md."
+         much the same.\nThat is enough for this case. For your own documents, see docs/guides/search-by-meaning.md."
     );
     let reference = reference.await??;
     for ((title, search), client) in searches()?.into_iter().zip(cluster.clients()) {

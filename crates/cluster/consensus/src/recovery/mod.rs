@@ -7,7 +7,7 @@
 //! 4. The best of the voters' logs is the **floor**. Until its own log reaches it, the node helps no
 //!    candidate below it, itself included.
 //!
-//! `docs/safety/voters.md` has the argument, and `tests/model` checks it.
+//! `docs/explanation/safety/voters.md` has the argument, and `tests/model` checks it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

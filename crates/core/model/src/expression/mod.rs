@@ -2,7 +2,7 @@
 //!
 //! An expression runs as its writer meant it, or is refused with a position and a way to write it.
 //! Review tools give many characters a meaning, and a wrong guess would silently change what is
-//! produced to a court. `docs/match.md` has the syntax for users.
+//! produced to a court. `docs/reference/query-syntax.md` has the syntax for users.
 
 mod dtsearch;
 mod lexer;

@@ -1,4 +1,4 @@
-//! What `docs/reruns.md` promises.
+//! What `docs/guides/reruns.md` promises.
 
 mod attributes;
 mod backups;
