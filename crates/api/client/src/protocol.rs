@@ -116,7 +116,8 @@ mod tests {
 
     async fn serve(listener: TcpListener, protocols: auto::Builder<TokioExecutor>) {
         while let Ok((stream, _)) = listener.accept().await {
-            let service = service_fn(async |_| Ok::<_, std::io::Error>(hyper::Response::new(String::new())));
+            let empty = |_| std::future::ready(Ok::<_, std::io::Error>(hyper::Response::new(String::new())));
+            let service = service_fn(empty);
             tokio::spawn(protocols.serve_connection(TokioIo::new(stream), service).into_owned());
         }
     }
