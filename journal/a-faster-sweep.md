@@ -1,5 +1,9 @@
 # A faster sweep
 
+A scan of compressed vectors reads four distant parts of memory at once, and multiplies each row by several queries
+while it is in registers. With AVX2 it adds products in 16 bits and widens them less often. That halved the time of a
+lone query and took about 30% off a shared scan with AVX2, while trials of centring, rotation and four-bit codes lost.
+
 The [shared sweep](sharing-the-sweep.md) missed three targets. With AVX2 it was 1.6 times as fast as FAISS, with VNNI
 2.7 times, where 3 was wanted. A lone search came 3.4 times sooner, where 4 was wanted.
 

@@ -1,5 +1,9 @@
 # A thousand nodes under load
 
+Nodes use P-256 certificates and X25519, connect to their relays before a search needs them, and poll the log less
+often. Before that, 1,000 nodes on one machine spent 64% of their CPU on TLS handshakes, and nearly every search was
+late. With these changes the test passes at its original load, which we had wrongly lowered twice.
+
 **Problem.** `benchmarks/many_nodes.py` runs 1,000 processes on one machine, with 10 searches and 50 writes a second. At first nearly every search
 was late or unanswered. We lowered the load twice and added a warm-up, which hid the fault, and even so it never passed:
 

@@ -1,5 +1,10 @@
 # Keys, walls and the audit log
 
+API keys live in the replicated state, and a search checks its key again before it answers, so that revoking a key takes
+effect at once without a second read of the log. The root and monitoring keys live in each node's configuration, so they
+work when the cluster has no quorum. A write by a key with a filter commits only if no later write can have touched the
+documents that were checked.
+
 All figures are from development builds on a machine with a load average near 80 on 32 cores. They are CPU
 time where they can be, and rough even so.
 

@@ -1,5 +1,9 @@
 # Tokens that never move
 
+Text is split into tokens by rules and Unicode tables that are pinned to one version, and a test hashes the result for
+every code point. Chinese, Japanese and Korean get one token for each character, and accents are kept. A token that
+changed would change scores, and an answer must be reproducible years later.
+
 A token decides `df`, `tf` and a length, so one changed token moves scores all over a collection.
 An answer must be reproducible years later, by a later build.
 

@@ -1,5 +1,9 @@
 # Archives
 
+A backup holds a collection's writes as compressed JSON lines, and not its index files. It can therefore be restored
+onto any number of shards, read without this program, and used to verify an answer without trusting the index. A restore
+commits the writes under their old numbers, so old receipts still name the right snapshots.
+
 ## Writes, not segments
 
 Copying segment files would restore faster. But they differ between replicas, change with every merge, are tied

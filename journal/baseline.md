@@ -1,6 +1,10 @@
 # The baseline
 
-The first whole version is commit `8c3319c`, tagged `baseline`. Each search scans each shard by itself, and the
+Every gain in speed is measured against commit `8c3319c`, the first version that did the whole job. That commit and the
+latest are timed in turn on an otherwise idle machine, three times each. This entry keeps every such comparison,
+including the worse runs.
+
+In that version each search scans each shard by itself, and the
 coordinator streams its k-th best so far. It has no quotas, no shared sweeps and no receipts.
 
 `tideline bench --class-ms 0 --checks 8`: the default mix on three local nodes and 200,000 documents. The two commits
@@ -8,11 +12,11 @@ ran in turn on a machine that did nothing else: 32 AMD EPYC cores with AVX2 only
 
 | run | commit | searches a second | per core | p99 ms | missed | CPU ms a search |
 |---|---|---|---|---|---|---|
-| 1 | `baseline` | 1,232 | 38.5 | 655 | 0 of 12,390 | 17.9 |
+| 1 | `8c3319c` | 1,232 | 38.5 | 655 | 0 of 12,390 | 17.9 |
 | | `78be51a` | 5,734 | 179.2 | 891 | 553 of 58,569 | 4.5 |
-| 2 | `baseline` | 1,485 | 46.4 | 921 | 37 of 15,082 | 18.2 |
+| 2 | `8c3319c` | 1,485 | 46.4 | 921 | 37 of 15,082 | 18.2 |
 | | `78be51a` | 6,143 | 192.0 | 780 | 552 of 62,563 | 4.6 |
-| 3 | `baseline` | 1,670 | 52.2 | 669 | 0 of 16,773 | 16.5 |
+| 3 | `8c3319c` | 1,670 | 52.2 | 669 | 0 of 16,773 | 16.5 |
 | | `78be51a` | 6,263 | 195.7 | 628 | 279 of 63,606 | 4.6 |
 
 The medians are 46.4 and 192.0, a ratio of 4.1. The worst new run against the best old one is 3.4. Each run checked 40
@@ -30,11 +34,11 @@ and [cheaper hits](cost-of-a-hit.md).
 
 | run | commit | searches a second | per core | p99 ms | missed | CPU ms a search |
 |---|---|---|---|---|---|---|
-| 1 | `baseline` | 1,195 | 37.3 | 777 | 1 of 11,997 | 20.1 |
+| 1 | `8c3319c` | 1,195 | 37.3 | 777 | 1 of 11,997 | 20.1 |
 | | `a00251c` | 9,578 | 299.3 | 860 | 248 of 97,094 | 2.7 |
-| 2 | `baseline` | 1,459 | 45.6 | 957 | 68 of 14,723 | 19.6 |
+| 2 | `8c3319c` | 1,459 | 45.6 | 957 | 68 of 14,723 | 19.6 |
 | | `a00251c` | 8,446 | 263.9 | 935 | 482 of 85,783 | 3.0 |
-| 3 | `baseline` | 1,348 | 42.1 | 725 | 0 of 13,518 | 18.8 |
+| 3 | `8c3319c` | 1,348 | 42.1 | 725 | 0 of 13,518 | 18.8 |
 | | `a00251c` | 8,882 | 277.6 | 745 | 4 of 89,755 | 2.9 |
 
 The medians are 42.1 and 277.6, a ratio of 6.6; the worst new run against the best old one is 5.8. All 40 answers that each run
@@ -52,11 +56,11 @@ After [the door](the-door.md) and [ring placement](losing-a-machine.md), neither
 
 | run | commit | searches a second | per core | p99 ms | missed | CPU ms a search |
 |---|---|---|---|---|---|---|
-| 1 | `baseline` | 1,212 | 37.9 | 780 | 1 of 12,288 | 22.2 |
+| 1 | `8c3319c` | 1,212 | 37.9 | 780 | 1 of 12,288 | 22.2 |
 | | `d624f75` | 8,910 | 278.4 | 991 | 812 of 90,898 | 3.0 |
-| 2 | `baseline` | 1,396 | 43.6 | 933 | 91 of 14,201 | 21.1 |
+| 2 | `8c3319c` | 1,396 | 43.6 | 933 | 91 of 14,201 | 21.1 |
 | | `d624f75` | 9,236 | 288.6 | 854 | 218 of 93,627 | 2.9 |
-| 3 | `baseline` | 1,402 | 43.8 | 797 | 4 of 14,045 | 19.4 |
+| 3 | `8c3319c` | 1,402 | 43.8 | 797 | 4 of 14,045 | 19.4 |
 | | `d624f75` | 9,217 | 288.0 | 981 | 781 of 94,149 | 3.0 |
 
 The medians are 43.6 and 288.0, a ratio of 6.6 as before. All 40 answers that each run checked were right. Two runs of `c2d56b4` alone gave 269 and 331.
@@ -70,11 +74,11 @@ After that lock was removed.
 
 | run | commit | searches a second | per core | p99 ms | missed | CPU ms a search |
 |---|---|---|---|---|---|---|
-| 1 | `baseline` | 1,397 | 43.7 | 471 | 0 of 14,006 | 18.0 |
+| 1 | `8c3319c` | 1,397 | 43.7 | 471 | 0 of 14,006 | 18.0 |
 | | `977c70a` | 11,214 | 350.4 | 911 | 455 of 114,190 | 2.5 |
-| 2 | `baseline` | 1,626 | 50.8 | 911 | 42 of 16,346 | 17.2 |
+| 2 | `8c3319c` | 1,626 | 50.8 | 911 | 42 of 16,346 | 17.2 |
 | | `977c70a` | 11,119 | 347.5 | 670 | 28 of 112,346 | 2.4 |
-| 3 | `baseline` | 1,533 | 47.9 | 690 | 1 of 15,367 | 17.8 |
+| 3 | `8c3319c` | 1,533 | 47.9 | 690 | 1 of 15,367 | 17.8 |
 | | `977c70a` | 11,439 | 357.5 | 848 | 286 of 116,051 | 2.4 |
 
 The medians are 47.9 and 350.4, a ratio of 7.3; the worst new run against the best old one is 6.8. The baseline too was a tenth faster than last time, so half of the rise from 288 may be this machine.

@@ -1,5 +1,9 @@
 # A benchmark that can't flatter
 
+The load generator sends searches on a schedule and does not wait for answers, so a slow cluster can't slow the load
+down. A refused or late search counts as a miss, and a sample of the answers is checked against brute force. Its writes
+record their own revision, so that answers can be checked while the corpus changes.
+
 The number is searches a second per core with p99 under 1 s and every answer right.
 [docs/guides/bench.md](../docs/guides/bench.md) says how it is counted; this says why.
 

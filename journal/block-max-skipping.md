@@ -1,5 +1,9 @@
 # Skipping text without moving a bit
 
+Keyword scoring skips documents with block-max MaxScore, over windows of documents. Each block stores the pairs of
+frequency and length that can give its best score, so its bound is exact under any corpus statistics. Scores are summed
+as integers, so skipping can't change a bit of them.
+
 A top-10 search for twelve words touches millions of postings, and nearly all belong to documents
 that cannot win. Every fast engine skips them. We must skip them too, under two conditions that
 most engines don't have: the statistics come from outside and differ for every snapshot, and the

@@ -1,5 +1,8 @@
 # Bugs found
 
+We record every bug here, with the method that found it. The list shows which kinds of test earn their cost, and which
+kinds of mistake we repeat. Entries are in the order in which they were found.
+
 Every bug that a test, the simulation or a model found, and how.
 
 - **Replacing a dead voter never ended** (a cluster test of the log). The newcomer's recovery deposed

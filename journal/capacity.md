@@ -1,5 +1,9 @@
 # A capacity model
 
+The capacity model of this entry took its costs from a calibration on the user's own machines. A first model had used
+constants from ours, and was wrong by up to 112%. Even the calibrated one came within 25% in only two of eight
+predictions.
+
 [docs/explanation/capacity.md](../docs/explanation/capacity.md) has the model and its eight predictions. This is how it came about.
 
 ## The first model had our machines in it

@@ -1,5 +1,9 @@
 # A flipped bit must never change an answer
 
+Data that every search reads is copied to the heap and checked there once, and data that is read in pieces is checked at
+each read. Merges and a background scrub check the rest. Checking a mapped file only when it is opened would let later
+damage on the disk drop a hit silently.
+
 Checking a memory-mapped file when it is opened is not enough. The kernel may drop a page and read it
 again a month later, from a sector that has rotted since, and a write to the file shows through the
 map at once. A scrub finds that in the end, but until then a wrong code drops a true hit silently.

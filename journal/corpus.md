@@ -1,5 +1,9 @@
 # Synthetic corpora
 
+Each synthetic document is a pure function of the corpus's settings and the document's number. Any machine can therefore
+load any slice of a corpus, and a checker can generate all of it again. The corpora imitate those properties of real
+documents that decide how much a search can skip, and one is built to produce ties.
+
 Benchmarks need more documents than can be shipped, loaded by many machines at once, and a checker
 needs to see them all again. So a document is a pure function of the settings and its number.
 

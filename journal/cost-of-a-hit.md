@@ -1,5 +1,9 @@
 # What a hit costs
 
+Short ids are stored inline, hits are ordered by a radix sort, and ids are fetched a segment at a time. No single step
+had been slow: the cost of a hit was spread over some thirty small passes. Together the changes cut a node's CPU for the
+top 10,000 by keywords from 9.0 to 3.8 ms.
+
 A short keyword search for the top 10,000 [missed its target](keyword-speed.md) of 2.5 times tantivy, and most of its time
 went to ids and their order. Through HTTP, the protocol and the JSON cost several times as much again. So we followed one
 hit from the scorer to the answer's bytes. No step stood out. There were some thirty passes of a few nanoseconds each.

@@ -1,5 +1,9 @@
 # Deep vector searches
 
+Rescoring reads several full-precision vectors side by side, and checks and scores each in one pass. A scan for many
+hits also estimates its final cutoff early, to keep its list of candidates short. The top 10,000 still costs more than
+its target, because each vector takes at least 150 ns to read.
+
 The top 10,000 of a million vectors cost 24 ms, where the top 10 cost 3 and the target allows 4.5. So about 20 ms went on
 depth alone. [Reading late](sharing-the-sweep.md#reading-late) had taken a read to cost 1 µs and left it there.
 

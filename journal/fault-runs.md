@@ -1,5 +1,9 @@
 # Real processes and real machines under faults
 
+A checker records what clients send and receive while real nodes are killed, paused and cut off, and then holds the
+record against each promise. Writes carry their numbers and answers their snapshots, so it needs no search for a
+linearization. This entry lists each run, what it found, and the reviews of tests that their authors had changed.
+
 The simulation has a fake disk and network, one thread, and no HTTP. `tideline chaos` covers what that leaves out.
 Its load and checker were written from the specification and the documents, before reading the engine.
 [docs/reference/promises.md](../docs/reference/promises.md) lists the promises.
@@ -363,7 +367,7 @@ bound, since a full one refuses writes, nor across a purge.
 
 Read by someone who had changed none of them.
 
-- **Since `baseline`** no fault test's limits, timing, load, seeds or assertions were loosened. One lost reach unasked:
+- **Since `8c3319c`** no fault test's limits, timing, load, seeds or assertions were loosened. One lost reach unasked:
   `98cec71` made reports rare, and the model needed a third shard, which `7ca3c41` added, to stream a cutoff.
 - **`207a29e`** stopped requiring equal *bounds* from every instruction set, since AVX2 now codes queries otherwise. Each
   set's bounds are held against the exact scores instead, which is what an answer needs. **`e32f8b5`** made its test stricter.

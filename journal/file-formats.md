@@ -1,5 +1,9 @@
 # File formats: Parquet without Arrow, and .npy without a library
 
+Parquet is read without Arrow, which takes a third of the time to build but reads row by row. The header of a .npy file
+is parsed without a library, and its rows are counted against the records before anything is sent. Exported CSV puts an
+apostrophe before any text that a spreadsheet could run as a formula.
+
 Figures are from the optimised dev profile on a 32-core machine with a load average of 60 to 110, so they are CPU
 time, from one run each.
 

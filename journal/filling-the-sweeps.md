@@ -1,5 +1,9 @@
 # Filling the sweeps, and the default mix
 
+While cores are short, a vector search waits a little so that more searches can share its scan; on an idle node it
+starts at once. That cut the CPU for a search of the default mix from 4.6 to about 3.3 ms. The rule still holds, but
+[one scheduler](one-scheduler.md) has replaced the mechanism described here.
+
 At 192 searches a second per core, the default mix cost 4.6 ms of CPU a search, and 38% of all cores went to sweeps.
 Full sweeps of its 200,000 documents would have cost a third of that. [The circuit](sharing-the-sweep.md#a-lift-not-a-timetable)
 was meant to regulate itself, since a slow round collects more riders. But three nodes have 96 scan threads on 32 cores.

@@ -1,5 +1,9 @@
 # First use
 
+We use Tideline as newcomers would, from a clean clone and on real data, and mend each place where we stumble. Tests had
+missed these faults because their authors knew what to type. The worst was a search term that silently found fewer
+documents than its author meant.
+
 **Problem.** Every command had tests, written by people who knew what to type. So we used Tideline as a newcomer
 would: the demo, then 100,000 paragraphs of the GCIDE dictionary with 384-dimensional MiniLM embeddings, through the
 command line, Python and Chromium. We went on to a term report, exports, receipts, a backup and its verification, a

@@ -1,5 +1,9 @@
 # The fixed cost of a search
 
+A node scans all its shards for a search as one list of segments, and then splits the hits by shard. It finds terms
+through a hash table, and skips the round for statistics if it holds every shard. Before this, about 1% of the CPU of a
+short keyword search went to scoring, and the rest to overhead.
+
 At the baseline a top-10 keyword search of 200,000 documents took 3 to 9 ms of CPU on a busy machine,
 of which the scorer had about 1%. A quarter was the kernel waking and switching threads, and an eighth
 was finding terms. Each of four shards had a task for its statistics and one for its scan, two hops to a

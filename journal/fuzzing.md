@@ -1,5 +1,9 @@
 # Fuzzing
 
+Four fuzzers feed hostile bytes to the HTTP API, the `match` parser, the messages between nodes and the segment files. A
+segment that the process did not write is validated once when it is opened, so that the inner loops need no checks. This
+entry lists the holes that we closed and each run of the fuzzers.
+
 We knew of two holes beforehand, and read the code for more while writing the targets. Those were closed before
 the first run, so the fuzzers confirm the fixes and did not find them.
 

@@ -1,5 +1,9 @@
 # Exact statistics at every snapshot
 
+Each segment keeps a log of which write removed which document, and a snapshot is a prefix of that log. The number of
+documents that hold a common term is counted once, and then adjusted along the log. BM25's statistics are therefore
+exact at every snapshot, and those of the present cost about as much as a look-up.
+
 BM25 needs the number of live documents that hold each term, at any snapshot, and dead versions must
 never count. The present has to stay cheap however much history there is. Figures are single runs of
 the `costs` example of `tideline-index` on a busy machine, as in [the layout](segment-layout.md).

@@ -1,5 +1,9 @@
 # The HTTP API: strict reading, and memory that is really bounded
 
+The API refuses unknown fields and repeated keys, since a misspelt filter must not silently widen a search. A request
+body is charged against a memory budget by what it will take once parsed, and not by its size. The first budget counted
+bytes, and eight legal bodies took 15 GB.
+
 All figures are from the optimised dev profile on a 32-core machine with a load average of 35 to 50.
 
 ## A typo must not change a search

@@ -1,5 +1,9 @@
 # Imports that resume, and exports that are never short
 
+An import keys each batch by the run and by a hash of all records so far, so it can resume after a crash or a mended
+record without writing anything twice. An export takes the exact count with its first page, and fails unless it ends
+with that many hits. Both rules came from working through failures, each of which is now a test.
+
 These were settled by working through failures, each of which is now a test. Only the chosen designs were built.
 
 ## What identifies a batch

@@ -1,5 +1,9 @@
 # Keyword searches against tantivy, through the real engine
 
+A keyword search trims its candidates by score alone, sorts them as integers, and sizes its windows by the postings in
+them. The profile had shown that breaking ties by id cost more than scoring. The changes took the top 10 for two terms
+from 0.8 to about 1.4 times tantivy's speed.
+
 The targets: no slower than tantivy at k = 10, and 2.5 times as fast at k = 10,000. A
 [throwaway harness](block-max-skipping.md) around the scorer had said that we nearly met both. Then
 `benchmarks/run.py text` measured what a search really runs: the statistics, the scan engine and its

@@ -1,5 +1,9 @@
 # A leader that is late, and links that stay broken
 
+A voter whose read is late asks the others to call the leader, and if a majority find it silent they elect another at
+once. Every search reads the log, so a lost leader had stopped all answers for 1.3 s. The longest wait is now about 200
+ms in simulation, and an idle cluster pays nothing for it.
+
 **Problem.** Every search reads the log. With the leader killed at 70% load, answers stopped for 1.3 s and p99 was 1,726 ms,
 where 760 was allowed. A leader that was only slow was never replaced at all.
 

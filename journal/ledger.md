@@ -1,5 +1,9 @@
 # The ledger: state, not events
 
+The replicated state lists, for each shard, the writes that some replica may still lack, and replicas catch up against
+that state and not against the log's records. The log can therefore be compacted however far behind a replica is. Each
+command quotes enough of the state that a late duplicate of it does nothing.
+
 **Problem.** The log gains 17 million records a day at the target, 1,000 nodes follow it, and any of
 them may have been away for a week. Any command may reach the log twice, or after its sender died.
 

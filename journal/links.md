@@ -1,5 +1,9 @@
 # Links that don't grow, and idle voters
 
+In a large cluster, small writes travel over the same grid of relays as searches, and other connections close when idle.
+A node then keeps about 2 √N connections in place of N. We had suspected cold connections of causing stalls on 400
+machines, but in simulation they delayed only writes.
+
 **Problem.** Searches kept to [a grid](relays.md), but writes went direct. On 400 machines, with 200 writes a second over all
 nodes, a pair met about once a minute. So a node came to have a connection to every other, and nearly each write used one that had
 been silent for long. On that network such a link's first packet could take seconds, and we suspected it of the

@@ -1,5 +1,9 @@
 # Loading, and what a document takes
 
+Short posting lists stay in the mapped file, and the allocator is built so that it can return memory after a load. While
+searches are running, a bulk load keeps to a quarter of the cores. This entry follows where a document's memory and
+loading time went, and the wrong guesses on the way.
+
 The targets: 4,000 documents a second per core and replica, with search p99 at most doubling meanwhile, and 1.2 KB of
 memory a document. [Performance](../docs/explanation/performance.md) has the final figures. Those here are single runs on a busy
 machine unless said otherwise.

@@ -1,5 +1,9 @@
 # Clusters of processes on one machine
 
+A local cluster draws its ports from below the kernel's range for outgoing connections, and holds the UDP port of the
+same number as a lock. A killed node can therefore always restart at its address, while other clusters start on the same
+machine. Pausing a node waits until it has really stopped, since a test once saw a paused node answer.
+
 A killed node must come back at the same address, while other clusters start and stop on the same machine.
 
 Binding port 0 and keeping the number does not do that: the kernel gives outgoing connections ports from the

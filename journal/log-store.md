@@ -1,5 +1,9 @@
 # The log's store
 
+Raft's log is stored in our own journal of checksummed, numbered frames, with a snapshot file beside it. Three existing
+stores lost entries or returned damaged data without an error when we zeroed a block. Ours tells a torn last write from
+damage, and waits for a failing disk to recover in place of stopping.
+
 **Problem.** Earlier experiments zeroed a block in mid-log: fjall and raft-engine opened without an
 error and with half the entries gone, and redb returned the damaged data. The store must also run on
 the simulated disk. So it is our own: everything in memory, a journal with one checksummed and

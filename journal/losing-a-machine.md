@@ -1,5 +1,9 @@
 # Losing a machine under load
 
+Replicas lie in a ring, and a lost node's work is passed along it (chained declustering), so that it does not all fall
+on two neighbours. A node that comes back is probed before a search depends on it. These and three smaller cures came
+from reproducing, on one machine, the doubled p99 that we had seen on 400.
+
 **Problem.** On 400 machines at 70% of the highest rate, p99 went from 534 ms to 1,250 when one was killed, and to 1,468 when a paused
 leader woke. Those machines were gone, so the faults had to be had on one.
 

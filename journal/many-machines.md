@@ -1,5 +1,9 @@
 # From three nodes to 400 machines
 
+To reach 400 machines, followers poll the log less often, the leader confirms many reads in one round, and a node uses a
+bounded number of threads. The first large run then showed that packets, and not scans, were the limit, which led to
+[relays](relays.md). This entry records the first two large runs and what went wrong in them.
+
 [docs/explanation/400-machines.md](../docs/explanation/400-machines.md) has the results and the machines. [Load](load.md) has replica choice and admission.
 
 The first large run (88ef731) held 1,500 searches a second at p99 736 ms on 8 million documents, and failed on 20 million. It

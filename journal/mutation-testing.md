@@ -1,5 +1,9 @@
 # Mutation testing
 
+We let cargo-mutants break the proof, the bounds and the commit rules in small ways, and require a test to fail for
+each. A mutant that survives gets a new test or a written reason. The first run showed, among other gaps, that no test
+had a majority of anything but three replicas.
+
 Passing tests say little about what they would miss. `scripts/mutants` has cargo-mutants 27.1 break the proof,
 the bounds, the rank key, the commit rules and purging in one small way after another, and runs that crate's quick
 tests on each. [.cargo/mutants.toml](../.cargo/mutants.toml) lists the files and the excused mutants, each with its reason.

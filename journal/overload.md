@@ -1,5 +1,9 @@
 # Overload with any number of coordinators
 
+In this design, groups of up to 50 coordinators pooled their counts of searches to decide how many to refuse. A
+coordinator that saw only four searches a second could not tell an overload from bad luck, and 392 of them had collapsed
+a cluster. The design has been replaced, but its model of a cluster still tests admission.
+
 [The door](the-door.md) replaced the throttle described here, and [one scheduler](one-scheduler.md) then replaced the door and the pools.
 
 **Problem.** [The first admission](load.md#admission) let each coordinator judge from its own searches, and always

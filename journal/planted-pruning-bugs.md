@@ -1,5 +1,9 @@
 # Planting other engines' pruning bugs
 
+We put the pruning bugs that other engines have reported into our own code, one at a time, to see whether our tests
+notice. Such a bug drops a true hit and leaves a plausible answer, so passing tests had proved little. Where no test
+failed, we wrote one that does.
+
 A pruning bug drops a true hit and says nothing. The answer still looks plausible, so such bugs last
 in good engines. That our tests passed proved little, as they had passed from their first run. So we
 took each bug that we found reported elsewhere, put its equivalent into our code, one at a time, and

@@ -1,5 +1,9 @@
 # Purges
 
+A purge is a write like any other, which replicas apply at once and then erase from their files in the background. The
+hash chain keeps a digest of the erased content, so it still verifies. A receipt from before the purge is rerun with its
+own signed statistics, and is served only if the answer is the same.
+
 A clawed-back document must leave every disk, while hash chains still verify and no rerun gives other hits.
 
 ## A purge is a change

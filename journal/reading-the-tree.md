@@ -1,5 +1,9 @@
 # Reading the whole tree
 
+We read the whole program along the path of a search and of a write, asking of each loop who chooses its length. That
+found three small requests that could each occupy a node, which the fuzzers had missed because their inputs are tiny.
+All three are mended, and the entry ends with what we would design differently.
+
 We followed one search and one write from the socket to the disk, and asked of each loop who chooses its length.
 That found no wrong answer and no way to lose a write. It did find three places where a client chose *both*
 factors of a product. Each factor had a limit, and the product had none.

@@ -1,5 +1,9 @@
 # Receipts
 
+Each node signs its answers with a key of its own, and the cluster lists the public keys. A receipt signs a digest of
+the request, the snapshot's hash chain and the hits, so it survives any JSON library. Signing costs about 1.4% of a
+search's CPU.
+
 A receipt must let a stranger check an answer years later, must cost under 3% of the search rate, and passes
 through whatever JSON library a law firm has. [docs/guides/reruns.md](../docs/guides/reruns.md) has the format.
 

@@ -1,5 +1,9 @@
 # Rejoining
 
+A node treats every start as a rejoin, because it can't tell whether its disk is old. Each replica proves itself against
+a hash chain in the replicated state, and not against its peers, so the proof also works after all nodes have died. A
+replica that fails the proof copies its shard from a peer before it serves.
+
 **Problem.** A node can't tell that its disk is old, and after all nodes die there is no healthy peer to
 compare with. Yet none may serve what it hasn't proven.
 

@@ -1,5 +1,9 @@
 # Relays, and a budget of packets
 
+Beyond 32 nodes, the nodes form a square grid, and each talks directly only to its row and its column. A message to any
+other node passes through one relay, so many searches share each connection and each packet. Without that, a coordinator
+among 400 spent most of its CPU on sending small packets.
+
 The budget has [since been removed](relays-without-timers.md). The grid stands.
 
 **Problem.** On 400 machines a pair of nodes met ten times a second, so no frame shared a packet, and a coordinator

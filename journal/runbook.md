@@ -1,5 +1,10 @@
 # Walking the runbook
 
+We tried each procedure of the runbook on a local cluster before we wrote it down, and turned most into tests. That
+showed that a forced recovery could leave a running node with a different history, so such a recovery now starts a new
+lineage that old nodes can't join. It also showed that two builds of that time could not serve together, which led to
+[formats that can change](formats.md).
+
 Each procedure was tried on local clusters before it was written down. Most are now in `tests/test_runbook.py`; the
 two with four nodes and the two with different builds were run by hand, once each.
 

@@ -1,5 +1,9 @@
 # Scanning a shard
 
+Only one function in a scan hands out cutoffs, and it records the highest, so a shard can always say truthfully what it
+withheld. A scan is cut into slices that run in turns, and can be cancelled between them. This entry describes the first
+version, in which each search scanned alone.
+
 How `crates/engine/scan` runs one search on one shard. This is the plain scheme, in which each search scans by itself and
 predicts nothing; [sharing the sweep](sharing-the-sweep.md) has since replaced its vector side.
 Times are medians of 20 searches on one thread of a very busy machine (load average 40 to

@@ -1,5 +1,9 @@
 # The search protocol
 
+Each shard ends its answer with a floor, and with the number of its candidates at or before that floor. The coordinator
+serves a result only if it holds all of those and the floors show that nothing withheld could rank. Both numbers are
+facts about the snapshot, so lost, repeated or reordered messages can't make the proof pass wrongly.
+
 The aim was the plain scheme, in which the coordinator streams its k-th best back, in a shape that can
 later reach 400 nodes at 10 ms of coordinator CPU a search. The argument for safety is in
 [docs/explanation/safety/searches.md](../docs/explanation/safety/searches.md).

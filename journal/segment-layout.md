@@ -1,5 +1,9 @@
 # How a shard is laid out
 
+A shard is a manifest and a set of immutable segments, which hold changes and nothing else. Which versions are dead is
+worked out when the shard opens, so there are no files of deletions to keep in step. Checkpoints, merges and copies all
+take effect by one rename of the manifest.
+
 A shard must load 4,000 documents a second on a core, take 200 small writes a second without
 leaving a search hundreds of segments, fit in 1.3 times its raw size, and survive a crash anywhere.
 

@@ -1,5 +1,9 @@
 # Sharing the sweep, and reading late
 
+Vector searches of a shard share one circular scan of its compressed vectors, which each joins wherever it is and leaves
+after one round. Full-precision vectors are read only at the end, best bound first. With 48 searches sharing, each costs
+about a sixth of the CPU that it would take alone.
+
 The [plain scan](scanning-a-shard.md) gave each search its own pass over the codes, and read survivors'
 vectors slice by slice. Alone, a pass waits for memory: about 20 million rows a second, against 250 to 390
 million pairs when 48 queries share it. And a search for the top 10,000 read 77,000 vectors.

@@ -1,5 +1,9 @@
 # Simulating the cluster
 
+The simulation runs real nodes, Raft included, on one thread with a simulated network, disk and clock. A seed decides
+every fault and delay, so any failure can be replayed exactly. It finds the bugs that need several rare events in one
+order, but leaves out TLS and HTTP, which the [fault runs](fault-runs.md) cover.
+
 **Problem.** The model checks cover small abstract worlds, and real processes give a few faults a second
 and never the same run twice. Neither finds the bug that needs five rare things in one order.
 

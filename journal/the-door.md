@@ -1,5 +1,9 @@
 # Searches wait at the door
 
+In this design, searches beyond what the cluster could finish in time waited in a queue at their coordinator, and were
+refused only when that queue grew too long. The earlier throttle could only admit or refuse, so in an overload every
+search was late together. The queue raised what a model served at five times its capacity from almost nothing to 79%.
+
 [One scheduler](one-scheduler.md) has since replaced all of this.
 
 **Problem.** [Pooled admission](overload.md) passed its model, but served 75% at twice the rate on 400 machines, and

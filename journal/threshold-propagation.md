@@ -1,5 +1,9 @@
 # What others do about thresholds
 
+A threshold that is shared between shards is only advice, and each shard's answer is checked at the end. We took that
+from engines that guess a threshold and run again if it was too high, and took quotas from engines that ask each shard
+for less than k. This entry is the reading behind those choices.
+
 The question: can 400 shards stop working on documents that will never be served, without the answer
 depending on when a message arrives? This is a digest of reading notes on source code, issue threads
 and abstracts. The papers were not read in full, and none of these systems was run for it.

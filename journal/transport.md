@@ -1,5 +1,9 @@
 # The transport
 
+Cluster code sees two operations, a call with a reply and a frame that may be lost, and neither promises order or
+delivery only once. The real network is tonic over mutual TLS, with one long-lived stream of batched frames for each
+peer. Promising so little removes special cases for reconnecting, and lets the simulation be hostile.
+
 **Problem.** A coordinator exchanges a few small frames with up to 400 nodes for every search, while
 the same nodes move 64 MiB parts and whole replicas. Nodes must prove who they are, and the
 simulation must be able to replace the network.

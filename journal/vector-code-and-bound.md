@@ -1,5 +1,9 @@
 # The vector code and its bound
 
+Each vector is compressed to eight bits a dimension, after its part along a common axis is set aside. The code gives a
+provable upper bound on the true score, and only vectors whose bound reaches the cutoff are read in full. For a top 10
+that is between one and four times k.
+
 An exact search must consider every vector, but 3 KB of `f32` a document fits neither in memory nor
 in the time allowed. So a small code is scanned, and a vector is read from disk only if a *provable*
 upper bound on its score reaches the cutoff. The proof is in `crates/engine/vectors/src/whole/bound.rs`.

@@ -1,5 +1,10 @@
 # Voter recovery
 
+At every start a voter surveys the others, raises its term beyond any vote that it may have forgotten, and catches up
+before it votes again. Raft assumes that disks never forget, and we had shown that a voter with an old disk can elect a
+leader that lacks a committed write. The price is one election for each start of a voter, which delays reads by about 60
+ms.
+
 **Problem.** A voter may come back with an old or empty disk. Experiments before this design had
 shown, with openraft 0.10.2, that such a voter elects a leader that lacks a committed write, and
 that barring it from voting is not enough, since it still acknowledges a deposed leader. An old disk

@@ -1,5 +1,9 @@
 # The write path
 
+A write is stored and indexed on a majority of each shard's replicas before one small record commits it in the log.
+Indexing first made loading 4 to 10% slower, but kept searches during a load three to four times quicker at p99. Each
+node appends the data for all its shards to one log, so that they share a sync.
+
 ## Index before the commit
 
 **Problem.** A search must see every acknowledged write, so it waits until the replica has applied it.
