@@ -5,18 +5,18 @@ use tideline_model::{NodeId, Ranking, ShardQuery};
 use tideline_protocol::Target;
 
 /// A node's own load counts this much for a shard whose home it is.
-const HOME_DISCOUNT: f32 = 0.25;
+const PREFERRED_DISCOUNT: f32 = 0.25;
 /// A coordinator knows all of its own load and little of others', so it takes its own lightly.
 const OWN_DISCOUNT: f32 = 0.25;
 /// The sweeps of an unhealthy node are shared by about this many others.
-const LONGEST_RELIEF: usize = 8;
+const LONGEST_CHAIN: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Aim {
+pub(crate) enum Strategy {
     /// For short work, where the frames to and from each node are much of the cost.
     FewNodes,
     /// For sweeps of vectors, which are cheaper the more of them meet at one replica.
-    Homes,
+    PreferredReplicas,
 }
 
 /// The best is first. A node is asked only if no healthier one will do.
@@ -31,7 +31,7 @@ pub(crate) enum Health {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub(crate) struct Standing {
+pub(crate) struct NodeStatus {
     pub health: Health,
     /// Its load score: what asking the node at all is expected to cost.
     pub load: f32,
@@ -94,18 +94,25 @@ impl Holders {
         Self { holdings: replicas.inverted(nodes.len()), nodes, replicas }
     }
 
-    /// Sorts each target's replicas, the choice first and then the others by their standing.
-    /// `standings` are those of `nodes`. `chance` is a random number, which decides among equals.
-    pub fn choose(self, targets: &mut [Target], standings: &[Standing], aim: Aim, me: NodeId, chance: u64) {
-        let choice = Choice { holders: &self, standings, chance };
-        let choices = match aim {
-            Aim::FewNodes => choice.few_nodes(me),
-            Aim::Homes => choice.homes(),
+    /// Sorts each target's replicas, the choice first and then the others by their status.
+    /// `statuses` are those of `nodes`. `random` is a random number, which decides among equals.
+    pub fn choose(
+        self,
+        targets: &mut [Target],
+        statuses: &[NodeStatus],
+        strategy: Strategy,
+        me: NodeId,
+        random: u64,
+    ) {
+        let choice = Choice { holders: &self, statuses, random };
+        let choices = match strategy {
+            Strategy::FewNodes => choice.few_nodes(me),
+            Strategy::PreferredReplicas => choice.preferred_replicas(),
         };
         let mut places = Vec::new();
         for (number, (target, chosen)) in targets.iter_mut().zip(choices).enumerate() {
             places.extend(choice.replicas(number));
-            let rank = |&place: &usize| (Some(place) != chosen, standings[place]);
+            let rank = |&place: &usize| (Some(place) != chosen, statuses[place]);
             places.sort_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("loads are numbers"));
             target.replicas.iter_mut().zip(places.drain(..)).for_each(|(node, at)| *node = self.nodes[at]);
         }
@@ -114,8 +121,8 @@ impl Holders {
 
 struct Choice<'a> {
     holders: &'a Holders,
-    standings: &'a [Standing],
-    chance: u64,
+    statuses: &'a [NodeStatus],
+    random: u64,
 }
 
 impl Choice<'_> {
@@ -123,15 +130,15 @@ impl Choice<'_> {
     /// node would bring all covers in step, and load two of its neighbours by half as much again.
     fn few_nodes(&self, me: NodeId) -> Vec<Option<usize>> {
         let is_me = |place: usize| self.holders.nodes[place] == me;
-        let standing = |place: usize| self.standings[place].discounted(is_me(place), OWN_DISCOUNT);
-        let loads = self.standings.iter().filter(|it| !it.is_unhealthy()).map(|it| it.load);
+        let status = |place: usize| self.statuses[place].discounted(is_me(place), OWN_DISCOUNT);
+        let loads = self.statuses.iter().filter(|it| !it.is_unhealthy()).map(|it| it.load);
         let mean = loads.clone().sum::<f32>() / loads.count().max(1) as f32;
-        let stand_in = Standing { health: Health::Healthy, load: mean };
+        let stand_in = NodeStatus { health: Health::Healthy, load: mean };
         let mut chosen =
-            self.cover(|place| if standing(place).is_unhealthy() { stand_in } else { standing(place) });
+            self.cover(|place| if status(place).is_unhealthy() { stand_in } else { status(place) });
         for (target, choice) in chosen.iter_mut().enumerate() {
-            if choice.is_some_and(|place| standing(place).is_unhealthy()) {
-                *choice = best(self.replicas(target), standing);
+            if choice.is_some_and(|place| status(place).is_unhealthy()) {
+                *choice = best(self.replicas(target), status);
             }
         }
         chosen
@@ -141,7 +148,7 @@ impl Choice<'_> {
     /// each shard that it could take, and that node takes them all.
     ///
     /// It begins at any shard. From a fixed one, nearly all covers would use the same third of the nodes.
-    fn cover(&self, standing: impl Fn(usize) -> Standing) -> Vec<Option<usize>> {
+    fn cover(&self, status: impl Fn(usize) -> NodeStatus) -> Vec<Option<usize>> {
         let Holders { replicas, holdings, .. } = self.holders;
         let (mut chosen, first) = (vec![None; replicas.len()], self.draw(replicas.len()));
         for target in (first..chosen.len()).chain(0..first) {
@@ -149,7 +156,7 @@ impl Choice<'_> {
                 continue;
             }
             let open = |place| holdings.get(place).iter().filter(|&&held| chosen[held].is_none()).count();
-            let bid = |place| standing(place).discounted(true, 1.0 / open(place) as f32);
+            let bid = |place| status(place).discounted(true, 1.0 / open(place) as f32);
             if let Some(place) = best(self.replicas(target), bid) {
                 holdings.get(place).iter().for_each(|&held| _ = chosen[held].get_or_insert(place));
             }
@@ -158,19 +165,19 @@ impl Choice<'_> {
     }
 
     /// Homes are dealt out evenly, from the placement alone, so every coordinator has the same.
-    fn homes(&self) -> Vec<Option<usize>> {
+    fn preferred_replicas(&self) -> Vec<Option<usize>> {
         let Holders { nodes, replicas, .. } = self.holders;
-        let (mut dealt, mut homeless) = (vec![0; nodes.len()], Vec::new());
+        let (mut dealt, mut displaced) = (vec![0; nodes.len()], Vec::new());
         let choose = |target| {
-            let home = *replicas.get(target).iter().min_by_key(|&&place| dealt[place])?;
-            dealt[home] += 1;
-            homeless.extend(self.standings[home].is_unhealthy().then_some(target));
+            let preferred = *replicas.get(target).iter().min_by_key(|&&place| dealt[place])?;
+            dealt[preferred] += 1;
+            displaced.extend(self.statuses[preferred].is_unhealthy().then_some(target));
             best(self.replicas(target), |place| {
-                self.standings[place].discounted(place == home, HOME_DISCOUNT)
+                self.statuses[place].discounted(place == preferred, PREFERRED_DISCOUNT)
             })
         };
         let mut chosen: Vec<_> = (0..replicas.len()).map(choose).collect();
-        homeless.into_iter().for_each(|target| self.relieve(&mut chosen, target));
+        displaced.into_iter().for_each(|target| self.decluster(&mut chosen, target));
         chosen
     }
 
@@ -178,17 +185,17 @@ impl Choice<'_> {
     /// passes on a shard of its own, and so on, for a random number of steps. Over many searches,
     /// each node of such a chain ends up with a small part of the extra work.
     ///
-    /// This is chained declustering (Hsiao and DeWitt, 1990), with chance in place of fractions.
-    fn relieve(&self, chosen: &mut [Option<usize>], homeless: usize) {
+    /// This is chained declustering (Hsiao and DeWitt, 1990), with randomness in place of fractions.
+    fn decluster(&self, chosen: &mut [Option<usize>], displaced: usize) {
         let holdings = &self.holders.holdings;
-        let (mut target, mut chain) = (homeless, Vec::new());
-        for _ in 0..self.draw(LONGEST_RELIEF) {
+        let (mut target, mut chain) = (displaced, Vec::new());
+        for _ in 0..self.draw(LONGEST_CHAIN) {
             let Some(giver) = chosen[target] else { return };
             chain.push(giver);
             let given =
                 |place| holdings.get(place).iter().filter(|&&held| chosen[held] == Some(place)).count();
             let is_full = |place| given(place) >= given(giver);
-            let bid = |place: usize| self.standings[place];
+            let bid = |place: usize| self.statuses[place];
             let can_take =
                 |&place: &usize| !chain.contains(&place) && !bid(place).is_unhealthy() && !is_full(place);
             let mut own =
@@ -199,33 +206,33 @@ impl Choice<'_> {
         }
     }
 
-    /// The places of a target's replicas, from one that chance picks.
+    /// The places of a target's replicas, from a random one.
     fn replicas(&self, target: usize) -> impl Iterator<Item = usize> {
         let places = self.holders.replicas.get(target);
-        let (before, after) = places.split_at(self.chance as u32 as usize % places.len().max(1));
+        let (before, after) = places.split_at(self.random as u32 as usize % places.len().max(1));
         after.iter().chain(before).copied()
     }
 
     /// Below `limit`, and independent of the order of replicas.
     fn draw(&self, limit: usize) -> usize {
-        (self.chance >> u32::BITS) as usize % limit.max(1)
+        (self.random >> u32::BITS) as usize % limit.max(1)
     }
 }
 
 /// The first of the lowest bidders.
-fn best(places: impl Iterator<Item = usize>, bid: impl Fn(usize) -> Standing) -> Option<usize> {
+fn best(places: impl Iterator<Item = usize>, bid: impl Fn(usize) -> NodeStatus) -> Option<usize> {
     let bids = places.map(|place| (place, bid(place)));
     bids.reduce(|best, next| if next.1 < best.1 { next } else { best }).map(|(place, _)| place)
 }
 
-impl Aim {
+impl Strategy {
     pub fn of(query: &ShardQuery) -> Self {
         let has_vector = matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. });
-        if has_vector && query.filter.is_none() { Aim::Homes } else { Aim::FewNodes }
+        if has_vector && query.filter.is_none() { Strategy::PreferredReplicas } else { Strategy::FewNodes }
     }
 }
 
-impl Standing {
+impl NodeStatus {
     fn is_unhealthy(self) -> bool {
         self.health != Health::Healthy
     }
@@ -245,33 +252,33 @@ mod tests {
 
     use super::*;
 
-    const FINE: Standing = Standing { health: Health::Healthy, load: 1.0 };
+    const FINE: NodeStatus = NodeStatus { health: Health::Healthy, load: 1.0 };
 
     /// The node asked for each of as many shards as there are nodes, dealt out three at a time.
-    fn choices(aim: Aim, nodes: u32, standing: impl Fn(u32) -> Standing, chance: u64) -> Vec<u32> {
+    fn choices(strategy: Strategy, nodes: u32, status: impl Fn(u32) -> NodeStatus, random: u64) -> Vec<u32> {
         let replicas = |shard: u32| (0..3).map(|replica| NodeId((3 * shard + replica) % nodes)).collect();
         let mut targets: Vec<_> =
             (0..nodes).map(|shard| Target { part: Part::default(), replicas: replicas(shard) }).collect();
         let holders = Holders::of(&targets);
-        let standings = Vec::from_iter(holders.nodes.iter().map(|node| standing(node.0)));
-        holders.choose(&mut targets, &standings, aim, NodeId(nodes), chance);
+        let statuses = Vec::from_iter(holders.nodes.iter().map(|node| status(node.0)));
+        holders.choose(&mut targets, &statuses, strategy, NodeId(nodes), random);
         assert!(targets.iter().all(|target| BTreeSet::from_iter(&target.replicas).len() == 3));
         targets.iter().map(|target| target.replicas[0].0).collect()
     }
 
-    fn asked(aim: Aim, nodes: u32, standing: impl Fn(u32) -> Standing) -> BTreeSet<u32> {
-        choices(aim, nodes, standing, 0).into_iter().collect()
+    fn asked(strategy: Strategy, nodes: u32, status: impl Fn(u32) -> NodeStatus) -> BTreeSet<u32> {
+        choices(strategy, nodes, status, 0).into_iter().collect()
     }
 
-    /// The most shards that one of a hundred nodes gets in the mean, if loads differ by chance.
-    fn heaviest_load(aim: Aim, lost: Option<u32>) -> f32 {
+    /// The most shards that one of a hundred nodes gets in the mean, if loads differ at random.
+    fn heaviest_load(strategy: Strategy, lost: Option<u32>) -> f32 {
         let (host, mut shards) = (Host::simulated(Arc::new(MemoryDisk::default()), 1), [0; 100]);
         for _ in 0..4000 {
-            let standing = |node| Standing {
+            let status = |node| NodeStatus {
                 health: if Some(node) == lost { Health::Down } else { Health::Healthy },
                 load: 10.0 + (host.random() % 300) as f32 / 100.0,
             };
-            choices(aim, 100, standing, host.random())
+            choices(strategy, 100, status, host.random())
                 .into_iter()
                 .for_each(|node| shards[node as usize] += 1);
         }
@@ -280,36 +287,40 @@ mod tests {
 
     #[test]
     fn all_nodes_get_the_same_work() {
-        assert_eq!(heaviest_load(Aim::Homes, None), 1.0);
-        assert!(heaviest_load(Aim::FewNodes, None) < 1.1);
+        assert_eq!(heaviest_load(Strategy::PreferredReplicas, None), 1.0);
+        assert!(heaviest_load(Strategy::FewNodes, None) < 1.1);
     }
 
     #[test]
     fn the_work_of_a_lost_node_is_shared_by_many() {
-        let loads = [Aim::Homes, Aim::FewNodes].map(|aim| heaviest_load(aim, Some(30)));
+        let loads = [Strategy::PreferredReplicas, Strategy::FewNodes]
+            .map(|strategy| heaviest_load(strategy, Some(30)));
         assert!(loads[0] < 1.15 && loads[1] < 1.4, "{loads:?}");
     }
 
     #[test]
     fn a_third_of_the_nodes_cover_all_shards() {
-        assert_eq!(asked(Aim::FewNodes, 3, |_| FINE).len(), 1);
-        assert_eq!(asked(Aim::FewNodes, 400, |_| FINE).len(), 134);
+        assert_eq!(asked(Strategy::FewNodes, 3, |_| FINE).len(), 1);
+        assert_eq!(asked(Strategy::FewNodes, 400, |_| FINE).len(), 134);
     }
 
     #[test]
-    fn homes_are_spread_over_the_nodes() {
-        assert_eq!(asked(Aim::Homes, 399, |_| FINE).len(), 399);
-        assert_eq!(asked(Aim::Homes, 400, |_| FINE).len(), 400);
+    fn preferred_replicas_are_spread_over_the_nodes() {
+        assert_eq!(asked(Strategy::PreferredReplicas, 399, |_| FINE).len(), 399);
+        assert_eq!(asked(Strategy::PreferredReplicas, 400, |_| FINE).len(), 400);
         assert!(
-            !asked(Aim::Homes, 400, |node| Standing { load: if node == 30 { 5.0 } else { 1.0 }, ..FINE })
-                .contains(&30)
+            !asked(Strategy::PreferredReplicas, 400, |node| NodeStatus {
+                load: if node == 30 { 5.0 } else { 1.0 },
+                ..FINE
+            })
+            .contains(&30)
         );
     }
 
     #[test]
     fn a_loaded_or_unhealthy_node_is_left_out() {
-        for bad in [Standing { load: 4.0, ..FINE }, Standing { health: Health::Down, load: 0.0 }] {
-            let asked = asked(Aim::FewNodes, 400, |node| if node == 30 { bad } else { FINE });
+        for bad in [NodeStatus { load: 4.0, ..FINE }, NodeStatus { health: Health::Down, load: 0.0 }] {
+            let asked = asked(Strategy::FewNodes, 400, |node| if node == 30 { bad } else { FINE });
             assert!(!asked.contains(&30) && asked.len() <= 136, "{}", asked.len());
         }
     }

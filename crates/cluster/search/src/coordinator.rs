@@ -14,7 +14,7 @@ use tideline_state::{Collection, Ledger};
 use tideline_transport::{decode, encode};
 
 use crate::Searcher;
-use crate::choice::Aim;
+use crate::choice::Strategy;
 use crate::past::Salvage;
 use crate::rounds::Trace;
 
@@ -33,7 +33,7 @@ pub(crate) struct Coordinator<'a> {
     /// Admitted. It applies to every round.
     pub scope: Option<Scope>,
     /// Breaks ties between replicas, the same way in each round.
-    chance: u64,
+    random: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
     pub salvage: Option<&'a Salvage>,
     /// The filter that the asker's key forces, which limits the statistics that the answer states.
@@ -68,8 +68,8 @@ impl<'a> Coordinator<'a> {
         let collection = ledger.collection(name)?.clone();
         let snapshot = ledger.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();
-        let chance = searcher.host.random();
-        Ok(Self { searcher, trace, collection, snapshot, scope: None, chance, salvage: None, wall: None })
+        let random = searcher.host.random();
+        Ok(Self { searcher, trace, collection, snapshot, scope: None, random, salvage: None, wall: None })
     }
 
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
@@ -152,8 +152,8 @@ impl<'a> Coordinator<'a> {
         known: Option<Statistics>,
         is_first_try: bool,
     ) -> Result<Ranked> {
-        let aim = Aim::of(query);
-        let mut targets = self.targets(self.every_shard(), aim);
+        let strategy = Strategy::of(query);
+        let mut targets = self.targets(self.every_shard(), strategy);
         let related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         let sums = match query.ranking.text() {
             None => Some(Statistics::default()),
@@ -163,7 +163,7 @@ impl<'a> Coordinator<'a> {
             Some(text) => {
                 let sums = self.statistics(text).await?;
                 // The round may have shown some replicas to be down.
-                targets = self.targets(self.every_shard(), aim);
+                targets = self.targets(self.every_shard(), strategy);
                 Some(sums)
             }
         };
@@ -205,8 +205,9 @@ impl<'a> Coordinator<'a> {
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
     ) -> Result<BTreeMap<ShardId, T>> {
         // A term report is long work, which should keep all nodes busy.
-        let aim = if let Task::Terms(_) = task { Aim::Homes } else { Aim::FewNodes };
-        let plan = self.plan(task, self.targets(shards, aim));
+        let strategy =
+            if let Task::Terms(_) = task { Strategy::PreferredReplicas } else { Strategy::FewNodes };
+        let plan = self.plan(task, self.targets(shards, strategy));
         let phase = match task {
             Task::Statistics(_) => Phase::Statistics,
             Task::Fetch(_) => Phase::Fetch,
@@ -227,14 +228,18 @@ impl<'a> Coordinator<'a> {
         (0..self.collection.shard_count()).map(|shard| (ShardId(shard), Vec::new()))
     }
 
-    fn targets(&self, shards: impl Iterator<Item = (ShardId, Vec<DocId>)>, aim: Aim) -> Vec<Target> {
+    fn targets(
+        &self,
+        shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
+        strategy: Strategy,
+    ) -> Vec<Target> {
         let target = |(shard, ids)| {
             let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
             let replicas = placed.replicas.iter().map(|replica| replica.node).collect();
             Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
         };
         let mut targets: Vec<Target> = shards.map(target).collect();
-        for node in self.searcher.rounds.prefer_replicas(&mut targets, aim, self.chance) {
+        for node in self.searcher.rounds.prefer_replicas(&mut targets, strategy, self.random) {
             self.check(node, &targets);
         }
         targets
@@ -247,7 +252,7 @@ impl<'a> Coordinator<'a> {
         tokio::spawn(self.searcher.rounds.clone().check(
             node,
             self.plan(&Task::Chain, alone.collect()),
-            self.trace.is_patient,
+            self.trace.tolerates_slow_nodes,
         ));
     }
 

@@ -25,15 +25,15 @@ const TURN_TEXT_BYTES: usize = 256 << 10;
 const TURN_STEPS: u64 = 1 << 20;
 
 /// The memory and the threads for the documents that a coordinator collects.
-pub(crate) struct Room {
+pub(crate) struct ContentMemory {
     for_one: usize,
     free: Arc<Semaphore>,
     /// One text can take minutes to highlight, and writes need the threads for long turns too.
     long_highlighting: Semaphore,
 }
 
-/// One answer's part of the [`Room`].
-pub(crate) struct Claim {
+/// One answer's part of the [`ContentMemory`].
+pub(crate) struct Reservation {
     limit: usize,
     held: OwnedSemaphorePermit,
 }
@@ -43,24 +43,24 @@ struct Highlighting {
     hits: Vec<Hit>,
     done: usize,
     search: Search,
-    claim: Claim,
+    reservation: Reservation,
 }
 
-impl Room {
+impl ContentMemory {
     pub fn new(for_one: usize) -> Self {
         let free = Semaphore::new(2 * for_one).into();
         Self { for_one, free, long_highlighting: Semaphore::new(Lane::SPARE_LONG_THREADS) }
     }
 
-    pub fn claim(&self) -> Claim {
-        Claim {
+    pub fn reserve(&self) -> Reservation {
+        Reservation {
             limit: self.for_one,
             held: self.free.clone().try_acquire_many_owned(0).expect("it is never closed"),
         }
     }
 }
 
-impl Claim {
+impl Reservation {
     fn grow(&mut self, bytes: usize) -> Result<()> {
         if self.held.num_permits() + bytes > self.limit {
             let message = format!(
@@ -98,7 +98,7 @@ impl Highlighting {
             while let Some(hit) = self.hits[..end].get_mut(self.done)
                 && let Ok(marked) = highlights(text_of(hit), &self.search, &must_stop)
             {
-                self.claim.grow(HIGHLIGHT_BYTES * marked.len())?;
+                self.reservation.grow(HIGHLIGHT_BYTES * marked.len())?;
                 hit.highlights = marked;
                 self.done += 1;
             }
@@ -116,12 +116,12 @@ impl Highlighting {
         self.hits[self.done..].iter().take_while(fits).count()
     }
 
-    async fn finish(mut self, host: &Host, room: &Room) -> Result<Vec<Hit>> {
+    async fn finish(mut self, host: &Host, memory: &ContentMemory) -> Result<Vec<Hit>> {
         while self.done < self.hits.len() {
             let done_before = self.done;
             self = self.take_turn(host, Lane::Short).await?;
             if self.done == done_before {
-                let _place = room.long_highlighting.acquire().await.expect("it is never closed");
+                let _place = memory.long_highlighting.acquire().await.expect("it is never closed");
                 self = self.take_turn(host, Lane::Long).await?;
                 assert!(self.done > done_before, "highlighting stopped while its search was waiting");
             }
@@ -137,7 +137,8 @@ fn text_of(hit: &Hit) -> &str {
 impl Coordinator<'_> {
     pub async fn document(&self, id: DocId) -> Result<(Snapshot, Option<Document>)> {
         let whole = Include { text: true, attributes: true, vector: true, highlights: false };
-        let mut documents = self.fetch([&id].into_iter(), whole, &mut self.searcher.room.claim()).await?;
+        let mut documents =
+            self.fetch([&id].into_iter(), whole, &mut self.searcher.content_memory.reserve()).await?;
         Ok((self.snapshot, documents.remove(&id)))
     }
 
@@ -146,7 +147,7 @@ impl Coordinator<'_> {
             .fetch(
                 ids.iter(),
                 Include { attributes: true, ..Include::default() },
-                &mut self.searcher.room.claim(),
+                &mut self.searcher.content_memory.reserve(),
             )
             .await?;
         Ok((self.snapshot, documents.into_values().collect()))
@@ -158,8 +159,9 @@ impl Coordinator<'_> {
         if search.include == Include::default() {
             return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
         }
-        let mut claim = self.searcher.room.claim();
-        let mut documents = self.fetch(keys.iter().map(|key| &key.id), search.include, &mut claim).await?;
+        let mut reservation = self.searcher.content_memory.reserve();
+        let mut documents =
+            self.fetch(keys.iter().map(|key| &key.id), search.include, &mut reservation).await?;
         let mut hits = Vec::with_capacity(keys.len());
         for key in keys {
             let document = documents.remove(&key.id).ok_or_else(|| self.vanished(&key.id))?;
@@ -168,8 +170,8 @@ impl Coordinator<'_> {
         if !search.include.highlights {
             return Ok(hits);
         }
-        let highlighting = Highlighting { hits, done: 0, search, claim };
-        timed(Phase::Highlight, highlighting.finish(&self.searcher.host, &self.searcher.room)).await
+        let highlighting = Highlighting { hits, done: 0, search, reservation };
+        timed(Phase::Highlight, highlighting.finish(&self.searcher.host, &self.searcher.content_memory)).await
     }
 
     /// Those of the documents that exist at the snapshot.
@@ -177,7 +179,7 @@ impl Coordinator<'_> {
         &self,
         ids: impl Iterator<Item = &DocId>,
         include: Include,
-        claim: &mut Claim,
+        reservation: &mut Reservation,
     ) -> Result<BTreeMap<DocId, Document>> {
         let mut wanted = BTreeMap::<ShardId, Vec<DocId>>::new();
         for id in ids {
@@ -192,7 +194,7 @@ impl Coordinator<'_> {
             for (shard, page) in pages {
                 let ids = wanted.entry(shard).or_default();
                 ids.truncate(ids.len().saturating_sub(page.len()));
-                claim.grow(page.iter().flatten().map(Document::total_bytes).sum())?;
+                reservation.grow(page.iter().flatten().map(Document::total_bytes).sum())?;
                 documents.extend(page.into_iter().flatten().map(|document| (document.id.clone(), document)));
             }
             wanted.retain(|_, ids| !ids.is_empty());

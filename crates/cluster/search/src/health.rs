@@ -12,14 +12,14 @@ use tideline_protocol::Fault;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::choice::{Health, Standing};
+use crate::choice::{Health, NodeStatus};
 use crate::stragglers::GRACE;
 
 /// How long a check waits for a node to answer its probe, and the pause after one that failed.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that is short of cores passes any check once it is idle. So if it fails again within this
 /// time, it rests before its next check, for twice as long each time and at most for this long.
-const LONGEST_REST: Duration = Duration::from_secs(1);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// The weight of the latest round in the running means below.
 const LATEST_SHARE: f32 = 0.25;
 /// A node that was late is forgiven at this pace, or it would never be tried again.
@@ -37,7 +37,7 @@ struct Peer {
     has_refused: bool,
     /// When it last became healthy, and how long it had rested before.
     recovered: Option<Instant>,
-    rest: Duration,
+    backoff: Duration,
     /// Shards that it has been asked about from here, and has yet to answer.
     in_flight: u32,
     /// How many milliseconds after a round's median node it tends to answer, as of when.
@@ -62,26 +62,26 @@ impl Peer {
 
 impl Peers {
     /// How each of `nodes` stands, and those that are due for a check. [`Self::checked`] must follow for each.
-    pub fn judge(
+    pub fn statuses(
         &self,
         nodes: &[NodeId],
         seems_alive: impl Fn(NodeId) -> bool,
-    ) -> (Vec<Standing>, Vec<NodeId>) {
+    ) -> (Vec<NodeStatus>, Vec<NodeId>) {
         let mut peers = self.known.lock();
         let now = Instant::now();
         let mut to_check = Vec::new();
-        let judge = |&node: &NodeId| {
+        let status_of = |&node: &NodeId| {
             let peer = peers.entry(node).or_default();
             let seems_alive = seems_alive(node);
             to_check.extend(peer.next_check.take_if(|due| seems_alive && *due <= now).map(|_| node));
             let health = if seems_alive { peer.health } else { Health::Down };
-            Standing { health, load: FRAMES_SCORE + peer.in_flight as f32 + peer.lateness(now) }
+            NodeStatus { health, load: FRAMES_SCORE + peer.in_flight as f32 + peer.lateness(now) }
         };
-        (nodes.iter().map(judge).collect(), to_check)
+        (nodes.iter().map(status_of).collect(), to_check)
     }
 
     /// In an overload any node may be late, and the others have no room for its work, so none rests.
-    pub fn blame(&self, node: NodeId, fault: &Fault, is_in_overload: bool) {
+    pub fn record_fault(&self, node: NodeId, fault: &Fault, is_in_overload: bool) {
         let health = match fault {
             Fault::Slow | Fault::Silent | Fault::Unreachable => Health::Down,
             Fault::Refused(_) => Health::Suspect,
@@ -91,10 +91,10 @@ impl Peers {
         let peer = peers.entry(node).or_default();
         if peer.health == Health::Healthy {
             let has_relapsed =
-                !is_in_overload && peer.recovered.is_some_and(|at| at.elapsed() < LONGEST_REST);
-            peer.rest =
-                if has_relapsed { (2 * peer.rest).clamp(GRACE, LONGEST_REST) } else { Duration::ZERO };
-            peer.next_check = Some(Instant::now() + peer.rest);
+                !is_in_overload && peer.recovered.is_some_and(|at| at.elapsed() < LONGEST_BACKOFF);
+            peer.backoff =
+                if has_relapsed { (2 * peer.backoff).clamp(GRACE, LONGEST_BACKOFF) } else { Duration::ZERO };
+            peer.next_check = Some(Instant::now() + peer.backoff);
         }
         peer.health = peer.health.max(health);
         peer.has_refused |= health == Health::Suspect;
@@ -116,7 +116,7 @@ impl Peers {
     }
 
     /// Waits a moment for a node that is down to answer its probe, and says whether it has.
-    pub async fn await_word(&self, node: NodeId) -> bool {
+    pub async fn await_probe_reply(&self, node: NodeId) -> bool {
         let heard = async {
             let mut spoke = self.spoke.notified();
             while self.is_down(node) {
@@ -173,36 +173,36 @@ mod tests {
     use tokio::time::advance;
 
     use super::*;
-    use crate::choice::{Aim, Holders};
+    use crate::choice::{Holders, Strategy};
 
     const NODE: NodeId = NodeId(1);
     const MS: Duration = Duration::from_millis(1);
 
-    fn standing(peers: &Peers) -> (Health, bool) {
-        let (standings, to_check) = peers.judge(&[NODE], |_| true);
-        (standings[0].health, !to_check.is_empty())
+    fn status(peers: &Peers) -> (Health, bool) {
+        let (statuses, to_check) = peers.statuses(&[NODE], |_| true);
+        (statuses[0].health, !to_check.is_empty())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_node_is_used_again_only_after_a_prompt_check() {
         let peers = Peers::default();
-        peers.blame(NODE, &Fault::Silent, false);
-        assert_eq!(standing(&peers), (Health::Down, true));
+        peers.record_fault(NODE, &Fault::Silent, false);
+        assert_eq!(status(&peers), (Health::Down, true));
         peers.heard_from(NODE);
-        assert_eq!(standing(&peers), (Health::Suspect, false));
+        assert_eq!(status(&peers), (Health::Suspect, false));
         peers.checked(NODE, Some(GRACE + MS));
         advance(CHECK_INTERVAL).await;
-        assert_eq!(standing(&peers), (Health::Suspect, true));
+        assert_eq!(status(&peers), (Health::Suspect, true));
         peers.checked(NODE, Some(MS));
-        assert_eq!(standing(&peers), (Health::Healthy, false));
+        assert_eq!(status(&peers), (Health::Healthy, false));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_node_that_keeps_failing_after_its_checks_is_left_out_for_most_of_the_time() {
         let (peers, mut healthy_ms) = (Peers::default(), 0);
         for ms in 0..10_000 {
-            match standing(&peers) {
-                (Health::Healthy, _) if ms % 100 == 0 => peers.blame(NODE, &Fault::Slow, false),
+            match status(&peers) {
+                (Health::Healthy, _) if ms % 100 == 0 => peers.record_fault(NODE, &Fault::Slow, false),
                 (Health::Healthy, _) => healthy_ms += 1,
                 (_, true) => peers.checked(NODE, Some(MS)),
                 (_, false) => {}
@@ -222,12 +222,12 @@ mod tests {
     }
 
     /// How many of 256 searches, of three shards that all of [`TRIO`] hold, would ask `node` first for any.
-    fn uses(peers: &Peers, node: NodeId, aim: Aim) -> usize {
-        let asks = |&chance: &u64| {
+    fn uses(peers: &Peers, node: NodeId, strategy: Strategy) -> usize {
+        let asks = |&random: &u64| {
             let mut targets = [0; 3].map(|_| Target { part: Default::default(), replicas: TRIO.to_vec() });
             let holders = Holders::of(&targets);
-            let (standings, _) = peers.judge(&holders.nodes, |_| true);
-            holders.choose(&mut targets, &standings, aim, NodeId(9), chance << 32 | chance);
+            let (statuses, _) = peers.statuses(&holders.nodes, |_| true);
+            holders.choose(&mut targets, &statuses, strategy, NodeId(9), random << 32 | random);
             targets.iter().any(|target| target.replicas[0] == node)
         };
         (0..256).filter(asks).count()
@@ -238,27 +238,30 @@ mod tests {
         let peers = Peers::default();
         for _ in 0..5 {
             round(&peers, 100 * MS, true).await;
-            peers.blame(NODE, &Fault::Slow, true);
+            peers.record_fault(NODE, &Fault::Slow, true);
             peers.checked(NODE, Some(MS));
         }
-        for aim in [Aim::FewNodes, Aim::Homes] {
-            assert!(uses(&peers, NODE, aim) < 32, "{aim:?}");
+        for strategy in [Strategy::FewNodes, Strategy::PreferredReplicas] {
+            assert!(uses(&peers, NODE, strategy) < 32, "{strategy:?}");
         }
-        assert_eq!([TRIO[0], TRIO[2]].map(|node| uses(&peers, node, Aim::Homes)), [256, 256]);
+        assert_eq!(
+            [TRIO[0], TRIO[2]].map(|node| uses(&peers, node, Strategy::PreferredReplicas)),
+            [256, 256]
+        );
         advance(5 * LATENESS_HALVES_IN).await;
-        assert_eq!(uses(&peers, NODE, Aim::Homes), 256, "it is tried again");
+        assert_eq!(uses(&peers, NODE, Strategy::PreferredReplicas), 256, "it is tried again");
     }
 
     #[tokio::test(start_paused = true)]
     async fn slow_nodes_are_no_excuse_for_an_unready_one() {
         let (peers, nodes) = (Peers::default(), Vec::from_iter((0..9).map(NodeId)));
-        nodes[..4].iter().for_each(|&node| peers.blame(node, &Fault::Slow, true));
-        peers.blame(nodes[8], &Fault::Silent, true);
+        nodes[..4].iter().for_each(|&node| peers.record_fault(node, &Fault::Slow, true));
+        peers.record_fault(nodes[8], &Fault::Silent, true);
         nodes.iter().for_each(|&node| peers.heard_from(node));
         nodes[..4].iter().for_each(|&node| peers.checked(node, Some(MS)));
         peers.checked(nodes[8], None);
-        let (standings, _) = peers.judge(&nodes, |_| true);
-        let unhealthy = (0..9).filter(|&place| standings[place].health != Health::Healthy);
+        let (statuses, _) = peers.statuses(&nodes, |_| true);
+        let unhealthy = (0..9).filter(|&place| statuses[place].health != Health::Healthy);
         assert_eq!(Vec::from_iter(unhealthy), [8]);
     }
 }

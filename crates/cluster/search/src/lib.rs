@@ -3,7 +3,7 @@
 //!
 //! Every node has one [`Searcher`], which both coordinates the searches sent to the node
 //! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`). In a large
-//! cluster it also passes on the frames of others (`relay`, by the ways of `routes`).
+//! cluster it also passes on the frames of others (`relay`, as `routes` chooses).
 
 mod accounting;
 mod choice;
@@ -11,11 +11,11 @@ mod coordinator;
 mod counters;
 mod fetch;
 mod health;
-mod line;
 mod lookups;
 mod outbox;
 mod past;
 mod relay;
+mod reply_channel;
 mod report;
 mod requests;
 mod retry_budget;
@@ -50,7 +50,7 @@ pub use past::{Lifetimes, Salvage};
 use relay::{Origin, Relay};
 use requests::{Call, Requests};
 use rounds::{Rounds, Trace};
-use routes::Way;
+use routes::Route;
 use worker::Worker;
 
 #[derive(Clone, Debug)]
@@ -140,7 +140,7 @@ pub struct Searcher {
     requests: Requests,
     /// Writes and backups that this node coordinates pass it too.
     pub admission: Arc<Admission>,
-    room: fetch::Room,
+    content_memory: fetch::ContentMemory,
     rounds: Arc<Rounds>,
     relay: Relay,
     worker: Arc<Worker>,
@@ -159,7 +159,7 @@ impl Searcher {
         settings: Settings,
     ) -> Arc<Self> {
         Arc::new(Self {
-            room: fetch::Room::new(settings.content_bytes),
+            content_memory: fetch::ContentMemory::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
             admission: Admission::new(settings.latency_goal),
             rounds: Arc::new(Rounds::new(host.random(), network.clone(), log.clone())),
@@ -203,7 +203,7 @@ impl Searcher {
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
         let mut trace = Trace::default();
-        (trace.is_watched, trace.is_patient) = (options.is_watched, self.admission.is_overloaded());
+        (trace.is_watched, trace.tolerates_slow_nodes) = (options.is_watched, self.admission.is_overloaded());
         let wall = options.wall.take();
         let work = async {
             self.admission.set_cluster_size(self.log.grid().nodes().len());
@@ -245,7 +245,7 @@ impl Searcher {
         salvage: Option<&Salvage>,
     ) -> Result<Reported> {
         let mut trace = Trace::default();
-        trace.is_patient = true;
+        trace.tolerates_slow_nodes = true;
         let work = async {
             // A report takes seconds by nature, so its time says nothing of the load.
             let _permit = self.admission.admit(Demand::Read).await?;
@@ -306,14 +306,14 @@ impl Searcher {
     }
 
     pub fn frame(&self, peer: NodeId, bytes: &[u8]) {
-        let direct = Origin { node: peer, way: Way::Direct };
+        let direct = Origin { node: peer, route: Route::Direct };
         let (origin, frame) = match decode(bytes) {
             Some(Frame::Relayed { from, to }) if from == peer && to != self.network.me() => {
                 return self.relay.pass(to, bytes);
             }
             Some(Frame::Relayed { from, to }) if to == self.network.me() => {
                 let frame = decode_first::<Frame>(bytes).and_then(|(_, rest)| decode(rest));
-                (Origin { node: from, way: Way::Via(peer) }, frame)
+                (Origin { node: from, route: Route::Via(peer) }, frame)
             }
             other => (direct, other),
         };
@@ -326,7 +326,7 @@ impl Searcher {
                 self.rounds.deliver_batch(origin.node, attempt, batch, bytes.len())
             }
             Some(Frame::Spread(spread)) => self.relay.spread(peer, spread),
-            Some(Frame::Unreachable(node)) => self.rounds.unreachable(node, Way::Via(peer)),
+            Some(Frame::Unreachable(node)) => self.rounds.unreachable(node, Route::Via(peer)),
             Some(Frame::Relayed { .. }) | None => tracing::debug!(%peer, "dropped a malformed search frame"),
         }
     }
@@ -343,14 +343,14 @@ impl Searcher {
         options: Options,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let ticket = self.requests.admit(options.request_id)?;
+        let registration = self.requests.admit(options.request_id)?;
         let context = RequestContext::current();
         context.set_timeout(options.timeout);
         let work = context.scope(work);
         let cause = tokio::select! {
             biased;
-            () = ticket.cancelled() => "was cancelled",
-            result = work => if ticket.end() { "was cancelled" } else { return result },
+            () = registration.cancelled() => "was cancelled",
+            result = work => if registration.end() { "was cancelled" } else { return result },
             () = tokio::time::sleep(options.timeout) => "ran past its deadline",
         };
         Err(incomplete(cause, trace.abandoned()))

@@ -1,4 +1,4 @@
-//! Sends a coordinator's orders, each by its node's way, and keeps the ways up to date.
+//! Sends a coordinator's orders, each by its node's route, and keeps the routes up to date.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use tideline_model::NodeId;
 use tideline_protocol::{AttemptId, Frame, Order, Spread};
 use tideline_transport::{Network, encode};
 
-use crate::routes::{Routes, Way};
+use crate::routes::{Route, Routes};
 
 pub(crate) struct Outbox {
     network: Arc<dyn Network>,
@@ -29,12 +29,12 @@ impl Outbox {
     }
 
     /// Each relay gets one frame for all like orders.
-    pub fn send(&self, orders: impl IntoIterator<Item = (Way, NodeId, AttemptId, Order)>) {
+    pub fn send(&self, orders: impl IntoIterator<Item = (Route, NodeId, AttemptId, Order)>) {
         let mut spreads = BTreeMap::new();
-        for (way, node, attempt, order) in orders {
-            match way {
-                Way::Direct => self.network.send(node, encode(&Frame::Order(attempt, order))),
-                Way::Via(relay) => Spread::add(spreads.entry(relay).or_default(), node, attempt, order),
+        for (route, node, attempt, order) in orders {
+            match route {
+                Route::Direct => self.network.send(node, encode(&Frame::Order(attempt, order))),
+                Route::Via(relay) => Spread::add(spreads.entry(relay).or_default(), node, attempt, order),
             }
         }
         for (relay, spreads) in spreads {

@@ -12,7 +12,7 @@ use tideline_protocol::{Frame, Spread};
 use tideline_transport::{Network, encode};
 use tokio::time::Instant;
 
-use crate::routes::Way;
+use crate::routes::Route;
 
 /// A coordinator that still waits for anything has renewed its leases well within this time.
 const USER_MEMORY: Duration = Duration::from_secs(5);
@@ -21,7 +21,7 @@ const USER_MEMORY: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy)]
 pub(crate) struct Origin {
     pub node: NodeId,
-    pub way: Way,
+    pub route: Route,
 }
 
 pub(crate) struct Relay {
@@ -32,9 +32,9 @@ pub(crate) struct Relay {
 
 impl Origin {
     pub fn reply(self, network: &dyn Network, frame: &Frame) {
-        match self.way {
-            Way::Direct => network.send(self.node, encode(frame)),
-            Way::Via(relay) => network.send(relay, relayed(network.me(), self.node, frame)),
+        match self.route {
+            Route::Direct => network.send(self.node, encode(frame)),
+            Route::Via(relay) => network.send(relay, relayed(network.me(), self.node, frame)),
         }
     }
 }

@@ -33,7 +33,7 @@ struct Table {
 }
 
 /// A place among the running requests.
-pub(crate) struct Ticket<'a> {
+pub(crate) struct Registration<'a> {
     requests: &'a Requests,
     number: u64,
     token: CancellationToken,
@@ -44,7 +44,7 @@ impl Requests {
         Self { max, table: Mutex::default() }
     }
 
-    pub fn admit(&self, request_id: Option<String>) -> Result<Ticket<'_>> {
+    pub fn admit(&self, request_id: Option<String>) -> Result<Registration<'_>> {
         let mut table = self.table.lock();
         if table.running.len() >= self.max {
             let message = format!("this node is already coordinating {} searches", self.max);
@@ -53,7 +53,7 @@ impl Requests {
         table.admitted += 1;
         let (number, token) = (table.admitted, CancellationToken::new());
         table.running.insert(number, (request_id, token.clone()));
-        Ok(Ticket { requests: self, number, token })
+        Ok(Registration { requests: self, number, token })
     }
 
     pub fn running(&self) -> usize {
@@ -73,7 +73,7 @@ impl Requests {
     }
 }
 
-impl Ticket<'_> {
+impl Registration<'_> {
     pub async fn cancelled(&self) {
         self.token.cancelled().await;
     }
@@ -87,7 +87,7 @@ impl Ticket<'_> {
     }
 }
 
-impl Drop for Ticket<'_> {
+impl Drop for Registration<'_> {
     fn drop(&mut self) {
         self.requests.table.lock().running.remove(&self.number);
     }

@@ -17,11 +17,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::accounting::{client_of, explain_round};
-use crate::choice::{Aim, Holders};
+use crate::choice::{Holders, Strategy};
 use crate::health::Peers;
 use crate::outbox::Outbox;
 use crate::retry_budget::RetryBudget;
-use crate::routes::Way;
+use crate::routes::Route;
 use crate::stragglers::Stragglers;
 
 /// A frame that finds its round's inbox full is lost, like any other.
@@ -42,8 +42,8 @@ enum Event {
         batch: Batch,
         bytes: usize,
     },
-    /// The last link of that way to the node broke.
-    Unreachable(NodeId, Way),
+    /// The last link of that route to the node broke.
+    Unreachable(NodeId, Route),
     RelayLost(NodeId),
 }
 
@@ -64,7 +64,7 @@ pub(crate) struct Trace {
     pub is_watched: bool,
     /// It came while searches were waiting long, or is long by nature. Then a node that is late is most
     /// likely only busy, so only the shards of silent nodes move.
-    pub is_patient: bool,
+    pub tolerates_slow_nodes: bool,
     began: Instant,
     profile: Mutex<Profile>,
     abandoned: Mutex<BTreeSet<ShardId>>,
@@ -76,7 +76,7 @@ struct Running<'a, R: Round> {
     trace: &'a Trace,
     stragglers: Stragglers<'a>,
     round: R,
-    /// By attempt. All its frames take one way, so a probe's answer doesn't overtake an ending.
+    /// By attempt. All its frames take one route, so a probe's answer doesn't overtake an ending.
     paths: Vec<Path>,
     context: Arc<RequestContext>,
     began: Instant,
@@ -87,7 +87,7 @@ struct Running<'a, R: Round> {
 struct Path {
     node: NodeId,
     /// `None` once it has broken.
-    way: Option<Way>,
+    route: Option<Route>,
 }
 
 impl Rounds {
@@ -110,10 +110,10 @@ impl Rounds {
     }
 
     /// Puts each target's healthiest and least loaded replica first. Returns the nodes to [check](Self::check).
-    pub fn prefer_replicas(&self, targets: &mut [Target], aim: Aim, chance: u64) -> Vec<NodeId> {
+    pub fn prefer_replicas(&self, targets: &mut [Target], strategy: Strategy, random: u64) -> Vec<NodeId> {
         let holders = Holders::of(targets);
-        let (standings, to_check) = self.peers.judge(&holders.nodes, |node| self.log.seems_alive(node));
-        holders.choose(targets, &standings, aim, self.me, chance);
+        let (statuses, to_check) = self.peers.statuses(&holders.nodes, |node| self.log.seems_alive(node));
+        holders.choose(targets, &statuses, strategy, self.me, random);
         self.probe(&to_check);
         to_check
     }
@@ -122,14 +122,14 @@ impl Rounds {
     /// That it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
     /// In an overload that has to do for one that was only late, since rounds would add to the load.
     pub async fn check(self: Arc<Self>, node: NodeId, plan: Plan, is_in_overload: bool) {
-        if !self.peers.await_word(node).await {
+        if !self.peers.await_probe_reply(node).await {
             return self.peers.checked(node, None);
         }
         if is_in_overload && !self.peers.has_refused(node) {
             return self.peers.checked(node, Some(Duration::ZERO));
         }
         // Patient, as in an overload: asking again would tell nothing, and add to any queue.
-        let trace = Trace { is_patient: true, ..Trace::default() };
+        let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let began = Instant::now();
         let answers = timeout(CHECK_LIMIT, self.run(&trace, Gather::new(plan))).await;
         self.peers.checked(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
@@ -142,10 +142,10 @@ impl Rounds {
         let [trial, nobodys] = [self.new_id(), self.new_id()].map(|round| AttemptId { round, number: 0 });
         let trials =
             routes.trials(trial.round, now).into_iter().filter(|&(node, _)| self.log.seems_alive(node));
-        let mut probes = Vec::from_iter(trials.map(|(node, way)| (way, node, trial, Order::Probe)));
+        let mut probes = Vec::from_iter(trials.map(|(node, route)| (route, node, trial, Order::Probe)));
         for node in down {
-            routes.still_mute(node, now);
-            probes.push((routes.way_to(node), node, nobodys, Order::Probe));
+            routes.still_silent(node, now);
+            probes.push((routes.route_to(node), node, nobodys, Order::Probe));
         }
         drop(routes);
         self.outbox.send(probes);
@@ -203,14 +203,14 @@ impl Rounds {
     pub fn link_lost(&self, peer: NodeId) {
         self.outbox.routes().relay_lost(peer, Instant::now());
         self.tell_all(|| Event::RelayLost(peer));
-        self.unreachable(peer, Way::Direct);
+        self.unreachable(peer, Route::Direct);
     }
 
-    pub fn unreachable(&self, node: NodeId, way: Way) {
-        if self.outbox.routes().way_to(node) == way {
-            self.blame(node, Some(way), &Fault::Unreachable, false);
+    pub fn unreachable(&self, node: NodeId, route: Route) {
+        if self.outbox.routes().route_to(node) == route {
+            self.record_fault(node, Some(route), &Fault::Unreachable, false);
         }
-        self.tell_all(|| Event::Unreachable(node, way));
+        self.tell_all(|| Event::Unreachable(node, route));
     }
 
     fn tell_all(&self, event: impl Fn() -> Event) {
@@ -220,26 +220,26 @@ impl Rounds {
     }
 
     /// There is no telling a relay's silence from that of a node behind it, so both are doubted.
-    fn blame(&self, node: NodeId, way: Option<Way>, fault: &Fault, is_in_overload: bool) {
-        if let (Some(way), Fault::Slow | Fault::Silent | Fault::Unreachable) = (way, fault) {
+    fn record_fault(&self, node: NodeId, route: Option<Route>, fault: &Fault, is_in_overload: bool) {
+        if let (Some(route), Fault::Slow | Fault::Silent | Fault::Unreachable) = (route, fault) {
             let may_go_direct = *fault != Fault::Slow && self.peers.is_down(node);
-            self.outbox.routes().failed(node, way, may_go_direct, Instant::now());
+            self.outbox.routes().failed(node, route, may_go_direct, Instant::now());
         }
-        self.peers.blame(node, fault, is_in_overload);
+        self.peers.record_fault(node, fault, is_in_overload);
     }
 }
 
 impl<R: Round> Running<'_, R> {
     fn take(&mut self, event: Event) {
         match event {
-            Event::Unreachable(node, way) => {
-                if self.latest_way_to(node) == Some(way) {
+            Event::Unreachable(node, route) => {
+                if self.latest_route_to(node) == Some(route) {
                     self.round.dispatch().link_lost(node);
                 }
             }
             Event::RelayLost(relay) => {
-                let broken = self.paths.iter_mut().filter(|path| path.way == Some(Way::Via(relay)));
-                let behind = Vec::from_iter(broken.filter_map(|path| path.way.take().map(|_| path.node)));
+                let broken = self.paths.iter_mut().filter(|path| path.route == Some(Route::Via(relay)));
+                let behind = Vec::from_iter(broken.filter_map(|path| path.route.take().map(|_| path.node)));
                 self.round.dispatch().relay_lost(&behind);
             }
             Event::Reply { reply: Reply::Spent(spent), .. } => {
@@ -266,12 +266,12 @@ impl<R: Round> Running<'_, R> {
 
     fn tick(&mut self) {
         let (budget, before) = (&self.rounds.budget, self.round.dispatch().failovers());
-        self.round
-            .dispatch()
-            .set_patient(budget.is_spent() || self.trace.is_patient || self.stragglers.awaits_most());
+        self.round.dispatch().set_patient(
+            budget.is_spent() || self.trace.tolerates_slow_nodes || self.stragglers.awaits_most(),
+        );
         self.round.tick();
         // Moving work that is merely slow is a luxury. Leaving a node that is silent is not.
-        let may_move_any = budget.allows_a_hedge() && !self.trace.is_patient;
+        let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
         if let Some(hedge) = self.stragglers.hedge().filter(|_| !budget.is_spent()) {
             self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive });
         }
@@ -287,7 +287,12 @@ impl<R: Round> Running<'_, R> {
         faults.dedup();
         for (node, fault) in faults {
             tracing::debug!(%node, ?fault, "a replica gave no answer");
-            self.rounds.blame(node, self.latest_way_to(node), &fault, self.trace.is_patient);
+            self.rounds.record_fault(
+                node,
+                self.latest_route_to(node),
+                &fault,
+                self.trace.tolerates_slow_nodes,
+            );
         }
         let orders = self.round.dispatch().take_orders();
         if !orders.is_empty() {
@@ -307,27 +312,28 @@ impl<R: Round> Running<'_, R> {
             match order {
                 Order::Ask(ask) => {
                     ask.client = client;
-                    self.paths.push(Path { node: *node, way: Some(routes.way_to(*node)) });
+                    self.paths.push(Path { node: *node, route: Some(routes.route_to(*node)) });
                 }
                 Order::Cutoff(_) => self.trace.profile().cutoffs_sent += 1,
                 Order::Probe | Order::Cancel => {}
             }
         }
         drop(routes);
-        // An attempt whose way has broken is left to its lease.
-        let way_of = |attempt: AttemptId| self.paths[attempt.number as usize].way;
-        outbox.send(orders.into_iter().filter_map(|(node, id, order)| Some((way_of(id)?, node, id, order))));
+        // An attempt whose route has broken is left to its lease.
+        let route_of = |attempt: AttemptId| self.paths[attempt.number as usize].route;
+        outbox
+            .send(orders.into_iter().filter_map(|(node, id, order)| Some((route_of(id)?, node, id, order))));
     }
 
     /// Otherwise the nodes behind a slow relay would take the blame, and lose their shards.
     fn leave_late_relays(&self) {
         let late = self.stragglers.were_late().zip(&self.paths);
-        let ways = late.filter_map(|(was_late, path)| Some((path.way?, was_late)));
-        self.rounds.outbox.routes().leave_late_relays(ways, Instant::now());
+        let routes = late.filter_map(|(was_late, path)| Some((path.route?, was_late)));
+        self.rounds.outbox.routes().leave_late_relays(routes, Instant::now());
     }
 
-    fn latest_way_to(&self, node: NodeId) -> Option<Way> {
-        self.paths.iter().rfind(|path| path.node == node)?.way
+    fn latest_route_to(&self, node: NodeId) -> Option<Route> {
+        self.paths.iter().rfind(|path| path.node == node)?.route
     }
 }
 
@@ -348,7 +354,7 @@ impl Default for Trace {
     fn default() -> Self {
         Self {
             is_watched: false,
-            is_patient: false,
+            tolerates_slow_nodes: false,
             began: Instant::now(),
             profile: Mutex::default(),
             abandoned: Mutex::default(),

@@ -1,4 +1,4 @@
-//! The way from a coordinator to each node, on the log's [`Grid`]. After a failure it takes the other
+//! The route from a coordinator to each node, on the log's [`Grid`]. After a failure it takes the other
 //! corner, and then goes direct.
 
 use std::collections::BTreeMap;
@@ -10,18 +10,18 @@ use tideline_model::NodeId;
 use tideline_protocol::RoundId;
 use tokio::time::Instant;
 
-/// How often the usual way is probed while a node is reached by another.
+/// How often the usual route is probed while a node is reached by another.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
-/// A probe that takes longer than this does not bring the usual way back.
+/// A probe that takes longer than this does not bring the usual route back.
 const TRIAL_LIMIT: Duration = Duration::from_millis(150);
-/// How long a node may leave probes unanswered before they take the next way.
-const PROBING_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a node may leave probes unanswered before they take the next route.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Once this many nodes behind a relay have failed within this time, the fault is taken to be the relay's.
-const FAILURES_TO_SHUN: usize = 3;
+const FAILURES_TO_AVOID_RELAY: usize = 3;
 const FAILURES_WITHIN: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Way {
+pub(crate) enum Route {
     Direct,
     Via(NodeId),
 }
@@ -33,72 +33,72 @@ pub(crate) struct Routes {
 }
 
 struct Detour {
-    left: Way,
-    way: Way,
+    left: Route,
+    route: Route,
     since: Instant,
-    /// When the usual way was last tried, and the name of that probe if it is unanswered.
+    /// When the usual route was last tried, and the name of that probe if it is unanswered.
     tried_at: Instant,
     trial: Option<RoundId>,
 }
 
 impl Routes {
-    /// Another grid has other ways, so what was known of the last is forgotten.
+    /// Another grid has other routes, so what was known of the last is forgotten.
     pub fn lay_out(&mut self, grid: Arc<Grid>) {
         if !Arc::ptr_eq(&grid, &self.grid) {
             *self = Self { grid, ..Self::default() };
         }
     }
 
-    pub fn way_to(&self, node: NodeId) -> Way {
-        self.detours.get(&node).map_or_else(|| self.usual_way_to(node), |detour| detour.way)
+    pub fn route_to(&self, node: NodeId) -> Route {
+        self.detours.get(&node).map_or_else(|| self.usual_route_to(node), |detour| detour.route)
     }
 
-    /// An attempt that took `way` failed. A node that was merely late is not worth a connection of
+    /// An attempt that took `route` failed. A node that was merely late is not worth a connection of
     /// its own, or a busy cluster would make them all.
-    pub fn failed(&mut self, node: NodeId, way: Way, may_go_direct: bool, now: Instant) {
-        if !self.turn_from(node, way, may_go_direct, now) {
+    pub fn failed(&mut self, node: NodeId, route: Route, may_go_direct: bool, now: Instant) {
+        if !self.reroute(node, route, may_go_direct, now) {
             return;
         }
-        let turned = self.detours.values().filter(|it| it.left == way && now <= it.since + FAILURES_WITHIN);
-        if way != Way::Direct && turned.count() >= FAILURES_TO_SHUN {
-            self.shun(way, false, now);
+        let turned = self.detours.values().filter(|it| it.left == route && now <= it.since + FAILURES_WITHIN);
+        if route != Route::Direct && turned.count() >= FAILURES_TO_AVOID_RELAY {
+            self.avoid(route, false, now);
         }
     }
 
     pub fn relay_lost(&mut self, relay: NodeId, now: Instant) {
-        self.shun(Way::Via(relay), true, now);
+        self.avoid(Route::Via(relay), true, now);
     }
 
-    /// Takes the way of each attempt of a round, and whether it was late. If all behind a relay were,
+    /// Takes the route of each attempt of a round, and whether it was late. If all behind a relay were,
     /// the fault is the relay's.
-    pub fn leave_late_relays(&mut self, attempts: impl Iterator<Item = (Way, bool)> + Clone, now: Instant) {
-        let mut late = BTreeMap::<Way, usize>::new();
-        for (way, _) in attempts.clone().filter(|&(way, was_late)| was_late && way != Way::Direct) {
-            *late.entry(way).or_default() += 1;
+    pub fn leave_late_relays(&mut self, attempts: impl Iterator<Item = (Route, bool)> + Clone, now: Instant) {
+        let mut late = BTreeMap::<Route, usize>::new();
+        for (route, _) in attempts.clone().filter(|&(route, was_late)| was_late && route != Route::Direct) {
+            *late.entry(route).or_default() += 1;
         }
-        for (way, _) in late.into_iter().filter(|&(_, count)| count >= FAILURES_TO_SHUN) {
-            if !attempts.clone().any(|attempt| attempt == (way, false)) {
-                self.shun(way, false, now);
+        for (route, _) in late.into_iter().filter(|&(_, count)| count >= FAILURES_TO_AVOID_RELAY) {
+            if !attempts.clone().any(|attempt| attempt == (route, false)) {
+                self.avoid(route, false, now);
             }
         }
     }
 
     /// A node that has answered nothing is about to be probed again.
-    pub fn still_mute(&mut self, node: NodeId, now: Instant) {
+    pub fn still_silent(&mut self, node: NodeId, now: Instant) {
         match self.detours.get(&node) {
-            Some(detour) if now < detour.since + PROBING_PATIENCE => {}
-            _ => _ = self.turn_from(node, self.way_to(node), true, now),
+            Some(detour) if now < detour.since + PROBE_TIMEOUT => {}
+            _ => _ = self.reroute(node, self.route_to(node), true, now),
         }
     }
 
-    /// The probes to send, all named `round`, so that no search has to find out if a way is back.
-    pub fn trials(&mut self, round: RoundId, now: Instant) -> Vec<(NodeId, Way)> {
+    /// The probes to send, all named `round`, so that no search has to find out if a route is back.
+    pub fn trials(&mut self, round: RoundId, now: Instant) -> Vec<(NodeId, Route)> {
         let mut due = Vec::new();
         for (&node, detour) in self.detours.iter_mut().filter(|(_, it)| now >= it.tried_at + TRIAL_INTERVAL) {
             (detour.tried_at, detour.trial) = (now, Some(round));
             due.push(node);
         }
-        due.into_iter().map(|node| (node, self.usual_way_to(node))).collect()
+        due.into_iter().map(|node| (node, self.usual_route_to(node))).collect()
     }
 
     pub fn probe_answered(&mut self, node: NodeId, round: RoundId, now: Instant) {
@@ -111,30 +111,30 @@ impl Routes {
         }
     }
 
-    fn ways_to(&self, node: NodeId) -> impl Iterator<Item = Way> + Clone {
-        self.grid.relays_to(node).map(Way::Via).chain([Way::Direct])
+    fn routes_to(&self, node: NodeId) -> impl Iterator<Item = Route> + Clone {
+        self.grid.relays_to(node).map(Route::Via).chain([Route::Direct])
     }
 
-    fn usual_way_to(&self, node: NodeId) -> Way {
-        self.ways_to(node).next().unwrap_or(Way::Direct)
+    fn usual_route_to(&self, node: NodeId) -> Route {
+        self.routes_to(node).next().unwrap_or(Route::Direct)
     }
 
-    /// Takes the way after `failed`, and says whether that is a change.
-    fn turn_from(&mut self, node: NodeId, failed: Way, may_go_direct: bool, now: Instant) -> bool {
-        let ways = self.ways_to(node);
-        let later = ways.clone().skip_while(|&way| way != failed).chain(ways);
-        let mut others = later.filter(|&way| way != failed && (may_go_direct || way != Way::Direct));
-        let Some(way) = others.next() else { return false };
+    /// Takes the route after `failed`, and says whether that is a change.
+    fn reroute(&mut self, node: NodeId, failed: Route, may_go_direct: bool, now: Instant) -> bool {
+        let candidates = self.routes_to(node);
+        let later = candidates.clone().skip_while(|&route| route != failed).chain(candidates);
+        let mut others = later.filter(|&route| route != failed && (may_go_direct || route != Route::Direct));
+        let Some(route) = others.next() else { return false };
         drop(others);
         let before =
-            self.detours.insert(node, Detour { left: failed, way, since: now, tried_at: now, trial: None });
-        before.is_none_or(|before| before.way != way)
+            self.detours.insert(node, Detour { left: failed, route, since: now, tried_at: now, trial: None });
+        before.is_none_or(|before| before.route != route)
     }
 
-    fn shun(&mut self, way: Way, may_go_direct: bool, now: Instant) {
-        let behind = self.grid.nodes().iter().copied().filter(|&node| self.way_to(node) == way);
+    fn avoid(&mut self, route: Route, may_go_direct: bool, now: Instant) {
+        let behind = self.grid.nodes().iter().copied().filter(|&node| self.route_to(node) == route);
         for node in behind.collect::<Vec<_>>() {
-            self.turn_from(node, way, may_go_direct, now);
+            self.reroute(node, route, may_go_direct, now);
         }
     }
 }
@@ -148,30 +148,31 @@ mod tests {
         Routes { grid: Arc::new(grid), ..Routes::default() }
     }
 
-    fn way(routes: &Routes, node: u32) -> Way {
-        routes.way_to(NodeId(node))
+    fn route(routes: &Routes, node: u32) -> Route {
+        routes.route_to(NodeId(node))
     }
 
-    fn via(relay: u32) -> Way {
-        Way::Via(NodeId(relay))
+    fn via(relay: u32) -> Route {
+        Route::Via(NodeId(relay))
     }
 
     #[test]
-    fn a_late_node_changes_corners_and_only_a_mute_one_goes_direct() {
+    fn a_late_node_changes_corners_and_only_a_silent_one_goes_direct() {
         let (mut routes, now) = (routes(0, 100), Instant::now());
-        for (may_go_direct, next) in [(false, via(50)), (false, via(7)), (true, via(50)), (true, Way::Direct)]
+        for (may_go_direct, next) in
+            [(false, via(50)), (false, via(7)), (true, via(50)), (true, Route::Direct)]
         {
-            routes.failed(NodeId(57), way(&routes, 57), may_go_direct, now);
-            assert_eq!((way(&routes, 57), way(&routes, 67)), (next, via(7)));
+            routes.failed(NodeId(57), route(&routes, 57), may_go_direct, now);
+            assert_eq!((route(&routes, 57), route(&routes, 67)), (next, via(7)));
         }
     }
 
     #[test]
-    fn a_relay_is_shunned_for_failures_that_come_together() {
+    fn a_relay_is_avoided_for_failures_that_come_together() {
         for (gap, last) in [(Duration::ZERO, via(90)), (FAILURES_WITHIN, via(7))] {
             let (mut routes, now) = (routes(0, 100), Instant::now());
             (1..=3).for_each(|row| routes.failed(NodeId(row * 10 + 7), via(7), false, now + gap * row));
-            assert_eq!(way(&routes, 97), last);
+            assert_eq!(route(&routes, 97), last);
         }
     }
 
@@ -180,12 +181,12 @@ mod tests {
         for (late, next) in [([true, true, true, false], via(7)), ([true; 4], via(90))] {
             let mut routes = routes(0, 100);
             routes.leave_late_relays(late.into_iter().map(|was_late| (via(7), was_late)), Instant::now());
-            assert_eq!((way(&routes, 97), way(&routes, 98)), (next, via(8)));
+            assert_eq!((route(&routes, 97), route(&routes, 98)), (next, via(8)));
         }
     }
 
     #[test]
-    fn only_a_prompt_answer_to_its_trial_brings_a_way_back() {
+    fn only_a_prompt_answer_to_its_trial_brings_a_route_back() {
         let (mut routes, mut now) = (routes(0, 100), Instant::now());
         routes.failed(NodeId(57), via(7), false, now);
         let [trial, other] = [1, 2].map(|number| RoundId { life: 0, number });
@@ -193,7 +194,7 @@ mod tests {
             now += TRIAL_INTERVAL;
             assert_eq!(routes.trials(trial, now), [(NodeId(57), via(7))]);
             routes.probe_answered(NodeId(57), answered, now + TRIAL_LIMIT * took);
-            assert_eq!(way(&routes, 57), after);
+            assert_eq!(route(&routes, 57), after);
         }
     }
 }

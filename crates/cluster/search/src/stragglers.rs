@@ -106,7 +106,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_node_counts_as_loaded_for_lagging_behind_the_others_and_not_for_the_round_trip() {
         let (peers, nodes) = (Peers::default(), [0, 1, 2, 3].map(NodeId));
-        let loads = || Vec::from_iter(peers.judge(&nodes, |_| true).0.iter().map(|it| it.load.round()));
+        let loads = || Vec::from_iter(peers.statuses(&nodes, |_| true).0.iter().map(|it| it.load.round()));
         let mut round = Stragglers::new(&peers);
         round.asked(nodes[..3].iter().map(|&node| (node, 1)));
         tokio::time::advance(Duration::from_millis(80)).await;

@@ -14,8 +14,8 @@ use tideline_runtime::Host;
 use tideline_scheduler::Lane;
 
 use crate::coordinator::Coordinator;
-use crate::fetch::Claim;
-use crate::line::Line;
+use crate::fetch::Reservation;
+use crate::reply_channel::ReplyChannel;
 use crate::turns::in_turns;
 
 /// Adding up no more values than this takes less time than a change of threads.
@@ -30,21 +30,21 @@ impl Coordinator<'_> {
     /// Nothing is proven here. Each shard that later scans with the filter works out its own share of
     /// the values again, and the ranking is served only if those shares add up to what was collected.
     ///
-    /// The values count against this node's memory until the claim is dropped.
-    pub async fn collect_related(&self, filter: Option<&mut Filter>) -> Result<Option<Claim>> {
+    /// The values count against this node's memory until the reservation is dropped.
+    pub async fn collect_related(&self, filter: Option<&mut Filter>) -> Result<Option<Reservation>> {
         let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(None) };
-        let mut claim = self.searcher.room.claim();
-        let mut room = Room { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
+        let mut reservation = self.searcher.content_memory.reserve();
+        let mut room = ContentMemory { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
         while let Some(related) = filter.next_uncollected() {
             let values = self.values_of(related, room).await?;
             room = room.after(&values)?;
-            claim.take(COPIES * (values.key_bytes() + ENTRY_BYTES * values.len()))?;
+            reservation.take(COPIES * (values.key_bytes() + ENTRY_BYTES * values.len()))?;
             related.values = Some(Arc::new(values));
         }
-        Ok(Some(claim))
+        Ok(Some(reservation))
     }
 
-    async fn values_of(&self, related: &Related, room: Room) -> Result<Counts> {
+    async fn values_of(&self, related: &Related, room: ContentMemory) -> Result<Counts> {
         let mut values = Counts::default();
         let mut next = Some(first_page(self.tally_sizes().page));
         while let Some(selection) = next {
@@ -145,12 +145,12 @@ impl Coordinator<'_> {
 
 /// What is left for the values of a filter's `related`.
 #[derive(Clone, Copy)]
-struct Room {
+struct ContentMemory {
     values: usize,
     bytes: usize,
 }
 
-impl Room {
+impl ContentMemory {
     fn after(self, values: &Counts) -> Result<Self> {
         match (self.values.checked_sub(values.len()), self.bytes.checked_sub(values.key_bytes())) {
             (Some(values), Some(bytes)) => Ok(Self { values, bytes }),
@@ -177,18 +177,18 @@ fn unreadable() -> Error {
 /// A shard's end of a tally.
 pub(crate) async fn tally(
     host: &Host,
-    line: &Arc<Line>,
+    channel: &Arc<ReplyChannel>,
     view: View,
     query: TallyQuery,
 ) -> Result<Vec<Tally>> {
     let has_tokens = query.columns.iter().any(|column| matches!(column.source, TallySource::Tokens(_)));
-    let (line, its_line) = (line.clone(), line.clone());
+    let (channel, task_channel) = (channel.clone(), channel.clone());
     let count = async move {
         let view = if query.is_salvage { view.remains().0 } else { view };
-        view.tally(&query, &mut Pace::default(), &|| its_line.is_cancelled()).await
+        view.tally(&query, &mut Pace::default(), &|| task_channel.is_cancelled()).await
     };
     match has_tokens {
-        true => host.compute_in(Lane::Long, move || run_steps(count, &|| line.is_cancelled())).await,
+        true => host.compute_in(Lane::Long, move || run_steps(count, &|| channel.is_cancelled())).await,
         false => in_turns(host, count).await,
     }
 }

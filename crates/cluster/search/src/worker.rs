@@ -24,9 +24,9 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::accounting::{context_for, spent_by};
-use crate::line::{Advice, Line};
 use crate::relay::Origin;
-use crate::routes::Way;
+use crate::reply_channel::{ReplyChannel, ScanAdvisor};
+use crate::routes::Route;
 use crate::{Settings, fetch, past, report, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
@@ -43,21 +43,21 @@ pub(crate) struct Worker {
     engine: Engine,
     settings: Settings,
     runtime: Handle,
-    desk: Mutex<Desk<Started>>,
+    desk: Mutex<Desk<JobHandle>>,
     has_work: Notify,
     running: AtomicUsize,
 }
 
 /// What the desk holds of a job. Dropping it stops the job.
-struct Started {
-    line: Arc<Line>,
+struct JobHandle {
+    channel: Arc<ReplyChannel>,
     task: AbortHandle,
 }
 
 /// An attempt at work. However its task ends, it leaves the desk, or it would be reported as running.
-struct Shift {
+struct LeafTask {
     worker: Arc<Worker>,
-    line: Arc<Line>,
+    channel: Arc<ReplyChannel>,
     ask: Ask,
     /// When the node received it.
     began: Instant,
@@ -119,19 +119,26 @@ impl Worker {
         }
     }
 
-    fn start_job(self: &Arc<Self>, coordinator: Origin, attempt: AttemptId, ask: Ask, task: Task) -> Started {
+    fn start_job(
+        self: &Arc<Self>,
+        coordinator: Origin,
+        attempt: AttemptId,
+        ask: Ask,
+        task: Task,
+    ) -> JobHandle {
         self.has_work.notify_one();
         let k = if let Task::Scan(query) | Task::ScanWhole(query) = &task { query.limit } else { 0 };
         let scan = NodeScan::new(attempt, &ask, k);
-        let line = Arc::new(Line::new(self.network.clone(), coordinator, attempt, scan));
-        let (worker, its_line) = (self.clone(), line.clone());
+        let channel = Arc::new(ReplyChannel::new(self.network.clone(), coordinator, attempt, scan));
+        let (worker, task_channel) = (self.clone(), channel.clone());
         let began = Instant::now();
         let context = context_for(ask.client);
         let time_left = context.time_left().unwrap_or(Duration::MAX);
         // At the deadline the work is dropped without a word, since its coordinator has given up too.
-        let job =
-            async move { timeout(time_left, Shift::begin(worker, its_line, ask, began).run(task)).await };
-        Started { line, task: self.runtime.spawn(context.scope(job)).abort_handle() }
+        let job = async move {
+            timeout(time_left, LeafTask::begin(worker, task_channel, ask, began).run(task)).await
+        };
+        JobHandle { channel, task: self.runtime.spawn(context.scope(job)).abort_handle() }
     }
 
     async fn statistics(&self, view: &View, text: &TextQuery) -> Result<Statistics> {
@@ -159,10 +166,10 @@ fn is_quick(view: &View, text: &TextQuery) -> bool {
     text.terms.len() <= QUICK_TERMS && view.rows() <= QUICK_ROWS && view.is_in_memory()
 }
 
-impl Shift {
-    fn begin(worker: Arc<Worker>, line: Arc<Line>, ask: Ask, began: Instant) -> Self {
+impl LeafTask {
+    fn begin(worker: Arc<Worker>, channel: Arc<ReplyChannel>, ask: Ask, began: Instant) -> Self {
         worker.running.fetch_add(ask.parts.len(), Ordering::Relaxed);
-        Self { worker, line, ask, began, has_waited: AtomicBool::new(false) }
+        Self { worker, channel, ask, began, has_waited: AtomicBool::new(false) }
     }
 
     async fn run(&self, task: Task) {
@@ -180,7 +187,7 @@ impl Shift {
                     self.report_times();
                 }
                 let answers = members.iter().map(|it| Reply::Answer(it.key.shard, encode(&it.share)));
-                self.line.send_all(answers.collect(), self.worker.settings.page_hits);
+                self.channel.send_all(answers.collect(), self.worker.settings.page_hits);
                 self.answer_each(others, &task).await;
             }
             task => self.answer_each(self.ask.parts.iter().collect(), &task).await,
@@ -195,7 +202,7 @@ impl Shift {
                 self.report_times();
             }
             match answer {
-                Ok(answer) => self.line.send(Reply::Answer(part.shard, answer)),
+                Ok(answer) => self.channel.send(Reply::Answer(part.shard, answer)),
                 Err(error) => self.refuse(self.key(part), error),
             }
         };
@@ -204,13 +211,13 @@ impl Shift {
 
     /// Call before the last frame, which may end the round.
     fn report_times(&self) {
-        self.line.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed())));
+        self.channel.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed())));
     }
 
     /// Left to itself, a replica that is behind would connect to the coordinator for the log.
     async fn catch_up(&self) {
         let needs = self.ask.parts.iter().map(|part| part.needs).max().unwrap_or_default();
-        if let Origin { node, way: Way::Via(relay) } = self.line.coordinator {
+        if let Origin { node, route: Route::Via(relay) } = self.channel.coordinator {
             self.worker.log.pull_through(relay, node, needs).await;
         }
     }
@@ -227,7 +234,9 @@ impl Shift {
                 let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
                 encode(&worker.host.compute(0, lifetimes).await)
             }
-            Task::Tally(query) => encode(&tally::tally(&worker.host, &self.line, view, query.clone()).await?),
+            Task::Tally(query) => {
+                encode(&tally::tally(&worker.host, &self.channel, view, query.clone()).await?)
+            }
             Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids, None)?),
             Task::Presence(filter) => {
                 let (ids, filter) = (part.ids.clone(), filter.clone());
@@ -295,7 +304,7 @@ impl Shift {
     }
 
     async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
-        query.limit = self.line.scan.lock().limit();
+        query.limit = self.channel.scan.lock().limit();
         query.statistics.related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         match self.scan_together(&members, &query).await {
             Ok(()) => {}
@@ -318,14 +327,14 @@ impl Shift {
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
         let reports =
             self.ask.is_watched || views.iter().map(View::rows).sum::<u64>() >= settings.reporting_rows;
-        let advice = Arc::new(Advice { line: self.line.clone(), reports });
-        let results = engine.search_together(views, query.clone(), advice).await?;
+        let advisor = Arc::new(ScanAdvisor { channel: self.channel.clone(), reports });
+        let results = engine.search_together(views, query.clone(), advisor).await?;
         self.report_times();
         let (mut replies, mut basis) = (Vec::with_capacity(members.len()), None::<Basis>);
         for (Member { key, view, share }, result) in members.iter().zip(results) {
             let is_same = |basis: &Basis| basis.snapshot == view.snapshot();
             let own = basis.filter(is_same).unwrap_or_else(|| Basis::new(view.snapshot(), &query.statistics));
-            replies.extend(self.line.scan.lock().end(
+            replies.extend(self.channel.scan.lock().end(
                 key.shard,
                 result,
                 own,
@@ -334,12 +343,12 @@ impl Shift {
             ));
             basis = Some(own);
         }
-        self.line.send_all(replies, settings.page_hits);
+        self.channel.send_all(replies, settings.page_hits);
         Ok(())
     }
 
     async fn view(&self, part: &Part) -> Result<View> {
-        let coordinator = self.line.coordinator.node;
+        let coordinator = self.channel.coordinator.node;
         let view = self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot, coordinator);
         // The shards wait side by side, so the first one's wait stands for all.
         let is_timed = !self.has_waited.swap(true, Ordering::Relaxed);
@@ -373,29 +382,29 @@ impl Shift {
             tracing::warn!(%error, "a search found {key} damaged");
             self.worker.replication.report_damage(key);
         }
-        self.line.send(Reply::Refused(key.shard, error));
+        self.channel.send(Reply::Refused(key.shard, error));
     }
 }
 
-impl Drop for Shift {
+impl Drop for LeafTask {
     fn drop(&mut self) {
-        let Self { worker, line, ask, .. } = self;
-        if !line.is_cancelled() {
-            worker.desk.lock().finish(line.coordinator.node, line.attempt);
+        let Self { worker, channel, ask, .. } = self;
+        if !channel.is_cancelled() {
+            worker.desk.lock().finish(channel.coordinator.node, channel.attempt);
         }
         worker.running.fetch_sub(ask.parts.len(), Ordering::Relaxed);
     }
 }
 
-impl Job for Started {
+impl Job for JobHandle {
     fn advise(&mut self, cutoff: &RankKey) {
-        self.line.scan.lock().advise(cutoff);
+        self.channel.scan.lock().advise(cutoff);
     }
 }
 
-impl Drop for Started {
+impl Drop for JobHandle {
     fn drop(&mut self) {
-        self.line.cancel();
+        self.channel.cancel();
         self.task.abort();
     }
 }

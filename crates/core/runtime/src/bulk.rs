@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use tideline_scheduler::give_way;
+use tideline_scheduler::lower_thread_priority;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
@@ -21,7 +21,8 @@ static SEARCHING_UNTIL: AtomicU64 = AtomicU64::new(0);
 /// Only its pool for blocking work is used. A thread may lower its priority but not raise it again,
 /// so these can't be the ordinary ones.
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
-    let pool = Builder::new_current_thread().thread_name("bulk").on_thread_start(give_way).build();
+    let pool =
+        Builder::new_current_thread().thread_name("bulk").on_thread_start(lower_thread_priority).build();
     pool.expect("a runtime without drivers needs nothing of the system")
 });
 

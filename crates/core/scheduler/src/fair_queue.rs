@@ -16,13 +16,13 @@ use crate::Account;
 
 /// How far ahead of its fair share a user or a key may get before others go first. An ordinary
 /// search costs a node less than this.
-pub(crate) const ALLOWANCE: Duration = Duration::from_millis(10);
+pub(crate) const MAX_LEAD: Duration = Duration::from_millis(10);
 
 /// Without the two, a user's short searches would wait for the whole of the same user's long one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Length {
     Short,
-    /// It has had more than the [`ALLOWANCE`] already.
+    /// It has had more than the [`MAX_LEAD`] already.
     Long,
 }
 
@@ -173,7 +173,7 @@ impl<B: Backlog> Level<B> {
     }
 
     fn promote(&mut self) {
-        let limit_ns = self.fair_ns + ALLOWANCE.as_nanos() as u64;
+        let limit_ns = self.fair_ns + MAX_LEAD.as_nanos() as u64;
         while let Some(&(_, id)) = self.over_share.first().filter(|&&(used_ns, _)| used_ns <= limit_ns) {
             self.over_share.pop_first();
             self.within_share.extend(self.members[&id].backlog.head().map(|head| (head, id)));

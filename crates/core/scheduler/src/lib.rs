@@ -15,5 +15,5 @@ mod turn;
 pub use admission::{Admission, Demand, Permit};
 pub use context::{Account, RequestContext, charged, inherit, timed};
 pub use phase::Phase;
-pub use scheduler::{Lane, Scheduler, give_way};
+pub use scheduler::{Lane, Scheduler, lower_thread_priority};
 pub use turn::Turn;

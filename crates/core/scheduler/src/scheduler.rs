@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::fair_queue::{ALLOWANCE, FairQueue, Length};
+use crate::fair_queue::{FairQueue, Length, MAX_LEAD};
 use crate::turn::{Turn, Work};
 use crate::{Phase, RequestContext, charged};
 
@@ -194,7 +194,7 @@ impl State {
 }
 
 fn length_of(context: &RequestContext) -> Length {
-    if context.local_cpu() > ALLOWANCE { Length::Long } else { Length::Short }
+    if context.local_cpu() > MAX_LEAD { Length::Long } else { Length::Short }
 }
 
 impl Pool {
@@ -213,14 +213,14 @@ impl Pool {
         let task = state.queue.pop();
         let waited = task.as_ref().map_or(Duration::ZERO, |task| task.queued_at.elapsed());
         let was_postponed = task.as_ref().is_some_and(|task| task.lane == Lane::Batch);
-        let is_backlogged = waited > ALLOWANCE + if was_postponed { BATCH_DELAY } else { Duration::ZERO };
+        let is_backlogged = waited > MAX_LEAD + if was_postponed { BATCH_DELAY } else { Duration::ZERO };
         self.is_backlogged.store(is_backlogged, Relaxed);
         task.inspect(|task| task.context.add(Phase::Queue, waited))
     }
 
     fn run_thread(&self, lane: Lane) {
         if lane == Lane::Long {
-            give_way();
+            lower_thread_priority();
         }
         let mut state = self.state.lock();
         loop {
@@ -265,7 +265,7 @@ impl Pool {
 
 /// Leaves this thread a tenth of an ordinary one's share of a busy core. That is little enough for
 /// searches not to notice, and enough that they can't stop it. Only Linux has a priority for each thread.
-pub fn give_way() {
+pub fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(10);
 }

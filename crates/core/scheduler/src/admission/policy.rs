@@ -8,14 +8,14 @@ use tokio::time::Instant;
 use super::load::Load;
 use super::occupancy::Occupancy;
 use crate::Account;
-use crate::fair_queue::{ALLOWANCE, FairQueue, Length, Place};
+use crate::fair_queue::{FairQueue, Length, MAX_LEAD, Place};
 
 /// The wait for admission that a burst may cause without any refusal, as a share of the latency goal.
-const PATIENCE_SHARE: f64 = 0.7;
+const MAX_WAIT_SHARE: f64 = 0.7;
 /// If no search ends for a whole goal, the cluster has stalled, and its backlog is no sign of an overload.
 /// For so many goals after that, searches may wait for so many.
 const STALL_MEMORY_GOALS: u32 = 6;
-const STALL_PATIENCE_GOALS: f64 = 3.0;
+const STALL_MAX_WAIT_GOALS: f64 = 3.0;
 /// It is an overload, not a stall, if searches come so many times faster than they were ending, or if
 /// refusals have left less calm than this.
 const FLOOD_RATIO: f64 = 1.5;
@@ -36,7 +36,7 @@ const MOST_WRITES: f64 = 2048.0;
 /// A write counts as one more small one for each of these.
 const SMALL_WRITE_BYTES: u64 = 64 << 10;
 /// A write has no deadline, and a client that is kept waiting sends less than one that is refused.
-const WRITE_PATIENCE: Duration = Duration::from_secs(20);
+const WRITE_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Each holds a connection, and searches must still find some.
 const MAX_WAITING_WRITES: f64 = 1024.0;
 
@@ -159,17 +159,17 @@ impl<W> Policy<W> {
         if demand != Demand::Read {
             return queue.waiting.has_room(account, MAX_WAITING_WRITES);
         }
-        let patience = self.patience(now);
+        let queue_timeout = self.queue_timeout(now);
         let backlogged = queue.backlogged_since.map_or(Duration::ZERO, |since| now - since);
         let rate = self.load.served_per_second(now).max(self.rate_before_stall(now).unwrap_or(0.0));
-        backlogged < patience.min(self.goal) / 2
-            || queue.waiting.has_room(account, rate * patience.as_secs_f64())
+        backlogged < queue_timeout.min(self.goal) / 2
+            || queue.waiting.has_room(account, rate * queue_timeout.as_secs_f64())
     }
 
     /// A burst or a stall is best waited out. In a lasting overload, waiting would only make every
     /// answer later, so patience falls to nothing as refusals become common.
-    fn patience(&self, now: Instant) -> Duration {
-        let goals = if self.rate_before_stall(now).is_some() { STALL_PATIENCE_GOALS } else { PATIENCE_SHARE };
+    fn queue_timeout(&self, now: Instant) -> Duration {
+        let goals = if self.rate_before_stall(now).is_some() { STALL_MAX_WAIT_GOALS } else { MAX_WAIT_SHARE };
         self.goal.mul_f64(goals * self.load.calm(now))
     }
 
@@ -190,7 +190,7 @@ impl<W> Policy<W> {
 
     /// After this long, a request that still waits is refused.
     pub fn longest_wait(&self, demand: Demand, now: Instant) -> Duration {
-        if demand == Demand::Read { self.patience(now) } else { WRITE_PATIENCE }
+        if demand == Demand::Read { self.queue_timeout(now) } else { WRITE_QUEUE_TIMEOUT }
     }
 
     /// Takes the wait of a search that is about to end.
@@ -245,7 +245,7 @@ impl<W> Policy<W> {
         self.queue_mut(request.demand).waiters.charge(
             request.account,
             Length::Short,
-            ALLOWANCE * request.size(),
+            MAX_LEAD * request.size(),
         );
         self.begin(request, now);
         Some(waker)

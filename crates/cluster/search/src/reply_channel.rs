@@ -1,4 +1,4 @@
-//! One attempt's line to its coordinator: cutoffs come in, and reports and answers go out.
+//! One attempt's channel to its coordinator: cutoffs come in, and reports and answers go out.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,7 +10,7 @@ use tideline_transport::Network;
 
 use crate::relay::Origin;
 
-pub(crate) struct Line {
+pub(crate) struct ReplyChannel {
     network: Arc<dyn Network>,
     pub coordinator: Origin,
     pub attempt: AttemptId,
@@ -18,14 +18,14 @@ pub(crate) struct Line {
     cancelled: AtomicBool,
 }
 
-/// The engine's view of a line.
-pub(crate) struct Advice {
-    pub line: Arc<Line>,
+/// The engine's view of a channel.
+pub(crate) struct ScanAdvisor {
+    pub channel: Arc<ReplyChannel>,
     /// Whether the scan is long enough for a cutoff to repay the frames that it takes.
     pub reports: bool,
 }
 
-impl Line {
+impl ReplyChannel {
     pub fn new(network: Arc<dyn Network>, coordinator: Origin, attempt: AttemptId, scan: NodeScan) -> Self {
         Self { network, coordinator, attempt, scan: Mutex::new(scan), cancelled: AtomicBool::new(false) }
     }
@@ -55,23 +55,23 @@ impl Line {
     }
 }
 
-impl Advisor for Advice {
+impl Advisor for ScanAdvisor {
     fn cutoff(&self) -> Option<RankKey> {
-        self.line.scan.lock().cutoff().cloned()
+        self.channel.scan.lock().cutoff().cloned()
     }
 
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
         if self.reports {
-            let report = self.line.scan.lock().report(found, done);
-            report.into_iter().for_each(|reply| self.line.send(reply));
+            let report = self.channel.scan.lock().report(found, done);
+            report.into_iter().for_each(|reply| self.channel.send(reply));
         }
     }
 
     fn listens(&self) -> bool {
-        self.reports && self.line.scan.lock().reports()
+        self.reports && self.channel.scan.lock().reports()
     }
 
     fn is_cancelled(&self) -> bool {
-        self.line.is_cancelled()
+        self.channel.is_cancelled()
     }
 }
