@@ -59,7 +59,7 @@ radius, so 165,000 documents were listed for 10,000 hits. They were pruned, sele
 
 - **Milestones** serve only an advisor that listens, and for a deep search it mostly doesn't. Then there are none.
 - Lists keep the order of the sweep, so a round needs no sort. They are pruned when they have doubled, without branches.
-- **A guess at the final cutoff** (`scan/src/guess.rs`). [Predicted cutoffs](predicted-cutoffs.md) had lost across shards, since a
+- **A guess at the final cutoff** (`scan/src/speculation.rs`). [Predicted cutoffs](predicted-cutoffs.md) had lost across shards, since a
   scan's start is no fair sample and a miss repeats the whole search. Two things differ here. The guess is what the *poorest* slice
   so far suggests, not the average, so a corpus whose winners lie together gets a low guess and not a wrong one. And a miss costs
   one more sweep of the slices that it affected, within the same scan. The floor never hears of it.

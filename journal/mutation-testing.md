@@ -100,7 +100,7 @@ by it. One that none caught lifted a doubt when the cutoff came within 0.1 of th
 tiny scores, now catch both. **The twelfth still survives.** It sweeps again when only half the slices are done. We think
 that it loses a hit only if another thread resumes guessing just then.
 
-`fair_hits` is excused, since any guess is safe. But if it were 0, nothing would be guessed and no test would say so.
+`fair_hits` is excused, since any speculative cutoff is safe. But if it were 0, nothing would be guessed and no test would say so.
 
 ### Beside the table
 

@@ -52,10 +52,10 @@ pub fn code_dot(codes: &[u8], query: &[i16]) -> i32 {
 }
 
 #[target_feature(enable = "avx2")]
-pub fn reaching(values: &[f32; 64], least: f32) -> u64 {
+pub fn reaching(values: &[f32; 64], threshold: f32) -> u64 {
     values.as_chunks::<8>().0.iter().rev().fold(0, |bits, &values| {
         bits << 8
-            | _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(cast(values), _mm256_set1_ps(least))) as u64
+            | _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(cast(values), _mm256_set1_ps(threshold))) as u64
     })
 }
 

@@ -47,11 +47,11 @@ pub fn code_dot(codes: &[u8], query: &[i16]) -> i32 {
 }
 
 #[target_feature(enable = "avx512f")]
-pub fn reaching(values: &[f32; 64], least: f32) -> u64 {
+pub fn reaching(values: &[f32; 64], threshold: f32) -> u64 {
     values.as_chunks::<16>().0.iter().rev().fold(0, |bits, values| {
         // SAFETY: 16 values fill a register.
         let values = unsafe { _mm512_loadu_ps(values.as_ptr()) };
-        bits << 16 | u64::from(_mm512_cmp_ps_mask::<_CMP_GE_OQ>(values, _mm512_set1_ps(least)))
+        bits << 16 | u64::from(_mm512_cmp_ps_mask::<_CMP_GE_OQ>(values, _mm512_set1_ps(threshold)))
     })
 }
 

@@ -147,11 +147,11 @@ impl Isa {
         }
     }
 
-    /// Calls `visit` with the place of each value that is at least `least`, in order.
+    /// Calls `visit` with the place of each value that is at least `threshold`, in order.
     #[inline]
-    pub fn reaching(self, values: &[f32], least: f32, mut visit: impl FnMut(usize)) {
+    pub fn reaching(self, values: &[f32], threshold: f32, mut visit: impl FnMut(usize)) {
         for (number, values) in values.chunks(64).enumerate() {
-            let mut bits = self.reaching_bits(values, least);
+            let mut bits = self.reaching_bits(values, threshold);
             while bits != 0 {
                 visit(64 * number + bits.trailing_zeros() as usize);
                 bits &= bits - 1;
@@ -160,15 +160,15 @@ impl Isa {
     }
 
     #[inline]
-    fn reaching_bits(self, values: &[f32], least: f32) -> u64 {
+    fn reaching_bits(self, values: &[f32], threshold: f32) -> u64 {
         match (self.0, values.first_chunk::<64>()) {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
-            (Kind::Avx512Vnni, Some(values)) => unsafe { avx512::reaching(values, least) },
+            (Kind::Avx512Vnni, Some(values)) => unsafe { avx512::reaching(values, threshold) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
-            (Kind::Avx2, Some(values)) => unsafe { avx2::reaching(values, least) },
-            _ => portable::reaching(values, least),
+            (Kind::Avx2, Some(values)) => unsafe { avx2::reaching(values, threshold) },
+            _ => portable::reaching(values, threshold),
         }
     }
 

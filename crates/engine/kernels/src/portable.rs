@@ -45,12 +45,12 @@ pub fn code_dot(codes: &[u8], query: &[i16]) -> i32 {
     codes.iter().zip(query).fold(0, |sum, (&code, &q)| sum.wrapping_add(signed(code) * i32::from(q)))
 }
 
-pub fn reaching(values: &[f32], least: f32) -> u64 {
+pub fn reaching(values: &[f32], threshold: f32) -> u64 {
     // Most often none does, and this test is easy to vectorize.
-    if !values.iter().fold(false, |any, &value| any | (value >= least)) {
+    if !values.iter().fold(false, |any, &value| any | (value >= threshold)) {
         return 0;
     }
-    values.iter().rev().fold(0, |bits, &value| bits << 1 | u64::from(value >= least))
+    values.iter().rev().fold(0, |bits, &value| bits << 1 | u64::from(value >= threshold))
 }
 
 /// The order of these additions is part of every vector score.

@@ -72,7 +72,7 @@ fn check_scan(isa: Isa, rows: PlaneRows, requests: &[PlaneRequest]) {
             |row: &usize| request.wanted.get(row / 16).is_some_and(|it| it >> (row % 16) & 1 == 1);
         for row in (0..rows.measures.len() * STRIPE_ROWS).filter(is_wanted) {
             let bounds = plain_bounds(rows, request.query, row);
-            if bounds.iter().all(|&bound| bound >= request.least) {
+            if bounds.iter().all(|&bound| bound >= request.threshold) {
                 expected.insert((place, row as u32), bounds[bounds.len() - 1]);
             }
         }
@@ -82,7 +82,7 @@ fn check_scan(isa: Isa, rows: PlaneRows, requests: &[PlaneRequest]) {
         for (row, bound) in it.iter() {
             assert_eq!(seen.insert((it.request, row), bound), None, "{isa:?}: a row was shown twice");
         }
-        requests[it.request].least
+        requests[it.request].threshold
     });
     assert_eq!(seen, expected, "{isa:?}");
 }
@@ -109,8 +109,8 @@ proptest! {
             let queries: Vec<_> = (seed..).take(choices.len()).map(|seed| query(isa, seed)).collect();
             // Each least is the lowest bound of some row, which must then just survive.
             let requests = queries.iter().zip(&choices).map(|(query, (wanted, row))| {
-                let least = plain_bounds(rows, query, *row).into_iter().fold(f32::INFINITY, f32::min);
-                PlaneRequest { query, wanted, least }
+                let threshold = plain_bounds(rows, query, *row).into_iter().fold(f32::INFINITY, f32::min);
+                PlaneRequest { query, wanted, threshold }
             });
             check_scan(isa, rows, &Vec::from_iter(requests));
         }
@@ -151,7 +151,7 @@ fn check_worst_rows(values: &[f64; PLANE_DIMENSIONS]) {
         let rows = PlaneRows { measures: &[StripeMeasures::zeroed()], planes: &[plane] };
         // A whole stripe, and then four rows that go alone.
         for wanted in [u16::MAX, 0b1111] {
-            check_scan(isa, rows, &[PlaneRequest { query: &query, wanted: &[wanted], least: f32::MIN }]);
+            check_scan(isa, rows, &[PlaneRequest { query: &query, wanted: &[wanted], threshold: f32::MIN }]);
         }
     }
 }

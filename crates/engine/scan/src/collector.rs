@@ -76,9 +76,10 @@ impl<'a> Collector<'a> {
     /// Like [`Self::offer`], for documents of which most are known to reach [`Self::least_score`].
     #[inline]
     pub fn offer_all(&mut self, scored: impl Iterator<Item = (u32, Score)>) {
-        let (mut batch, segment, least) = (std::mem::take(&mut self.batch), self.segment, self.least_score());
+        let (mut batch, segment, threshold) =
+            (std::mem::take(&mut self.batch), self.segment, self.least_score());
         batch.extend(scored.map(|(ordinal, score)| Found { score, segment, ordinal }));
-        if batch.iter().filter(|found| found.score == least).count() > MAX_UNCHECKED_TIES {
+        if batch.iter().filter(|found| found.score == threshold).count() > MAX_UNCHECKED_TIES {
             batch.retain(|found| self.admits(found.ordinal, found.score));
         }
         if self.after().is_some() {

@@ -155,11 +155,11 @@ impl SliceScan {
     ) -> Result<()> {
         let postings = job.segments()[self.slice.segment as usize].postings();
         let mut scorer = Scorer::new(postings, text, &job.plan().bm25)?;
-        let least = least_units(collector.least_score());
+        let threshold = least_units(collector.least_score());
         while !self.rest.is_empty() && self.contenders.len() < enough {
-            let length = scorer.good_window(least, self.slice.share_passing());
+            let length = scorer.good_window(threshold, self.slice.share_passing());
             let end = self.rest.end.min(self.rest.start.saturating_add(length));
-            let scored = scorer.reaching_in_any_order(&self.slice.passing, self.rest.start..end, least);
+            let scored = scorer.reaching_in_any_order(&self.slice.passing, self.rest.start..end, threshold);
             let scored = scored.iter().map(|found| (found.ordinal, score::text(found.units)));
             self.contenders.extend(scored.filter(|&(ordinal, score)| collector.wants(ordinal, score)));
             self.rest.start = end;

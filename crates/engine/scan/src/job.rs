@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use crate::collector::Collector;
 use crate::filtering::{Filtering, Progress};
 use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
-use crate::rescore::Backlog;
+use crate::rescore::RescoreQueue;
 use crate::shards::Shards;
 use crate::sorted::{self, SortedTop};
 use crate::sweep::sweep;
@@ -32,7 +32,7 @@ const MAX_TINY_ROWS: u64 = 1 << 16;
 const MAX_TINY_ROWS_FOR_RARE_TERMS: u64 = 1 << 18;
 const MAX_TINY_VALUES: usize = 256;
 /// With more terms, a search takes too long to be tiny, or to share a sweep with others.
-const MAX_LIGHT_TERMS: usize = 32;
+const MAX_SHARED_TERMS: usize = 32;
 /// With more, one slice takes too long for a short turn.
 const MAX_SHORT_TURN_TERMS: usize = 256;
 
@@ -41,8 +41,8 @@ const MAX_SHORT_TURN_TERMS: usize = 256;
 pub enum Next {
     /// So many more turns could begin at once. With 0, this thread is done with the job.
     Turns(usize),
-    /// Its slices are to be swept in company.
-    Ride,
+    /// Its slices are to be swept in a scan that it shares with other jobs.
+    SharedScan,
 }
 
 pub struct Job {
@@ -52,7 +52,7 @@ pub struct Job {
     pub context: Arc<RequestContext>,
     /// Of the task that waits for the answer.
     pub runtime: Handle,
-    pub backlog: Mutex<Backlog>,
+    pub rescore_queue: Mutex<RescoreQueue>,
     pub rotated: RotatedQueries,
     advisor: Arc<dyn Advisor>,
     /// Held here and not by the caller, since a job that was given up still waits in the queue.
@@ -83,7 +83,7 @@ impl Job {
         let (shards, query) = (Arc::new(shards), Arc::new(query));
         Self {
             filtering: Filtering::new(shards.clone(), query.clone(), settings),
-            backlog: Mutex::new(Backlog::new(query.limit)),
+            rescore_queue: Mutex::new(RescoreQueue::new(query.limit)),
             rotated: RotatedQueries::default(),
             top: Mutex::new(Top::new(query.limit)),
             sorted: Mutex::default(),
@@ -150,7 +150,7 @@ impl Job {
         let answer = self.check_wanted().and_then(|()| self.shards.segments()).map(|segments| {
             let is_whole = self.plan.get().is_some_and(|plan| self.scanned.load(Relaxed) == plan.documents);
             assert!(
-                is_whole && self.backlog.lock().is_settled(),
+                is_whole && self.rescore_queue.lock().is_settled(),
                 "a job ends only when all its work is done"
             );
             let (hits, floor) = match &self.query.ranking {
@@ -214,7 +214,8 @@ impl Job {
 
     /// The advisor takes this share's leaders to have been reported, so vectors count once rescored.
     fn share_done(&self) -> f32 {
-        (if self.has_vector() { self.backlog.lock().share_rescored() } else { self.share_scanned() }) as f32
+        (if self.has_vector() { self.rescore_queue.lock().share_rescored() } else { self.share_scanned() })
+            as f32
     }
 
     fn has_vector(&self) -> bool {
@@ -230,7 +231,7 @@ impl Job {
     }
 
     fn has_many_terms(&self) -> bool {
-        self.query.ranking.text().is_some_and(|text| text.terms.len() > MAX_LIGHT_TERMS)
+        self.query.ranking.text().is_some_and(|text| text.terms.len() > MAX_SHARED_TERMS)
     }
 
     fn work(&self) -> Result<Next> {
@@ -243,12 +244,13 @@ impl Job {
             let plan = Plan::new(&self.shards, &self.query, self.settings.slice_rows, passing)?;
             // A tiny scan would wait longer than it takes, and many terms would hold the others up.
             let is_long = plan.documents >= self.turn_documents().into();
-            let rides = self.settings.threads > 0 && self.has_vector() && is_long && !self.has_many_terms();
+            let is_shared =
+                self.settings.threads > 0 && self.has_vector() && is_long && !self.has_many_terms();
             // Before the plan is seen, since a turn that was meant for the filter may begin at any time.
-            self.next_slice.store(if rides { plan.slices.len() } else { 0 }, Relaxed);
+            self.next_slice.store(if is_shared { plan.slices.len() } else { 0 }, Relaxed);
             assert!(self.plan.set(plan).is_ok(), "one turn ends the filtering");
-            if rides {
-                return Ok(Next::Ride);
+            if is_shared {
+                return Ok(Next::SharedScan);
             }
         }
         if let Some(confirming) = &self.plan().confirming {
@@ -267,7 +269,7 @@ impl Job {
                 break;
             }
         }
-        Ok(Next::Turns(self.slices_left() + self.backlog.lock().turns_due()))
+        Ok(Next::Turns(self.slices_left() + self.rescore_queue.lock().turns_due()))
     }
 
     fn take_slice(&self) -> Option<&Slice> {
@@ -298,8 +300,8 @@ impl Job {
     fn scan(&self, slices: &[Slice]) -> Result<()> {
         match &self.query.ranking {
             Ranking::Vector(_) | Ranking::Sum { .. } => slices.iter().try_for_each(|slice| {
-                let mut riders = sweep(&[(self, slice)]).into_iter();
-                riders.try_for_each(|(rider, catch)| rider.alight(catch).map(drop))?;
+                let mut queries = sweep(&[(self, slice)]).into_iter();
+                queries.try_for_each(|(query, output)| query.deliver(output).map(drop))?;
                 self.check_wanted()
             }),
             Ranking::Sorted(sort) => slices.iter().try_for_each(|slice| {

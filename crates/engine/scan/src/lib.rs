@@ -9,13 +9,12 @@
 //!
 //! Vectors take two steps. Jobs on the same rows meet in `SharedScans`, and `sweep` each slice of
 //! codes once for all of them. What the codes cannot rule out waits on the job's `Shortlist`, and
-//! is `rescore`d as late as possible. A deep search keeps that list short with a `guess`.
+//! is `rescore`d as late as possible. A search with a large k keeps that list short by `speculation`.
 
 mod collector;
 mod confirming;
 mod engine;
 mod filtering;
-mod guess;
 mod job;
 mod listing;
 mod plan;
@@ -24,6 +23,7 @@ mod shards;
 mod shared_scans;
 mod shortlist;
 mod sorted;
+mod speculation;
 mod sum;
 mod sweep;
 mod text;

@@ -15,7 +15,7 @@ pub const TEXT_SLICE_FACTOR: u32 = 8;
 const GOLDEN_STEP: u32 = 0x9e37_79b9;
 
 pub struct Plan {
-    /// In the order of their stops.
+    /// In the order of their positions.
     pub slices: Vec<Slice>,
     /// In all slices.
     pub documents: u64,
@@ -31,7 +31,7 @@ pub struct Slice {
     /// Those that the snapshot holds and the filter passes. Never empty.
     pub passing: DocSet,
     pub documents: u32,
-    pub stop: Stop,
+    pub position: ScanPosition,
 }
 
 impl Slice {
@@ -44,12 +44,12 @@ impl Slice {
 /// A slice's place on a circle, the same for every search of these rows. Any arc of the circle is
 /// spread over all the shard, so the part of a scan that is done is a fair sample wherever it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Stop {
+pub struct ScanPosition {
     angle: u32,
     segment_identity: usize,
 }
 
-impl Stop {
+impl ScanPosition {
     /// The step is odd, so no two slices of a segment have one angle.
     fn new(segment: &SegmentView, number: u32) -> Self {
         let angle =
@@ -72,12 +72,12 @@ impl Plan {
         let mut slices = Vec::new();
         for ((segment, reader), passing) in (0..).zip(shards.segments()?).zip(passing) {
             slices.extend(passing.documents.cut(span).map(|passing| {
-                let stop = Stop::new(reader, passing.bounds().start / span);
-                Slice { segment, documents: passing.len(), passing, stop }
+                let position = ScanPosition::new(reader, passing.bounds().start / span);
+                Slice { segment, documents: passing.len(), passing, position }
             }));
         }
         // Not by identity too: that is an address, and the simulation must replay.
-        slices.sort_by_key(|slice| slice.stop.angle);
+        slices.sort_by_key(|slice| slice.position.angle);
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
         let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
         Ok(Self { slices, documents, bm25, confirming })

@@ -5,7 +5,7 @@
 //!
 //! - if the advisor listens, at a few milestones, as many as are likely to be among the final hits;
 //! - when too many wait, as with a million duplicates;
-//! - at the end, until none can reach the cutoff. Then what a wrong guess left out is swept again.
+//! - at the end, until none can reach the cutoff. Then what too high a speculative cutoff left out is swept again.
 //!
 //! A round is read block by block, by any number of threads, and ends before the next.
 
@@ -13,10 +13,10 @@ use tideline_model::{Ranking, Result, Score, score};
 use tideline_vectors::BLOCK_ROWS;
 
 use crate::collector::Collector;
-use crate::guess::{Guesser, likely_hits};
 use crate::job::Job;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
+use crate::speculation::{Speculation, likely_hits};
 use crate::sweep::sweep;
 
 /// Milestones double from the first, until they are this far apart.
@@ -29,10 +29,10 @@ const READS_PER_TURN: usize = 1024;
 /// A read in the time that this many documents take to scan alone.
 const DOCUMENTS_PER_READ: u32 = 8;
 
-pub struct Backlog {
+pub struct RescoreQueue {
     limit: usize,
     waiting: Shortlist,
-    guesser: Guesser,
+    speculation: Speculation,
     /// What is left of this round, and how many threads are reading parts of it.
     due: Vec<Survivor>,
     missed: Vec<Slice>,
@@ -46,14 +46,14 @@ pub struct Backlog {
     ordinary_text: Score,
 }
 
-impl Backlog {
+impl RescoreQueue {
     pub fn new(limit: u32) -> Self {
-        let (guesser, due, missed, readers, taken, share_taken, share_rescored) = Default::default();
+        let (speculation, due, missed, readers, taken, share_taken, share_rescored) = Default::default();
         let (waiting, limit) = (Shortlist::new(limit, f32::NEG_INFINITY), limit as usize);
         Self {
             limit,
             waiting,
-            guesser,
+            speculation,
             due,
             missed,
             readers,
@@ -73,7 +73,9 @@ impl Backlog {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.waiting.is_empty() && self.turns_due() + self.readers == 0 && !self.guesser.has_doubts()
+        self.waiting.is_empty()
+            && self.turns_due() + self.readers == 0
+            && !self.speculation.has_unproven_slices()
     }
 
     fn is_overfull(&self) -> bool {
@@ -96,14 +98,14 @@ impl Backlog {
         } else {
             return false;
         };
-        let least = job.tightest_cutoff().map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
-        self.due = self.waiting.take_best(total.saturating_sub(self.taken), least);
+        let threshold = job.tightest_cutoff().map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
+        self.due = self.waiting.take_best(total.saturating_sub(self.taken), threshold);
         self.taken += self.due.len();
         self.share_taken = share;
         if self.due.is_empty() {
             self.share_rescored = share;
             if share == 1.0 {
-                self.missed = self.guesser.take_missed(self.waiting.least());
+                self.missed = self.speculation.take_missed(self.waiting.threshold());
             }
         }
         self.turns_due() > 0
@@ -112,64 +114,68 @@ impl Backlog {
 
 impl Job {
     /// An empty list for a slice, given a true cutoff.
-    pub fn shortlist_for(&self, slice: &Slice, least: f32) -> Shortlist {
-        let backlog = self.backlog.lock();
-        backlog.guesser.shortlist(self.query.limit, least.max(backlog.waiting.least()), self.fair_hits(slice))
+    pub fn shortlist_for(&self, slice: &Slice, threshold: f32) -> Shortlist {
+        let rescore_queue = self.rescore_queue.lock();
+        rescore_queue.speculation.shortlist(
+            self.query.limit,
+            threshold.max(rescore_queue.waiting.threshold()),
+            self.expected_hits(slice),
+        )
     }
 
     pub fn ordinary_text(&self) -> Score {
-        self.backlog.lock().ordinary_text
+        self.rescore_queue.lock().ordinary_text
     }
 
     pub fn raise_ordinary_text(&self, text: Score) {
-        let mut backlog = self.backlog.lock();
-        backlog.ordinary_text = backlog.ordinary_text.max(text);
+        let mut rescore_queue = self.rescore_queue.lock();
+        rescore_queue.ordinary_text = rescore_queue.ordinary_text.max(text);
     }
 
-    fn fair_hits(&self, slice: &Slice) -> f64 {
+    fn expected_hits(&self, slice: &Slice) -> f64 {
         f64::from(self.query.limit) * f64::from(slice.documents) / self.plan().documents as f64
     }
 
     /// Takes a slice's survivors. Returns whether the caller must now see to it that the job gets a
     /// turn. A job with too many survivors pays for them at once, which bounds its memory.
     pub fn shortlist(&self, slice: &Slice, matches: u64, new: Shortlist) -> Result<bool> {
-        let mut backlog = self.backlog.lock();
-        backlog.guesser.learn(slice, self.fair_hits(slice), &new);
-        backlog.waiting.append(new);
+        let mut rescore_queue = self.rescore_queue.lock();
+        rescore_queue.speculation.learn(slice, self.expected_hits(slice), &new);
+        rescore_queue.waiting.append(new);
         self.count_scanned(slice, matches);
-        let (started, is_overfull) = (backlog.start_round(self), backlog.is_overfull());
-        drop(backlog);
+        let (started, is_overfull) = (rescore_queue.start_round(self), rescore_queue.is_overfull());
+        drop(rescore_queue);
         if is_overfull {
-            while self.rescore_some()?.is_some() && self.backlog.lock().is_overfull() {}
+            while self.rescore_some()?.is_some() && self.rescore_queue.lock().is_overfull() {}
         }
         Ok(started || is_overfull)
     }
 
     /// Does a part of the round, if one is due, and returns the cost in documents scanned.
     pub fn rescore_some(&self) -> Result<Option<u32>> {
-        let mut backlog = self.backlog.lock();
-        if backlog.turns_due() == 0 {
+        let mut rescore_queue = self.rescore_queue.lock();
+        if rescore_queue.turns_due() == 0 {
             return Ok(None);
         }
-        backlog.readers += 1;
-        let rest = backlog.due.len().saturating_sub(READS_PER_TURN);
-        let (mut part, missed) = (backlog.due.split_off(rest), backlog.missed.pop());
-        drop(backlog);
+        rescore_queue.readers += 1;
+        let rest = rescore_queue.due.len().saturating_sub(READS_PER_TURN);
+        let (mut part, missed) = (rescore_queue.due.split_off(rest), rescore_queue.missed.pop());
+        drop(rescore_queue);
         part.sort_by_key(|survivor| survivor.segment);
         part.chunk_by(|a, b| a.segment == b.segment).try_for_each(|survivors| self.rescore(survivors))?;
         missed.iter().try_for_each(|slice| self.sweep_again(slice))?;
-        let mut backlog = self.backlog.lock();
-        backlog.readers -= 1;
-        backlog.start_round(self);
-        drop(backlog);
+        let mut rescore_queue = self.rescore_queue.lock();
+        rescore_queue.readers -= 1;
+        rescore_queue.start_round(self);
+        drop(rescore_queue);
         self.report_progress();
         Ok(Some(part.len() as u32 * DOCUMENTS_PER_READ + missed.map_or(0, |slice| slice.documents)))
     }
 
     fn sweep_again(&self, slice: &Slice) -> Result<()> {
-        for (rider, catch) in sweep(&[(self, slice)]) {
-            let survivors = rider.finish(catch)?;
-            self.backlog.lock().waiting.append(survivors);
+        for (query, output) in sweep(&[(self, slice)]) {
+            let survivors = query.finish(output)?;
+            self.rescore_queue.lock().waiting.append(survivors);
         }
         self.check_wanted()
     }
@@ -184,7 +190,7 @@ impl Job {
             let (number, start) = (survivors[0].ordinal / BLOCK_ROWS, admitted.len());
             let (block, base) = (codes.block(number), number * BLOCK_ROWS);
             // A loop that does nothing else has many cache misses open at once.
-            admitted.extend(survivors.iter().map(|it| (base + block.first_alike(it.ordinal - base), it)));
+            admitted.extend(survivors.iter().map(|it| (base + block.first_duplicate(it.ordinal - base), it)));
             admitted[start..].sort_unstable_by_key(|it| it.0);
         }
         admitted.retain(|(_, it)| collector.admits(it.ordinal, Score::new(it.upper)));
@@ -221,33 +227,38 @@ mod tests {
     use tideline_postings::DocSet;
 
     use super::*;
-    use crate::plan::Stop;
+    use crate::plan::ScanPosition;
     use crate::shortlist::tests::survivor;
 
     #[test]
-    fn any_work_that_is_left_keeps_a_backlog_from_being_settled() {
-        let slice = Slice { segment: 0, passing: DocSet::range(0..1), documents: 1, stop: Stop::default() };
-        let is_settled = |change: &dyn Fn(&mut Backlog)| {
-            let mut backlog = Backlog::new(1);
-            change(&mut backlog);
-            backlog.is_settled()
+    fn any_work_that_is_left_keeps_the_queue_from_being_settled() {
+        let slice = Slice {
+            segment: 0,
+            passing: DocSet::range(0..1),
+            documents: 1,
+            position: ScanPosition::default(),
+        };
+        let is_settled = |change: &dyn Fn(&mut RescoreQueue)| {
+            let mut rescore_queue = RescoreQueue::new(1);
+            change(&mut rescore_queue);
+            rescore_queue.is_settled()
         };
         assert!(is_settled(&|_| ()));
         assert!(!is_settled(&|it| it.waiting.push(survivor(0, 0.0, 0.0))));
         assert!(!is_settled(&|it| it.due.push(survivor(0, 0.0, 0.0))));
         assert!(!is_settled(&|it| it.missed.push(slice.clone())));
         assert!(!is_settled(&|it| it.readers = 1));
-        assert!(!is_settled(&|it| it.guesser.learn(&slice, 0.0, &Shortlist::guessed(1, 0.0, 0.0))));
+        assert!(!is_settled(&|it| it.speculation.learn(&slice, 0.0, &Shortlist::speculative(1, 0.0, 0.0))));
     }
 
     #[test]
     fn those_that_wait_and_those_that_are_due_share_one_limit() {
-        let mut backlog = Backlog::new(10);
-        (0..1000).for_each(|ordinal| backlog.waiting.push(survivor(ordinal, 0.0, 1.0)));
-        backlog.waiting.take_best(0, 0.0);
-        backlog.due = vec![survivor(0, 0.0, 1.0); MAX_WAITING + 10 * MAX_WAITING_PER_HIT - 1000];
-        assert!(!backlog.is_overfull());
-        backlog.due.push(survivor(0, 0.0, 1.0));
-        assert!(backlog.is_overfull());
+        let mut rescore_queue = RescoreQueue::new(10);
+        (0..1000).for_each(|ordinal| rescore_queue.waiting.push(survivor(ordinal, 0.0, 1.0)));
+        rescore_queue.waiting.take_best(0, 0.0);
+        rescore_queue.due = vec![survivor(0, 0.0, 1.0); MAX_WAITING + 10 * MAX_WAITING_PER_HIT - 1000];
+        assert!(!rescore_queue.is_overfull());
+        rescore_queue.due.push(survivor(0, 0.0, 1.0));
+        assert!(rescore_queue.is_overfull());
     }
 }

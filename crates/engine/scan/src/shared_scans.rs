@@ -15,10 +15,10 @@ use tideline_scheduler::{Phase, RequestContext};
 use tokio::time::Instant;
 
 use crate::job::Job;
-use crate::plan::Stop;
+use crate::plan::ScanPosition;
 
 /// More searches gain nothing from sharing a sweep, since their queries no longer fit the cache.
-const SEATS: usize = 64;
+const MAX_QUERIES_PER_SWEEP: usize = 64;
 /// Fetching rows costs about as much as scoring them for this many searches.
 const FETCH_COST_IN_SEARCHES: f64 = 16.0;
 /// The share of the threads' time that may go to fetching rows before searches are held.
@@ -32,7 +32,7 @@ const PEAK_MEMORY: Duration = Duration::from_secs(1);
 pub struct MemberId(u64);
 
 /// A job, and the place in its plan of the slice to sweep.
-pub type Seat = (Arc<Job>, usize);
+pub type JobSlice = (Arc<Job>, usize);
 
 pub enum Joined {
     Leads,
@@ -44,7 +44,7 @@ pub struct SharedScans {
     threads: usize,
     members: BTreeMap<MemberId, Member>,
     /// Who waits for which rows, the oldest first. It is never iterated over, so a simulation replays.
-    waiting: HashMap<Stop, Vec<(MemberId, usize)>>,
+    waiting: HashMap<ScanPosition, Vec<(MemberId, usize)>>,
     joined: u64,
     held: Vec<(MemberId, Instant)>,
     /// By then the sweeps so far have been paid for out of [`FETCH_SHARE`].
@@ -81,7 +81,7 @@ impl SharedScans {
         self.joined += 1;
         let slices = &job.plan().slices;
         for (place, slice) in slices.iter().enumerate() {
-            self.waiting.entry(slice.stop).or_default().push((id, place));
+            self.waiting.entry(slice.position).or_default().push((id, place));
         }
         let lacking = slices.len();
         self.members.insert(id, Member { job, lacks: vec![true; lacking], lacking, cursor: None });
@@ -90,7 +90,7 @@ impl SharedScans {
         if is_everyone_here || now > self.peak.1 + PEAK_MEMORY {
             self.peak = (self.members.len(), now);
         }
-        if now >= self.paid_at || is_everyone_here || self.members.len() >= SEATS {
+        if now >= self.paid_at || is_everyone_here || self.members.len() >= MAX_QUERIES_PER_SWEEP {
             return (id, Joined::Leads);
         }
         self.held.push((id, now));
@@ -107,16 +107,16 @@ impl SharedScans {
         released.collect()
     }
 
-    /// The seats of the next sweep that `leader` needs, and how many more it needs after that.
-    pub fn next_sweep(&mut self, leader: MemberId) -> Option<(Vec<Seat>, usize)> {
-        let stop = self.next_stop(leader)?;
-        let mut seated = self.waiting.remove(&stop).expect("a member waits at each slice that it lacks");
-        if seated.len() > SEATS {
-            let standing = self.deal_seats(leader, &mut seated);
-            self.waiting.insert(stop, standing);
+    /// The participants of the next sweep that `leader` needs, and how many more it needs after that.
+    pub fn next_sweep(&mut self, leader: MemberId) -> Option<(Vec<JobSlice>, usize)> {
+        let position = self.next_position(leader)?;
+        let mut chosen = self.waiting.remove(&position).expect("a member waits at each slice that it lacks");
+        if chosen.len() > MAX_QUERIES_PER_SWEEP {
+            let left_waiting = self.choose_participants(leader, &mut chosen);
+            self.waiting.insert(position, left_waiting);
         }
-        let seats = seated.into_iter().map(|(id, place)| self.take_seat(id, place)).collect();
-        Some((seats, self.members.get(&leader).map_or(0, |member| member.lacking)))
+        let participants = chosen.into_iter().map(|(id, place)| self.take_slice(id, place)).collect();
+        Some((participants, self.members.get(&leader).map_or(0, |member| member.lacking)))
     }
 
     pub fn leave_if_unwanted(&mut self, id: MemberId) -> Option<Arc<Job>> {
@@ -127,10 +127,10 @@ impl SharedScans {
         let Member { job, lacks, .. } = self.members.remove(&id)?;
         for (slice, _) in job.plan().slices.iter().zip(lacks).filter(|&(_, is_lacking)| is_lacking) {
             let waiting =
-                self.waiting.get_mut(&slice.stop).expect("a member waits at each slice that it lacks");
+                self.waiting.get_mut(&slice.position).expect("a member waits at each slice that it lacks");
             waiting.retain(|&(other, _)| other != id);
             if waiting.is_empty() {
-                self.waiting.remove(&slice.stop);
+                self.waiting.remove(&slice.position);
             }
         }
         Some(job)
@@ -138,38 +138,44 @@ impl SharedScans {
 
     pub fn note_sweep(&mut self, searches: usize, began: Instant, now: Instant) {
         let fetching = FETCH_COST_IN_SEARCHES / (FETCH_COST_IN_SEARCHES + searches as f64);
-        let price = (now - began).mul_f64(fetching / (FETCH_SHARE * self.threads as f64));
-        self.paid_at = (self.paid_at.max(began) + price).min(now + LONGEST_HOLD);
+        let cost = (now - began).mul_f64(fetching / (FETCH_SHARE * self.threads as f64));
+        self.paid_at = (self.paid_at.max(began) + cost).min(now + LONGEST_HOLD);
     }
 
     /// A leader begins where most wait, and goes round its plan from there, as those ahead of it do.
-    fn next_stop(&mut self, leader: MemberId) -> Option<Stop> {
+    fn next_position(&mut self, leader: MemberId) -> Option<ScanPosition> {
         let Member { job, lacks, cursor, .. } = self.members.get_mut(&leader)?;
         let slices = &job.plan().slices;
         let start = cursor.unwrap_or(0);
         let mut lacked = (start..slices.len()).chain(0..start).filter(|&place| lacks[place]);
         let place = match cursor {
             Some(_) => lacked.next()?,
-            None => lacked.min_by_key(|&place| std::cmp::Reverse(self.waiting[&slices[place].stop].len()))?,
+            None => {
+                lacked.min_by_key(|&place| std::cmp::Reverse(self.waiting[&slices[place].position].len()))?
+            }
         };
         *cursor = Some(place);
-        Some(slices[place].stop)
+        Some(slices[place].position)
     }
 
-    /// Keeps the leader in `seated`, then one search of each user, then the oldest. Returns the rest.
-    fn deal_seats(&self, leader: MemberId, seated: &mut Vec<(MemberId, usize)>) -> Vec<(MemberId, usize)> {
+    /// Keeps the leader in `chosen`, then one search of each user, then the oldest. Returns the rest.
+    fn choose_participants(
+        &self,
+        leader: MemberId,
+        chosen: &mut Vec<(MemberId, usize)>,
+    ) -> Vec<(MemberId, usize)> {
         let mut users = BTreeSet::new();
-        seated.sort_by_cached_key(|&(id, _)| {
+        chosen.sort_by_cached_key(|&(id, _)| {
             let account = self.members[&id].job.context.account;
             let is_first_of_user = users.insert((account.key, account.user));
             (id != leader, !is_first_of_user)
         });
-        let mut standing = seated.split_off(SEATS);
-        standing.sort_unstable();
-        standing
+        let mut left_waiting = chosen.split_off(MAX_QUERIES_PER_SWEEP);
+        left_waiting.sort_unstable();
+        left_waiting
     }
 
-    fn take_seat(&mut self, id: MemberId, place: usize) -> Seat {
+    fn take_slice(&mut self, id: MemberId, place: usize) -> JobSlice {
         let member = self.members.get_mut(&id).expect("only members wait");
         let job = member.job.clone();
         member.lacks[place] = false;

@@ -1,8 +1,8 @@
 //! The documents that their codes could not rule out, and whose vectors have not been read.
 //!
 //! Lower bounds raise a cutoff without any read: once `limit + 1` candidates surely score at least
-//! `least`, no document that surely scores less is kept. **The floor covers those** with no help.
-//! Each of the `limit + 1` is either withheld by some other cutoff, which is then at least `least`,
+//! `threshold`, no document that surely scores less is kept. **The floor covers those** with no help.
+//! Each of the `limit + 1` is either withheld by some other cutoff, which is then at least `threshold`,
 //! or it is found. And if all are found, the limit withholds one, and the last hit is the floor.
 //!
 //! A deep search lists several documents for each hit, and whether one stays is a coin toss. So
@@ -37,10 +37,10 @@ impl Survivor {
 
 pub struct Shortlist {
     limit: usize,
-    least: f32,
-    /// Up to this, `least` is only a guess.
-    guessed: Option<f32>,
-    /// In the order that they came in. Some may have fallen below `least` since they were pruned.
+    threshold: f32,
+    /// Up to this, `threshold` is only speculative.
+    speculative_up_to: Option<f32>,
+    /// In the order that they came in. Some may have fallen below `threshold` since they were pruned.
     survivors: Vec<Survivor>,
     pruned_len: usize,
     /// Of distinct candidates, also those that were taken out for reading.
@@ -48,21 +48,21 @@ pub struct Shortlist {
 }
 
 impl Shortlist {
-    /// `least` is a cutoff that the floor already covers.
-    pub fn new(limit: u32, least: f32) -> Self {
-        let (guessed, survivors, pruned_len, lowers) = Default::default();
-        Self { limit: limit as usize, least, guessed, survivors, pruned_len, lowers }
+    /// `threshold` is a cutoff that the floor already covers.
+    pub fn new(limit: u32, threshold: f32) -> Self {
+        let (speculative_up_to, survivors, pruned_len, lowers) = Default::default();
+        Self { limit: limit as usize, threshold, speculative_up_to, survivors, pruned_len, lowers }
     }
 
-    /// One whose `least` proves nothing until it has risen above `guessed`.
-    pub fn guessed(limit: u32, least: f32, guessed: f32) -> Self {
-        Self { guessed: Some(guessed), ..Self::new(limit, least) }
+    /// One whose `threshold` proves nothing until it has risen above `speculative_up_to`.
+    pub fn speculative(limit: u32, threshold: f32, speculative_up_to: f32) -> Self {
+        Self { speculative_up_to: Some(speculative_up_to), ..Self::new(limit, threshold) }
     }
 
     /// A document whose upper bound is below this may be left out.
     #[inline]
-    pub fn least(&self) -> f32 {
-        self.least
+    pub fn threshold(&self) -> f32 {
+        self.threshold
     }
 
     pub fn is_empty(&self) -> bool {
@@ -78,16 +78,18 @@ impl Shortlist {
         &self.survivors
     }
 
-    /// Its `least`, if that is unproven.
-    pub fn guess(&self) -> Option<f32> {
-        self.guessed.is_some_and(|guessed| self.least <= guessed).then_some(self.least)
+    /// Its `threshold`, if that is unproven.
+    pub fn speculative_threshold(&self) -> Option<f32> {
+        self.speculative_up_to
+            .is_some_and(|speculative_up_to| self.threshold <= speculative_up_to)
+            .then_some(self.threshold)
     }
 
     #[inline]
     pub fn push(&mut self, survivor: Survivor) {
         self.survivors.push(survivor);
         self.lowers.push(survivor.lower);
-        self.lowers.truncate(self.lowers.len() - usize::from(survivor.lower <= self.least));
+        self.lowers.truncate(self.lowers.len() - usize::from(survivor.lower <= self.threshold));
         if self.is_loose() {
             self.tighten();
         }
@@ -95,8 +97,8 @@ impl Shortlist {
 
     pub fn append(&mut self, mut other: Self) {
         self.lowers.append(&mut other.lowers);
-        if other.guess().is_none() {
-            self.least = self.least.max(other.least);
+        if other.speculative_threshold().is_none() {
+            self.threshold = self.threshold.max(other.threshold);
         }
         // Once for a slice this is cheap, and a higher cutoff shortens the prefixes that later slices read.
         if self.lowers.len() > self.limit + 1 + self.limit / 8 {
@@ -108,10 +110,10 @@ impl Shortlist {
         }
     }
 
-    /// Takes out the `count` most promising that reach `least`, a cutoff that the floor already covers.
+    /// Takes out the `count` most promising that reach `threshold`, a cutoff that the floor already covers.
     /// They keep their order.
-    pub fn take_best(&mut self, count: usize, least: f32) -> Vec<Survivor> {
-        self.least = self.least.max(least);
+    pub fn take_best(&mut self, count: usize, threshold: f32) -> Vec<Survivor> {
+        self.threshold = self.threshold.max(threshold);
         self.prune();
         if count >= self.survivors.len() {
             self.pruned_len = 0;
@@ -139,13 +141,13 @@ impl Shortlist {
     }
 
     fn tighten(&mut self) {
-        self.least = self.least.max(nth_highest(&mut self.lowers, self.limit));
+        self.threshold = self.threshold.max(nth_highest(&mut self.lowers, self.limit));
         self.lowers.truncate(self.limit + 1);
     }
 
     fn prune(&mut self) {
-        let least = self.least;
-        keep(&mut self.survivors, |survivor| survivor.upper >= least);
+        let threshold = self.threshold;
+        keep(&mut self.survivors, |survivor| survivor.upper >= threshold);
         self.pruned_len = self.survivors.len();
     }
 }
@@ -193,21 +195,24 @@ pub mod tests {
         let mut list = Shortlist::new(10, NO_CUTOFF);
         let mut rises = Vec::new();
         for ordinal in 0..40 {
-            let before = list.least();
+            let before = list.threshold();
             list.push(survivor(ordinal, ordinal as f32, 1000.0));
-            rises.extend((list.least() != before).then_some((ordinal, list.least())));
+            rises.extend((list.threshold() != before).then_some((ordinal, list.threshold())));
         }
         assert_eq!(rises, [(23, 13.0), (36, 26.0)]);
     }
 
     #[test]
     fn only_a_proven_cutoff_passes_to_the_list_that_waits() {
-        let lists =
-            [Shortlist::new(10, 5.0), Shortlist::guessed(10, 5.0, 4.0), Shortlist::guessed(10, 5.0, 5.0)];
+        let lists = [
+            Shortlist::new(10, 5.0),
+            Shortlist::speculative(10, 5.0, 4.0),
+            Shortlist::speculative(10, 5.0, 5.0),
+        ];
         let passed = |list| {
             let mut waiting = Shortlist::new(10, NO_CUTOFF);
             waiting.append(list);
-            waiting.least()
+            waiting.threshold()
         };
         assert_eq!(lists.map(passed), [5.0, 5.0, NO_CUTOFF]);
     }

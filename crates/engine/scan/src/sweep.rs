@@ -4,7 +4,7 @@ use tideline_index::SegmentView;
 use tideline_kernels::Isa;
 use tideline_model::{Ranking, Result, Score};
 use tideline_postings::{DocSet, Scorer};
-use tideline_vectors::{BLOCK_ROWS, Block, Probe, Request};
+use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request};
 
 use crate::job::Job;
 use crate::plan::Slice;
@@ -13,7 +13,7 @@ use crate::sum::{self, VectorBounds};
 use crate::top::reaches;
 
 /// One job's part in the sweep of one slice.
-pub struct Rider<'a> {
+pub struct SweepQuery<'a> {
     pub isa: Isa,
     pub slice: &'a Slice,
     pub job: &'a Job,
@@ -21,47 +21,50 @@ pub struct Rider<'a> {
     pub block: Block<'a>,
     /// The ordinal of the block's row 0.
     pub base: u32,
-    pub probe: Probe,
+    pub coded: CodedQuery,
     /// A bit for each row of the block that passes the filter and has a vector.
     pub wanted: Vec<u64>,
 }
 
-/// What a rider gathers.
-pub struct Catch {
+/// What a sweep finds for one query.
+pub struct SweepOutput {
     shortlist: Shortlist,
     /// For a weighted sum, whose text is scored after the sweep.
     vector_bounds: Option<VectorBounds>,
 }
 
-/// All the slices are at one stop. Each rider has yet to [alight](Rider::alight) with its catch.
-pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(Rider<'a>, Catch)> {
-    let riders: Vec<Rider> = slices.iter().map(|&(job, slice)| Rider::new(job, slice)).collect();
-    let Some(first) = riders.first() else { return Vec::new() };
-    let mut catches: Vec<Catch> = riders.iter().map(Rider::empty_catch).collect();
-    let requests = riders.iter().zip(&catches);
-    let requests =
-        requests.map(|(it, catch)| Request { probe: &it.probe, wanted: &it.wanted, least: catch.least() });
-    first.block.sweep(first.isa, &Vec::from_iter(requests), |place, uppers| {
-        let (rider, catch) = (&riders[place], &mut catches[place]);
-        match &mut catch.vector_bounds {
-            None => uppers.reaching(catch.shortlist.least(), |row, upper| {
-                rider.consider(rider.base + row, Score::ZERO, upper, &mut catch.shortlist);
-            }),
-            Some(bounds) => bounds.take(&uppers, rider),
-        }
-        catch.least()
+/// All the slices have the same position. The caller must then [deliver](SweepQuery::deliver) each output.
+pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepOutput)> {
+    let queries: Vec<SweepQuery> = slices.iter().map(|&(job, slice)| SweepQuery::new(job, slice)).collect();
+    let Some(first) = queries.first() else { return Vec::new() };
+    let mut outputs: Vec<SweepOutput> = queries.iter().map(SweepQuery::empty_output).collect();
+    let requests = queries.iter().zip(&outputs);
+    let requests = requests.map(|(it, output)| Request {
+        coded: &it.coded,
+        wanted: &it.wanted,
+        threshold: output.threshold(),
     });
-    riders.into_iter().zip(catches).collect()
+    first.block.sweep(first.isa, &Vec::from_iter(requests), |place, uppers| {
+        let (query, output) = (&queries[place], &mut outputs[place]);
+        match &mut output.vector_bounds {
+            None => uppers.reaching(output.shortlist.threshold(), |row, upper| {
+                query.consider(query.base + row, Score::ZERO, upper, &mut output.shortlist);
+            }),
+            Some(bounds) => bounds.take(&uppers, query),
+        }
+        output.threshold()
+    });
+    queries.into_iter().zip(outputs).collect()
 }
 
-impl Catch {
+impl SweepOutput {
     /// The sweep may leave out a vector that scores below this.
-    fn least(&self) -> f32 {
-        self.vector_bounds.as_ref().map_or(self.shortlist.least(), VectorBounds::least)
+    fn threshold(&self) -> f32 {
+        self.vector_bounds.as_ref().map_or(self.shortlist.threshold(), VectorBounds::threshold)
     }
 }
 
-impl<'a> Rider<'a> {
+impl<'a> SweepQuery<'a> {
     fn new(job: &'a Job, slice: &'a Slice) -> Self {
         let (isa, segment) = (job.settings.isa, &job.segments()[slice.segment as usize]);
         let bounds = slice.passing.bounds();
@@ -76,29 +79,29 @@ impl<'a> Rider<'a> {
             segment,
             block,
             base,
-            probe: block.probe(isa, job.vector(), &job.rotated),
+            coded: block.code_query(isa, job.vector(), &job.rotated),
             wanted,
         }
     }
 
-    fn empty_catch(&self) -> Catch {
+    fn empty_output(&self) -> SweepOutput {
         let cutoff = self.job.exchange(&[], self.job.segments());
-        let least = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
-        let shortlist = self.job.shortlist_for(self.slice, least);
+        let threshold = cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value());
+        let shortlist = self.job.shortlist_for(self.slice, threshold);
         let is_sum = matches!(self.job.query.ranking, Ranking::Sum { .. });
-        let vector_bounds = is_sum.then(|| VectorBounds::new(self, shortlist.least()));
-        Catch { shortlist, vector_bounds }
+        let vector_bounds = is_sum.then(|| VectorBounds::new(self, shortlist.threshold()));
+        SweepOutput { shortlist, vector_bounds }
     }
 
     /// Takes a matching document, once, with its text score and the upper bound of its vector's.
     #[inline]
     pub fn consider(&self, ordinal: u32, text: Score, vector_upper: f32, shortlist: &mut Shortlist) {
-        if self.job.blend(text, vector_upper).value() < shortlist.least() {
+        if self.job.blend(text, vector_upper).value() < shortlist.threshold() {
             return;
         }
-        let [lower, upper] = self.block.close_bounds(&self.probe, ordinal - self.base);
+        let [lower, upper] = self.block.close_bounds(&self.coded, ordinal - self.base);
         let (mut lower, upper) = (self.job.blend(text, lower), self.job.blend(text, upper));
-        if upper.value() < shortlist.least() {
+        if upper.value() < shortlist.threshold() {
             return;
         }
         if let Some(after) = &self.job.query.after {
@@ -114,7 +117,7 @@ impl<'a> Rider<'a> {
     }
 
     /// Takes in the text, if there is any.
-    pub fn finish(&self, Catch { mut shortlist, vector_bounds }: Catch) -> Result<Shortlist> {
+    pub fn finish(&self, SweepOutput { mut shortlist, vector_bounds }: SweepOutput) -> Result<Shortlist> {
         if let (Some(text), Some(bounds)) = (self.job.query.ranking.text(), vector_bounds) {
             let scorer = Scorer::new(self.segment.postings(), text, &self.job.plan().bm25)?;
             sum::scan(scorer, bounds, self, &mut shortlist);
@@ -122,10 +125,10 @@ impl<'a> Rider<'a> {
         Ok(shortlist)
     }
 
-    /// Hands the catch to the job. Returns whether the caller must see to it that the job gets a turn.
-    pub fn alight(self, catch: Catch) -> Result<bool> {
+    /// Hands the output to the job. Returns whether the caller must see to it that the job gets a turn.
+    pub fn deliver(self, output: SweepOutput) -> Result<bool> {
         let matches = if self.job.query.count { self.matches()? } else { 0 };
-        let needs_turn = self.job.shortlist(self.slice, matches.into(), self.finish(catch)?)?;
+        let needs_turn = self.job.shortlist(self.slice, matches.into(), self.finish(output)?)?;
         self.job.report_progress();
         Ok(needs_turn)
     }

@@ -8,7 +8,7 @@ use tideline_scheduler::{Lane, RequestContext, Scheduler, Turn};
 use tokio::time::{Instant, sleep_until};
 
 use crate::job::{Job, Next};
-use crate::shared_scans::{Joined, MemberId, Seat, SharedScans};
+use crate::shared_scans::{JobSlice, Joined, MemberId, SharedScans};
 use crate::sweep::sweep;
 
 /// A job that has used a whole turn, and has more that could run at once, wakes this many idle threads.
@@ -34,7 +34,7 @@ impl Turns {
         loop {
             match guard(&job, || job.take_turn()) {
                 None | Some(Next::Turns(0)) => return let_go(job, turn),
-                Some(Next::Ride) => return self.join(job, turn),
+                Some(Next::SharedScan) => return self.join(job, turn),
                 Some(Next::Turns(at_once)) if turn.is_over() => {
                     (0..self.helpers(job.lane(), at_once)).for_each(|_| self.submit(job.clone()));
                     return turn.continue_with(job.lane(), move |turn| self.work(job, turn));
@@ -79,8 +79,8 @@ impl Turns {
             if let Some(job) = unwanted {
                 return let_go(job, turn);
             }
-            let Some((seats, lacking)) = self.shared_scans.lock().next_sweep(member) else { return };
-            self.sweep(seats, turn);
+            let Some((participants, lacking)) = self.shared_scans.lock().next_sweep(member) else { return };
+            self.sweep(participants, turn);
             if lacking > 0 && turn.is_over() {
                 (0..self.helpers(Lane::Batch, lacking))
                     .for_each(|_| self.submit_lead(member, context.clone()));
@@ -89,25 +89,26 @@ impl Turns {
         }
     }
 
-    fn sweep(self: &Arc<Self>, seats: Vec<Seat>, turn: &mut Turn) {
+    fn sweep(self: &Arc<Self>, participants: Vec<JobSlice>, turn: &mut Turn) {
         let began = Instant::now();
-        let (seats, unwanted): (Vec<_>, Vec<_>) =
-            seats.into_iter().partition(|(job, _)| job.or_fail(job.check_wanted()).is_some());
-        let slices: Vec<_> = seats.iter().map(|(job, place)| (&**job, &job.plan().slices[*place])).collect();
+        let (participants, unwanted): (Vec<_>, Vec<_>) =
+            participants.into_iter().partition(|(job, _)| job.or_fail(job.check_wanted()).is_some());
+        let slices: Vec<_> =
+            participants.iter().map(|(job, place)| (&**job, &job.plan().slices[*place])).collect();
         let mut need_turns = Vec::new();
         match catch_unwind(AssertUnwindSafe(|| sweep(&slices))) {
-            Err(_) => seats.iter().for_each(|(job, _)| job.abandon()),
-            Ok(riders) => {
-                for ((job, _), (rider, catch)) in seats.iter().zip(riders) {
-                    if guard(job, || job.or_fail(rider.alight(catch))) == Some(Some(true)) {
+            Err(_) => participants.iter().for_each(|(job, _)| job.abandon()),
+            Ok(queries) => {
+                for ((job, _), (query, output)) in participants.iter().zip(queries) {
+                    if guard(job, || job.or_fail(query.deliver(output))) == Some(Some(true)) {
                         need_turns.push(job.clone());
                     }
                 }
             }
         }
-        turn.share_among(seats.iter().map(|(job, _)| &*job.context));
-        self.shared_scans.lock().note_sweep(seats.len(), began, Instant::now());
-        seats.into_iter().chain(unwanted).for_each(|(job, _)| let_go(job, turn));
+        turn.share_among(participants.iter().map(|(job, _)| &*job.context));
+        self.shared_scans.lock().note_sweep(participants.len(), began, Instant::now());
+        participants.into_iter().chain(unwanted).for_each(|(job, _)| let_go(job, turn));
         need_turns.into_iter().for_each(|job| self.submit(job));
     }
 }

@@ -87,17 +87,24 @@ fn time_pass(isa: Isa, codes: &Codes, queries: &[Query], rank: usize, one_row_in
     let mut word = || (0..64).fold(0u64, |word, _| word << 1 | u64::from(chance.random_ratio(1, one_row_in)));
     let wanted = Vec::from_iter(queries.iter().map(|_| Vec::from_iter((0..BLOCK_ROWS / 64).map(|_| word()))));
     let rotated = Vec::from_iter(queries.iter().map(|_| RotatedQueries::default()));
-    let least = |place: usize| queries[place].scores[rank - 1];
+    let threshold = |place: usize| queries[place].scores[rank - 1];
     let start = Instant::now();
     for block in (0..ROWS / BLOCK_ROWS).map(|number| codes.block(number)) {
-        let probes =
-            queries.iter().zip(&rotated).map(|(query, rotated)| block.probe(isa, &query.vector, rotated));
-        let probes = Vec::from_iter(probes);
-        let request =
-            |place: usize| Request { probe: &probes[place], wanted: &wanted[place], least: least(place) };
+        let coded_queries = queries
+            .iter()
+            .zip(&rotated)
+            .map(|(query, rotated)| block.code_query(isa, &query.vector, rotated));
+        let coded_queries = Vec::from_iter(coded_queries);
+        let request = |place: usize| Request {
+            coded: &coded_queries[place],
+            wanted: &wanted[place],
+            threshold: threshold(place),
+        };
         block.sweep(isa, &Vec::from_iter((0..queries.len()).map(request)), |place, uppers| {
-            uppers.reaching(least(place), |row, _| _ = black_box(block.close_bounds(&probes[place], row)));
-            least(place)
+            uppers.reaching(threshold(place), |row, _| {
+                _ = black_box(block.close_bounds(&coded_queries[place], row))
+            });
+            threshold(place)
         });
     }
     let pairs = wanted.concat().iter().map(|word| word.count_ones()).sum::<u32>() * (ROWS / BLOCK_ROWS);

@@ -26,35 +26,35 @@ pub enum Rows<'a> {
 }
 
 /// A query, coded for one block.
-pub struct Probe(Coded);
+pub struct CodedQuery(Coded);
 
 enum Coded {
     None,
-    Whole(Box<whole::Probe>),
-    Prefix(Arc<prefix::Probe>),
+    Whole(Box<whole::CodedQuery>),
+    Prefix(Arc<prefix::CodedQuery>),
 }
 
 /// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a few blocks in company.
 #[derive(Default)]
-pub struct RotatedQueries(Mutex<Vec<Arc<prefix::Probe>>>);
+pub struct RotatedQueries(Mutex<Vec<Arc<prefix::CodedQuery>>>);
 
 pub struct Request<'a> {
     /// Made by the block that is swept.
-    pub probe: &'a Probe,
+    pub coded: &'a CodedQuery,
     /// Document `d` is wanted if bit `d % 64` of word `d / 64` is set. Missing words are 0.
     pub wanted: &'a [u64],
     /// A document that scores below this may be left out.
-    pub least: f32,
+    pub threshold: f32,
 }
 
 /// Rough upper bounds on one request's scores for some of the documents that it wants.
-pub struct Uppers<'a> {
+pub struct UpperBounds<'a> {
     bounds: Bounds<'a>,
     documents: Option<&'a [u16]>,
 }
 
 enum Bounds<'a> {
-    Whole(whole::Uppers<'a>),
+    Whole(whole::UpperBounds<'a>),
     Prefix(Survivors<'a>),
 }
 
@@ -71,35 +71,35 @@ impl<'a> Block<'a> {
 
     /// The first document whose vector has the same bits as this one's, and so the same scores.
     #[inline]
-    pub fn first_alike(&self, document: u32) -> u32 {
+    pub fn first_duplicate(&self, document: u32) -> u32 {
         self.firsts[document as usize].into()
     }
 
-    /// Whether a sweep makes use of a request's least. If not, it shows every wanted document.
+    /// Whether a sweep makes use of a request's threshold. If not, it shows every wanted document.
     pub fn is_pruned(&self) -> bool {
         matches!(self.rows, Rows::Prefix(_))
     }
 
     /// `rotated` must always be used with the same query and instruction set.
-    pub fn probe(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> Probe {
-        Probe(match self.rows {
+    pub fn code_query(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> CodedQuery {
+        CodedQuery(match self.rows {
             Rows::None => Coded::None,
-            Rows::Whole(rows) => Coded::Whole(Box::new(rows.probe(isa, query))),
+            Rows::Whole(rows) => Coded::Whole(Box::new(rows.code_query(isa, query))),
             Rows::Prefix(rows) => {
                 let mut known = rotated.0.lock();
-                if !known.iter().any(|probe| rows.suits(probe)) {
-                    known.push(Arc::new(rows.probe(isa, query)));
+                if !known.iter().any(|coded| rows.suits(coded)) {
+                    known.push(Arc::new(rows.code_query(isa, query)));
                 }
-                Coded::Prefix(known.iter().find(|probe| rows.suits(probe)).expect("it was added").clone())
+                Coded::Prefix(known.iter().find(|coded| rows.suits(coded)).expect("it was added").clone())
             }
         })
     }
 
-    /// Calls `visit` with a request's place and bounds. It returns that request's least from then on.
+    /// Calls `visit` with a request's place and bounds. It returns that request's threshold from then on.
     ///
     /// Each request sees each document that it wants and that has a vector once, unless the document's
-    /// score is below a least that the request has had.
-    pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, Uppers) -> f32) {
+    /// score is below a threshold that the request has had.
+    pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, UpperBounds) -> f32) {
         let wanted: Vec<_> = requests.iter().map(|request| self.rows_of(request.wanted)).collect();
         let requests = requests.iter().zip(&wanted);
         let documents = self.documents;
@@ -107,15 +107,15 @@ impl<'a> Block<'a> {
             Rows::None => {}
             Rows::Whole(rows) => {
                 let requests =
-                    requests.map(|(it, wanted)| whole::Request { probe: it.probe.whole(), wanted });
+                    requests.map(|(it, wanted)| whole::Request { coded: it.coded.whole(), wanted });
                 rows.sweep(isa, &Vec::from_iter(requests), |place, uppers| {
-                    visit(place, Uppers { bounds: Bounds::Whole(uppers), documents });
+                    visit(place, UpperBounds { bounds: Bounds::Whole(uppers), documents });
                 });
             }
             Rows::Prefix(rows) => {
-                let requests = requests.map(|(it, wanted)| it.probe.prefix().request(wanted, it.least));
+                let requests = requests.map(|(it, wanted)| it.coded.prefix().request(wanted, it.threshold));
                 isa.scan_planes(rows.planes, &Vec::from_iter(requests), &mut |survivors| {
-                    visit(survivors.request, Uppers { bounds: Bounds::Prefix(survivors), documents })
+                    visit(survivors.request, UpperBounds { bounds: Bounds::Prefix(survivors), documents })
                 });
             }
         }
@@ -124,10 +124,10 @@ impl<'a> Block<'a> {
     /// A lower and an upper bound on a document's score, closer than a sweep's. That costs as much as
     /// sweeping a few rows whole, if this one is still in cache. Without a vector the score is 0.
     #[inline]
-    pub fn close_bounds(&self, probe: &Probe, document: u32) -> [f32; 2] {
+    pub fn close_bounds(&self, coded: &CodedQuery, document: u32) -> [f32; 2] {
         match (self.rows, self.row_of(document)) {
-            (Rows::Whole(rows), Some(row)) => rows.close_bounds(probe.whole(), row),
-            (Rows::Prefix(rows), Some(row)) => rows.close_bounds(probe.prefix(), row),
+            (Rows::Whole(rows), Some(row)) => rows.close_bounds(coded.whole(), row),
+            (Rows::Prefix(rows), Some(row)) => rows.close_bounds(coded.prefix(), row),
             _ => [0.0; 2],
         }
     }
@@ -169,30 +169,34 @@ impl<'a> Block<'a> {
     }
 }
 
-impl Probe {
-    fn whole(&self) -> &whole::Probe {
-        let Coded::Whole(probe) = &self.0 else { panic!("a probe is used with the block that made it") };
-        probe
+impl CodedQuery {
+    fn whole(&self) -> &whole::CodedQuery {
+        let Coded::Whole(coded) = &self.0 else {
+            panic!("a coded query is used with the block that made it")
+        };
+        coded
     }
 
-    fn prefix(&self) -> &prefix::Probe {
-        let Coded::Prefix(probe) = &self.0 else { panic!("a probe is used with the block that made it") };
-        probe
+    fn prefix(&self) -> &prefix::CodedQuery {
+        let Coded::Prefix(coded) = &self.0 else {
+            panic!("a coded query is used with the block that made it")
+        };
+        coded
     }
 }
 
-impl Uppers<'_> {
-    /// Calls `visit` with each document whose bound is at least `least`, and the bound.
+impl UpperBounds<'_> {
+    /// Calls `visit` with each document whose bound is at least `threshold`, and the bound.
     #[inline]
-    pub fn reaching(&self, least: f32, mut visit: impl FnMut(u32, f32)) {
+    pub fn reaching(&self, threshold: f32, mut visit: impl FnMut(u32, f32)) {
         let mut visit =
             |row: u32, upper| visit(self.documents.map_or(row, |it| it[row as usize].into()), upper);
         match &self.bounds {
-            Bounds::Whole(uppers) => uppers.reaching(least, visit),
+            Bounds::Whole(uppers) => uppers.reaching(threshold, visit),
             Bounds::Prefix(survivors) => {
                 survivors
                     .iter()
-                    .filter(|&(_, upper)| upper >= least)
+                    .filter(|&(_, upper)| upper >= threshold)
                     .for_each(|(row, upper)| visit(row, upper));
             }
         }

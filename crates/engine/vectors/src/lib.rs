@@ -1,6 +1,6 @@
 //! One segment's vectors as 8-bit codes, and provable bounds on their scores.
 //!
-//! A [`Builder`] turns vectors into bytes and [`Codes`] reads them in place. A search gets a [`Probe`]
+//! A [`Builder`] turns vectors into bytes and [`Codes`] reads them in place. A search gets a [`CodedQuery`]
 //! for each [`Block`] and asks for bounds on the documents that its filter passes, in one
 //! [sweep](Block::sweep) with all other searches that want the block. Only documents whose upper bound
 //! reaches the cutoff need their full vectors.
@@ -19,7 +19,7 @@ mod split;
 mod whole;
 
 pub use basis::Basis;
-pub use block::{Block, Probe, Request, RotatedQueries, Uppers};
+pub use block::{Block, CodedQuery, Request, RotatedQueries, UpperBounds};
 pub use builder::Builder;
 pub use codes::{Codes, Head};
 pub use layout::BLOCK_ROWS;

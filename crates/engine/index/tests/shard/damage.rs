@@ -70,7 +70,7 @@ fn scan_inputs(view: &View) -> Result<Vec<(u32, f32)>> {
     let (query, mut inputs) = (vec![0.5; view.schema().dimensions.unwrap() as usize], Vec::new());
     for segment in view.segments()? {
         let (block, rows) = (segment.codes().unwrap().block(0), Vec::from_iter(0..segment.rows()));
-        let probe = block.probe(Isa::best(), &query, &Default::default());
+        let probe = block.code_query(Isa::best(), &query, &Default::default());
         let uppers = rows.iter().map(|&row| block.close_bounds(&probe, row)[1]);
         inputs.extend(rows.iter().map(|&row| segment.postings().length(row)).zip(uppers));
     }

@@ -76,11 +76,11 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
-    fn at_least(self, values: Self::Floats, least: f32) -> u16 {
+    fn at_least(self, values: Self::Floats, threshold: f32) -> u16 {
         // SAFETY: as above.
         unsafe {
-            let low = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(values[0], _mm256_set1_ps(least)));
-            let high = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(values[1], _mm256_set1_ps(least)));
+            let low = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(values[0], _mm256_set1_ps(threshold)));
+            let high = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(values[1], _mm256_set1_ps(threshold)));
             (low | high << 8) as u16
         }
     }

@@ -50,9 +50,9 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
-    fn at_least(self, values: __m512, least: f32) -> u16 {
+    fn at_least(self, values: __m512, threshold: f32) -> u16 {
         // SAFETY: as above.
-        unsafe { _mm512_cmp_ps_mask::<_CMP_GE_OQ>(values, self.splat(least)) }
+        unsafe { _mm512_cmp_ps_mask::<_CMP_GE_OQ>(values, self.splat(threshold)) }
     }
 
     /// Transposes 16 × 16 words: first the 4 × 4 within each quarter of a register, and then the quarters.

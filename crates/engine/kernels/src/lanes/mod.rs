@@ -51,7 +51,7 @@ pub trait Lanes: Copy {
     fn mul_add(self, a: Self::Floats, b: Self::Floats, c: Self::Floats) -> Self::Floats;
 
     /// A bit for each lane.
-    fn at_least(self, values: Self::Floats, least: f32) -> u16;
+    fn at_least(self, values: Self::Floats, threshold: f32) -> u16;
 
     fn load_rows(self, rows: [&Line; LANES]) -> Self::Rows;
 

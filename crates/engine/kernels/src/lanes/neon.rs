@@ -46,13 +46,13 @@ impl Lanes for Neon {
     }
 
     #[inline(always)]
-    fn at_least(self, values: Self::Floats, least: f32) -> u16 {
+    fn at_least(self, values: Self::Floats, threshold: f32) -> u16 {
         let bits: [uint32x4_t; 4] = cast(array::from_fn::<u32, LANES, _>(|lane| 1 << lane));
         // SAFETY: as above.
         unsafe {
             let mut reaching = vdupq_n_u32(0);
             for (values, bits) in values.into_iter().zip(bits) {
-                reaching = vbslq_u32(bits, vcgeq_f32(values, vdupq_n_f32(least)), reaching);
+                reaching = vbslq_u32(bits, vcgeq_f32(values, vdupq_n_f32(threshold)), reaching);
             }
             vaddvq_u32(reaching) as u16
         }

@@ -33,8 +33,8 @@ impl Lanes for Portable {
     }
 
     #[inline(always)]
-    fn at_least(self, values: Self::Floats, least: f32) -> u16 {
-        values.iter().rev().fold(0, |bits, &value| bits << 1 | u16::from(value >= least))
+    fn at_least(self, values: Self::Floats, threshold: f32) -> u16 {
+        values.iter().rev().fold(0, |bits, &value| bits << 1 | u16::from(value >= threshold))
     }
 
     #[inline(always)]

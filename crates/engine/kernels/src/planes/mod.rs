@@ -125,10 +125,10 @@ pub struct PlaneRequest<'a> {
     /// A bit for each row of each stripe. Missing stripes are not wanted.
     pub wanted: &'a [u16],
     /// A row is dropped once its bound is below this.
-    pub least: f32,
+    pub threshold: f32,
 }
 
-/// Wanted rows of one stripe whose bounds for one request reached that request's least after every plane.
+/// Wanted rows of one stripe whose bounds for one request reached that request's threshold after every plane.
 #[derive(Clone, Copy)]
 pub struct Survivors<'a> {
     /// Its place among the requests.
@@ -150,7 +150,7 @@ impl Survivors<'_> {
 }
 
 impl Isa {
-    /// Calls `visit` with all survivors, in no order. It returns that request's least from then on.
+    /// Calls `visit` with all survivors, in no order. It returns that request's threshold from then on.
     /// Up to 64 requests share each fetch from memory.
     pub fn scan_planes(
         self,

@@ -51,7 +51,7 @@ impl Pairs {
             let bound = pair.sum + plane.scales[lane].tail() * query.tail;
             // Whether it stays can't be predicted. So it is written in any case, and counted if it does.
             self.0[kept] = pair;
-            kept += usize::from(bound >= inputs.leasts[usize::from(pair.request)]);
+            kept += usize::from(bound >= inputs.thresholds[usize::from(pair.request)]);
         }
         self.0.truncate(kept);
         self.0.retain(

@@ -41,7 +41,7 @@ pub struct Inputs<'a> {
     pub planes: usize,
     /// The first plane of every request, then the second of every request, and so on.
     query_planes: Vec<QueryPlane>,
-    pub leasts: Vec<f32>,
+    pub thresholds: Vec<f32>,
     visit: &'a mut dyn FnMut(Survivors) -> f32,
 }
 
@@ -84,12 +84,12 @@ impl<'a> Inputs<'a> {
     /// That plane of each request.
     #[inline(always)]
     pub fn queries(&self, plane: usize) -> &[QueryPlane] {
-        &self.query_planes[plane * self.leasts.len()..][..self.leasts.len()]
+        &self.query_planes[plane * self.thresholds.len()..][..self.thresholds.len()]
     }
 
     #[inline(never)]
     pub fn report(&mut self, survivors: Survivors) {
-        self.leasts[survivors.request] = (self.visit)(survivors);
+        self.thresholds[survivors.request] = (self.visit)(survivors);
     }
 }
 
@@ -123,13 +123,13 @@ impl<'a> Scan<'a> {
         for request in requests {
             wanted.iter_mut().zip(request.wanted).for_each(|(any, rows)| *any |= rows);
         }
-        let leasts = requests.iter().map(|request| request.least).collect();
+        let thresholds = requests.iter().map(|request| request.threshold).collect();
         let requests = requests.iter().map(|&PlaneRequest { query, wanted, .. }| Request {
             wanted,
             constant: query.constant,
             factors: query.factors,
         });
-        let inputs = Inputs { rows, planes, query_planes, leasts, visit };
+        let inputs = Inputs { rows, planes, query_planes, thresholds, visit };
         Self { inputs, requests: requests.collect(), wanted, next_stripe: 0, pairs: Pairs::default() }
     }
 
@@ -198,7 +198,7 @@ impl<'a> Scan<'a> {
             let steps = simd.mul(steps, simd.splat(query.step));
             let sum = simd.mul_add(simd.products(&codes, query), steps, simd.load(sums[place].0));
             let bounds = simd.mul_add(tails, simd.splat(query.tail), sum);
-            let rows = cursor.rows[place] & simd.at_least(bounds, self.inputs.leasts[place]);
+            let rows = cursor.rows[place] & simd.at_least(bounds, self.inputs.thresholds[place]);
             sums[place] = Sums(simd.store(sum));
             cursor.rows[place] = rows;
             left.add(place, rows);

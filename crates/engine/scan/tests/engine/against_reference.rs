@@ -189,9 +189,9 @@ async fn copies_of_a_vector_keep_their_own_text_scores() {
     }
 }
 
-/// Neighbours share a dimension, so for most queries a few slices hold the hits, and some guesses miss.
+/// Neighbours share a dimension, so for most queries a few slices hold the hits, and some speculative cutoffs are too high.
 #[tokio::test(start_paused = true)]
-async fn a_wrong_guess_at_the_cutoff_loses_no_hit() {
+async fn a_wrong_speculative_cutoff_loses_no_hit() {
     let schema = Schema { dimensions: Some(8), metric: Metric::Dot, ..Schema::default() };
     let (mut twin, mut dice) = (Twin::new(&schema), Dice::new(&[0]));
     let document = |number: usize| {
@@ -215,8 +215,8 @@ async fn a_wrong_guess_at_the_cutoff_loses_no_hit() {
         let search = Search { count: true, ..Search::top(*dice.pick(&[200, 1000, 2500]), ranking) };
         check_search(&engines, &twin, search, Snapshot(1), adversary, &number.to_string()).await;
     }
-    // For one of these the first slice, which has nothing to guess from, holds half the hits.
-    // The scores are tiny, so that no tolerance can hide in a comparison with the guess.
+    // For one of these the first slice, which has no speculative cutoff yet, holds half the hits.
+    // The scores are tiny, so that no tolerance can hide in a comparison with the speculative cutoff.
     let engine = Engine::with_settings(Settings { slice_rows: 256, ..Settings::small() });
     for axis in 0..8 {
         let vector = (0..8).map(|i| if i == axis { 1e-9 } else { 0.0 }).collect();

@@ -163,14 +163,14 @@ async fn a_short_search_does_not_wait_for_a_long_one() {
 }
 
 #[tokio::test]
-async fn a_light_search_does_not_wait_for_a_heavy_one_to_end_its_turn() {
+async fn a_cheap_search_does_not_wait_for_an_expensive_one_to_end_its_turn() {
     let (twin, engine) = (twin(), one_thread());
-    let (heavy, gate, _) = start_blocked(&engine, with_many_terms(&twin)).await;
-    let light = case(&twin, 5, 2);
-    let answer = engine.search(light.view.clone(), light.query.clone(), Arc::new(NoAdvice)).await;
-    assert_eq!(answer.unwrap(), light.unadvised());
+    let (expensive, gate, _) = start_blocked(&engine, with_many_terms(&twin)).await;
+    let cheap = case(&twin, 5, 2);
+    let answer = engine.search(cheap.view.clone(), cheap.query.clone(), Arc::new(NoAdvice)).await;
+    assert_eq!(answer.unwrap(), cheap.unadvised());
     drop(gate);
-    assert!(heavy.await.unwrap());
+    assert!(expensive.await.unwrap());
 }
 
 #[tokio::test]

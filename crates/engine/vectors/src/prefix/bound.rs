@@ -72,7 +72,7 @@ pub enum Measure {
 }
 
 /// A query, coded for all blocks with one basis.
-pub struct Probe {
+pub struct CodedQuery {
     pub(super) basis: Digest,
     isa: Isa,
     along: f64,
@@ -118,7 +118,7 @@ pub fn encode_row<'a>(
     measures[Measure::Slack as usize][lane] = round_up(slack);
 }
 
-impl Probe {
+impl CodedQuery {
     pub(super) fn new(isa: Isa, query: &[f32], basis: &Basis) -> Self {
         let Rotated { along, whole, rest, values, .. } = basis.rotate_query(isa, query);
         // The squared lengths of `z` and `f`, from the plane at hand on.
@@ -151,8 +151,8 @@ impl Probe {
     }
 
     /// `wanted` has a bit for each row.
-    pub fn request<'a>(&'a self, wanted: &'a [u64], least: f32) -> PlaneRequest<'a> {
-        PlaneRequest { query: &self.rough, wanted: bytemuck::cast_slice(wanted), least }
+    pub fn request<'a>(&'a self, wanted: &'a [u64], threshold: f32) -> PlaneRequest<'a> {
+        PlaneRequest { query: &self.rough, wanted: bytemuck::cast_slice(wanted), threshold }
     }
 
     /// The lower and the upper one, of the row in this `lane` of a stripe.

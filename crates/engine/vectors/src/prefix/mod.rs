@@ -16,7 +16,7 @@ use bytemuck::Zeroable;
 use tideline_kernels::{Isa, PlaneRows, STRIPE_ROWS, Scales, StripeMeasures, StripePlane};
 use tideline_model::Result;
 
-pub use bound::Probe;
+pub use bound::CodedQuery;
 
 use crate::Basis;
 use crate::layout::{Parts, is_sane, write_part};
@@ -46,18 +46,18 @@ impl<'a> Rows<'a> {
             && self.planes.planes.iter().all(|plane| plane.scales.iter().all(are_scales_sane))
     }
 
-    pub fn probe(&self, isa: Isa, query: &[f32]) -> Probe {
-        Probe::new(isa, query, self.basis)
+    pub fn code_query(&self, isa: Isa, query: &[f32]) -> CodedQuery {
+        CodedQuery::new(isa, query, self.basis)
     }
 
-    pub fn suits(&self, probe: &Probe) -> bool {
-        probe.basis == self.basis.digest()
+    pub fn suits(&self, coded: &CodedQuery) -> bool {
+        coded.basis == self.basis.digest()
     }
 
     #[inline]
-    pub fn close_bounds(&self, probe: &Probe, row: usize) -> [f32; 2] {
+    pub fn close_bounds(&self, coded: &CodedQuery, row: usize) -> [f32; 2] {
         let stripe = row / STRIPE_ROWS;
-        probe.close_bounds(&self.planes.measures[stripe], self.planes_of(stripe), row % STRIPE_ROWS)
+        coded.close_bounds(&self.planes.measures[stripe], self.planes_of(stripe), row % STRIPE_ROWS)
     }
 
     #[inline]

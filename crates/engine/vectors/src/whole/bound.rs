@@ -39,7 +39,7 @@ use crate::split::{QueryCode, ROUGH_UNDERFLOW, ROUNDING, SplitQuery, split_row};
 const ROUGH_ROUNDING: f32 = 1.0 / (1u64 << 18) as f32;
 
 /// A query, coded for one block.
-pub struct Probe {
+pub struct CodedQuery {
     isa: Isa,
     split: SplitQuery,
     pub(crate) integers: Query,
@@ -79,7 +79,7 @@ pub fn encode_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [u8]) -> Meas
     }
 }
 
-impl Probe {
+impl CodedQuery {
     pub(crate) fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
         let split = SplitQuery::new(isa, query, axis);
         let QueryCode { integers, step, lost } = split.rough_code(isa);
@@ -88,17 +88,23 @@ impl Probe {
         Self { isa, split, integers, rough, close: OnceCell::new() }
     }
 
-    /// False only if no rough bound reaches `least`, since rounding is monotone. It takes half the work.
+    /// False only if no rough bound reaches `threshold`, since rounding is monotone. It takes half the work.
     #[inline(always)]
-    pub(crate) fn may_reach<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, least: f32) -> bool {
+    pub(crate) fn may_reach<const N: usize>(
+        &self,
+        sums: &[i32],
+        columns: &Columns<N>,
+        threshold: f32,
+    ) -> bool {
         let (rough, radius) = (self.rough, self.rough.radius(columns.largest));
         let rows = sums.iter().zip(&columns.along).zip(&columns.step);
-        let reaches = |((&sum, &along), &step)| u32::from(rough.estimate(along, step, sum) + radius >= least);
+        let reaches =
+            |((&sum, &along), &step)| u32::from(rough.estimate(along, step, sum) + radius >= threshold);
         // Counting takes fewer instructions than `any`.
         rows.map(reaches).fold(0, u32::wrapping_add) > 0
     }
 
-    /// `sums` are this probe's products with the codes of the rows in `columns`.
+    /// `sums` are this query's products with the codes of the rows in `columns`.
     #[inline(always)]
     pub(crate) fn rough_uppers<const N: usize>(&self, sums: &[i32], columns: &Columns<N>, out: &mut [f32]) {
         let (rough, Columns { along, step, sizes: [lost, kept, slack], .. }) = (self.rough, columns);

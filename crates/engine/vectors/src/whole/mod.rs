@@ -17,8 +17,8 @@ use bytemuck::{Pod, Zeroable};
 use tideline_kernels::Isa;
 use tideline_model::Result;
 
-pub use bound::Probe;
-pub use sweep::{Request, Uppers};
+pub use bound::CodedQuery;
+pub use sweep::{Request, UpperBounds};
 
 use crate::layout::{Parts, is_sane, width, write_part};
 use crate::split::mean_direction;
@@ -61,14 +61,14 @@ impl<'a> Rows<'a> {
         self.axis.iter().all(|x| x.abs() <= 1.0) && self.measures.iter().all(are_sane)
     }
 
-    pub fn probe(&self, isa: Isa, query: &[f32]) -> Probe {
-        Probe::new(isa, query, self.axis)
+    pub fn code_query(&self, isa: Isa, query: &[f32]) -> CodedQuery {
+        CodedQuery::new(isa, query, self.axis)
     }
 
     #[inline]
-    pub fn close_bounds(&self, probe: &Probe, row: usize) -> [f32; 2] {
+    pub fn close_bounds(&self, coded: &CodedQuery, row: usize) -> [f32; 2] {
         let width = width(self.axis.len());
-        probe.close_bounds(&self.measures[row], &self.codes[row * width..][..width])
+        coded.close_bounds(&self.measures[row], &self.codes[row * width..][..width])
     }
 }
 

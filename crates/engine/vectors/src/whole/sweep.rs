@@ -6,7 +6,7 @@
 
 use tideline_kernels::{Isa, LINE_BYTES, Multiplier, prefetch};
 
-use super::bound::{Columns, Probe};
+use super::bound::{CodedQuery, Columns};
 use super::{Measures, Rows};
 
 const WORD_ROWS: usize = u64::BITS as usize;
@@ -20,17 +20,17 @@ const SAVED_WORDS: usize = 16 * WINDOW_WORDS;
 
 pub struct Request<'a> {
     /// Made by the block that is swept.
-    pub probe: &'a Probe,
+    pub coded: &'a CodedQuery,
     /// Row `r` is wanted if bit `r % 64` of word `r / 64` is set. Missing words are 0.
     pub wanted: &'a [u64],
 }
 
 /// Rough upper bounds on one request's scores for some rows, which ascend. It may not want them all.
-pub struct Uppers<'a> {
+pub struct UpperBounds<'a> {
     isa: Isa,
     wanted: &'a [u64],
     rows: &'a [u32],
-    probe: &'a Probe,
+    coded: &'a CodedQuery,
     sums: &'a [i32],
     columns: &'a Columns<WINDOW_ROWS>,
 }
@@ -45,7 +45,7 @@ struct Batch {
 impl Rows<'_> {
     /// Calls `visit` with a request's place and bounds, until each has seen each row that it wants,
     /// once.
-    pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, Uppers)) {
+    pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, UpperBounds)) {
         let batches = isa.vectorize(
             #[inline(always)]
             || batches(requests),
@@ -54,7 +54,7 @@ impl Rows<'_> {
         let mut columns = Columns::<WINDOW_ROWS>::new();
         for (number, Batch { rows, requests: places }) in batches.iter().enumerate() {
             if places != loaded {
-                let queries: Vec<_> = places.iter().map(|&place| &requests[place].probe.integers).collect();
+                let queries: Vec<_> = places.iter().map(|&place| &requests[place].coded.integers).collect();
                 multiplier.load(&queries);
                 loaded = places;
             }
@@ -73,8 +73,8 @@ impl Rows<'_> {
                 },
             );
             for (query, &place) in places.iter().enumerate() {
-                let (Request { probe, wanted }, sums) = (&requests[place], multiplier.sums(query));
-                visit(place, Uppers { isa, wanted, rows, probe, sums, columns: &columns });
+                let (Request { coded, wanted }, sums) = (&requests[place], multiplier.sums(query));
+                visit(place, UpperBounds { isa, wanted, rows, coded, sums, columns: &columns });
             }
         }
     }
@@ -86,20 +86,20 @@ impl Rows<'_> {
     }
 }
 
-impl Uppers<'_> {
-    /// Calls `visit` with each wanted row whose bound is at least `least`, and the bound.
+impl UpperBounds<'_> {
+    /// Calls `visit` with each wanted row whose bound is at least `threshold`, and the bound.
     #[inline]
-    pub fn reaching(&self, least: f32, mut visit: impl FnMut(u32, f32)) {
-        let Self { isa, wanted, rows, probe, sums, columns } = *self;
+    pub fn reaching(&self, threshold: f32, mut visit: impl FnMut(u32, f32)) {
+        let Self { isa, wanted, rows, coded, sums, columns } = *self;
         isa.vectorize(
             #[inline(always)]
             || {
-                if !probe.may_reach(sums, columns, least) {
+                if !coded.may_reach(sums, columns, threshold) {
                     return;
                 }
                 let uppers = &mut [0.0; WINDOW_ROWS][..rows.len()];
-                probe.rough_uppers(sums, columns, uppers);
-                isa.reaching(uppers, least, |place| {
+                coded.rough_uppers(sums, columns, uppers);
+                isa.reaching(uppers, threshold, |place| {
                     let row = rows[place];
                     if word(wanted, row as usize / WORD_ROWS) >> (row as usize % WORD_ROWS) & 1 == 1 {
                         visit(row, uppers[place]);
@@ -111,7 +111,7 @@ impl Uppers<'_> {
 
     /// Puts each wanted row's bound in `out[row - first_row]`. It makes room by adding minus infinities.
     pub fn copy_to(&self, out: &mut Vec<f32>, first_row: u32) {
-        let Self { isa, wanted, rows, probe, sums, columns } = *self;
+        let Self { isa, wanted, rows, coded, sums, columns } = *self;
         let (first, last) = (rows[0] as usize, rows[rows.len() - 1] as usize);
         let first_row = first_row as usize;
         out.resize(out.len().max((last + 1).saturating_sub(first_row)), f32::NEG_INFINITY);
@@ -126,10 +126,10 @@ impl Uppers<'_> {
                         .reaching(f32::NEG_INFINITY, |row, upper| out[row as usize - first_row] = upper);
                 }
                 if last - first + 1 == rows.len() {
-                    return probe.rough_uppers(sums, columns, &mut out[first - first_row..=last - first_row]);
+                    return coded.rough_uppers(sums, columns, &mut out[first - first_row..=last - first_row]);
                 }
                 let mut uppers = [0.0; WINDOW_ROWS];
-                probe.rough_uppers(sums, columns, &mut uppers);
+                coded.rough_uppers(sums, columns, &mut uppers);
                 rows.iter().zip(uppers).for_each(|(&row, upper)| out[row as usize - first_row] = upper);
             },
         );

@@ -6,7 +6,7 @@ use tideline_kernels::Isa;
 use tideline_vectors::{BLOCK_ROWS, Request};
 
 use crate::harness::{
-    Chance, Row, awkward, bitset, build, check, fit, identity, probe, rough_uppers, uniform,
+    Chance, Row, awkward, bitset, build, check, code_query, fit, identity, rough_uppers, uniform,
 };
 
 /// Fitting a basis of more dimensions takes too long to be done hundreds of times.
@@ -85,21 +85,22 @@ fn a_shared_sweep_shows_each_request_its_own_rows_once() {
             (0..ROWS).map(|_| chance.random_bool(with_vector).then(|| uniform(chance, 9))).collect();
         let codes = build(9, &rows, chance.random_bool(0.5).then(|| fit(9, &rows)).as_ref());
         let block = codes.block(0);
-        let probes: Vec<_> = (0..count).map(|_| probe(isa, block, &uniform(chance, 9))).collect();
-        let all = rough_uppers(isa, block, ROWS, &probes).concat();
+        let coded_queries: Vec<_> = (0..count).map(|_| code_query(isa, block, &uniform(chance, 9))).collect();
+        let all = rough_uppers(isa, block, ROWS, &coded_queries).concat();
         let mut choose = |_| {
             let start = chance.random_range(0..700);
             let share = *[0.0, 0.01, 0.12, 0.9, 1.0].choose(chance).unwrap();
             bitset(chance.random_range(0..=ROWS), |row| row >= start && chance.random_bool(share))
         };
         let choices: Vec<_> = (0..count).map(&mut choose).collect();
-        let least = f32::NEG_INFINITY;
-        let requests = probes.iter().zip(&choices).map(|(probe, wanted)| Request { probe, wanted, least });
+        let threshold = f32::NEG_INFINITY;
+        let requests =
+            coded_queries.iter().zip(&choices).map(|(coded, wanted)| Request { coded, wanted, threshold });
         let (mut seen, mut copied) = (vec![0; all.len()], vec![vec![f32::NAN; ROWS]; count]);
         block.sweep(isa, &Vec::from_iter(requests), |query, bounds| {
             bounds.reaching(0.5, |row, _| seen[query * ROWS + row as usize] += 1);
             bounds.copy_to(&mut copied[query], 0);
-            least
+            threshold
         });
         for (i, (&upper, copied)) in all.iter().zip(copied.concat()).enumerate() {
             let (wanted, row) = (&choices[i / ROWS], i % ROWS);
@@ -142,6 +143,6 @@ fn only_the_very_same_vectors_of_one_block_are_alike() {
     let rows: Vec<Row> = kinds.iter().cycle().take(BLOCK_ROWS as usize + 9).cloned().collect();
     let codes = build(2, &rows, None);
     for row in 0..rows.len() as u32 {
-        assert_eq!(codes.block(row / BLOCK_ROWS).first_alike(row % BLOCK_ROWS), row % 4);
+        assert_eq!(codes.block(row / BLOCK_ROWS).first_duplicate(row % BLOCK_ROWS), row % 4);
     }
 }

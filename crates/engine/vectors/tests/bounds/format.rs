@@ -5,7 +5,7 @@ use tideline_kernels::Isa;
 use tideline_model::{Digest, ErrorCode};
 use tideline_vectors::{BLOCK_ROWS, Codes};
 
-use crate::harness::{Row, check, encode, identity, probe, rough_uppers};
+use crate::harness::{Row, check, code_query, encode, identity, rough_uppers};
 
 fn rows(count: usize) -> Vec<Row> {
     let vector = |n: usize| (0..70).map(|i| ((n * 31 + i * i) % 97) as f32 - 30.5).collect();
@@ -67,7 +67,7 @@ fn forged_codes_are_refused_or_do_no_harm() {
 
 fn assert_no_nan(codes: &Codes, rows: usize) {
     let (isa, block) = (Isa::best(), codes.block(0));
-    let probes = [probe(isa, block, &[1e12; 70])];
-    let close = (0..rows as u32).flat_map(|row| block.close_bounds(&probes[0], row));
-    assert!(close.chain(rough_uppers(isa, block, rows, &probes).concat()).all(f32::is_finite));
+    let coded_queries = [code_query(isa, block, &[1e12; 70])];
+    let close = (0..rows as u32).flat_map(|row| block.close_bounds(&coded_queries[0], row));
+    assert!(close.chain(rough_uppers(isa, block, rows, &coded_queries).concat()).all(f32::is_finite));
 }

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 pub use rand_chacha::ChaCha8Rng as Chance;
 use tideline_kernels::Isa;
 use tideline_model::score;
-use tideline_vectors::{BLOCK_ROWS, Basis, Block, Builder, Codes, Probe, Request, RotatedQueries};
+use tideline_vectors::{BLOCK_ROWS, Basis, Block, Builder, CodedQuery, Codes, Request, RotatedQueries};
 
 pub type Row = Option<Vec<f32>>;
 
@@ -30,35 +30,43 @@ pub fn identity(dimensions: usize) -> Arc<Basis> {
     Arc::new(Basis::new(&vec![0.0; dimensions], |row, column| f32::from(row == column)))
 }
 
-pub fn probe(isa: Isa, block: Block, query: &[f32]) -> Probe {
-    block.probe(isa, query, &RotatedQueries::default())
+pub fn code_query(isa: Isa, block: Block, query: &[f32]) -> CodedQuery {
+    block.code_query(isa, query, &RotatedQueries::default())
 }
 
 /// The rough upper bounds of all rows, for each query. A row without a vector scores 0.
-pub fn rough_uppers(isa: Isa, block: Block, rows: usize, probes: &[Probe]) -> Vec<Vec<f32>> {
+pub fn rough_uppers(isa: Isa, block: Block, rows: usize, coded_queries: &[CodedQuery]) -> Vec<Vec<f32>> {
     let wanted = bitset(rows, |row| block.has_vector(row as u32));
-    let least = f32::NEG_INFINITY;
-    let requests: Vec<_> = probes.iter().map(|probe| Request { probe, wanted: &wanted, least }).collect();
-    let mut uppers = vec![vec![0.0; rows]; probes.len()];
+    let threshold = f32::NEG_INFINITY;
+    let requests: Vec<_> =
+        coded_queries.iter().map(|coded| Request { coded, wanted: &wanted, threshold }).collect();
+    let mut uppers = vec![vec![0.0; rows]; coded_queries.len()];
     block.sweep(isa, &requests, |query, bounds| {
         bounds.copy_to(&mut uppers[query], 0);
-        least
+        threshold
     });
     uppers
 }
 
 /// For each query, a row must be shown when its own score is the least, among all rows and when it is wanted alone.
-fn check_row_is_shown(isa: Isa, block: Block, probes: &[Probe], scores: &[Vec<f32>], row: usize, case: &str) {
+fn check_row_is_shown(
+    isa: Isa,
+    block: Block,
+    coded_queries: &[CodedQuery],
+    scores: &[Vec<f32>],
+    row: usize,
+    case: &str,
+) {
     for wanted in [bitset(scores[0].len(), |_| true), bitset(row + 1, |other| other == row)] {
         let request =
-            |(probe, scores): (_, &Vec<f32>)| Request { probe, wanted: &wanted, least: scores[row] };
-        let requests: Vec<_> = probes.iter().zip(scores).map(request).collect();
-        let mut seen = vec![0; probes.len()];
+            |(coded, scores): (_, &Vec<f32>)| Request { coded, wanted: &wanted, threshold: scores[row] };
+        let requests: Vec<_> = coded_queries.iter().zip(scores).map(request).collect();
+        let mut seen = vec![0; coded_queries.len()];
         block.sweep(isa, &requests, |query, bounds| {
             bounds.reaching(scores[query][row], |shown, _| seen[query] += u32::from(shown as usize == row));
             scores[query][row]
         });
-        assert_eq!(seen, vec![1; probes.len()], "{case}, {isa:?}: row {row} was kept back");
+        assert_eq!(seen, vec![1; coded_queries.len()], "{case}, {isa:?}: row {row} was kept back");
     }
 }
 
@@ -79,23 +87,23 @@ pub fn check(codes: &Codes, rows: &[Row], queries: &[Vec<f32>], case: &str) -> V
 }
 
 fn check_block(isa: Isa, block: Block, rows: &[Row], queries: &[Vec<f32>], case: &str) -> f64 {
-    let probes: Vec<_> = queries.iter().map(|query| probe(isa, block, query)).collect();
+    let coded_queries: Vec<_> = queries.iter().map(|query| code_query(isa, block, query)).collect();
     let score = |query: &[f32], row: &Row| row.as_ref().map_or(0.0, |row| score::vector(query, row).value());
     let scores: Vec<Vec<f32>> =
         queries.iter().map(|it| rows.iter().map(|row| score(it, row)).collect()).collect();
     let mut gaps = 0.0;
-    for ((probe, scores), uppers) in
-        probes.iter().zip(&scores).zip(rough_uppers(isa, block, rows.len(), &probes))
+    for ((coded, scores), uppers) in
+        coded_queries.iter().zip(&scores).zip(rough_uppers(isa, block, rows.len(), &coded_queries))
     {
         for ((row, &score), upper) in (0..).zip(scores).zip(uppers) {
-            let [lower, close] = block.close_bounds(probe, row);
+            let [lower, close] = block.close_bounds(coded, row);
             assert!(lower <= score && score <= upper, "{case}: {score:e} is outside {lower:e}..{upper:e}");
             assert!(score <= close, "{case}: {score:e} is above {close:e}");
             gaps += f64::from(upper - lower);
         }
     }
     for row in (0..rows.len()).step_by(rows.len().div_ceil(24)).filter(|&row| rows[row].is_some()) {
-        check_row_is_shown(isa, block, &probes, &scores, row, case);
+        check_row_is_shown(isa, block, &coded_queries, &scores, row, case);
     }
     gaps
 }

@@ -7,7 +7,9 @@ use rand::{Rng, SeedableRng};
 use tideline_kernels::Isa;
 use tideline_vectors::{BLOCK_ROWS, Basis, Builder, Request};
 
-use crate::harness::{Chance, Row, awkward, bitset, build, check, encode, fit, identity, probe, uniform};
+use crate::harness::{
+    Chance, Row, awkward, bitset, build, check, code_query, encode, fit, identity, uniform,
+};
 
 /// Each dimension is weaker than the one before.
 fn falling(chance: &mut Chance, dimensions: usize) -> Vec<f32> {
@@ -116,7 +118,8 @@ fn an_outlier_loosens_no_other_bound_and_does_not_take_the_basis() {
     let shown = |rows: &[Row]| {
         let codes = build(256, rows, Some(&basis));
         let (block, wanted) = (codes.block(0), bitset(rows.len(), |row| row % 16 != 5));
-        let request = Request { probe: &probe(Isa::best(), block, &query), wanted: &wanted, least: 1.5 };
+        let request =
+            Request { coded: &code_query(Isa::best(), block, &query), wanted: &wanted, threshold: 1.5 };
         let mut shown = Vec::new();
         block.sweep(Isa::best(), &[request], |_, bounds| {
             bounds.reaching(1.5, |row, upper| shown.push((row, upper)));

@@ -1,0 +1,191 @@
+//! A speculative cutoff for a search with a large k, which keeps its shortlist short.
+//!
+//! The cutoff that lower bounds prove rises slowly, and lets about sixteen documents through for each hit.
+//! But each slice shows the score at which its proportional share of the hits would end. The lowest such
+//! score so far is the speculative cutoff. It is too high only if every slice swept so far was richer in
+//! hits than the average.
+//!
+//! **A speculative cutoff proves nothing, and never becomes part of the floor.** A slice that was swept
+//! under one is remembered as unproven. At the end of the scan either a proven cutoff has reached the
+//! speculative one, and so covers all that was left out, or those documents are swept again.
+
+use crate::plan::Slice;
+use crate::shortlist::{Shortlist, nth_highest};
+
+/// A slice that is expected to hold fewer hits is too small a sample, and has too little to save.
+const MIN_EXPECTED_HITS: f64 = 8.0;
+/// A score lies near the middle between its bounds. We aim a little lower, so that ties still reach the cutoff.
+const ESTIMATE: f32 = 0.4;
+/// The first slice has no speculative cutoff yet, so it keeps this many times its expected hits.
+const FIRST_EXCESS: f64 = 3.0;
+/// The most slices that one round sweeps again. Their survivors may raise the cutoff for the next round.
+const MAX_SWEPT_AGAIN: usize = 8;
+
+#[derive(Default)]
+pub struct Speculation {
+    lowest: Option<f32>,
+    /// Set if a slice fell short of the speculative cutoff by an unknown amount, or all slices are swept.
+    is_suspended: bool,
+    /// One for each slice at most.
+    unproven: Vec<UnprovenSlice>,
+}
+
+/// A slice whose documents score below the `speculative` cutoff, unless they were `listed`.
+struct UnprovenSlice {
+    slice: Slice,
+    listed: Vec<u32>,
+    speculative: f32,
+}
+
+/// How many of the final hits a fair sample holds, and two standard deviations more.
+pub fn likely_hits(mean: f64) -> usize {
+    (mean + 2.0 * mean.sqrt()) as usize + 1
+}
+
+impl Speculation {
+    /// For a slice that would hold `expected_hits` if all were alike. `threshold` is a true cutoff.
+    pub fn shortlist(&self, limit: u32, threshold: f32, expected_hits: f64) -> Shortlist {
+        let (is_off, kept) =
+            (self.is_suspended || expected_hits < MIN_EXPECTED_HITS, (FIRST_EXCESS * expected_hits) as u32);
+        match self.lowest {
+            Some(speculative) if !is_off && speculative > threshold => {
+                Shortlist::speculative(limit, speculative, speculative)
+            }
+            None if !is_off && kept < limit => Shortlist::speculative(kept, threshold, f32::INFINITY),
+            _ => Shortlist::new(limit, threshold),
+        }
+    }
+
+    /// Takes note of a slice's list, once it is full.
+    pub fn learn(&mut self, slice: &Slice, expected_hits: f64, list: &Shortlist) {
+        if let Some(speculative) = list.speculative_threshold() {
+            let listed = list.survivors().iter().map(|survivor| survivor.ordinal).collect();
+            self.unproven.push(UnprovenSlice { slice: slice.clone(), listed, speculative });
+        }
+        if expected_hits < MIN_EXPECTED_HITS {
+            return;
+        }
+        let mut estimates: Vec<f32> = list.survivors().iter().map(|it| it.between(ESTIMATE)).collect();
+        let hits = likely_hits(expected_hits);
+        match (hits < estimates.len()).then(|| nth_highest(&mut estimates, hits)) {
+            None => self.is_suspended = true,
+            Some(level) if self.lowest.is_some_and(|lowest| lowest < level) => {}
+            level => (self.lowest, self.is_suspended) = (level, false),
+        }
+    }
+
+    pub fn has_unproven_slices(&self) -> bool {
+        !self.unproven.is_empty()
+    }
+
+    /// Some of what must be swept again, given `threshold`, a cutoff that the floor covers. If there is
+    /// nothing, every slice is proven. It may be called only after every slice has been swept once.
+    pub fn take_missed(&mut self, threshold: f32) -> Vec<Slice> {
+        self.is_suspended = true;
+        self.unproven.retain(|slice| slice.speculative > threshold);
+        let missed = self.unproven.drain(..MAX_SWEPT_AGAIN.min(self.unproven.len()));
+        let unlisted = |UnprovenSlice { mut slice, listed, .. }| {
+            listed.into_iter().for_each(|ordinal| slice.passing.remove(ordinal));
+            slice
+        };
+        missed.map(unlisted).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_postings::DocSet;
+
+    use super::*;
+    use crate::plan::ScanPosition;
+    use crate::shortlist::tests::survivor;
+
+    const LIMIT: u32 = 300;
+    const NO_CUTOFF: f32 = f32::NEG_INFINITY;
+
+    /// Sweeps a slice in which the document `n` surely scores `best - n`.
+    fn sweep(speculation: &mut Speculation, expected_hits: f64, best: f32) {
+        let slice = Slice {
+            segment: 0,
+            passing: DocSet::range(0..100),
+            documents: 100,
+            position: ScanPosition::default(),
+        };
+        let mut list = speculation.shortlist(LIMIT, NO_CUTOFF, expected_hits);
+        for (ordinal, score) in (0..100).map(|ordinal| (ordinal, best - ordinal as f32)) {
+            if score >= list.threshold() {
+                list.push(survivor(ordinal, score, score));
+            }
+        }
+        speculation.learn(&slice, expected_hits, &list);
+    }
+
+    fn speculative(speculation: &Speculation) -> Option<f32> {
+        speculation.shortlist(LIMIT, NO_CUTOFF, MIN_EXPECTED_HITS).speculative_threshold()
+    }
+
+    #[test]
+    fn likely_hits_are_over_two_deviations_above_the_mean() {
+        assert_eq!([0.0, 9.0, 100.0].map(likely_hits), [1, 16, 121]);
+    }
+
+    #[test]
+    fn a_first_slice_keeps_three_times_its_share_if_that_is_fewer_than_the_limit() {
+        let kept = |expected_hits| {
+            let mut list = Speculation::default().shortlist(LIMIT, NO_CUTOFF, expected_hits);
+            (0..1000).for_each(|ordinal| list.push(survivor(ordinal, -(ordinal as f32), 0.0)));
+            (-list.threshold(), list.speculative_threshold().is_some())
+        };
+        assert_eq!(
+            [7.0, 8.0, 99.0, 100.0].map(kept),
+            [(300.0, false), (24.0, true), (297.0, true), (300.0, false)]
+        );
+    }
+
+    #[test]
+    fn the_speculative_cutoff_is_the_lowest_level_so_far_unless_a_slice_fell_short_of_it() {
+        let mut speculation = Speculation::default();
+        let mut after = |expected_hits, best| {
+            sweep(&mut speculation, expected_hits, best);
+            speculative(&speculation).map(f32::round)
+        };
+        assert_eq!(after(8.0, 114.0), Some(100.0));
+        assert_eq!(after(8.0, 150.0), Some(100.0));
+        assert_eq!(after(7.0, 50.0), Some(100.0), "too small a share to learn from");
+        assert_eq!(after(8.0, 113.5), None, "one document too few for a level");
+        assert_eq!(after(8.0, 150.0), None);
+        assert_eq!(after(8.0, 114.0), Some(100.0));
+        assert_eq!(after(8.0, 50.0), None);
+        assert_eq!(after(8.0, 64.0), Some(50.0));
+    }
+
+    #[test]
+    fn a_speculative_cutoff_never_replaces_a_true_cutoff_that_has_reached_it() {
+        let speculation = Speculation { lowest: Some(5.0), ..Speculation::default() };
+        let lists =
+            [4.0, 5.0, 6.0].map(|threshold| speculation.shortlist(LIMIT, threshold, MIN_EXPECTED_HITS));
+        assert_eq!(
+            lists.map(|it| (it.threshold(), it.speculative_threshold())),
+            [(5.0, Some(5.0)), (5.0, None), (6.0, None)]
+        );
+    }
+
+    #[test]
+    fn all_that_a_speculative_cutoff_left_out_is_swept_again_unless_a_true_cutoff_has_reached_it() {
+        let slices = MAX_SWEPT_AGAIN + 1;
+        for (threshold, missed) in [(100f32.next_down(), slices), (100.0, 0), (101.0, 0)] {
+            let mut speculation = Speculation { lowest: Some(100.0), ..Speculation::default() };
+            (0..slices).for_each(|_| sweep(&mut speculation, MIN_EXPECTED_HITS, 150.0));
+            let mut again = Vec::new();
+            for _ in 0..missed.div_ceil(MAX_SWEPT_AGAIN).max(1) {
+                assert!(speculation.has_unproven_slices());
+                again.extend(
+                    speculation.take_missed(threshold).iter().map(|it| Vec::from_iter(it.passing.iter())),
+                );
+            }
+            assert_eq!(again, vec![Vec::from_iter(51..100); missed]);
+            assert!(!speculation.has_unproven_slices());
+            assert_eq!(speculative(&speculation), None, "a second sweep is final");
+        }
+    }
+}
