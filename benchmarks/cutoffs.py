@@ -1,4 +1,4 @@
-"""Draws the plot of docs/explanation/cutoffs.md from the results that it describes."""
+"""Draws the plot of journal/cutoff-measurements.md from the results that it describes."""
 
 import csv
 from pathlib import Path

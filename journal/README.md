@@ -10,6 +10,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [What others do about thresholds](threshold-propagation.md): reading notes, and five things taken from them.
 - [The search protocol](search-protocol.md): floors, probes, and a wrong answer that needed two faults.
 - [Predicted cutoffs](predicted-cutoffs.md): six policies were built; a quota and the k-th best stayed.
+- [What quotas and cutoffs save](cutoff-measurements.md): hits, bytes and CPU, with the cutoff on time, late and lost.
 - [Sorts, samples and facets](sorts-and-facets.md): a sort spelled as rank keys, and a proof for the top of a facet.
 - [`related`](related.md): families across shards, a set that the proof binds, and a hash table that lost.
 - [The fixed cost of a search](fixed-cost.md): one scan for each node, and fewer changes of thread.

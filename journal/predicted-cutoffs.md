@@ -9,7 +9,7 @@ The first protocol streamed the k-th best so far. For the top 10,000 from 400 sh
 hits in against a target of 20,000, and 4 million if the cutoff came late. The design's model said that
 predicting the cutoff from the part of the scan that is done would be best, and best of all if shared.
 We built all of it (`98cec71`), measured it on real nodes (`0413a15`; tables in
-[docs/explanation/cutoffs.md](../docs/explanation/cutoffs.md)), and removed most of it again (`12884f2`).
+[What quotas and cutoffs save](cutoff-measurements.md)), and removed most of it again (`12884f2`).
 
 ## Two kinds of sample
 
@@ -49,7 +49,7 @@ keeping the leaders. So a node reports only if its quota is over twice its expec
 Reports now hold scores and no ids. They are never part of the proof, and a repeated one counts once.
 A million tied documents get past a cutoff without an id, but not past the quota.
 
-Since scans [go by prefixes](principal-prefixes.md), the same cutoff [saves a quarter of the CPU](../docs/explanation/cutoffs.md#what-it-saves-in-cpu) of a long top-10 vector
+Since scans [go by prefixes](principal-prefixes.md), the same cutoff [saves a quarter of the CPU](cutoff-measurements.md#what-it-saves-in-cpu) of a long top-10 vector
 search. The protocol did not change for that. Deep searches still send none. By arithmetic on the planes, the k-th best so far would save a shard among 400 about 5% at k = 10,000,
 before the cost of reading vectors early; we did not try it.
 

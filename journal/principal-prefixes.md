@@ -75,7 +75,7 @@ with no weights and no mixing within a plane. All losses are the row's own, so a
 before it was fast again, just when the cluster is short of a machine. With a copy in each file, copies, the scrub and the logical digests needed no change.
 
 **One for a collection on a node, not one for each file.** A basis for each file would have had no state, and a purge would have refitted it. But a full shard has
-14 files, and a search of one matter would have spent more on rotations than on its scan. The price is [a note on purges](../docs/guides/reruns.md#purges).
+14 files, and a search of one matter would have spent more on rotations than on its scan. The price is [a note on purges](../docs/guides/backups-and-purges.md#purges).
 
 **In 8 bits, with a dual.** The first version (`b2b94c3`) kept the matrix in f32, and every search read 2.4 MB to rotate its query. On a quiet Zen 3 a search of 1% of a
 million rows went from 0.35 ms to 0.51. Rounding an orthogonal matrix to 16 bits would have widened the bounds by a quarter, we reckoned. But the bound needs no orthogonality,

@@ -36,7 +36,30 @@ def test_the_python_example_runs(url):
     assert names["answer"].count > 0
 
 
-def test_every_link_between_pages_leads_to_a_file():
-    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]:
-        for target in re.findall(r"\]\((?!https?:)([^)#\s]+)", page.read_text()):
-            assert (page.parent / target).exists(), f"{page} links to {target}"
+def links(page):
+    """Yields the file and the anchor of each of the page's links within the repository."""
+    for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", page.read_text()):
+        yield (page.parent / path).resolve() if path else page, anchor
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def test_every_link_between_pages_leads_to_a_file_and_a_heading():
+    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]
+    broken = [
+        f"{page} links to {target}#{anchor}"
+        for page in pages
+        for target, anchor in links(page)
+        if not target.exists() or (anchor and anchor not in anchors(target))
+    ]
+    assert not broken, "\n".join(broken)
+
+
+@pytest.mark.parametrize("folder", ["docs", "journal"])
+def test_the_index_lists_every_page(folder):
+    index = (ROOT / folder / "README.md").resolve()
+    listed = {target for target, _ in links(index)}
+    assert set(index.parent.glob("**/*.md")) - listed == {index}
