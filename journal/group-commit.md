@@ -22,7 +22,7 @@ The plan had been one log entry for the whole group, which takes a run of number
 rule in the ledger, an outcome for each member, and positions that skip, and it saves only the few microseconds that Raft spends
 on an entry. With an entry for each write, no rule and no stored format changed, and writes to different collections can share a group.
 
-**Gathering on replicas** (`replication/src/replica/gather.rs`). The parts of a small write are checked and synced before the commit, but not
+**Gathering on replicas** (`replication/src/replica/apply_batch.rs`). The parts of a small write are checked and synced before the commit, but not
 indexed. The replica leaves up to 128 committed writes unapplied, for up to a second, unless a search, a purge or a move needs them. A search
 usually goes to the same one replica of a shard, so the other two build one segment for a hundred writes.
 

@@ -4,7 +4,7 @@ use tideline_api::{
     parse,
 };
 use tideline_model::{Report, Reported, Result};
-use tideline_node::{Node, Writer};
+use tideline_node::{Node, WriteTarget};
 use tideline_search::Options;
 
 use crate::live::{COLLECTION, with_node};
@@ -37,8 +37,8 @@ pub fn http(body: &[u8]) {
     }
 }
 
-fn writer(idempotency_key: Option<&str>) -> Writer<'_> {
-    Writer { collection: COLLECTION, idempotency_key, wall: None }
+fn writer(idempotency_key: Option<&str>) -> WriteTarget<'_> {
+    WriteTarget { collection: COLLECTION, idempotency_key, wall: None }
 }
 
 async fn report(node: &Node, request: ReportRequest) -> Result<()> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tideline_model::NodeId;
 use tideline_node::{Config, Node, Settings};
-use tideline_runtime::{Host, MemoryDisk};
+use tideline_runtime::{Env, MemoryDisk};
 use tideline_scan::Engine;
 use tideline_state::{CollectionSpec, NodeSpec};
 use tideline_transport::LocalHub;
@@ -32,7 +32,7 @@ pub struct Live {
 
 impl Drop for Live {
     fn drop(&mut self) {
-        self.hub.disband();
+        self.hub.remove_all_nodes();
     }
 }
 
@@ -55,7 +55,7 @@ async fn start() -> Live {
         me: NodeSpec { id: ME, ..NodeSpec::default() },
         seeds: [(ME, String::new())].into(),
         voters: 1,
-        marks: Arc::new(MemoryDisk::default()),
+        bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings::default(),
     };
@@ -63,7 +63,7 @@ async fn start() -> Live {
     let its_tap = tap.clone();
     let hub = LocalHub::default();
     let network = hub.join(ME).intercepted(move |plain, to, frame| its_tap.carry(plain, to, frame));
-    let node = Node::start(Host::simulated(Arc::new(MemoryDisk::default()), 0), network.clone(), config);
+    let node = Node::start(Env::simulated(Arc::new(MemoryDisk::default()), 0), network.clone(), config);
     network.serve(node.clone());
     while !node.is_ready() {
         tokio::time::sleep(Duration::from_millis(100)).await;

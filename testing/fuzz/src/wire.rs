@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use tideline_consensus::message::{Appended, Followed, Request, Served, Surveyed};
+use tideline_consensus::message::{Appended, Followed, LeaderReply, LogRequest, RecoveryReply};
 use tideline_index::Listing;
 use tideline_model::{Answer, Digest, HistoryPage, Include, Report, Reported, Result, Search};
 use tideline_protocol::{Frame, Order};
@@ -64,10 +64,10 @@ async fn report(live: &Live, report: Report) -> Result<Reported> {
 }
 
 fn decode_only(message: &[u8]) {
-    decode::<Request>(message);
+    decode::<LogRequest>(message);
     decode::<Followed>(message);
-    decode::<Served>(message);
-    decode::<Surveyed>(message);
+    decode::<LeaderReply>(message);
+    decode::<RecoveryReply>(message);
     decode::<Appended>(message);
     decode::<Listing>(message);
     decode::<Result<HistoryPage>>(message);
@@ -85,8 +85,8 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
             search(live, each).await.expect("nothing fails here");
         }
         let frames = live.tap.take_frames().into_iter().map(|frame| (FRAME, frame));
-        let ledger = live.node.log.ledger();
-        let (shard, _) = ledger.shards().next().expect("there is a shard");
+        let cluster_state = live.node.log.cluster_state();
+        let (shard, _) = cluster_state.shards().next().expect("there is a shard");
         // Replication's requests are private, so they are spelled out. A struct may be given as a tuple.
         let share = (None::<()>, &sample::writes()[1].changes);
         let content = Bytes::from(tideline_codec::stored::encode(&(0u128, [share].as_slice())));
@@ -98,7 +98,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
             encode(&"Status"),
             variant("History", (shard, 0, 9, 9, 9)),
         ];
-        let others = [(2, variant("Cancel", ["request"])), (3, variant("Whole", ledger))];
+        let others = [(2, variant("Cancel", ["request"])), (3, variant("Whole", cluster_state))];
         let all = frames.chain(calls.map(|call| (1, call))).chain(others);
         seeds = all.map(|(way, message)| [&[way], &message[..]].concat()).collect();
     });

@@ -9,7 +9,7 @@ use tideline_model::{
     Answer, AttributeKind, Digest, Error, ErrorCode, Include, NodeId, PatchByFilter, Ranking, Report,
     Reported, Result, Search, Snapshot, Write,
 };
-use tideline_node::{Node, Writer};
+use tideline_node::{Node, WriteTarget};
 use tideline_search::Options;
 use tideline_state::CollectionSpec;
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -299,7 +299,7 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
         ),
         Request::Patch { key, patch, .. } => {
             let writer =
-                Writer { collection: COLLECTION, idempotency_key: Some(&key.to_string()), wall: None };
+                WriteTarget { collection: COLLECTION, idempotency_key: Some(&key.to_string()), wall: None };
             let (number, count) = node.patch_by_filter(writer, patch).await?;
             let mut page = node.replication.history(COLLECTION, Snapshot(number.0 - 1), number).await?;
             Reply::Patched { number, count, write: page.writes.pop().unwrap_or_default().1 }

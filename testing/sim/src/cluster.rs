@@ -89,8 +89,8 @@ impl Cluster {
             if !node.is_ready() {
                 return Some(format!("node {id} is not ready: {:?}", node.log.status()));
             }
-            let ledger = node.log.ledger();
-            let (key, shard) = ledger.shards().find(|(_, shard)| shard.moving.is_some())?;
+            let cluster_state = node.log.cluster_state();
+            let (key, shard) = cluster_state.shards().find(|(_, shard)| shard.moving.is_some())?;
             Some(format!("{key} is still moving: {:?}", shard.moving))
         })
     }

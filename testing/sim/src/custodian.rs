@@ -131,8 +131,8 @@ impl Custodian {
         }
         let notes: BTreeSet<Vec<u8>> = (0..self.purged).map(|number| note(number).into_bytes()).collect();
         cluster.machines.iter().find_map(|(id, machine)| {
-            let ledger = machine.process.as_ref()?.node.log.ledger();
-            if let Some(erasing) = ledger.collection(COLLECTION).ok()?.erasing().first() {
+            let cluster_state = machine.process.as_ref()?.node.log.cluster_state();
+            if let Some(erasing) = cluster_state.collection(COLLECTION).ok()?.erasing().first() {
                 return Some(format!("node {erasing} is still erasing"));
             }
             let holds_note = |path: &String| {

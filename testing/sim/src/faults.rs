@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tideline_corpus::Dice;
 use tideline_model::NodeId;
-use tideline_runtime::{Fault as DiskFault, MemoryDisk};
+use tideline_runtime::{DiskFault, MemoryDisk};
 
 use crate::cluster::Cluster;
 use crate::network::Weather;
@@ -277,7 +277,7 @@ impl Faults {
         if let Some(process) = &cluster.machines[self.dice.pick(&cluster.ids())].process {
             let node = process.node.clone();
             // Draining before there is a collection could leave too few nodes to make it.
-            if node.log.ledger().collections().next().is_some() {
+            if node.log.cluster_state().collections().next().is_some() {
                 process.runtime.spawn(async move { node.drain_node(&name, draining).await });
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tideline_model::NodeId;
 use tideline_node::{Config, Node, Settings};
-use tideline_runtime::{Host, MemoryDisk};
+use tideline_runtime::{Env, MemoryDisk};
 use tideline_scan::Engine;
 use tideline_state::NodeSpec;
 use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
@@ -18,7 +18,7 @@ pub struct Machine {
     pub spec: NodeSpec,
     pub disk: MemoryDisk,
     /// The folder of the node's configuration, which outlives a replaced disk.
-    pub marks: MemoryDisk,
+    pub bootstrap_disk: MemoryDisk,
     pub process: Option<Process>,
     pub paused: bool,
     /// How fast its clock runs, in percent.
@@ -42,11 +42,11 @@ impl Machine {
         let zone = format!("z{}", id.0 % 3);
         let spec =
             NodeSpec { id, address: name.clone(), url: name.clone(), machine: name.clone(), name, zone };
-        let (disk, marks) = Default::default();
+        let (disk, bootstrap_disk) = Default::default();
         Self {
             spec,
             disk,
-            marks,
+            bootstrap_disk,
             process: None,
             paused: false,
             clock_rate: 100,
@@ -74,20 +74,20 @@ impl Machine {
             me: self.spec.clone(),
             voters: seeds.len(),
             seeds,
-            marks: Arc::new(self.marks.clone()),
+            bootstrap_disk: Arc::new(self.bootstrap_disk.clone()),
             engine: (self.engine)(),
             settings,
         };
-        let host = Host::simulated(Arc::new(self.disk.clone()), seed);
-        host.memory.set_limit(self.memory_limit_bytes);
+        let env = Env::simulated(Arc::new(self.disk.clone()), seed);
+        env.memory.set_limit(self.memory_limit_bytes);
         let port = Arc::new(port);
-        let node = runtime.block_on(async { Node::start(host, port.clone(), config) });
+        let node = runtime.block_on(async { Node::start(env, port.clone(), config) });
         self.process = Some(Process { runtime, node, port });
     }
 
     /// The disks and the network are taken before the process is dropped, since a real crash runs no destructor.
     pub fn stop(&mut self, surviving: impl Fn(&MemoryDisk) -> MemoryDisk) {
-        (self.disk, self.marks) = (surviving(&self.disk), surviving(&self.marks));
+        (self.disk, self.bootstrap_disk) = (surviving(&self.disk), surviving(&self.bootstrap_disk));
         self.process.iter().for_each(|process| process.port.unplug());
         (self.process, self.paused) = (None, false);
     }
@@ -95,7 +95,7 @@ impl Machine {
     /// It holds across restarts.
     pub fn limit_memory(&mut self, bytes: u64) {
         self.memory_limit_bytes = bytes;
-        self.process.iter().for_each(|process| process.node.host.memory.set_limit(bytes));
+        self.process.iter().for_each(|process| process.node.env.memory.set_limit(bytes));
     }
 
     pub fn run_for(&mut self, ms: u64) {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_corpus::Dice;
 use tideline_model::{Digest, NodeId, RankKey, Score};
-use tideline_protocol::{Frame, Order, Spread};
+use tideline_protocol::{Frame, Multicast, Order};
 use tideline_transport::{Handler, Network, NoReply, Service, decode, encode};
 use tokio::sync::mpsc;
 
@@ -115,7 +115,9 @@ impl SimulatedNetwork {
     /// Turns a cutoff or a probe into a cutoff that the coordinator never sent.
     fn forge(&mut self, frame: &mut Bytes) {
         let mut forged = decode(frame);
-        let Some(Frame::Order(_, order) | Frame::Spread(Spread { order, .. })) = &mut forged else { return };
+        let Some(Frame::Order(_, order) | Frame::Spread(Multicast { order, .. })) = &mut forged else {
+            return;
+        };
         if let Order::Cutoff(_) | Order::Probe = order {
             let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
             *order = Order::Cutoff(RankKey { score: Score::new(*self.dice.pick(&scores)), id: "d2".into() });

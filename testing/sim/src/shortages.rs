@@ -7,7 +7,7 @@
 use tideline_corpus::Dice;
 use tideline_model::NodeId;
 use tideline_node::Settings;
-use tideline_runtime::Fault as DiskFault;
+use tideline_runtime::DiskFault;
 
 use crate::cluster::Cluster;
 
@@ -91,8 +91,8 @@ impl Shortages {
             if let bytes @ 1.. = node.replication.status().part_bytes {
                 return Some(format!("node {id} still has {bytes} bytes of parts"));
             }
-            let ledger = node.log.ledger();
-            let owing = ledger.collections().find(|collection| !collection.erasing().is_empty())?;
+            let cluster_state = node.log.cluster_state();
+            let owing = cluster_state.collections().find(|collection| !collection.erasing().is_empty())?;
             Some(format!("{} is still being erased by {:?}", owing.name, owing.erasing()))
         })
     }
@@ -106,12 +106,12 @@ impl Shortages {
                 machine.disk.set_capacity(Some(capacity_bytes));
             }
             Resource::Memory => {
-                let used_bytes = machine.process.as_ref().map_or(0, |it| it.node.host.memory.used_bytes());
+                let used_bytes = machine.process.as_ref().map_or(0, |it| it.node.env.memory.used_bytes());
                 machine.limit_memory(used_bytes / 2 + self.dice.below(2 * used_bytes + 1));
             }
             Resource::Descriptors => machine.disk.set_fault(DiskFault::NoDescriptors),
             Resource::Maps => machine.disk.set_fault(DiskFault::NoMaps),
-            Resource::Threads => machine.process.iter().for_each(|it| it.node.host.take_threads(true)),
+            Resource::Threads => machine.process.iter().for_each(|it| it.node.env.take_threads(true)),
         }
     }
 }
@@ -123,6 +123,6 @@ fn end(resource: Resource, id: NodeId, cluster: &mut Cluster) {
         Resource::Disk => machine.disk.set_capacity(None),
         Resource::Memory => machine.limit_memory(u64::MAX),
         Resource::Descriptors | Resource::Maps => machine.disk.set_fault(DiskFault::None),
-        Resource::Threads => machine.process.iter().for_each(|it| it.node.host.take_threads(false)),
+        Resource::Threads => machine.process.iter().for_each(|it| it.node.env.take_threads(false)),
     }
 }

@@ -130,7 +130,9 @@ impl Budget {
         if let Some((memory, charge)) = self.memory.as_ref().zip(share.memory.as_mut()) {
             charge.merge(match charge.bytes() as usize + bytes {
                 ..=SMALL_SHARE_BYTES => memory.charge(bytes as u64),
-                _ => memory.reserve(bytes as u64, Purpose::Upkeep).map_err(|error| error.within("body"))?,
+                _ => memory
+                    .reserve(bytes as u64, Purpose::Maintenance)
+                    .map_err(|error| error.within("body"))?,
             });
         }
         Ok(())

@@ -69,7 +69,7 @@ pub async fn serve(
 ) {
     let Door { port, root_key_hash, monitor_key_hash, audit } = door;
     let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
-    let host = node.host.clone();
+    let env = node.env.clone();
     let scheduler = node.engine.scheduler().clone();
     let app = App {
         name,
@@ -80,13 +80,13 @@ pub async fn serve(
         monitor_key_hash,
         audit,
         metrics: Metrics::new(),
-        write_bodies: Budget::for_writes(&host.memory, scheduler.clone()),
-        other_bodies: Budget::for_searches_and_settings(&host.memory, scheduler.clone()),
-        answers: Answers::new(&host.memory, scheduler),
+        write_bodies: Budget::for_writes(&env.memory, scheduler.clone()),
+        other_bodies: Budget::for_searches_and_settings(&env.memory, scheduler.clone()),
+        answers: Answers::new(&env.memory, scheduler),
         writes: tasks.clone(),
     };
     tokio::select! {
-        never = port.serve(routes::router(Arc::new(app)), &tasks, &stopping, &host.failures) => never,
+        never = port.serve(routes::router(Arc::new(app)), &tasks, &stopping, &env.failures) => never,
         () = stop => drop(port),
     }
     tracing::info!("stopping once the running requests have ended");

@@ -10,7 +10,7 @@ use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tideline_model::ErrorCode;
 use tideline_node::Node;
-use tideline_replication::Phase;
+use tideline_replication::ReplicaPhase;
 use tideline_runtime::Maps;
 use tideline_scheduler::{Demand, RequestContext};
 
@@ -117,15 +117,16 @@ impl Page {
 
     /// What a node can run out of. `docs/reference/limits.md` has the list.
     fn resources(&mut self, node: &Node) {
-        let (memory, maps) = (&node.host.memory, Maps::now());
+        let (memory, maps) = (&node.env.memory, Maps::now());
         self.put("tideline_memory_used_bytes", memory.used_bytes(), "Memory in the node's account");
         self.put("tideline_memory_limit_bytes", memory.limit_bytes(), "Writes stop at three quarters of it");
         self.put("tideline_maps", maps.in_use, "Files that are mapped");
         self.put("tideline_maps_limit", maps.limit, "Writes stop at seven eighths of it");
-        if let Ok(bytes) = node.host.disk.free_bytes() {
+        if let Ok(bytes) = node.env.disk.free_bytes() {
             self.put("tideline_disk_free_bytes", bytes, "Free space on the data folder's disk");
         }
-        let longest = node.log.ledger().shards().map(|(_, shard)| shard.pending.len()).max().unwrap_or(0);
+        let longest =
+            node.log.cluster_state().shards().map(|(_, shard)| shard.pending.len()).max().unwrap_or(0);
         self.put(
             "tideline_longest_write_queue",
             longest,
@@ -145,7 +146,7 @@ impl Page {
 
     fn failures(&mut self, node: &Node) {
         const NAME: &str = "tideline_background_failures_total";
-        let mut counts = node.host.failures.counts();
+        let mut counts = node.env.failures.counts();
         // A series that began at 1 would show no increase, so those that an alert reads are always there.
         for task in ["catch_up", "checkpoint", "erase", "merge"] {
             for code in [ErrorCode::DiskFull, ErrorCode::MemoryFull] {
@@ -185,10 +186,10 @@ impl Page {
     }
 
     fn cluster(&mut self, node: &Node) {
-        let (ledger, log) = (node.log.ledger(), node.log.status());
+        let (cluster_state, log) = (node.log.cluster_state(), node.log.status());
         self.put("tideline_ready", u8::from(node.is_ready()), "1 if this node has caught up");
         self.put("tideline_log_has_leader", u8::from(log.leader.is_some()), "1 if a leader is known");
-        self.put("tideline_log_position", ledger.position(), "How far this node has followed the log");
+        self.put("tideline_log_position", cluster_state.position(), "How far this node has followed the log");
         self.put("tideline_nodes_silent", log.silent.len(), "Nodes that the leader has not heard of lately");
     }
 
@@ -196,7 +197,8 @@ impl Page {
     fn replicas(&mut self, node: &Node) {
         let status = node.replication.status();
         let rejoining = status.replicas.iter().filter(|replica| !replica.phase.takes_searches()).count();
-        let lost = status.replicas.iter().filter(|replica| matches!(replica.phase, Phase::Lost(_))).count();
+        let lost =
+            status.replicas.iter().filter(|replica| matches!(replica.phase, ReplicaPhase::Lost(_))).count();
         let lag = status.replicas.iter().map(|replica| replica.lag.writes).max().unwrap_or(0);
         self.put("tideline_replicas", status.replicas.len(), "Replicas on this node");
         self.put("tideline_replicas_rejoining", rejoining, "Replicas here that refuse searches");

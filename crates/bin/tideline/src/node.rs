@@ -42,8 +42,8 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     let stop = stop_signal()?;
     let models = models.open(file.embeddings.clone())?;
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
-    let host = tuning.host(&file.data)?;
-    let marks = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
+    let env = tuning.env(&file.data)?;
+    let bootstrap_disk = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
     let door = door::open(&file.listen, file.access.clone(), home).await?;
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;
     let network = network.with_context(|| format!("can't listen on {}", file.peer_listen))?;
@@ -54,11 +54,11 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
         me: NodeSpec { id, name: name.clone(), address: peer_address, url, machine, zone },
         voters: file.seeds.len(),
         seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
-        marks: Arc::new(marks),
+        bootstrap_disk: Arc::new(bootstrap_disk),
         engine: Engine::new(tuning.threads()),
         settings: tuning.settings(),
     };
-    let node = Node::start(host, network.clone(), config);
+    let node = Node::start(env, network.clone(), config);
     network.serve(node.clone())?;
     tideline_server::serve(door, name, node, models, stop).await;
     Ok(())

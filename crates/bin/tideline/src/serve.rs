@@ -36,17 +36,17 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
         let models = models.open(Vec::new())?;
         let door = door::open(&listen, access, &data).await?;
         let (id, name, url) = (NodeId(1), "n1".to_owned(), door.port.url()?);
-        let host = tuning.host(&data)?;
+        let env = tuning.env(&data)?;
         let config = Config {
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
             seeds: [(id, String::new())].into(),
             voters: 1,
-            marks: host.disk.clone(),
+            bootstrap_disk: env.disk.clone(),
             engine: Engine::new(tuning.threads()),
             settings: tuning.settings(),
         };
         let network = LocalHub::default().join(id);
-        let node = Node::start(host, network.clone(), config);
+        let node = Node::start(env, network.clone(), config);
         network.serve(node.clone());
         println!("Tideline {} at {url}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
         println!("Next, open that for the console, or run: tideline collection create cases --url {url}");

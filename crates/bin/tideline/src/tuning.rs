@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use tideline_node::Settings;
-use tideline_runtime::{Host, available_memory_bytes};
+use tideline_runtime::{Env, available_memory_bytes};
 
 use crate::process::return_memory_promptly_when_short;
 
@@ -34,12 +34,12 @@ impl Tuning {
     }
 
     /// This machine, with its memory limited and measured. It must be called within the runtime.
-    pub fn host(&self, data: &Path) -> Result<Host> {
-        let host = Host::real(data).with_context(|| format!("can't open {}", data.display()))?;
-        host.memory.set_limit(self.memory_limit());
-        tokio::spawn(host.memory.clone().keep_measuring());
-        tokio::spawn(return_memory_promptly_when_short(host.memory.clone()));
-        Ok(host)
+    pub fn env(&self, data: &Path) -> Result<Env> {
+        let env = Env::real(data).with_context(|| format!("can't open {}", data.display()))?;
+        env.memory.set_limit(self.memory_limit());
+        tokio::spawn(env.memory.clone().keep_measuring());
+        tokio::spawn(return_memory_promptly_when_short(env.memory.clone()));
+        Ok(env)
     }
 
     fn memory_limit(&self) -> u64 {

@@ -2,7 +2,7 @@
 //!
 //! Polls, reads and commits have short timeouts, so their replies bring only a page of commands. A node that is
 //! still behind after one fetches the rest here, in calls of bounded size: further pages, or else the whole
-//! ledger piece by piece. One task does that for the node, so it goes on when whoever waited for it gives up.
+//! cluster state piece by piece. One task does that for the node, so it goes on when whoever waited for it gives up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,22 +11,22 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, ErrorCode, Lineage, NodeId, Result, Snapshot};
 use tideline_runtime::Charge;
-use tideline_state::Ledger;
+use tideline_state::ClusterState;
 use tideline_transport::{decode, encode};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::context::Context;
-use crate::feed::Update;
-use crate::message::Request;
+use crate::message::LogRequest;
+use crate::tail::LogUpdate;
 
-/// A first call's timeout. It doubles each time that it runs out, for slow links and very large ledgers.
+/// A first call's timeout. It doubles each time that it runs out, for slow links and very large cluster states.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(32);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-/// A source keeps an encoded ledger, and the commands after it, for this long after the last call for them.
+/// A source keeps an encoded cluster state, and the commands after it, for this long after the last call for them.
 const KEPT_FOR: Duration = Duration::from_secs(40);
-/// Most of a ledger's bytes are names of fields and repeated digests.
+/// Most of a cluster state's bytes are names of fields and repeated digests.
 const ZSTD_LEVEL: i32 = 1;
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ pub struct CatchUp {
     export: Mutex<Option<Export>>,
 }
 
-/// A whole ledger, encoded and compressed.
+/// A whole cluster state, encoded and compressed.
 struct Export {
     position: Snapshot,
     digest: Digest,
@@ -47,16 +47,16 @@ struct Export {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Ask {
+pub struct CatchUpRequest {
     position: Snapshot,
-    /// The ledger that the asker is fetching, and how many of its bytes it has.
+    /// The cluster state that the asker is fetching, and how many of its bytes it has.
     fetching: Option<(Digest, usize)>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Reply {
-    Commands(Update),
-    /// The next of the ledger that was asked for, or the first of another.
+pub enum CatchUpReply {
+    Commands(LogUpdate),
+    /// The next of the cluster state that was asked for, or the first of another.
     Piece {
         digest: Digest,
         total_bytes: usize,
@@ -67,11 +67,11 @@ pub enum Reply {
 
 /// Takes `source`'s update, and waits up to `limit` for the rest if it was only a page. Returns whether this
 /// node has reached the position that `source` had.
-pub async fn accept(context: &Context, source: NodeId, update: Update, limit: Duration) -> bool {
-    let Some(head) = context.feed.accept(update) else { return true };
+pub async fn accept(context: &Context, source: NodeId, update: LogUpdate, limit: Duration) -> bool {
+    let Some(head) = context.tail.accept(update) else { return true };
     context.catch_up.wanted.send_replace(Some((source, head)));
-    let mut ledgers = context.feed.changes();
-    timeout(limit, ledgers.wait_for(|ledger| ledger.position() >= head)).await.is_ok()
+    let mut cluster_states = context.tail.changes();
+    timeout(limit, cluster_states.wait_for(|cluster_state| cluster_state.position() >= head)).await.is_ok()
 }
 
 pub async fn keep_catching_up(context: Arc<Context>) {
@@ -82,8 +82,8 @@ pub async fn keep_catching_up(context: Arc<Context>) {
     while wanted.changed().await.is_ok() {
         let Some((source, head)) = *wanted.borrow_and_update() else { continue };
         if let Err(error) = download.reach(source, head).await {
-            // The next poll names a source again. If that has the same ledger, the download resumes.
-            context.host.failures.report("follow_log", &error.within(format_args!("node {source}")));
+            // The next poll names a source again. If that has the same cluster state, the download resumes.
+            context.env.failures.report("follow_log", &error.within(format_args!("node {source}")));
             sleep(PAUSE_AFTER_FAILURE).await;
         }
     }
@@ -98,11 +98,11 @@ struct Download {
 
 impl Download {
     async fn reach(&mut self, source: NodeId, head: Snapshot) -> Result<()> {
-        while self.context.feed.position() < head {
-            let position = self.context.feed.position();
+        while self.context.tail.position() < head {
+            let position = self.context.tail.position();
             match self.ask(source, position).await? {
-                Reply::Commands(update) => _ = self.context.feed.accept(update),
-                Reply::Piece { digest, total_bytes, offset, bytes } => {
+                CatchUpReply::Commands(update) => _ = self.context.tail.accept(update),
+                CatchUpReply::Piece { digest, total_bytes, offset, bytes } => {
                     self.digest = Some(digest);
                     self.bytes.truncate(offset);
                     self.bytes.extend_from_slice(&bytes);
@@ -112,7 +112,7 @@ impl Download {
                     self.install(digest).await?;
                 }
             }
-            if self.context.feed.position() == position {
+            if self.context.tail.position() == position {
                 return Err(Error::new(ErrorCode::NoQuorum, "it has lost the commands that it offered"));
             }
         }
@@ -122,10 +122,13 @@ impl Download {
         Ok(())
     }
 
-    async fn ask(&mut self, source: NodeId, position: Snapshot) -> Result<Reply> {
+    async fn ask(&mut self, source: NodeId, position: Snapshot) -> Result<CatchUpReply> {
         let fetching = self.digest.map(|digest| (digest, self.bytes.len()));
         let began = Instant::now();
-        let reply = self.context.ask(source, Request::CatchUp(Ask { position, fetching }), self.limit).await;
+        let reply = self
+            .context
+            .ask(source, LogRequest::CatchUp(CatchUpRequest { position, fetching }), self.limit)
+            .await;
         self.limit = (began.elapsed() * 2).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
         reply.map_err(|_| Error::new(ErrorCode::NoQuorum, "no reply with the commands that this node missed"))
     }
@@ -135,25 +138,29 @@ impl Download {
         let bytes = std::mem::take(&mut self.bytes);
         let open = move || {
             let bytes = Some(bytes).filter(|bytes| Digest::of(bytes) == digest)?;
-            decode::<(Lineage, Ledger)>(&zstd::decode_all(&bytes[..]).ok()?)
+            decode::<(Lineage, ClusterState)>(&zstd::decode_all(&bytes[..]).ok()?)
         };
-        let opened = self.context.host.blocking(open).await;
-        let (lineage, ledger) = opened.ok_or_else(|| Error::corrupt("its ledger arrived damaged"))?;
-        self.context.feed.publish(lineage, &ledger, ledger.position(), Vec::new());
+        let opened = self.context.env.blocking(open).await;
+        let (lineage, cluster_state) =
+            opened.ok_or_else(|| Error::corrupt("its cluster state arrived damaged"))?;
+        self.context.tail.publish(lineage, &cluster_state, cluster_state.position(), Vec::new());
         Ok(())
     }
 }
 
-pub async fn answer(context: &Arc<Context>, Ask { position, fetching }: Ask) -> Reply {
+pub async fn answer(
+    context: &Arc<Context>,
+    CatchUpRequest { position, fetching }: CatchUpRequest,
+) -> CatchUpReply {
     // Otherwise the commands that follow this reply could be gone by the time that a slow link has carried it.
-    context.feed.keep_commands_until(Instant::now() + KEPT_FOR);
-    if let Some(update) = context.feed.page_from(position) {
-        return Reply::Commands(update);
+    context.tail.keep_commands_until(Instant::now() + KEPT_FOR);
+    if let Some(update) = context.tail.page_from(position) {
+        return CatchUpReply::Commands(update);
     }
     let mut export = context.catch_up.export.lock().await;
     let is_asked_for = |export: &Export| fetching.is_some_and(|(digest, _)| digest == export.digest);
     let is_useful =
-        |export: &Export| is_asked_for(export) || context.feed.has_commands_after(export.position);
+        |export: &Export| is_asked_for(export) || context.tail.has_commands_after(export.position);
     let export = match export.take().filter(is_useful) {
         Some(useful) => export.insert(useful),
         None => export.insert(Export::new(context).await),
@@ -161,22 +168,22 @@ pub async fn answer(context: &Arc<Context>, Ask { position, fetching }: Ask) -> 
     export.used_at = Instant::now();
     let total_bytes = export.bytes.len();
     let offset = fetching.filter(|_| is_asked_for(export)).map_or(0, |(_, offset)| offset.min(total_bytes));
-    let end = total_bytes.min(offset + context.config.settings.snapshot_chunk_bytes);
-    Reply::Piece { digest: export.digest, total_bytes, offset, bytes: export.bytes.slice(offset..end) }
+    let end = total_bytes.min(offset + context.config.settings.chunk_bytes);
+    CatchUpReply::Piece { digest: export.digest, total_bytes, offset, bytes: export.bytes.slice(offset..end) }
 }
 
 impl Export {
     async fn new(context: &Arc<Context>) -> Self {
-        let (lineage, ledger) = context.feed.whole();
-        let position = ledger.position();
+        let (lineage, cluster_state) = context.tail.whole();
+        let position = cluster_state.position();
         let seal = move || {
-            let bytes =
-                zstd::bulk::compress(&encode(&(lineage, ledger)), ZSTD_LEVEL).expect("zstd takes any bytes");
+            let bytes = zstd::bulk::compress(&encode(&(lineage, cluster_state)), ZSTD_LEVEL)
+                .expect("zstd takes any bytes");
             (Digest::of(&bytes), Bytes::from(bytes))
         };
-        let (digest, bytes) = context.host.blocking(seal).await;
+        let (digest, bytes) = context.env.blocking(seal).await;
         tokio::spawn(release_when_idle(context.clone(), digest));
-        let _memory = context.host.memory.charge(bytes.len() as u64);
+        let _memory = context.env.memory.charge(bytes.len() as u64);
         Self { position, digest, bytes, used_at: Instant::now(), _memory }
     }
 }

@@ -8,7 +8,7 @@ use tideline_state::{NodeSpec, TICK_INTERVAL};
 
 #[derive(Clone)]
 pub struct Config {
-    /// This node. It adds itself to the ledger.
+    /// This node. It adds itself to the cluster state.
     pub me: NodeSpec,
     /// The founding voters and their addresses, the same on every node. Once the cluster is
     /// founded, they are only where a node that has just started asks first.
@@ -18,21 +18,21 @@ pub struct Config {
     pub voters: usize,
     /// Holds the mark that says the cluster has been founded, and when its voters last changed. With
     /// more than one voter it must outlive the data folder; a lone node may pass its data disk.
-    pub marks: Arc<dyn Disk>,
+    pub bootstrap_disk: Arc<dyn Disk>,
     pub settings: Settings,
 }
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The least number of entries between two snapshots, and how many are kept behind the last.
-    pub snapshot_entries: u64,
-    /// The most that one call carries of a snapshot, a ledger or a run of commands, unless one command is larger.
-    pub snapshot_chunk_bytes: usize,
-    /// How many commands a node keeps for followers. One further behind gets the whole ledger.
-    pub feed_commands: usize,
-    pub feed_bytes: usize,
+    pub raft_snapshot_entries: u64,
+    /// The most that one call carries of a snapshot, a cluster state or a run of commands, unless one command is larger.
+    pub chunk_bytes: usize,
+    /// How many commands a node keeps for followers. One further behind gets the whole cluster state.
+    pub tail_commands: usize,
+    pub tail_bytes: usize,
     /// The most of those that the reply to a poll, a read or a commit carries.
-    pub feed_page_bytes: usize,
+    pub tail_page_bytes: usize,
     /// How many nodes follow each node.
     pub fan_out: usize,
     /// In a cluster of more nodes than this, frames and small calls go through relays.
@@ -49,11 +49,11 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            snapshot_entries: 10_000,
-            snapshot_chunk_bytes: 1 << 20,
-            feed_commands: 4096,
-            feed_bytes: 64 << 20,
-            feed_page_bytes: 256 << 10,
+            raft_snapshot_entries: 10_000,
+            chunk_bytes: 1 << 20,
+            tail_commands: 4096,
+            tail_bytes: 64 << 20,
+            tail_page_bytes: 256 << 10,
             fan_out: 16,
             direct_nodes: 32,
             dead_after: Duration::from_secs(5 * 60),
@@ -68,11 +68,11 @@ impl Settings {
     /// Reaches compaction, relays and repair with a few nodes, writes and seconds.
     pub fn small() -> Self {
         Self {
-            snapshot_entries: 16,
-            snapshot_chunk_bytes: 1024,
-            feed_commands: 8,
-            feed_bytes: 1 << 20,
-            feed_page_bytes: 2400,
+            raft_snapshot_entries: 16,
+            chunk_bytes: 1024,
+            tail_commands: 8,
+            tail_bytes: 1 << 20,
+            tail_page_bytes: 2400,
             fan_out: 1,
             direct_nodes: 3,
             dead_after: Duration::from_secs(10),

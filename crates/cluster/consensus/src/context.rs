@@ -5,25 +5,25 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_model::NodeId;
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 use tideline_transport::{Network, NoReply, Service, decode, encode};
 
 use crate::Config;
-use crate::advice::Hearsay;
 use crate::catch_up::CatchUp;
-use crate::feed::Feed;
-use crate::message::Request;
+use crate::liveness::Liveness;
+use crate::message::LogRequest;
 use crate::parcel::Depot;
+use crate::tail::LogTail;
 use crate::types::Membership;
 
 /// What the parts of one node's log share, whether or not it votes.
 pub struct Context {
     pub me: NodeId,
-    pub host: Host,
+    pub env: Env,
     pub config: Config,
-    pub feed: Arc<Feed>,
+    pub tail: Arc<LogTail>,
     pub catch_up: CatchUp,
-    pub hearsay: Hearsay,
+    pub liveness: Liveness,
     /// Held while commands are pulled, so that many who need them ask once.
     pub pulling: tokio::sync::Mutex<()>,
     /// Likewise, through a relay. Two nodes may relay for each other, so one lock would deadlock.
@@ -35,19 +35,19 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(host: Host, network: Arc<dyn Network>, config: Config) -> Self {
+    pub fn new(env: Env, network: Arc<dyn Network>, config: Config) -> Self {
         for (&seed, address) in &config.seeds {
             network.introduce(seed, address);
         }
-        let feed = Arc::new(Feed::new(network.clone(), &config.settings));
+        let tail = Arc::new(LogTail::new(network.clone(), &config.settings));
         let contacts = Mutex::new(config.seeds.keys().copied().collect());
         Self {
             me: config.me.id,
-            host,
+            env,
             config,
-            feed,
+            tail,
             catch_up: CatchUp::default(),
-            hearsay: Hearsay::default(),
+            liveness: Liveness::default(),
             pulling: Default::default(),
             pulling_through: Default::default(),
             depot: Depot::new(),
@@ -62,8 +62,8 @@ impl Context {
 
     pub fn meet(&self, membership: &Membership) {
         for (&id, node) in membership.nodes() {
-            // The ledger's address is the newer one.
-            if self.contacts.lock().insert(id) && self.feed.ledger().node(id).is_none() {
+            // The cluster state's address is the newer one.
+            if self.contacts.lock().insert(id) && self.tail.cluster_state().node(id).is_none() {
                 self.network.introduce(id, &node.addr);
             }
         }
@@ -72,7 +72,7 @@ impl Context {
     pub async fn ask<Reply: DeserializeOwned>(
         &self,
         to: NodeId,
-        request: Request,
+        request: LogRequest,
         timeout: Duration,
     ) -> Result<Reply, NoReply> {
         self.network.ask(to, Service::Log, &request, timeout).await
@@ -83,7 +83,7 @@ impl Context {
         &self,
         via: NodeId,
         to: NodeId,
-        request: Request,
+        request: LogRequest,
         timeout: Duration,
     ) -> Result<Reply, NoReply> {
         if via == to {
@@ -94,7 +94,7 @@ impl Context {
     }
 
     /// The contacts that might reach `to` when this node can't.
-    pub fn go_betweens(&self, to: NodeId) -> Vec<NodeId> {
+    pub fn possible_relays(&self, to: NodeId) -> Vec<NodeId> {
         self.contacts().into_iter().filter(|&node| node != to && node != self.me).collect()
     }
 }

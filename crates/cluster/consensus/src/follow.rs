@@ -8,50 +8,54 @@ use std::time::Duration;
 use tideline_model::{NodeId, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::advice::{Advice, BEAT, CUT_OFF_AFTER};
 use crate::catch_up;
 use crate::context::Context;
-use crate::message::{Follow, Followed, Request};
-use crate::ways::DETOUR;
+use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER};
+use crate::message::{Follow, Followed, LogRequest};
+use crate::routes::DETOUR;
 
 /// A poll with no news is answered after this long.
-const HOLD: Duration = Duration::from_millis(750);
+const LONG_POLL_HOLD: Duration = Duration::from_millis(750);
 const POLL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A source that brings no new advice for this long is cut off, or there is no leader.
-const SOURCE_PATIENCE: Duration = Duration::from_millis(1250);
+const SOURCE_TIMEOUT: Duration = Duration::from_millis(1250);
 /// After a poll that brought commands. Without it, every write would be a call on every node. A node
 /// that needs a command sooner pulls it.
-const PACE: Duration = Duration::from_millis(100);
+const POLL_PAUSE: Duration = Duration::from_millis(100);
 const PULL_TIMEOUT: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
-    context.hearsay.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
-    let (mut ledgers, mut advices) = (context.feed.changes(), context.hearsay.advice.subscribe());
+    context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
+    let (mut cluster_states, mut announcements) =
+        (context.tail.changes(), context.liveness.announcement.subscribe());
     // Stale advice is not passed on, so it must not end the wait either.
-    let is_cut_off = context.hearsay.recent_advice(CUT_OFF_AFTER).is_none();
-    let stale = context.hearsay.advice().filter(|_| is_cut_off).map(|advice| advice.edition);
-    let is_news = |advice: &Arc<Advice>| Some(advice.edition) > follow.edition.max(stale);
+    let is_cut_off = context.liveness.recent_announcement(CUT_OFF_AFTER).is_none();
+    let stale =
+        context.liveness.announcement().filter(|_| is_cut_off).map(|announcement| announcement.edition);
+    let is_news = |announcement: &Arc<Announcement>| Some(announcement.edition) > follow.edition.max(stale);
     // Nearly all of a large cluster is below the voters' children. While commands keep coming, it
     // gets them with the advice, and so polls no more often than when idle.
-    let is_voter = |advice: Arc<Advice>| advice.membership.voter_ids().any(|id| id == context.me);
-    let is_prompt = !context.feed.has_grown_within(BEAT) || context.hearsay.advice().is_none_or(is_voter);
+    let is_voter =
+        |announcement: Arc<Announcement>| announcement.membership.voter_ids().any(|id| id == context.me);
+    let is_prompt = !context.tail.has_grown_within(ANNOUNCE_INTERVAL)
+        || context.liveness.announcement().is_none_or(is_voter);
     let news = async {
         tokio::select! {
             biased;
-            _ = ledgers.wait_for(|ledger| ledger.position() > follow.position), if is_prompt => {}
-            _ = advices.wait_for(|advice| advice.as_ref().is_some_and(is_news)) => {}
+            _ = cluster_states.wait_for(|cluster_state| cluster_state.position() > follow.position), if is_prompt => {}
+            _ = announcements.wait_for(|announcement| announcement.as_ref().is_some_and(is_news)) => {}
         }
     };
-    _ = timeout(HOLD, news).await;
-    // Advice first: whoever takes it must have the ledger that it was issued with.
-    let advice = context.hearsay.advice().filter(is_news);
-    Followed { update: context.feed.update_from(follow.position), advice }
+    _ = timeout(LONG_POLL_HOLD, news).await;
+    // Advice first: whoever takes it must have the cluster state that it was issued with.
+    let announcement = context.liveness.announcement().filter(is_news);
+    Followed { update: context.tail.update_from(follow.position), announcement }
 }
 
 /// Returns whether `source` answered.
 pub async fn pull(context: &Context, source: NodeId) -> bool {
-    let request = Request::Pull(context.feed.position());
+    let request = LogRequest::Pull(context.tail.position());
     let Ok(update) = context.ask(source, request, PULL_TIMEOUT).await else { return false };
     catch_up::accept(context, source, update, PULL_TIMEOUT).await;
     true
@@ -60,7 +64,7 @@ pub async fn pull(context: &Context, source: NodeId) -> bool {
 pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, wanted: Snapshot) {
     let pull = async {
         let _turn = context.pulling_through.lock().await;
-        let request = Request::PullThrough { position: context.feed.position(), wanted, source };
+        let request = LogRequest::PullThrough { position: context.tail.position(), wanted, source };
         if let Ok(update) = context.ask(relay, request, PULL_TIMEOUT).await {
             catch_up::accept(context, relay, update, PULL_TIMEOUT).await;
         }
@@ -68,19 +72,19 @@ pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, want
     unless_reached(context, wanted, pull).await;
 }
 
-/// Runs `pull` until it ends or the ledger has reached `wanted` by any means.
+/// Runs `pull` until it ends or the cluster state has reached `wanted` by any means.
 pub async fn unless_reached(context: &Context, wanted: Snapshot, pull: impl Future<Output = ()>) {
-    let mut ledgers = context.feed.changes();
+    let mut cluster_states = context.tail.changes();
     tokio::select! {
         biased;
-        _ = ledgers.wait_for(|ledger| ledger.position() >= wanted) => {}
+        _ = cluster_states.wait_for(|cluster_state| cluster_state.position() >= wanted) => {}
         () = pull => {}
     }
 }
 
 pub async fn keep_following(context: Arc<Context>) {
-    let mut leaders = context.hearsay.leader.subscribe();
-    let mut follower = Follower { context, failures: 0, stand_in: None, reported_at: Instant::now() };
+    let mut leaders = context.liveness.leader.subscribe();
+    let mut follower = Follower { context, failures: 0, last_source: None, reported_at: Instant::now() };
     loop {
         leaders.mark_unchanged();
         tokio::select! {
@@ -96,7 +100,7 @@ struct Follower {
     /// How many sources in a row have failed.
     failures: usize,
     /// The last source that brought advice. It is the second choice, if it is not the first.
-    stand_in: Option<NodeId>,
+    last_source: Option<NodeId>,
     reported_at: Instant,
 }
 
@@ -104,13 +108,13 @@ impl Follower {
     async fn follow_one_source(&mut self) {
         let sources = self.sources();
         let Some(&source) = sources.get(self.failures % sources.len().max(1)) else {
-            return sleep(BEAT).await;
+            return sleep(ANNOUNCE_INTERVAL).await;
         };
         let began = Instant::now();
         while began.elapsed() < DETOUR {
             let answered = self.poll(source).await;
-            let is_advised = self.context.hearsay.recent_advice(SOURCE_PATIENCE).is_some();
-            if !answered || !is_advised && began.elapsed() > SOURCE_PATIENCE {
+            let has_announcement = self.context.liveness.recent_announcement(SOURCE_TIMEOUT).is_some();
+            if !answered || !has_announcement && began.elapsed() > SOURCE_TIMEOUT {
                 self.failures += 1;
                 return sleep(PAUSE_AFTER_FAILURE).await;
             }
@@ -122,54 +126,55 @@ impl Follower {
 
     /// The best first. The leader needs none.
     fn sources(&self) -> Vec<NodeId> {
-        let Context { me, hearsay, feed, config, .. } = &*self.context;
-        let leader = hearsay.leader().map(|leader| leader.node);
-        if leader == Some(*me) && hearsay.recent_advice(SOURCE_PATIENCE).is_some() {
+        let Context { me, liveness, tail, config, .. } = &*self.context;
+        let leader = liveness.leader().map(|leader| leader.node);
+        if leader == Some(*me) && liveness.recent_announcement(SOURCE_TIMEOUT).is_some() {
             return Vec::new();
         }
         let mut sources = Vec::from_iter(leader);
-        if let (Some(leader), Some(advice)) = (leader, hearsay.advice()) {
-            let voters = advice.membership.voter_ids().collect();
-            let nodes: Vec<_> = feed.ledger().nodes().map(|node| node.spec.id).collect();
+        if let (Some(leader), Some(announcement)) = (leader, liveness.announcement()) {
+            let voters = announcement.membership.voter_ids().collect();
+            let nodes: Vec<_> = tail.cluster_state().nodes().map(|node| node.spec.id).collect();
             sources = path_to_leader(*me, leader, &voters, &nodes, config.settings.fan_out);
             // When advice stops, the leader is the likeliest cause, and the worst node to crowd.
             let is_child = sources.len() == 1;
-            sources.retain(|&node| !hearsay.is_suspect(node) && (is_child || node != leader));
+            sources.retain(|&node| !liveness.is_suspect(node) && (is_child || node != leader));
         }
         let mut others =
             Vec::from_iter(self.context.contacts().into_iter().filter(|id| !sources.contains(id)));
         let turn = me.0 as usize % others.len().max(1);
         others.rotate_left(turn);
-        others.sort_by_key(|&node| (Some(node) == leader, hearsay.is_suspect(node)));
+        others.sort_by_key(|&node| (Some(node) == leader, liveness.is_suspect(node)));
         sources.extend(others);
         sources.retain(|source| source != me);
         if let Some((_, rest)) = sources.split_first_mut() {
-            rest.sort_by_key(|&node| Some(node) != self.stand_in);
+            rest.sort_by_key(|&node| Some(node) != self.last_source);
         }
         sources
     }
 
     async fn poll(&mut self, source: NodeId) -> bool {
-        let Context { hearsay, feed, .. } = &*self.context;
+        let Context { liveness, tail, .. } = &*self.context;
         let mut heard = Vec::new();
-        if self.reported_at.elapsed() >= BEAT / 2 {
-            (heard, self.reported_at) = (hearsay.recently_heard(), Instant::now());
+        if self.reported_at.elapsed() >= ANNOUNCE_INTERVAL / 2 {
+            (heard, self.reported_at) = (liveness.recently_heard(), Instant::now());
         }
-        let edition = hearsay.advice().map(|advice| advice.edition);
-        let request = Request::Follow(Follow { position: feed.position(), edition, heard });
-        let Ok(Followed { update, advice }) = self.context.ask(source, request, POLL_TIMEOUT).await else {
+        let edition = liveness.announcement().map(|announcement| announcement.edition);
+        let request = LogRequest::Follow(Follow { position: tail.position(), edition, heard });
+        let Ok(Followed { update, announcement }) = self.context.ask(source, request, POLL_TIMEOUT).await
+        else {
             return false;
         };
         let had_commands = !update.is_empty();
-        // Advice is only for a node that has the ledger that it was issued with.
-        let has_caught_up = catch_up::accept(&self.context, source, update, HOLD).await;
-        if let Some(advice) = advice.filter(|_| has_caught_up) {
-            self.context.meet(&advice.membership);
-            hearsay.take_advice(advice);
-            self.stand_in = Some(source);
+        // Advice is only for a node that has the cluster state that it was issued with.
+        let has_caught_up = catch_up::accept(&self.context, source, update, LONG_POLL_HOLD).await;
+        if let Some(announcement) = announcement.filter(|_| has_caught_up) {
+            self.context.meet(&announcement.membership);
+            liveness.accept_announcement(announcement);
+            self.last_source = Some(source);
         }
         if had_commands {
-            sleep(PACE).await;
+            sleep(POLL_PAUSE).await;
         }
         true
     }

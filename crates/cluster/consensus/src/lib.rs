@@ -1,30 +1,30 @@
-//! The one log that orders a cluster's changes, and the ledger that every node derives from it.
+//! The one log that orders a cluster's changes, and the cluster state that every node derives from it.
 //!
-//! One, three or five *voters* run Raft (`voter`, `store`, `machine`), each after a [`recovery`]
+//! One, three or five *voters* run Raft (`voter`, `store`, `state_machine`), each after a [`recovery`]
 //! that makes up for an old or empty disk. Every node follows the committed commands through a tree
-//! (`follow`, `feed`, `catch_up`), which also carries who leads and who is alive (`advice`). Any node takes
-//! commits and reads to the leader (`errands`, `ways`), and the leader repairs the cluster (`repair`).
+//! (`follow`, `tail`, `catch_up`), which also carries who leads and who is alive (`announcement`). Any node takes
+//! commits and reads to the leader (`leader_requests`, `routes`), and the leader repairs the cluster (`repair`).
 //! Knowing who is there and who is alive, it also lays a large cluster out (`grid`) and takes any
 //! small call along that (`parcel`).
 
-mod advice;
 mod catch_up;
 mod config;
 mod context;
-mod errands;
-mod feed;
 mod follow;
 mod grid;
-mod machine;
+mod leader_requests;
+mod liveness;
 pub mod message;
 mod parcel;
 pub mod recovery;
 mod repair;
+mod routes;
+mod state_machine;
 mod store;
+mod tail;
 mod types;
 mod version;
 mod voter;
-mod ways;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -32,8 +32,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_model::{Lineage, NodeId, Snapshot};
-use tideline_runtime::Host;
-use tideline_state::{Command, Ledger};
+use tideline_runtime::Env;
+use tideline_state::{ClusterState, Command};
 use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -41,9 +41,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 pub use config::{Config, Settings};
 pub use grid::Grid;
 
-use advice::{BEAT, CUT_OFF_AFTER};
 use context::Context;
-use message::{Errand, Request, Served, Unserved};
+use liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};
+use message::{LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use voter::Voter;
 
 /// No request is worked on for longer, so those whose senders gave up can't pile up.
@@ -57,13 +57,13 @@ pub struct Log {
     context: Arc<Context>,
     /// Set once the store has been read, on every node: any may be given a vote.
     voter: OnceLock<Arc<Voter>>,
-    readers: mpsc::Sender<errands::Reader>,
-    ways: ways::Ways,
+    readers: mpsc::Sender<leader_requests::Reader>,
+    routes: routes::LeaderRoutes,
 }
 
 /// What a node has heard of the cluster. Advice only.
 #[derive(Clone, Debug, Default)]
-pub struct Status {
+pub struct LogStatus {
     pub leader: Option<NodeId>,
     pub voters: BTreeSet<NodeId>,
     /// Nodes that the leader has not heard of lately.
@@ -74,11 +74,11 @@ pub struct Status {
 
 impl Log {
     /// Returns at once; the node catches up in the background.
-    pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Log> {
-        let context = Arc::new(Context::new(host, network, config));
-        let (readers, waiting) = mpsc::channel(errands::MAX_WAITING_READS);
-        let (voter, ways) = Default::default();
-        let log = Arc::new(Log { context: context.clone(), voter, readers, ways });
+    pub fn start(env: Env, network: Arc<dyn Network>, config: Config) -> Arc<Log> {
+        let context = Arc::new(Context::new(env, network, config));
+        let (readers, waiting) = mpsc::channel(leader_requests::MAX_WAITING_READS);
+        let (voter, routes) = Default::default();
+        let log = Arc::new(Log { context: context.clone(), voter, readers, routes });
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));
         tokio::spawn(log.clone().join());
@@ -89,35 +89,35 @@ impl Log {
     }
 
     /// Never goes back, but starts out empty and may be behind.
-    pub fn ledger(&self) -> Arc<Ledger> {
-        self.context.feed.ledger()
+    pub fn cluster_state(&self) -> Arc<ClusterState> {
+        self.context.tail.cluster_state()
     }
 
-    /// That of every ledger that this process has had.
+    /// That of every cluster state that this process has had.
     pub fn lineage(&self) -> Lineage {
-        self.context.feed.lineage()
+        self.context.tail.lineage()
     }
 
-    pub fn changes(&self) -> watch::Receiver<Arc<Ledger>> {
-        self.context.feed.changes()
+    pub fn changes(&self) -> watch::Receiver<Arc<ClusterState>> {
+        self.context.tail.changes()
     }
 
-    /// Whether this node is in the ledger, is keeping up with a leader, and votes if it should.
+    /// Whether this node is in the cluster state, is keeping up with a leader, and votes if it should.
     pub fn is_ready(&self) -> bool {
         self.waiting_for().is_none()
     }
 
     pub fn grid(&self) -> Arc<Grid> {
-        self.context.feed.grid()
+        self.context.tail.grid()
     }
 
     pub fn seems_alive(&self, node: NodeId) -> bool {
-        self.context.hearsay.seems_alive(node)
+        self.context.liveness.seems_alive(node)
     }
 
     /// The latest that this node has heard of.
     pub fn leader(&self) -> Option<NodeId> {
-        self.context.hearsay.leader().map(|leader| leader.node)
+        self.context.liveness.leader().map(|leader| leader.node)
     }
 
     /// Fetches what `source` has of the log and this node lacks. It may bring nothing.
@@ -131,13 +131,21 @@ impl Log {
         follow::pull_through(&self.context, relay, source, wanted).await;
     }
 
-    pub fn status(&self) -> Status {
-        let hearsay = &self.context.hearsay;
-        let advice = hearsay.advice();
-        Status {
-            leader: hearsay.recent_advice(CUT_OFF_AFTER).map(|advice| advice.edition.0.node),
-            voters: advice.iter().flat_map(|advice| advice.membership.voter_ids()).collect(),
-            silent: advice.iter().flat_map(|advice| advice.missing.keys().copied()).collect(),
+    pub fn status(&self) -> LogStatus {
+        let liveness = &self.context.liveness;
+        let announcement = liveness.announcement();
+        LogStatus {
+            leader: liveness
+                .recent_announcement(CUT_OFF_AFTER)
+                .map(|announcement| announcement.edition.0.node),
+            voters: announcement
+                .iter()
+                .flat_map(|announcement| announcement.membership.voter_ids())
+                .collect(),
+            silent: announcement
+                .iter()
+                .flat_map(|announcement| announcement.missing.keys().copied())
+                .collect(),
             waiting_for: self.waiting_for(),
         }
     }
@@ -154,44 +162,46 @@ impl Log {
         let request = decode(&request)?;
         let reply = async {
             match request {
-                Request::Follow(follow) => Some(encode(&follow::answer(&self.context, from, follow).await)),
-                Request::Pull(position) => Some(encode(&self.context.feed.update_from(position))),
-                Request::PullThrough { position, wanted, source } => {
+                LogRequest::Follow(follow) => {
+                    Some(encode(&follow::answer(&self.context, from, follow).await))
+                }
+                LogRequest::Pull(position) => Some(encode(&self.context.tail.update_from(position))),
+                LogRequest::PullThrough { position, wanted, source } => {
                     follow::unless_reached(&self.context, wanted, self.pull_from(source)).await;
-                    Some(encode(&self.context.feed.update_from(position)))
+                    Some(encode(&self.context.tail.update_from(position)))
                 }
-                Request::Lead { errand, position } => {
-                    Some(encode(&(self.serve(errand, position).await, self.context.hearsay.leader())))
+                LogRequest::Lead { request, position } => {
+                    Some(encode(&(self.serve(request, position).await, self.context.liveness.leader())))
                 }
-                Request::Relay { errand, position } => {
-                    Some(encode(&(self.relay(errand, position).await, self.context.hearsay.leader())))
+                LogRequest::Relay { request, position } => {
+                    Some(encode(&(self.relay(request, position).await, self.context.liveness.leader())))
                 }
-                Request::CatchUp(ask) => Some(encode(&catch_up::answer(&self.context, ask).await)),
-                Request::Forward(parcel) => self.context.take_parcel(parcel).await,
-                Request::Meet(membership) => {
+                LogRequest::CatchUp(ask) => Some(encode(&catch_up::answer(&self.context, ask).await)),
+                LogRequest::Forward(parcel) => self.context.take_parcel(parcel).await,
+                LogRequest::Meet(membership) => {
                     self.context.meet(&membership);
                     Some(encode(&()))
                 }
-                Request::Recover(ask) => Some(encode(&self.voter.get()?.answer(ask).await?)),
-                Request::Raft(request) => self.voter.get()?.handle(request).await,
+                LogRequest::Recover(ask) => Some(encode(&self.voter.get()?.answer(ask).await?)),
+                LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
             }
         };
         timeout(HANDLING_LIMIT, reply).await.ok()?
     }
 
-    async fn serve(&self, errand: Errand, position: Snapshot) -> Served {
-        let outcome = self.voter.get().ok_or(Unserved::NotLeading)?.serve(errand).await?;
-        Ok((outcome, self.context.feed.update_from(position)))
+    async fn serve(&self, request: LeaderRequest, position: Snapshot) -> LeaderReply {
+        let outcome = self.voter.get().ok_or(LeaderError::NotLeading)?.serve(request).await?;
+        Ok((outcome, self.context.tail.update_from(position)))
     }
 
     fn waiting_for(&self) -> Option<String> {
         let Some(voter) = self.voter.get() else { return Some("its log to be read from disk".into()) };
-        let Some(advice) = self.context.hearsay.recent_advice(CUT_OFF_AFTER) else {
+        let Some(announcement) = self.context.liveness.recent_announcement(CUT_OFF_AFTER) else {
             // A recovery that its own disk holds up would blame the other voters.
             let recovering = voter.recovering().map(|reason| voter.obstacle().unwrap_or(reason));
             return Some(recovering.unwrap_or_else(|| "a leader of the log".into()));
         };
-        if advice.membership.voter_ids().any(|id| id == self.context.me)
+        if announcement.membership.voter_ids().any(|id| id == self.context.me)
             && let Some(obstacle) = voter.obstacle()
         {
             return Some(obstacle);
@@ -200,17 +210,17 @@ impl Log {
     }
 
     fn has_joined(&self) -> bool {
-        self.ledger().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
+        self.cluster_state().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
     }
 
     async fn join(self: Arc<Self>) {
-        _ = self.context.hearsay.advice.subscribe().wait_for(Option::is_some).await;
+        _ = self.context.liveness.announcement.subscribe().wait_for(Option::is_some).await;
         let command = Command::AddNodes(vec![self.context.config.me.clone()]);
         while !self.has_joined()
             && let Err(error) = self.commit(command.clone()).await
         {
-            self.context.host.failures.report("join", &error);
-            sleep(BEAT).await;
+            self.context.env.failures.report("join", &error);
+            sleep(ANNOUNCE_INTERVAL).await;
         }
         // A new log begins at version 1, in which no node can work any more.
         while let Err(error) = self.require_version(self.versions().oldest, "this program").await {
@@ -221,13 +231,13 @@ impl Log {
 
     /// Left to the first searches, the handshakes of a whole cluster would come at once, and in their way.
     async fn keep_linking(self: Arc<Self>) {
-        let mut grids = self.context.feed.grids();
+        let mut grids = self.context.tail.grids();
         grids.mark_changed();
         while grids.changed().await.is_ok() {
             while timeout(GRID_SETTLES_IN, grids.changed()).await.is_ok() {}
             for node in self.grid().neighbours().filter(|&node| self.seems_alive(node)) {
-                let request = Request::Pull(self.context.feed.position());
-                _ = self.context.ask::<feed::Update>(node, request, LINKING_TIMEOUT).await;
+                let request = LogRequest::Pull(self.context.tail.position());
+                _ = self.context.ask::<tail::LogUpdate>(node, request, LINKING_TIMEOUT).await;
                 sleep(LINKING_PAUSE).await;
             }
         }

@@ -11,35 +11,43 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Error, NodeId, Snapshot};
 use tideline_state::{Command, Outcome};
 
-use crate::advice::{Advice, Edition};
 use crate::catch_up;
-use crate::feed::Update;
+use crate::liveness::{Announcement, Edition};
 use crate::parcel::Parcel;
-use crate::recovery::{Ask, Report};
+use crate::recovery::{RecoveryRequest, VoterReport};
+use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub enum LogRequest {
     /// [`Followed`], once there is news or a while has passed.
     Follow(Follow),
-    /// The [`Update`] from this position, at once.
+    /// The [`LogUpdate`] from this position, at once.
     Pull(Snapshot),
     /// The same, but a node that has yet to reach `wanted` first pulls from `source`.
     PullThrough { position: Snapshot, wanted: Snapshot, source: NodeId },
-    /// [`Served`], and the latest leader that the node knows of.
-    Lead { errand: Errand, position: Snapshot },
+    /// [`LeaderReply`], and the latest leader that the node knows of.
+    Lead {
+        #[serde(rename = "errand")]
+        request: LeaderRequest,
+        position: Snapshot,
+    },
     /// `()`. The members by the sender's log, with their addresses.
     Meet(Membership),
-    /// [`Surveyed`].
-    Recover(Ask),
+    /// [`RecoveryReply`].
+    Recover(RecoveryRequest),
     /// No reply from a node that is not running Raft, or is unable to take part.
     Raft(RaftRequest),
     /// As for `Lead`, from a node that takes the errand to the leader.
-    Relay { errand: Errand, position: Snapshot },
+    Relay {
+        #[serde(rename = "errand")]
+        request: LeaderRequest,
+        position: Snapshot,
+    },
     /// The sealed reply of the node that it is for.
     Forward(Parcel),
-    /// [`catch_up::Reply`].
-    CatchUp(catch_up::Ask),
+    /// [`catch_up::CatchUpReply`].
+    CatchUp(catch_up::CatchUpRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,24 +60,25 @@ pub struct Follow {
 
 #[derive(Serialize, Deserialize)]
 pub struct Followed {
-    pub update: Update,
-    pub advice: Option<Arc<Advice>>,
+    pub update: LogUpdate,
+    #[serde(rename = "advice")]
+    pub announcement: Option<Arc<Announcement>>,
 }
 
 /// What only the leader can do.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Errand {
+pub enum LeaderRequest {
     /// Appends each command as an entry of its own, all with one sync and one round to the voters.
     Commit(Vec<Arc<Command>>),
     /// Confirms with a majority that it still leads.
     Read,
 }
 
-/// The outcome of each command, and what brings the asker's ledger up to the leader's.
-pub type Served = Result<(Vec<Outcome>, Update), Unserved>;
+/// The outcome of each command, and what brings the asker's cluster state up to the leader's.
+pub type LeaderReply = Result<(Vec<Outcome>, LogUpdate), LeaderError>;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Unserved {
+pub enum LeaderError {
     /// Nothing was put in the log.
     NotLeading,
     /// Nothing was put in the log, and asking again at once would not help.
@@ -79,8 +88,8 @@ pub enum Unserved {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Surveyed {
-    pub report: Report,
+pub struct RecoveryReply {
+    pub report: VoterReport,
     /// For the voters' addresses.
     pub membership: Membership,
 }
@@ -101,13 +110,14 @@ pub enum RaftRequest {
     Campaign,
     /// Whether the receiver takes itself for the leader.
     Leads,
-    /// An optional [`Doubt`], once the receiver has called the leader.
-    Doubt,
+    /// An optional [`Suspicion`], once the receiver has called the leader.
+    #[serde(rename = "Doubt")]
+    Suspect,
 }
 
 /// From a voter that finds the leader late.
 #[derive(Serialize, Deserialize)]
-pub struct Doubt {
+pub struct Suspicion {
     pub vote: Vote,
     pub last: Option<LogId>,
     /// An election is under way or only just over, and a second heir would spoil it.

@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Log;
 use crate::context::Context;
-use crate::message::Request;
+use crate::message::LogRequest;
 
 /// What a relay may hold of calls that are unanswered. It refuses more, and they take another way.
 const MAX_PASSING_BYTES: usize = 64 << 20;
@@ -104,9 +104,9 @@ impl Log {
         }
         let parcel = context.parcel(to, service, request, limit);
         let relays = grid.relays_to(to).filter(|&relay| self.seems_alive(relay));
-        let (ways, mut replies) = (Vec::from_iter(relays.chain([to])), FuturesUnordered::new());
-        for (way, head_start) in ways.into_iter().zip(HEAD_STARTS) {
-            replies.push(context.send_parcel(way, &parcel));
+        let (routes, mut replies) = (Vec::from_iter(relays.chain([to])), FuturesUnordered::new());
+        for (route, head_start) in routes.into_iter().zip(HEAD_STARTS) {
+            replies.push(context.send_parcel(route, &parcel));
             if let Ok(Some(Some(reply))) = timeout_at(began + limit.mul_f64(head_start), replies.next()).await
             {
                 return Some(reply);
@@ -128,7 +128,7 @@ impl Log {
 
 impl Context {
     pub fn parcel(&self, to: NodeId, service: Service, request: Bytes, timeout: Duration) -> Parcel {
-        let (nonce, seal) = (self.host.random(), Digest::default());
+        let (nonce, seal) = (self.env.random(), Digest::default());
         let unsealed = Parcel { to, service, request, timeout, nonce, seal };
         Parcel { seal: unsealed.digest(), ..unsealed }
     }
@@ -165,7 +165,7 @@ impl Context {
     }
 
     async fn post(&self, to: NodeId, parcel: Parcel) -> Option<Bytes> {
-        let (timeout, request) = (parcel.timeout, encode(&Request::Forward(parcel)));
+        let (timeout, request) = (parcel.timeout, encode(&LogRequest::Forward(parcel)));
         self.network.call(to, Service::Log, request, timeout).await.ok()
     }
 }

@@ -8,11 +8,11 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
 use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
-use tideline_state::{Command, Health, Ledger, plan_moves, plan_voters};
+use tideline_state::{ClusterState, Command, Health, plan_moves, plan_voters};
 use tokio::time::{Instant, sleep};
 
-use crate::advice::Advice;
 use crate::context::Context;
+use crate::liveness::Announcement;
 use crate::store::Store;
 use crate::types::{LogId, Proposal, Raft, members};
 
@@ -25,7 +25,7 @@ struct Repair<'a> {
     raft: &'a Raft,
     /// A count of ticks, and when it was first seen.
     ticked: (u64, Instant),
-    /// The ledger's position and the missing nodes for which no move was wanted. Planning reads every
+    /// The cluster state's position and the missing nodes for which no move was wanted. Planning reads every
     /// shard, and would only find the same.
     settled: Option<(Snapshot, BTreeMap<NodeId, Health>)>,
 }
@@ -34,23 +34,25 @@ pub async fn keep_repairing(context: &Context, raft: &Raft, store: &Store) {
     let mut repair = Repair { context, raft, ticked: (0, Instant::now()), settled: None };
     loop {
         sleep(ROUND).await;
-        if let Some(advice) = context.hearsay.recent_advice(ROUND).filter(|_| store.failure().is_none()) {
-            repair.round(&advice).await;
+        if let Some(announcement) =
+            context.liveness.recent_announcement(ROUND).filter(|_| store.failure().is_none())
+        {
+            repair.round(&announcement).await;
         }
     }
 }
 
 impl Repair<'_> {
-    async fn round(&mut self, advice: &Advice) {
-        let ledger = self.context.feed.ledger();
-        let (tick, moves) = (self.tick(&ledger), self.moves(&ledger, advice));
+    async fn round(&mut self, announcement: &Announcement) {
+        let cluster_state = self.context.tail.cluster_state();
+        let (tick, moves) = (self.tick(&cluster_state), self.moves(&cluster_state, announcement));
         for command in tick.into_iter().chain(moves) {
             tracing::info!(?command, "upkeep");
             if let Err(error) = self.raft.client_write(Proposal(Arc::new(command))).await {
                 self.report(error);
             }
         }
-        if let Some(change) = self.next_change_of_members(&ledger, advice) {
+        if let Some(change) = self.next_change_of_members(&cluster_state, announcement) {
             tracing::info!(?change, "changing the voters");
             if let Err(error) = self.raft.change_membership(change, false).await {
                 self.report(error);
@@ -59,43 +61,47 @@ impl Repair<'_> {
     }
 
     fn report(&self, error: impl ToString) {
-        self.context.host.failures.report("repair", &Error::new(ErrorCode::NoQuorum, error.to_string()));
+        self.context.env.failures.report("repair", &Error::new(ErrorCode::NoQuorum, error.to_string()));
     }
 
-    fn moves(&mut self, ledger: &Ledger, advice: &Advice) -> Vec<Command> {
-        let facts = (ledger.position(), advice.missing.clone());
+    fn moves(&mut self, cluster_state: &ClusterState, announcement: &Announcement) -> Vec<Command> {
+        let facts = (cluster_state.position(), announcement.missing.clone());
         if self.settled.as_ref() == Some(&facts) {
             return Vec::new();
         }
-        let moves =
-            plan_moves(ledger, |node| advice.health(node), self.context.config.settings.concurrent_moves);
+        let moves = plan_moves(
+            cluster_state,
+            |node| announcement.health(node),
+            self.context.config.settings.concurrent_moves,
+        );
         self.settled = moves.is_empty().then_some(facts);
         moves
     }
 
-    fn tick(&mut self, ledger: &Ledger) -> Option<Command> {
-        if self.ticked.0 != ledger.ticks() {
-            self.ticked = (ledger.ticks(), Instant::now());
+    fn tick(&mut self, cluster_state: &ClusterState) -> Option<Command> {
+        if self.ticked.0 != cluster_state.ticks() {
+            self.ticked = (cluster_state.ticks(), Instant::now());
         }
         let is_due = self.ticked.1.elapsed() >= self.context.config.settings.tick_interval;
-        is_due.then_some(Command::Tick(ledger.ticks() + 1))
+        is_due.then_some(Command::Tick(cluster_state.ticks() + 1))
     }
 
     /// A new voter is first a learner, until it has caught up.
     fn next_change_of_members(
         &self,
-        ledger: &Ledger,
-        advice: &Advice,
+        cluster_state: &ClusterState,
+        announcement: &Announcement,
     ) -> Option<ChangeMembers<NodeId, BasicNode>> {
         let now = self.raft.metrics().borrow_watched().clone();
         let voters = match now.membership_config.get_joint_config().as_slice() {
             [voters] => voters,
             halfway => return Some(ChangeMembers::ReplaceAllVoters(halfway.last()?.clone())),
         };
-        let wanted = plan_voters(ledger, |node| advice.health(node), voters, self.context.config.voters);
+        let wanted =
+            plan_voters(cluster_state, |node| announcement.health(node), voters, self.context.config.voters);
         let members = members(&now.membership_config);
         let unwanted: BTreeSet<_> = &(&members - voters) - &wanted;
-        let with_address = |&id| Some((id, BasicNode::new(&ledger.node(id)?.spec.address)));
+        let with_address = |&id| Some((id, BasicNode::new(&cluster_state.node(id)?.spec.address)));
         let missing: BTreeMap<_, _> = wanted.difference(&members).filter_map(with_address).collect();
         let is_caught_up = |node| {
             let matched = now.replication.as_ref().and_then(|matched| *matched.get(node)?);

@@ -4,7 +4,7 @@ use tideline_model::{Error, ErrorCode, Result, Version, VersionRange};
 use tideline_state::Command;
 
 use crate::Log;
-use crate::message::Errand;
+use crate::message::LeaderRequest;
 
 impl Log {
     /// What this node's program supports.
@@ -17,12 +17,12 @@ impl Log {
     /// It raises the cluster's version if every node supports that, and otherwise fails with `conflict`. So the
     /// version rises only when something needs it, and until then a node can go back to its earlier program.
     pub async fn require_version(&self, version: Version, feature: &str) -> Result<()> {
-        if self.ledger().version() >= version {
+        if self.cluster_state().version() >= version {
             return Ok(());
         }
         // Refusals that can be foreseen are kept out of the log.
-        self.fresh().await?.require_support_for(version).map_err(|error| error.within(feature))?;
-        let outcome = self.run(Errand::Commit(vec![Command::RaiseVersion(version).into()])).await;
+        self.read_index().await?.require_support_for(version).map_err(|error| error.within(feature))?;
+        let outcome = self.run(LeaderRequest::Commit(vec![Command::RaiseVersion(version).into()])).await;
         // Whatever became of the raise, the feature itself has had no effect.
         let outcome = outcome.map_err(|error| match error.code {
             ErrorCode::OutcomeUnknown => self.no_quorum(),
@@ -34,7 +34,7 @@ impl Log {
 
     /// Every commit does this. A caller that joins commands of several clients can do it first, to refuse only one.
     pub async fn require_version_for(&self, command: &Command) -> Result<()> {
-        if self.ledger().version() >= command.since() {
+        if self.cluster_state().version() >= command.since() {
             return Ok(());
         }
         self.require_version(command.since(), &command.name()).await

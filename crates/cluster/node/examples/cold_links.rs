@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tideline_corpus::Dice;
 use tideline_model::{Change, Document, NodeId, Ranking, Search, TextQuery, Write};
 use tideline_node::{Config, Node, Settings};
-use tideline_runtime::{Host, MemoryDisk};
+use tideline_runtime::{Env, MemoryDisk};
 use tideline_scan::Engine;
 use tideline_search::Options;
 use tideline_state::{CollectionSpec, NodeSpec};
@@ -58,13 +58,13 @@ impl Links {
     }
 }
 
-struct Door {
+struct Inbound {
     id: NodeId,
     node: Arc<Node>,
     links: Arc<Mutex<Links>>,
 }
 
-impl Door {
+impl Inbound {
     async fn cross(&self, from: NodeId, hop: Duration) {
         if from != self.id {
             let departure = self.links.lock().departure(from, self.id);
@@ -74,7 +74,7 @@ impl Door {
 }
 
 #[async_trait]
-impl Handler for Door {
+impl Handler for Inbound {
     async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
         self.cross(from, HOP).await;
         let reply = self.node.clone().call(from, service, request).await;
@@ -83,7 +83,7 @@ impl Handler for Door {
     }
 
     fn frame(&self, from: NodeId, frame: Bytes) {
-        let door = Door { id: self.id, node: self.node.clone(), links: self.links.clone() };
+        let door = Inbound { id: self.id, node: self.node.clone(), links: self.links.clone() };
         tokio::spawn(async move {
             door.cross(from, FRAME_HOP).await;
             door.node.frame(from, frame);
@@ -119,7 +119,7 @@ async fn main() -> Result<()> {
 
 /// How long the searches took, and the writes. One that failed took for ever.
 async fn run(nodes: &[Arc<Node>], time: Duration) -> [Vec<Duration>; 2] {
-    let mut dice = Dice::new(&[nodes[0].log.ledger().position().0]);
+    let mut dice = Dice::new(&[nodes[0].log.cluster_state().position().0]);
     let (mut searches, mut writes) = (JoinSet::new(), JoinSet::new());
     for number in 0..WRITES_A_SECOND * time.as_secs() as u32 {
         let document =
@@ -152,12 +152,12 @@ fn start_node(id: NodeId, hub: &LocalHub, links: Arc<Mutex<Links>>) -> Arc<Node>
         me: NodeSpec { id, name: name.clone(), machine: name, ..NodeSpec::default() },
         seeds: (1..=VOTERS).map(|id| (NodeId(id), String::new())).collect(),
         voters: VOTERS as usize,
-        marks: Arc::new(MemoryDisk::default()),
+        bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings::default(),
     };
-    let (network, host) = (hub.join(id), Host::simulated(Arc::new(MemoryDisk::default()), id.0.into()));
-    let node = Node::start(host, network.clone(), config);
-    network.serve(Arc::new(Door { id, node: node.clone(), links }));
+    let (network, env) = (hub.join(id), Env::simulated(Arc::new(MemoryDisk::default()), id.0.into()));
+    let node = Node::start(env, network.clone(), config);
+    network.serve(Arc::new(Inbound { id, node: node.clone(), links }));
     node
 }

@@ -1,9 +1,9 @@
 //! One node, assembled. The program, the tests and the simulation all start nodes this way, and
-//! differ only in the [`Host`] and the [`Network`] that they pass.
+//! differ only in the [`Env`] and the [`Network`] that they pass.
 
-mod custody;
-mod notary;
 mod preconditions;
+mod retention;
+mod signer;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -11,23 +11,23 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-pub use notary::Notary;
+pub use signer::ReceiptSigner;
 use tideline_consensus::Log;
 use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
-use tideline_runtime::{Disk, Host, Purpose};
+use tideline_runtime::{Disk, Env, Purpose};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
 use tideline_state::{ApiKey, Collection, CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Handler, Network, Service};
-pub use writes::{MAX_PATCHED_DOCUMENTS, Writer};
+pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
 
 /// The first four fields are those of [`tideline_consensus::Config`].
 pub struct Config {
     pub me: NodeSpec,
     pub seeds: BTreeMap<NodeId, String>,
     pub voters: usize,
-    pub marks: Arc<dyn Disk>,
+    pub bootstrap_disk: Arc<dyn Disk>,
     pub engine: Engine,
     pub settings: Settings,
 }
@@ -51,34 +51,38 @@ impl Settings {
 }
 
 pub struct Node {
-    pub host: Host,
+    pub env: Env,
     pub log: Arc<Log>,
     pub replication: Arc<Replication>,
     pub searcher: Arc<Searcher>,
     pub engine: Engine,
-    pub notary: Arc<Notary>,
+    pub signer: Arc<ReceiptSigner>,
 }
 
 impl Node {
     /// Returns at once. The caller hands the node to its network, and it catches up from there.
-    pub fn start(host: Host, network: Arc<dyn Network>, config: Config) -> Arc<Node> {
-        let Config { me, seeds, voters, marks, engine, settings } = config;
-        let host = host.with_scheduler(engine.scheduler().clone());
-        let log_config =
-            tideline_consensus::Config { me, seeds, voters, marks: marks.clone(), settings: settings.log };
-        let log = Log::start(host.clone(), network.clone(), log_config);
-        let notary = Notary::start(host.clone(), marks, log.clone(), network.me());
-        let replication =
-            Replication::start(host.clone(), network.clone(), log.clone(), settings.replication);
+    pub fn start(env: Env, network: Arc<dyn Network>, config: Config) -> Arc<Node> {
+        let Config { me, seeds, voters, bootstrap_disk, engine, settings } = config;
+        let env = env.with_scheduler(engine.scheduler().clone());
+        let log_config = tideline_consensus::Config {
+            me,
+            seeds,
+            voters,
+            bootstrap_disk: bootstrap_disk.clone(),
+            settings: settings.log,
+        };
+        let log = Log::start(env.clone(), network.clone(), log_config);
+        let signer = ReceiptSigner::start(env.clone(), bootstrap_disk, log.clone(), network.me());
+        let replication = Replication::start(env.clone(), network.clone(), log.clone(), settings.replication);
         let searcher = Searcher::start(
-            host.clone(),
+            env.clone(),
             network,
             log.clone(),
             replication.clone(),
             engine.clone(),
             settings.search,
         );
-        Arc::new(Node { host, log, replication, searcher, engine, notary })
+        Arc::new(Node { env, log, replication, searcher, engine, signer })
     }
 
     /// Whether every replica here serves, and the node votes if it is a voter.
@@ -89,16 +93,16 @@ impl Node {
     /// Fine if the collection exists already with these settings.
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Arc<Collection>> {
         spec.schema.check()?;
-        let ledger = self.log.fresh().await?;
-        if ledger.collection(&spec.name).is_err() {
+        let cluster_state = self.log.read_index().await?;
+        if cluster_state.collection(&spec.name).is_err() {
             spec.schema.attributes.keys().try_for_each(|name| Schema::check_new_name(name))?;
-            // Every node keeps every collection in its ledger, so this one's memory stands for the others'.
+            // Every node keeps every collection in its cluster state, so this one's memory stands for the others'.
             let shards = u64::from(spec.shards.unwrap_or(1).min(Collection::MAX_SHARDS));
-            drop(self.host.memory.reserve(shards * EMPTY_REPLICA_BYTES, Purpose::Growth)?);
+            drop(self.env.memory.reserve(shards * EMPTY_REPLICA_BYTES, Purpose::Growth)?);
         }
-        ledger.require_nodes_for(&spec)?;
-        let id = self.commit(Command::CreateCollection { spec, seen: ledger.position() }).await?;
-        self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
+        cluster_state.require_nodes_for(&spec)?;
+        let id = self.commit(Command::CreateCollection { spec, seen: cluster_state.position() }).await?;
+        self.log.cluster_state().collection_by_id(CollectionId(id.0)).cloned()
     }
 
     /// Fine for those that the collection has already with the same types.
@@ -111,15 +115,15 @@ impl Node {
         // The log would refuse it too, but only after it had stored up to 64 MiB of names.
         collection.schema.with_attributes(&attributes)?;
         self.commit(Command::AddAttributes { collection: collection.id, attributes }).await?;
-        self.log.ledger().collection_by_id(collection.id).cloned()
+        self.log.cluster_state().collection_by_id(collection.id).cloned()
     }
 
     pub async fn collection(&self, name: &str) -> Result<Arc<Collection>> {
-        self.log.fresh().await?.collection(name).cloned()
+        self.log.read_index().await?.collection(name).cloned()
     }
 
     pub async fn collections(&self) -> Result<Vec<Arc<Collection>>> {
-        Ok(self.log.fresh().await?.collections().cloned().collect())
+        Ok(self.log.read_index().await?.collections().cloned().collect())
     }
 
     pub async fn drop_collection(&self, name: &str) -> Result<()> {
@@ -145,8 +149,8 @@ impl Node {
     }
 
     async fn node_named(&self, name: &str) -> Result<NodeId> {
-        let ledger = self.log.fresh().await?;
-        let id = ledger.nodes().find(|node| node.spec.name == name).map(|node| node.spec.id);
+        let cluster_state = self.log.read_index().await?;
+        let id = cluster_state.nodes().find(|node| node.spec.name == name).map(|node| node.spec.id);
         id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no node named {name}")))
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tideline_model::{AdmittedWall, Change, DocId, Error, ErrorCode, Patch, Presence, Result, Write};
 use tideline_replication::Checked;
-use tideline_state::Ledger;
+use tideline_state::ClusterState;
 
 use crate::Node;
 
@@ -55,12 +55,13 @@ impl<'a> Preconditions<'a> {
     }
 
     /// Without a wall, nothing has to stay as it was found: a patch of a document that is deleted next does nothing.
-    pub async fn check(&self, ledger: Arc<Ledger>) -> Result<Option<Checked>> {
-        if self.wall.is_none() && self.are_all_here(&ledger)? {
+    pub async fn check(&self, cluster_state: Arc<ClusterState>) -> Result<Option<Checked>> {
+        if self.wall.is_none() && self.are_all_here(&cluster_state)? {
             return Ok(None);
         }
         let filter = self.wall.as_ref().map(AdmittedWall::filter);
-        let (at, presence) = self.node.searcher.presence(&ledger, self.collection, &self.ids, filter).await?;
+        let (at, presence) =
+            self.node.searcher.presence(&cluster_state, self.collection, &self.ids, filter).await?;
         // A document beyond the wall is absent, in the same words as one that is.
         if let Some(place) = presence[..self.required].iter().position(|&it| it != Presence::Passes) {
             let message = format!("{} has no document {:?}", self.collection, self.ids[place].as_str());
@@ -75,8 +76,8 @@ impl<'a> Preconditions<'a> {
     }
 
     /// Saves a small patch its round to the shards, where this node has replicas of them.
-    fn are_all_here(&self, ledger: &Ledger) -> Result<bool> {
-        let collection = ledger.collection(self.collection)?;
+    fn are_all_here(&self, cluster_state: &ClusterState) -> Result<bool> {
+        let collection = cluster_state.collection(self.collection)?;
         let is_here = |id| self.node.replication.surely_has(collection, id);
         Ok(self.ids.len() <= MAX_LOCAL_LOOK_UPS && self.ids.iter().all(is_here))
     }

@@ -26,14 +26,14 @@ const QUICK_CHANGES: usize = 16;
 
 /// Where a write goes, and under whose keys.
 #[derive(Clone, Copy)]
-pub struct Writer<'a> {
+pub struct WriteTarget<'a> {
     pub collection: &'a str,
     pub idempotency_key: Option<&'a str>,
     /// The filter that the API key forces.
     pub wall: Option<&'a Wall>,
 }
 
-impl Writer<'_> {
+impl WriteTarget<'_> {
     /// Behind another wall the same key is another key, or a conflict would tell of its use.
     fn key(&self) -> Option<String> {
         let key = self.idempotency_key?;
@@ -44,36 +44,40 @@ impl Writer<'_> {
 impl Node {
     /// Refused whole if a document to patch doesn't exist. Behind a wall it is also refused unless the wall
     /// admits each new version, and each that is replaced or deleted.
-    pub async fn write(&self, writer: Writer<'_>, write: Write) -> Result<Snapshot> {
-        let name = writer.key();
+    pub async fn write(&self, target: WriteTarget<'_>, write: Write) -> Result<Snapshot> {
+        let name = target.key();
         let required: Vec<DocId> = write.patches().map(|patch| patch.id.clone()).collect();
         if required.is_empty() {
             return self
-                .commit_write(writer, write, name.as_deref().map(IdempotencyKey::new), required)
+                .commit_write(target, write, name.as_deref().map(IdempotencyKey::new), required)
                 .await;
         }
         let (write, request) = self.salted(write).await;
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, request));
-        self.commit_write(writer, write, key, required).await
+        self.commit_write(target, write, key, required).await
     }
 
     /// Returns the write's number, and how many documents the filter chose.
-    pub async fn patch_by_filter(&self, writer: Writer<'_>, patch: PatchByFilter) -> Result<(Snapshot, u64)> {
-        let name = writer.key();
+    pub async fn patch_by_filter(
+        &self,
+        target: WriteTarget<'_>,
+        patch: PatchByFilter,
+    ) -> Result<(Snapshot, u64)> {
+        let name = target.key();
         let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, patch.request));
-        let number = match self.resolve(writer.collection, patch).await {
+        let number = match self.resolve(target.collection, patch).await {
             Ok((write, _memory)) => {
                 let count = write.changes.len() as u64;
-                let number = self.commit_write(writer, write, key, Vec::new()).await?;
+                let number = self.commit_write(target, write, key, Vec::new()).await?;
                 if key.is_none() {
                     return Ok((number, count));
                 }
                 number
             }
-            Err(error) => self.first_answer_or(error, writer, key).await?,
+            Err(error) => self.first_answer_or(error, target, key).await?,
         };
         // The number may be that of an earlier try, which chose other documents.
-        let count = self.searcher.write_size(writer.collection, number).await.map_err(|error| {
+        let count = self.searcher.write_size(target.collection, number).await.map_err(|error| {
             let message = format!("the patch is write {number}, but it could not be counted: {error}");
             Error::new(ErrorCode::OutcomeUnknown, message)
         })?;
@@ -89,7 +93,7 @@ impl Node {
             write.salt(seed);
             (write, request)
         };
-        if is_quick { salt() } else { self.host.compute_in(Lane::Long, salt).await }
+        if is_quick { salt() } else { self.env.compute_in(Lane::Long, salt).await }
     }
 
     /// The salted patches of the documents that the filter chooses, and the memory for coordinating them.
@@ -108,7 +112,7 @@ impl Node {
             write.salt(seed);
             Ok((write, memory))
         };
-        self.host.compute_in(Lane::Long, patches).await
+        self.env.compute_in(Lane::Long, patches).await
     }
 
     /// All ids of a listing, from one snapshot, unless there are more than `most`.
@@ -130,7 +134,7 @@ impl Node {
             // A request of a hundred bytes can grow to hundreds of megabytes here.
             let bytes =
                 answer.hits.iter().map(|hit| BYTES_PER_PATCH + COPIES_OF_AN_ID * hit.key.id.as_str().len());
-            memory.push(self.host.memory.reserve(bytes.sum::<usize>() as u64, Purpose::Growth)?);
+            memory.push(self.env.memory.reserve(bytes.sum::<usize>() as u64, Purpose::Growth)?);
             page.snapshot = Some(answer.snapshot);
             page.after = answer.hits.last().map(|hit| hit.key.clone());
             ids.extend(answer.hits.into_iter().map(|hit| hit.key.id));
@@ -144,7 +148,7 @@ impl Node {
     async fn first_answer_or(
         &self,
         error: Error,
-        writer: Writer<'_>,
+        target: WriteTarget<'_>,
         key: Option<IdempotencyKey<'_>>,
     ) -> Result<Snapshot> {
         use ErrorCode::*;
@@ -152,18 +156,18 @@ impl Node {
         let Some(key) = key.filter(|_| !matches!(error.code, InvalidRequest | Overloaded | NoQuorum)) else {
             return Err(error);
         };
-        self.replication.first_answer(writer.collection, key).await.unwrap_or(Err(error))
+        self.replication.first_answer(target.collection, key).await.unwrap_or(Err(error))
     }
 
     /// The documents in `required` must exist.
     async fn commit_write(
         &self,
-        writer: Writer<'_>,
+        target: WriteTarget<'_>,
         write: Write,
         key: Option<IdempotencyKey<'_>>,
         required: Vec<DocId>,
     ) -> Result<Snapshot> {
-        let Writer { collection, wall, .. } = writer;
+        let WriteTarget { collection, wall, .. } = target;
         if wall.is_none() && required.is_empty() {
             return self.replication.write_if(collection, write, key, None).await;
         }
@@ -176,7 +180,7 @@ impl Node {
             None => None,
         };
         let preconditions = Preconditions::new(self, collection, &write, required, wall)?;
-        let check = |ledger| preconditions.check(ledger).map_err(as_write_error).boxed();
+        let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         self.replication.write_if(collection, write, key, Some(&check)).await
     }
 }

@@ -7,16 +7,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{RankKey, ShardId, Statistics};
 
-use crate::{AttemptId, Basis, Ending, Frame, Reply};
+use crate::{AttemptId, Ending, Frame, Reply, ScoringBasis};
 
 /// A few frames cost little, and batching them would save next to nothing.
 const LEAST_BATCHED: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Batch {
+pub enum ReplyBatch {
     /// Of shards that ended alike, each with all its hits.
     Endings {
-        basis: Basis,
+        basis: ScoringBasis,
         floor: Option<RankKey>,
         shards: Vec<ShardEnding>,
     },
@@ -27,7 +27,7 @@ pub enum Batch {
 /// share of the statistics the documents, the tokens, `related` and `holding`.
 type ShardEnding = (ShardId, Vec<RankKey>, Option<u64>, u64, u64, u64, Vec<u64>);
 
-impl Batch {
+impl ReplyBatch {
     /// Frames for the replies, in their order. A batch holds at most `page` replies, and as many hits.
     /// Only answers that are known to be small should be passed.
     pub fn pack(attempt: AttemptId, replies: Vec<Reply>, page: usize) -> Vec<Frame> {
@@ -41,7 +41,8 @@ impl Batch {
             let is_joining = matches!(frames.last(), Some(Frame::Batch(_, open)) if has_room && open.fits(attempt, &reply));
             if !is_joining {
                 size = 0;
-                frames.extend(Batch::empty_for(attempt, &reply).map(|batch| Frame::Batch(attempt, batch)));
+                frames
+                    .extend(ReplyBatch::empty_for(attempt, &reply).map(|batch| Frame::Batch(attempt, batch)));
             }
             match frames.last_mut() {
                 Some(Frame::Batch(_, open)) if open.fits(attempt, &reply) => open.push(reply),
@@ -54,10 +55,10 @@ impl Batch {
 
     pub fn unpack(self, attempt: AttemptId, mut take: impl FnMut(Reply)) {
         match self {
-            Batch::Answers(answers) => {
+            ReplyBatch::Answers(answers) => {
                 answers.into_iter().for_each(|(shard, answer)| take(Reply::Answer(shard, answer)));
             }
-            Batch::Endings { basis, floor, shards } => {
+            ReplyBatch::Endings { basis, floor, shards } => {
                 for (shard, hits, count, documents, tokens, related, holding) in shards {
                     let share = Statistics { documents, tokens, holding, related };
                     let ending = Ending {
@@ -78,9 +79,9 @@ impl Batch {
     fn empty_for(attempt: AttemptId, reply: &Reply) -> Option<Self> {
         let batch = match reply {
             Reply::Ended(.., Ending { basis, floor, .. }) => {
-                Batch::Endings { basis: *basis, floor: floor.clone(), shards: Vec::new() }
+                ReplyBatch::Endings { basis: *basis, floor: floor.clone(), shards: Vec::new() }
             }
-            _ => Batch::Answers(Vec::new()),
+            _ => ReplyBatch::Answers(Vec::new()),
         };
         batch.fits(attempt, reply).then_some(batch)
     }
@@ -88,8 +89,8 @@ impl Batch {
     /// Whether the reply would be unpacked as it is.
     fn fits(&self, attempt: AttemptId, reply: &Reply) -> bool {
         match (self, reply) {
-            (Batch::Answers(_), Reply::Answer(..)) => true,
-            (Batch::Endings { basis, floor, .. }, Reply::Ended(_, hits, ending)) => {
+            (ReplyBatch::Answers(_), Reply::Answer(..)) => true,
+            (ReplyBatch::Endings { basis, floor, .. }, Reply::Ended(_, hits, ending)) => {
                 ending.attempt == attempt
                     && ending.basis == *basis
                     && ending.floor == *floor
@@ -101,8 +102,8 @@ impl Batch {
 
     fn push(&mut self, reply: Reply) {
         match (self, reply) {
-            (Batch::Answers(answers), Reply::Answer(shard, answer)) => answers.push((shard, answer)),
-            (Batch::Endings { shards, .. }, Reply::Ended(shard, hits, Ending { share, count, .. })) => {
+            (ReplyBatch::Answers(answers), Reply::Answer(shard, answer)) => answers.push((shard, answer)),
+            (ReplyBatch::Endings { shards, .. }, Reply::Ended(shard, hits, Ending { share, count, .. })) => {
                 let Statistics { documents, tokens, holding, related } = share;
                 shards.push((shard, hits, count, documents, tokens, related, holding));
             }
@@ -127,7 +128,7 @@ mod tests {
     fn reply((shard, (kind, hits)): (u32, (u8, u8))) -> Reply {
         let ending = Ending {
             attempt: AttemptId { number: (kind == 0).into(), ..AttemptId::default() },
-            basis: Basis { snapshot: Snapshot((kind == 1).into()), ..Basis::default() },
+            basis: ScoringBasis { snapshot: Snapshot((kind == 1).into()), ..ScoringBasis::default() },
             share: Statistics { documents: 1, tokens: 2, holding: vec![shard.into()], related: 3 },
             floor: (kind != 2).then(|| key(0)),
             hits: u32::from(hits) + u32::from(kind == 3),
@@ -145,11 +146,11 @@ mod tests {
         fn unpacking_gives_what_was_packed(choices in vec((0..30u8, 0..5u8), 0..40), page in 4..20usize) {
             let (attempt, replies) = (AttemptId::default(), Vec::from_iter((0..).zip(choices).map(reply)));
             let mut unpacked = Vec::new();
-            for frame in Batch::pack(attempt, replies.clone(), page) {
+            for frame in ReplyBatch::pack(attempt, replies.clone(), page) {
                 match frame {
                     Frame::Reply(_, reply) => unpacked.push(reply),
                     Frame::Batch(attempt, batch) => {
-                        if let Batch::Endings { shards, .. } = &batch {
+                        if let ReplyBatch::Endings { shards, .. } = &batch {
                             prop_assert!(shards.iter().map(|it| it.1.len().max(1)).sum::<usize>() <= page);
                         }
                         batch.unpack(attempt, |reply| unpacked.push(reply));
@@ -164,6 +165,6 @@ mod tests {
     #[test]
     fn endings_that_are_alike_take_one_frame() {
         let replies = (0..400).map(|shard| reply((shard, (9, 1)))).collect();
-        assert_eq!(Batch::pack(AttemptId::default(), replies, 1024).len(), 1);
+        assert_eq!(ReplyBatch::pack(AttemptId::default(), replies, 1024).len(), 1);
     }
 }

@@ -9,7 +9,7 @@ use tideline_model::{
 };
 
 use crate::replicas::{Replicas, exhausted};
-use crate::{Ask, AttemptId, Client, Fault, Order, Part, Pruning, Reply, RoundId};
+use crate::{AttemptFault, AttemptId, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ShardRequest};
 
 /// How often both ends are told that time has passed. They count ticks and read no clock, so a
 /// node that was itself paused doesn't wake up to blame its peers.
@@ -23,7 +23,7 @@ const SLOWEST_PROBE_TICKS: u32 = 8;
 /// Each further turn doubles it.
 const SILENCE_TICKS: u32 = 8;
 /// A patient round waits this many times as long.
-const PATIENT_FACTOR: u32 = 4;
+const LONG_TIMEOUT_FACTOR: u32 = 4;
 /// Even a talkative node is probed this often, which renews its lease.
 pub(crate) const RENEWAL_TICKS: u32 = 16;
 
@@ -59,7 +59,7 @@ pub enum Hedge {
 }
 
 #[derive(Clone, Debug)]
-pub struct Plan {
+pub struct RoundPlan {
     pub round: RoundId,
     pub lineage: Lineage,
     pub is_watched: bool,
@@ -68,19 +68,19 @@ pub struct Plan {
     pub scope: Option<Scope>,
     /// An encoded [`Task`](crate::Task).
     pub task: Bytes,
-    pub targets: Vec<Target>,
+    pub targets: Vec<ShardTarget>,
 }
 
 #[derive(Clone, Debug)]
-pub struct Target {
-    pub part: Part,
+pub struct ShardTarget {
+    pub request: ShardRequest,
     /// The preferred first.
     pub replicas: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Assignment {
-    part: Part,
+    request: ShardRequest,
     replicas: Replicas,
     /// The latest attempt, which is the only one that is listened to.
     asked: Option<(NodeId, u32)>,
@@ -95,7 +95,7 @@ struct Attempt {
     quiet_ticks: u32,
     /// How many quiet ticks pass before the first probe.
     probe_ticks: u32,
-    patience_ticks: u32,
+    timeout_ticks: u32,
 }
 
 impl Attempt {
@@ -109,30 +109,30 @@ impl Attempt {
 pub struct Dispatch {
     round: RoundId,
     /// What every node is asked, but for the parts.
-    ask: Ask,
+    ask: NodeRequest,
     shards: BTreeMap<ShardId, Assignment>,
     unasked: BTreeSet<ShardId>,
     attempts: BTreeMap<u32, Attempt>,
     attempts_made: u32,
-    is_patient: bool,
+    has_long_timeouts: bool,
     /// A refusal that any replica would repeat.
     fatal: Option<Error>,
     orders: Vec<(NodeId, AttemptId, Order)>,
-    faults: Vec<(NodeId, Fault)>,
+    faults: Vec<(NodeId, AttemptFault)>,
     /// Shards asked again because an attempt brought no answer.
     failovers: u32,
 }
 
 impl Dispatch {
-    pub(crate) fn new(plan: Plan, pruning: Pruning) -> Self {
-        let Plan { round, lineage, is_watched, collection, snapshot, scope, task, targets } = plan;
-        let assign = |Target { part, replicas }| {
-            (part.shard, Assignment { part, replicas: Replicas::new(replicas), asked: None })
+    pub(crate) fn new(plan: RoundPlan, pruning: Pruning) -> Self {
+        let RoundPlan { round, lineage, is_watched, collection, snapshot, scope, task, targets } = plan;
+        let assign = |ShardTarget { request, replicas }| {
+            (request.shard, Assignment { request, replicas: Replicas::new(replicas), asked: None })
         };
         let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
         Self {
             round,
-            ask: Ask {
+            ask: NodeRequest {
                 lineage,
                 is_watched,
                 collection,
@@ -140,14 +140,14 @@ impl Dispatch {
                 scope,
                 task,
                 pruning,
-                parts: Vec::new(),
-                client: Client::default(),
+                shard_requests: Vec::new(),
+                client: Requester::default(),
             },
             unasked: shards.keys().copied().collect(),
             shards,
             attempts: BTreeMap::new(),
             attempts_made: 0,
-            is_patient: false,
+            has_long_timeouts: false,
             fatal: None,
             orders: Vec::new(),
             faults: Vec::new(),
@@ -168,8 +168,8 @@ impl Dispatch {
     }
 
     /// For when so many nodes have seemed silent that they are more likely busy.
-    pub fn set_patient(&mut self, is_patient: bool) {
-        self.is_patient = is_patient;
+    pub fn set_long_timeouts(&mut self, has_long_timeouts: bool) {
+        self.has_long_timeouts = has_long_timeouts;
     }
 
     /// The frames to send.
@@ -178,7 +178,7 @@ impl Dispatch {
     }
 
     /// What went wrong at which node, for later searches to avoid.
-    pub fn take_faults(&mut self) -> Vec<(NodeId, Fault)> {
+    pub fn take_faults(&mut self) -> Vec<(NodeId, AttemptFault)> {
         std::mem::take(&mut self.faults)
     }
 
@@ -189,12 +189,12 @@ impl Dispatch {
     }
 
     pub fn link_lost(&mut self, node: NodeId) {
-        self.abandon(|attempt| attempt.node == node, &Fault::Unreachable);
+        self.abandon(|attempt| attempt.node == node, &AttemptFault::Unreachable);
     }
 
     /// The relay to `nodes` has failed. That is no fault of theirs, so they are asked again.
     pub fn relay_lost(&mut self, nodes: &[NodeId]) {
-        self.abandon(|attempt| nodes.contains(&attempt.node), &Fault::Lost);
+        self.abandon(|attempt| nodes.contains(&attempt.node), &AttemptFault::Lost);
     }
 
     /// Moves the shards that are still at their first replica to their second. That can't change
@@ -203,7 +203,7 @@ impl Dispatch {
         let spared = self.shards.iter().filter(|(_, it)| it.replicas.has_untried_spare());
         let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
         let unanswered = (hedge == Hedge::Unresponsive).then_some(PROBE_TICKS);
-        self.abandon(|it| it.open.is_subset(&spared) && it.probed_ticks() >= unanswered, &Fault::Slow);
+        self.abandon(|it| it.open.is_subset(&spared) && it.probed_ticks() >= unanswered, &AttemptFault::Slow);
     }
 
     /// Orders every node to stop.
@@ -217,9 +217,9 @@ impl Dispatch {
             attempt.age_ticks += 1;
             attempt.quiet_ticks += 1;
         }
-        let factor = if self.is_patient { PATIENT_FACTOR } else { 1 };
-        let is_silent = |it: &Attempt| it.probed_ticks() >= Some(it.patience_ticks * factor - PROBE_TICKS);
-        self.abandon(is_silent, &Fault::Silent);
+        let factor = if self.has_long_timeouts { LONG_TIMEOUT_FACTOR } else { 1 };
+        let is_silent = |it: &Attempt| it.probed_ticks() >= Some(it.timeout_ticks * factor - PROBE_TICKS);
+        self.abandon(is_silent, &AttemptFault::Silent);
         for (&number, attempt) in &self.attempts {
             if attempt.probed_ticks().is_some_and(|ticks| ticks.is_multiple_of(PROBE_TICKS * factor))
                 || attempt.age_ticks.is_multiple_of(RENEWAL_TICKS)
@@ -252,7 +252,7 @@ impl Dispatch {
             Reply::Running(running) => {
                 let open = &self.attempts.get(&id.number).filter(|attempt| attempt.node == from)?.open;
                 let lost: Vec<ShardId> = open.iter().filter(|it| !running.contains(it)).copied().collect();
-                lost.into_iter().for_each(|shard| self.fail_over(id.number, shard, &Fault::Lost));
+                lost.into_iter().for_each(|shard| self.fail_over(id.number, shard, &AttemptFault::Lost));
             }
             _ => {}
         }
@@ -265,18 +265,18 @@ impl Dispatch {
             return Err(error);
         }
         let mut batches = BTreeMap::<NodeId, (Vec<ShardId>, u32)>::new();
-        let mut hopeless = Vec::new();
+        let mut exhausted_shards = Vec::new();
         for shard in std::mem::take(&mut self.unasked) {
             let Some((node, turns)) = self.shards[&shard].replicas.next() else {
-                hopeless.push(shard);
+                exhausted_shards.push(shard);
                 continue;
             };
             let (shards, most_turns) = batches.entry(node).or_default();
             shards.push(shard);
             *most_turns = turns.max(*most_turns);
         }
-        if let Some(first) = hopeless.first() {
-            return Err(exhausted(self.shards[first].replicas.verdict(), hopeless));
+        if let Some(first) = exhausted_shards.first() {
+            return Err(exhausted(self.shards[first].replicas.verdict(), exhausted_shards));
         }
         batches.into_iter().for_each(|(node, (shards, turns))| self.open(node, shards, turns));
         Ok(())
@@ -297,7 +297,7 @@ impl Dispatch {
     /// Asks shards that have answered once more, and from now on gives no advice.
     pub(crate) fn repair(&mut self, shards: &[ShardId], proven: Option<RankKey>) {
         self.ask.pruning = Pruning::Proven(proven);
-        shards.iter().for_each(|&shard| self.strike(shard, &Fault::Lost));
+        shards.iter().for_each(|&shard| self.strike(shard, &AttemptFault::Lost));
     }
 
     fn open(&mut self, node: NodeId, shards: Vec<ShardId>, turns: u32) {
@@ -307,12 +307,12 @@ impl Dispatch {
         for shard in &shards {
             let assignment = self.shards.get_mut(shard).expect("only targets are asked");
             assignment.asked = Some((node, number));
-            ask.parts.push(assignment.part.clone());
+            ask.shard_requests.push(assignment.request.clone());
         }
-        let (open, patience_ticks) = (shards.into_iter().collect(), SILENCE_TICKS << turns);
+        let (open, timeout_ticks) = (shards.into_iter().collect(), SILENCE_TICKS << turns);
         self.attempts.insert(
             number,
-            Attempt { node, open, age_ticks: 0, quiet_ticks: 0, probe_ticks: PROBE_TICKS, patience_ticks },
+            Attempt { node, open, age_ticks: 0, quiet_ticks: 0, probe_ticks: PROBE_TICKS, timeout_ticks },
         );
         self.orders.push((node, AttemptId { round: self.round, number }, Order::Ask(ask)));
     }
@@ -332,16 +332,17 @@ impl Dispatch {
             ErrorCode::InvalidRequest | ErrorCode::TooLarge | ErrorCode::SnapshotPurged => {
                 self.fatal = Some(error.clone());
             }
-            _ => self.fail_over(number, shard, &Fault::Refused(error.clone())),
+            _ => self.fail_over(number, shard, &AttemptFault::Refused(error.clone())),
         }
     }
 
-    fn abandon(&mut self, is_hopeless: impl Fn(&Attempt) -> bool, fault: &Fault) {
-        let hopeless: Vec<_> = self.attempts.extract_if(.., |_, attempt| is_hopeless(attempt)).collect();
-        for (number, attempt) in hopeless {
+    fn abandon(&mut self, should_abandon: impl Fn(&Attempt) -> bool, fault: &AttemptFault) {
+        let exhausted_shards: Vec<_> =
+            self.attempts.extract_if(.., |_, attempt| should_abandon(attempt)).collect();
+        for (number, attempt) in exhausted_shards {
             // A node that is merely slow should not scan on for nobody. One that is unreachable is
             // left to its lease, since a frame for it would only lose the link again.
-            if *fault != Fault::Unreachable {
+            if *fault != AttemptFault::Unreachable {
                 self.orders.push((attempt.node, AttemptId { round: self.round, number }, Order::Cancel));
             }
             self.failovers += attempt.open.len() as u32;
@@ -349,14 +350,14 @@ impl Dispatch {
         }
     }
 
-    fn fail_over(&mut self, number: u32, shard: ShardId, fault: &Fault) {
+    fn fail_over(&mut self, number: u32, shard: ShardId, fault: &AttemptFault) {
         if self.close(number, shard) {
             self.failovers += 1;
             self.strike(shard, fault);
         }
     }
 
-    fn strike(&mut self, shard: ShardId, fault: &Fault) {
+    fn strike(&mut self, shard: ShardId, fault: &AttemptFault) {
         let assignment = self.shards.get_mut(&shard).expect("only targets are asked");
         if let Some((node, _)) = assignment.asked.take() {
             assignment.replicas.strike(node, fault);

@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use tideline_model::{Bucket, Counts, Facet, Selection, Tally, Value};
 
 /// Each shard first sends this many values for each that is wanted, and at least `TallySizes::commonest`.
-const VALUES_A_WANTED: u32 = 2;
+const VALUES_PER_WANTED: u32 = 2;
 
 /// How many values a shard sends at a time. They can't change an answer.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +38,7 @@ pub struct FacetCount {
 impl FacetCount {
     pub fn new(facet: Facet, sizes: TallySizes) -> Self {
         let first = match facet {
-            Facet::Top(top) => Selection::Commonest(sizes.commonest.max(VALUES_A_WANTED * top)),
+            Facet::Top(top) => Selection::Commonest(sizes.commonest.max(VALUES_PER_WANTED * top)),
             Facet::Per(_) => first_page(sizes.page),
         };
         Self { facet, page: sizes.page, next: Some(first), exact: Counts::default() }
@@ -56,9 +56,9 @@ impl FacetCount {
             (selection, _) => add_page(&mut self.exact, tallies, selection),
         };
         if let Facet::Top(top) = self.facet {
-            let mut leaders = leaders(&self.exact, top);
-            leaders.sort_unstable();
-            self.exact = leaders.into_iter().collect();
+            let mut top_values = top_values(&self.exact, top);
+            top_values.sort_unstable();
+            self.exact = top_values.into_iter().collect();
         }
     }
 
@@ -70,7 +70,7 @@ impl FacetCount {
     /// `None` if a shard sent a key that is no value's.
     pub fn buckets(&self) -> Option<Vec<Bucket>> {
         let ordered = match self.facet {
-            Facet::Top(top) => leaders(&self.exact, top),
+            Facet::Top(top) => top_values(&self.exact, top),
             Facet::Per(_) => self.exact.iter().collect(),
         };
         ordered.into_iter().map(|(key, count)| Some(Bucket { value: Value::of_key(key)?, count })).collect()
@@ -84,7 +84,7 @@ impl FacetCount {
             return None;
         }
         // At least `top` values have this count or more, so one that has less is not in the answer.
-        let threshold = leaders(&sent, top).get(top as usize - 1).map_or(0, |&(_, count)| count);
+        let threshold = top_values(&sent, top).get(top as usize - 1).map_or(0, |&(_, count)| count);
         if slack >= threshold {
             return Some(first_page(self.page));
         }
@@ -116,7 +116,7 @@ fn sum(tallies: &[Tally]) -> impl Iterator<Item = (&[u8], u64)> {
 }
 
 /// The first `top`, by falling count and then rising key.
-fn leaders(counts: &Counts, top: u32) -> Vec<(&[u8], u64)> {
+fn top_values(counts: &Counts, top: u32) -> Vec<(&[u8], u64)> {
     let mut all: Vec<_> = counts.iter().collect();
     if all.len() > top as usize {
         all.select_nth_unstable_by_key(top as usize, |&(key, count)| (Reverse(count), key));

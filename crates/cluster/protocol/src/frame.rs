@@ -8,13 +8,14 @@ use tideline_model::{
     ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
-use crate::{Batch, Spread};
+use crate::{Multicast, ReplyBatch};
 
 /// Never used twice, not even by a coordinator that restarts with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoundId {
     /// Drawn at random when the coordinator starts.
-    pub life: u64,
+    #[serde(rename = "life")]
+    pub boot_id: u64,
     pub number: u64,
 }
 
@@ -28,7 +29,7 @@ pub struct AttemptId {
 /// Without tags, since it is in every frame. It can gain no field.
 impl Serialize for AttemptId {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        ((self.round.life, self.round.number), self.number).serialize(output)
+        ((self.round.boot_id, self.round.number), self.number).serialize(output)
     }
 }
 
@@ -43,17 +44,17 @@ pub enum Frame {
         to: NodeId,
     },
     /// To a relay, which passes each of the orders on.
-    Spread(Spread),
+    Spread(Multicast),
     /// From a relay: its link to this node broke.
     Unreachable(NodeId),
     /// Several replies.
-    Batch(AttemptId, Batch),
+    Batch(AttemptId, ReplyBatch),
 }
 
 /// From the coordinator. Each one also renews the attempt's lease.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Order {
-    Ask(Ask),
+    Ask(NodeRequest),
     /// Advice: what ranks after this key is unlikely to be served.
     Cutoff(RankKey),
     /// Asks for [`Reply::Running`].
@@ -62,7 +63,7 @@ pub enum Order {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Ask {
+pub struct NodeRequest {
     pub lineage: Lineage,
     pub collection: CollectionId,
     pub snapshot: Snapshot,
@@ -73,13 +74,14 @@ pub struct Ask {
     pub pruning: Pruning,
     /// Progress is wanted even if no cutoff could save anything.
     pub is_watched: bool,
-    pub parts: Vec<Part>,
-    pub client: Client,
+    #[serde(rename = "parts")]
+    pub shard_requests: Vec<ShardRequest>,
+    pub client: Requester,
 }
 
 /// Whose request an attempt serves, and how urgent it is. This bears on scheduling alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Client {
+pub struct Requester {
     /// Hashes of their names.
     pub key: u64,
     pub user: u64,
@@ -121,7 +123,7 @@ pub enum Task {
 
 /// One shard's part in a round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Part {
+pub struct ShardRequest {
     pub shard: ShardId,
     /// The write that a replica must have applied before it answers.
     pub needs: Snapshot,
@@ -142,9 +144,9 @@ pub enum Pruning {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     /// For all shards of the attempt, under the name of the first. It is only ever used for advice.
-    Progress(ShardId, Progress),
+    Progress(ShardId, ScanProgress),
     /// Exact candidates, if they are too many for the ending's frame.
-    Hits(ShardId, Vec<RankKey>, Basis),
+    Hits(ShardId, Vec<RankKey>, ScoringBasis),
     /// The last page of hits travels with the ending, so a short scan is one frame.
     Ended(ShardId, Vec<RankKey>, Ending),
     /// The encoded answer to a task other than a scan.
@@ -168,7 +170,7 @@ pub struct Spent {
 
 /// How far a node's scan has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Progress {
+pub struct ScanProgress {
     pub shards: u32,
     /// Of [`Self::STEPS`].
     pub steps: u8,
@@ -176,13 +178,13 @@ pub struct Progress {
     pub scores: Vec<Score>,
 }
 
-impl Progress {
+impl ScanProgress {
     pub const STEPS: u8 = 32;
 }
 
 /// What a shard's hits depend on besides the query and its own documents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Basis {
+pub struct ScoringBasis {
     pub snapshot: Snapshot,
     /// Of the corpus-wide statistics, which include the fingerprint of the values of `related`.
     pub digest: Digest,
@@ -192,7 +194,7 @@ pub struct Basis {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ending {
     pub attempt: AttemptId,
-    pub basis: Basis,
+    pub basis: ScoringBasis,
     /// The shard's own share of the statistics.
     pub share: Statistics,
     /// Every candidate at or before this key was sent. `None`: every candidate was.
@@ -203,7 +205,7 @@ pub struct Ending {
     pub count: Option<u64>,
 }
 
-impl Basis {
+impl ScoringBasis {
     pub fn new(snapshot: Snapshot, sums: &Statistics) -> Self {
         let numbers =
             [sums.documents, sums.tokens, sums.related].into_iter().chain(sums.holding.iter().copied());

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tideline_model::{NodeId, Profile, Result, ShardId};
 
-use crate::{AttemptId, Dispatch, Plan, Pruning, Reply, Round};
+use crate::{AttemptId, Dispatch, Pruning, Reply, Round, RoundPlan};
 
 /// A round in which each shard answers in one frame: statistics, or documents.
 #[derive(Clone, Debug)]
@@ -14,7 +14,7 @@ pub struct Gather {
 }
 
 impl Gather {
-    pub fn new(plan: Plan) -> Self {
+    pub fn new(plan: RoundPlan) -> Self {
         Self { dispatch: Dispatch::new(plan, Pruning::Proven(None)), answers: BTreeMap::new() }
     }
 }

@@ -19,33 +19,34 @@
 //! a mistake anywhere else costs time. `docs/explanation/safety/searches.md` has the argument.
 
 mod batch;
-mod desk;
+mod cutoff_estimator;
 mod dispatch;
 mod facet;
 mod frame;
 mod fusion;
 mod gather;
 mod key_set;
-mod leaders;
+mod multicast;
 mod node_scan;
 mod proof;
 mod quota;
 mod ranker;
 mod replicas;
-mod spread;
+mod task_table;
 
-pub use batch::Batch;
-pub use desk::{Desk, Job};
-pub use dispatch::{Dispatch, Hedge, Plan, Round, TICK, Target};
+pub use batch::ReplyBatch;
+pub use dispatch::{Dispatch, Hedge, Round, RoundPlan, ShardTarget, TICK};
 pub use facet::{FacetCount, TallySizes, add_page, first_page};
 pub use frame::{
-    Ask, AttemptId, Basis, Client, Ending, Frame, Order, Part, Progress, Pruning, Reply, RoundId, Spent, Task,
+    AttemptId, Ending, Frame, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ScanProgress,
+    ScoringBasis, ShardRequest, Spent, Task,
 };
 pub use fusion::fuse;
 pub use gather::Gather;
 pub use key_set::KeySet;
+pub use multicast::Multicast;
 pub use node_scan::NodeScan;
-pub use proof::{Doubt, Testimony, prove};
+pub use proof::{ProofFailure, ShardResult, prove};
 pub use ranker::{Goal, Ranked, Ranker};
-pub use replicas::{Fault, name_shards};
-pub use spread::Spread;
+pub use replicas::{AttemptFault, name_shards};
+pub use task_table::{RunningTask, TaskTable};

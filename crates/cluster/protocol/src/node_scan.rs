@@ -4,7 +4,7 @@
 use tideline_model::{RankKey, Score, ShardHits, ShardId, Statistics};
 
 use crate::quota::quota;
-use crate::{Ask, AttemptId, Basis, Ending, Progress, Pruning, Reply};
+use crate::{AttemptId, Ending, NodeRequest, Pruning, Reply, ScanProgress, ScoringBasis};
 
 /// Reports go out when 1/32, 1/8 and 1/2 of the scan are done.
 const REPORT_GROWTH: u8 = 4;
@@ -21,20 +21,21 @@ pub struct NodeScan {
     pruning: Pruning,
     limit: u32,
     /// `None` if reports would be of no use.
-    report: Option<(ShardId, Progress)>,
+    report: Option<(ShardId, ScanProgress)>,
 }
 
 impl NodeScan {
-    pub fn new(attempt: AttemptId, ask: &Ask, k: u32) -> Self {
-        let shards = ask.parts.len() as u32;
+    pub fn new(attempt: AttemptId, ask: &NodeRequest, k: u32) -> Self {
+        let shards = ask.shard_requests.len() as u32;
         let share = match ask.pruning {
             Pruning::Advised { shards: all, .. } => f64::from(shards) / f64::from(all),
             Pruning::Proven(_) => 1.0,
         };
         let limit = quota(k, share);
         let could_pay = f64::from(limit) > LAST_CUTOFF_EXCESS * f64::from(k) * share;
-        let first = ask.parts.first().filter(|_| could_pay || ask.is_watched && limit <= MAX_WATCHED_HITS);
-        let report = first.map(|part| (part.shard, Progress { shards, ..Progress::default() }));
+        let first =
+            ask.shard_requests.first().filter(|_| could_pay || ask.is_watched && limit <= MAX_WATCHED_HITS);
+        let report = first.map(|request| (request.shard, ScanProgress { shards, ..ScanProgress::default() }));
         Self { attempt, pruning: ask.pruning.clone(), limit, report }
     }
 
@@ -70,8 +71,8 @@ impl NodeScan {
             progress.scores.insert(progress.scores.partition_point(|&it| it >= score), score);
             progress.scores.truncate(self.limit as usize);
         }
-        let steps = (done * f32::from(Progress::STEPS)) as u8;
-        if steps < (progress.steps * REPORT_GROWTH).max(1) || steps >= Progress::STEPS {
+        let steps = (done * f32::from(ScanProgress::STEPS)) as u8;
+        if steps < (progress.steps * REPORT_GROWTH).max(1) || steps >= ScanProgress::STEPS {
             return None;
         }
         progress.steps = steps;
@@ -83,7 +84,7 @@ impl NodeScan {
         &self,
         shard: ShardId,
         result: ShardHits,
-        basis: Basis,
+        basis: ScoringBasis,
         share: Statistics,
         page: usize,
     ) -> Vec<Reply> {

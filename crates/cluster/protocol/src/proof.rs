@@ -4,22 +4,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{RankKey, ShardId, Snapshot, Statistics};
 
-use crate::{AttemptId, Basis, Ending, KeySet};
+use crate::{AttemptId, Ending, KeySet, ScoringBasis};
 
 /// All that arrived from one shard in its latest attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Testimony {
+pub struct ShardResult {
     pub attempt: AttemptId,
     pub hits: KeySet,
     /// Of every frame. Two runs of a repeated request share an attempt, so the ending of one can't
     /// speak for the hits of the other.
-    pub bases: BTreeSet<Basis>,
+    pub bases: BTreeSet<ScoringBasis>,
     pub ending: Option<Ending>,
 }
 
 /// Why the hits at hand may not be the answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Doubt {
+pub enum ProofFailure {
     /// These shards may hold a winner that isn't here. At least k real hits rank at or before
     /// `cutoff`, so they can be asked again with it.
     Shards { shards: Vec<ShardId>, cutoff: Option<RankKey> },
@@ -28,30 +28,30 @@ pub enum Doubt {
 }
 
 /// The best `k` of the whole corpus, best first, or the reason why that isn't certain.
-/// `testimonies` has an entry for every shard of the collection.
+/// `results` has an entry for every shard of the collection.
 pub fn prove<'a>(
     k: usize,
     snapshot: Snapshot,
     sums: &Statistics,
-    testimonies: &'a BTreeMap<ShardId, Testimony>,
-) -> Result<Vec<&'a RankKey>, Doubt> {
-    let basis = Basis::new(snapshot, sums);
-    let sound = testimonies.values().filter(|testimony| testimony.ending_on(basis).is_some());
-    let top = best(k, sound.flat_map(|testimony| testimony.hits.keys()).collect());
+    results: &'a BTreeMap<ShardId, ShardResult>,
+) -> Result<Vec<&'a RankKey>, ProofFailure> {
+    let basis = ScoringBasis::new(snapshot, sums);
+    let sound = results.values().filter(|result| result.ending_on(basis).is_some());
+    let top = best(k, sound.flat_map(|result| result.hits.keys()).collect());
     let kth = top.last().copied().filter(|_| top.len() == k);
 
     let mut shares = Statistics::default();
     let mut shards = Vec::new();
-    for (&shard, testimony) in testimonies {
-        match testimony.ending_on(basis) {
-            Some(ending) if !testimony.lacks_hits() && clears(kth, ending) => shares.add(&ending.share),
+    for (&shard, result) in results {
+        match result.ending_on(basis) {
+            Some(ending) if !result.lacks_hits() && clears(kth, ending) => shares.add(&ending.share),
             _ => shards.push(shard),
         }
     }
     if !shards.is_empty() {
-        return Err(Doubt::Shards { shards, cutoff: kth.cloned() });
+        return Err(ProofFailure::Shards { shards, cutoff: kth.cloned() });
     }
-    if shares == *sums { Ok(top) } else { Err(Doubt::Statistics) }
+    if shares == *sums { Ok(top) } else { Err(ProofFailure::Statistics) }
 }
 
 /// Whether all that the shard withheld ranks after the k-th hit. With fewer than k hits, anything
@@ -60,8 +60,8 @@ fn clears(kth: Option<&RankKey>, ending: &Ending) -> bool {
     ending.floor.as_ref().is_none_or(|floor| kth.is_some_and(|kth| kth <= floor))
 }
 
-impl Testimony {
-    fn ending_on(&self, basis: Basis) -> Option<&Ending> {
+impl ShardResult {
+    fn ending_on(&self, basis: ScoringBasis) -> Option<&Ending> {
         let is_on_basis = self.bases.iter().eq([&basis]);
         self.ending.as_ref().filter(|ending| ending.attempt == self.attempt && is_on_basis)
     }

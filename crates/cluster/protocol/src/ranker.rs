@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 
 use tideline_model::{NodeId, Profile, RankKey, Result, Rise, Score, ShardId, Side, Snapshot, Statistics};
 
-use crate::leaders::Leaders;
-use crate::{AttemptId, Basis, Dispatch, Doubt, Ending, Plan, Pruning, Reply, Round, Testimony, prove};
+use crate::cutoff_estimator::CutoffEstimator;
+use crate::{
+    AttemptId, Dispatch, Ending, ProofFailure, Pruning, Reply, Round, RoundPlan, ScoringBasis, ShardResult,
+    prove,
+};
 
 /// How long hits that their ending overtook are waited for before their shard is asked again.
 const OVERTAKEN_TICKS: u32 = 2;
@@ -32,8 +35,8 @@ pub struct Ranker {
     dispatch: Dispatch,
     goal: Goal,
     snapshot: Snapshot,
-    testimonies: BTreeMap<ShardId, Testimony>,
-    leaders: Leaders,
+    results: BTreeMap<ShardId, ShardResult>,
+    cutoff_estimator: CutoffEstimator,
     risen_to: Option<Score>,
     /// Since the last shard ended.
     waited_ticks: u32,
@@ -42,12 +45,12 @@ pub struct Ranker {
 }
 
 impl Ranker {
-    pub fn new(plan: Plan, goal: Goal) -> Self {
+    pub fn new(plan: RoundPlan, goal: Goal) -> Self {
         let shards = plan.targets.len() as u32;
         Self {
-            leaders: Leaders::new(shards),
+            cutoff_estimator: CutoffEstimator::new(shards),
             snapshot: plan.snapshot,
-            testimonies: plan.targets.iter().map(|it| (it.part.shard, Testimony::default())).collect(),
+            results: plan.targets.iter().map(|it| (it.request.shard, ShardResult::default())).collect(),
             dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards }),
             goal,
             risen_to: None,
@@ -62,20 +65,20 @@ impl Ranker {
         shard: ShardId,
         attempt: AttemptId,
         hits: Vec<RankKey>,
-        basis: Basis,
-    ) -> &mut Testimony {
-        let testimony = self.testimonies.get_mut(&shard).expect("only targets are listened to");
-        if testimony.attempt != attempt {
-            *testimony = Testimony { attempt, ..Testimony::default() };
+        basis: ScoringBasis,
+    ) -> &mut ShardResult {
+        let result = self.results.get_mut(&shard).expect("only targets are listened to");
+        if result.attempt != attempt {
+            *result = ShardResult { attempt, ..ShardResult::default() };
         }
-        testimony.bases.insert(basis);
+        result.bases.insert(basis);
         self.hits_received += hits.len() as u64;
-        testimony.hits.add(hits);
-        testimony
+        result.hits.add(hits);
+        result
     }
 
     fn endings(&self) -> impl Iterator<Item = Option<&Ending>> {
-        self.testimonies.values().map(|testimony| testimony.ending.as_ref())
+        self.results.values().map(|result| result.ending.as_ref())
     }
 
     /// If no statistics were sent, the proof holds every score to those that the shares add up to.
@@ -88,24 +91,24 @@ impl Ranker {
     }
 
     fn conclude(&mut self) -> Option<Ranked> {
-        if self.waited_ticks < OVERTAKEN_TICKS && self.testimonies.values().any(Testimony::lacks_hits) {
+        if self.waited_ticks < OVERTAKEN_TICKS && self.results.values().any(ShardResult::lacks_hits) {
             return None;
         }
         let (k, sums) = (self.goal.k as usize, self.sums());
-        match prove(k, self.snapshot, &sums, &self.testimonies) {
+        match prove(k, self.snapshot, &sums, &self.results) {
             Ok(hits) => {
                 self.risen_to = hits.last().filter(|_| hits.len() == k).map(|kth| kth.score);
                 let count = self.endings().map(|ending| ending?.count).sum();
                 Some(Ranked::Proven { hits: hits.into_iter().cloned().collect(), count, sums })
             }
-            Err(Doubt::Shards { shards, cutoff }) if self.goal.sums.is_some() => {
+            Err(ProofFailure::Shards { shards, cutoff }) if self.goal.sums.is_some() => {
                 self.repairs += shards.len() as u32;
                 self.waited_ticks = 0;
                 self.dispatch.repair(&shards, cutoff);
                 None
             }
             // A node that is asked again for only some shards could not work the statistics out.
-            Err(Doubt::Statistics | Doubt::Shards { .. }) => Some(Ranked::WrongStatistics),
+            Err(ProofFailure::Statistics | ProofFailure::Shards { .. }) => Some(Ranked::WrongStatistics),
         }
     }
 }
@@ -119,7 +122,7 @@ impl Round for Ranker {
 
     fn receive(&mut self, from: NodeId, attempt: AttemptId, reply: Reply) {
         match self.dispatch.receive(from, attempt, reply) {
-            Some(Reply::Progress(shard, report)) => self.leaders.hear(shard, report),
+            Some(Reply::Progress(shard, report)) => self.cutoff_estimator.hear(shard, report),
             Some(Reply::Hits(shard, hits, basis)) => {
                 self.record(shard, attempt, hits, basis);
             }
@@ -137,7 +140,7 @@ impl Round for Ranker {
 
     fn advance(&mut self) -> Option<Result<Ranked>> {
         if !self.dispatch.is_answered() {
-            if let Some(cutoff) = self.leaders.next_cutoff(self.goal.k as usize) {
+            if let Some(cutoff) = self.cutoff_estimator.next_cutoff(self.goal.k as usize) {
                 self.risen_to = Some(cutoff.score);
                 self.dispatch.advise(cutoff);
             }

@@ -4,7 +4,7 @@ use tideline_model::{Error, ErrorCode, NodeId, ShardId};
 
 /// Why an attempt brought no answer for a shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Fault {
+pub enum AttemptFault {
     /// The node answers, but a frame went missing or the proof failed.
     Lost,
     /// The node is taking much longer than the others.
@@ -17,31 +17,33 @@ pub enum Fault {
 }
 
 /// A replica is passed over for a while each time it earns this many strikes.
-const STRIKES_A_TURN: u32 = 3;
+const STRIKES_PER_TURN: u32 = 3;
 /// It is given up after this many turns, so every round ends.
 const TURNS: u32 = 4;
 
-impl Fault {
+impl AttemptFault {
     fn strikes(&self) -> u32 {
         match self {
-            Fault::Lost => 1,
-            Fault::Slow | Fault::Silent => STRIKES_A_TURN,
+            AttemptFault::Lost => 1,
+            AttemptFault::Slow | AttemptFault::Silent => STRIKES_PER_TURN,
             // It is behind the log, and may have caught up by its next turn.
-            Fault::Refused(error) if error.code == ErrorCode::ShardUnavailable => STRIKES_A_TURN,
+            AttemptFault::Refused(error) if error.code == ErrorCode::ShardUnavailable => STRIKES_PER_TURN,
             // The link that broke may have been an old one to a node that is back.
-            Fault::Unreachable => 2 * STRIKES_A_TURN,
-            Fault::Refused(_) => TURNS * STRIKES_A_TURN,
+            AttemptFault::Unreachable => 2 * STRIKES_PER_TURN,
+            AttemptFault::Refused(_) => TURNS * STRIKES_PER_TURN,
         }
     }
 
     fn code(&self) -> ErrorCode {
         use ErrorCode::*;
         match self {
-            Fault::Lost | Fault::Slow | Fault::Silent => Incomplete,
-            Fault::Refused(error) if matches!(error.code, Overloaded | ShardRejoining | CorruptData) => {
+            AttemptFault::Lost | AttemptFault::Slow | AttemptFault::Silent => Incomplete,
+            AttemptFault::Refused(error)
+                if matches!(error.code, Overloaded | ShardRejoining | CorruptData) =>
+            {
                 error.code
             }
-            Fault::Unreachable | Fault::Refused(_) => ShardUnavailable,
+            AttemptFault::Unreachable | AttemptFault::Refused(_) => ShardUnavailable,
         }
     }
 }
@@ -65,7 +67,7 @@ impl Replicas {
 
     /// The node to ask, and how many turns it has used up.
     pub fn next(&self) -> Option<(NodeId, u32)> {
-        let turns = self.0.iter().map(|replica| (replica.node, replica.strikes / STRIKES_A_TURN));
+        let turns = self.0.iter().map(|replica| (replica.node, replica.strikes / STRIKES_PER_TURN));
         turns.filter(|&(_, turns)| turns < TURNS).min_by_key(|&(_, turns)| turns)
     }
 
@@ -74,7 +76,7 @@ impl Replicas {
         self.0.len() > 1 && self.0.iter().all(|replica| replica.strikes == 0)
     }
 
-    pub fn strike(&mut self, node: NodeId, fault: &Fault) {
+    pub fn strike(&mut self, node: NodeId, fault: &AttemptFault) {
         if let Some(replica) = self.0.iter_mut().find(|replica| replica.node == node) {
             replica.strikes += fault.strikes();
             replica.last_fault = fault.code();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tideline_index::Export;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
-use tideline_state::ShardKey;
+use tideline_state::ShardRef;
 use tokio::time::Instant;
 
 /// An export that nobody reads for this long is let go.
@@ -13,7 +13,7 @@ const MAX_IDLE: Duration = Duration::from_secs(30);
 
 /// The checkpoints that peers are copying from this node, and the pace at which they get them.
 pub(crate) struct Exports {
-    pinned: Mutex<BTreeMap<(NodeId, ShardKey), Pinned>>,
+    pinned: Mutex<BTreeMap<(NodeId, ShardRef), Pinned>>,
     bytes_per_second: u64,
     next_turn: Mutex<Instant>,
 }
@@ -28,11 +28,11 @@ impl Exports {
         Self { pinned: Mutex::default(), bytes_per_second, next_turn: Mutex::new(Instant::now()) }
     }
 
-    pub fn pin(&self, reader: NodeId, shard: ShardKey, export: Export) {
+    pub fn pin(&self, reader: NodeId, shard: ShardRef, export: Export) {
         self.pinned.lock().insert((reader, shard), Pinned { export: Arc::new(export), used: Instant::now() });
     }
 
-    pub fn pinned(&self, reader: NodeId, shard: ShardKey) -> Result<Arc<Export>> {
+    pub fn pinned(&self, reader: NodeId, shard: ShardRef) -> Result<Arc<Export>> {
         let mut pinned = self.pinned.lock();
         let ended = || Error::new(ErrorCode::NotFound, "the export has ended");
         let Pinned { export, used } = pinned.get_mut(&(reader, shard)).ok_or_else(ended)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tideline_consensus::Log;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
-use tideline_state::{Command, Incarnation, Ledger, Outcome};
+use tideline_state::{ClusterState, Command, Incarnation, Outcome};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -22,9 +22,9 @@ pub(crate) const MAX_WRITES: usize = 256;
 const STRAGGLER_WAIT: Duration = Duration::from_millis(5);
 
 /// A write that waits for the next group.
-pub(crate) struct Joiner {
+pub(crate) struct WaitingWrite {
     since: Instant,
-    admitted: oneshot::Sender<Result<(Arc<Ledger>, Group)>>,
+    joined: oneshot::Sender<Result<(Arc<ClusterState>, Group)>>,
 }
 
 /// A write's membership. Each step can be shared once. Dropping it tells the others not to wait.
@@ -67,11 +67,11 @@ impl Group {
 }
 
 impl Replication {
-    /// Waits for a group to begin. The ledger holds every command that was committed before this call.
-    pub(crate) async fn join_group(&self) -> Result<(Arc<Ledger>, Group)> {
-        let (admitted, admission) = oneshot::channel();
-        _ = self.joining.send(Joiner { since: Instant::now(), admitted }).await;
-        admission.await.map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))?
+    /// Waits for a group to begin. The cluster state holds every command that was committed before this call.
+    pub(crate) async fn join_group(&self) -> Result<(Arc<ClusterState>, Group)> {
+        let (joined, has_joined) = oneshot::channel();
+        _ = self.joining.send(WaitingWrite { since: Instant::now(), joined }).await;
+        has_joined.await.map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))?
     }
 
     /// Decides when each group begins: as soon as it has as many writes as were under way at once
@@ -80,16 +80,16 @@ impl Replication {
     /// Clients that each wait for their last answer can all be in one group, and it begins when the
     /// last of them is back. So a lone client never waits, and nor does a write after a lull. When
     /// writes come from many clients, the groups grow until the time limit ends them.
-    pub(crate) async fn keep_grouping(self: Arc<Self>, mut joiners: mpsc::Receiver<Joiner>) {
+    pub(crate) async fn keep_grouping(self: Arc<Self>, mut waiting_writes: mpsc::Receiver<WaitingWrite>) {
         let wait = self.settings.group_wait;
         let mut expected = 1;
         let mut last_ended = Instant::now();
         let mut members = Vec::new();
-        while joiners.recv_many(&mut members, MAX_WRITES).await > 0 {
+        while waiting_writes.recv_many(&mut members, MAX_WRITES).await > 0 {
             let deadline = members[0].since.min(last_ended) + wait;
             while members.len() < expected && Instant::now() < deadline {
                 let room = MAX_WRITES - members.len();
-                _ = timeout_at(deadline, joiners.recv_many(&mut members, room)).await;
+                _ = timeout_at(deadline, waiting_writes.recv_many(&mut members, room)).await;
             }
             let size = members.len();
             let (running, ended) = oneshot::channel();
@@ -97,19 +97,19 @@ impl Replication {
             // A group that a failed node holds up must not hold up the next.
             _ = timeout(wait, ended).await;
             last_ended = Instant::now();
-            expected = MAX_WRITES.min(size + joiners.len());
+            expected = MAX_WRITES.min(size + waiting_writes.len());
         }
     }
 
     /// `running` is dropped just before the last members are answered, so that their clients' next
     /// writes don't count as having been under way beside these.
-    async fn run_group(self: Arc<Self>, members: Vec<Joiner>, running: Arc<oneshot::Sender<()>>) {
-        let ledger = self.log.fresh().await;
+    async fn run_group(self: Arc<Self>, members: Vec<WaitingWrite>, running: Arc<oneshot::Sender<()>>) {
+        let cluster_state = self.log.read_index().await;
         let (stores, mut store_calls) = mpsc::unbounded_channel();
         let (commits, mut commit_calls) = mpsc::unbounded_channel();
         for member in members {
             let group = Group { stores: Some(stores.clone()), commits: Some(commits.clone()) };
-            _ = member.admitted.send(ledger.clone().map(|ledger| (ledger, group)));
+            _ = member.joined.send(cluster_state.clone().map(|cluster_state| (cluster_state, group)));
         }
         drop((stores, commits));
         let storing = async {

@@ -6,19 +6,19 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tideline_model::{Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Write};
 use tideline_scheduler::{Account, Lane, RequestContext};
-use tideline_state::{Shard, ShardKey};
+use tideline_state::{ShardRef, ShardState};
 
 use crate::Replication;
 use crate::messages::Request;
 
 const SHARDS_AT_ONCE: usize = 16;
 /// A page is about this many chunks, shared among the shards. A write is never divided.
-const CHUNKS_A_PAGE: u64 = 8;
+const CHUNKS_PER_PAGE: u64 = 8;
 
 /// One shard's share of a page.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Stretch {
-    shard: ShardKey,
+pub(crate) struct HistoryRange {
+    shard: ShardRef,
     needs: Snapshot,
     after: Snapshot,
     through: Snapshot,
@@ -30,32 +30,39 @@ pub(crate) struct Stretch {
 impl Replication {
     /// The first of the writes above `after` and up to `through`: at least one, if there is any.
     pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryPage> {
-        let ledger = self.log.fresh().await?;
-        let collection = ledger.collection(collection)?;
-        let through = ledger.snapshot_for(collection, Some(through))?;
-        let bytes = self.settings.chunk_bytes * CHUNKS_A_PAGE / u64::from(collection.shard_count());
+        let cluster_state = self.log.read_index().await?;
+        let collection = cluster_state.collection(collection)?;
+        let through = cluster_state.snapshot_for(collection, Some(through))?;
+        let bytes = self.settings.chunk_bytes * CHUNKS_PER_PAGE / u64::from(collection.shard_count());
         let account = RequestContext::current().account;
-        let touched = collection.keyed_shards().filter(|(_, shard)| shard.last_write() > after);
-        let asks = touched.map(|(key, shard)| {
+        let touched = collection.shards_with_refs().filter(|(_, shard)| shard.last_write() > after);
+        let asks = touched.map(|(shard_ref, shard)| {
             self.ask_replicas(
                 shard,
-                Stretch { shard: key, needs: shard.needed_for(through), after, through, bytes, account },
+                HistoryRange {
+                    shard: shard_ref,
+                    needs: shard.needed_for(through),
+                    after,
+                    through,
+                    bytes,
+                    account,
+                },
             )
         });
         let asks: Vec<_> = asks.collect();
         Ok(joined(stream::iter(asks).buffered(SHARDS_AT_ONCE).try_collect().await?, through))
     }
 
-    async fn ask_replicas(&self, shard: &Shard, stretch: Stretch) -> Result<HistoryPage> {
+    async fn ask_replicas(&self, shard: &ShardState, range: HistoryRange) -> Result<HistoryPage> {
         let mut nodes: Vec<NodeId> = shard.replicas.iter().map(|replica| replica.node).collect();
         nodes.sort_by_key(|&node| (node != self.me(), !self.log.seems_alive(node)));
-        let silence = format!("no replica of {} answers", stretch.shard);
-        let mut outcome = Err(Error::new(ErrorCode::ShardUnavailable, silence).at([stretch.shard.shard]));
+        let silence = format!("no replica of {} answers", range.shard);
+        let mut outcome = Err(Error::new(ErrorCode::ShardUnavailable, silence).at([range.shard.shard]));
         for node in nodes {
             let reply = match node == self.me() {
-                true => Some(self.read_history(stretch, node).await),
+                true => Some(self.read_history(range, node).await),
                 false => {
-                    self.ask(node, Request::History(stretch), self.settings.chunk_bytes * CHUNKS_A_PAGE).await
+                    self.ask(node, Request::History(range), self.settings.chunk_bytes * CHUNKS_PER_PAGE).await
                 }
             };
             outcome = reply.unwrap_or(outcome);
@@ -66,11 +73,10 @@ impl Replication {
         outcome
     }
 
-    pub(crate) async fn read_history(&self, stretch: Stretch, asker: NodeId) -> Result<HistoryPage> {
-        let view = self.view(stretch.shard, stretch.needs, stretch.through, asker).await?;
-        let page =
-            self.host.compute_in(Lane::Long, move || view.history(stretch.after, stretch.bytes as usize));
-        page.await.inspect_err(|_| self.report_damage(stretch.shard))
+    pub(crate) async fn read_history(&self, range: HistoryRange, asker: NodeId) -> Result<HistoryPage> {
+        let view = self.view(range.shard, range.needs, range.through, asker).await?;
+        let page = self.env.compute_in(Lane::Long, move || view.history(range.after, range.bytes as usize));
+        page.await.inspect_err(|_| self.report_damage(range.shard))
     }
 }
 

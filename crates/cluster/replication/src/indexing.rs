@@ -8,10 +8,10 @@ use std::sync::Arc;
 use tideline_index::{Prepared, memory_to_prepare, prepare};
 use tideline_model::{Change, Result, Schema};
 use tideline_runtime::{BULK_BYTES, Charge, Purpose};
-use tideline_state::Link;
+use tideline_state::ChainLink;
 
 use crate::Replication;
-use crate::parts::{Part, Share};
+use crate::parts::{Part, ShardChanges};
 
 /// Deletes and purges that need no more memory than this are never refused for want of it.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
@@ -28,26 +28,26 @@ pub(crate) enum Source {
 }
 
 /// A part's changes, and the memory to index them.
-pub(crate) struct Admitted {
+pub(crate) struct DecodedPart {
     schema: Arc<Schema>,
-    shares: Vec<Share>,
+    shares: Vec<ShardChanges>,
     part_bytes: u64,
     memory: Charge,
 }
 
 /// A part's shares, checked and ready to be applied.
-pub(crate) struct Ready {
-    pub shares: Shares,
+pub(crate) struct ReadyPart {
+    pub shares: ReadyChanges,
     pub memory: Charge,
 }
 
-pub(crate) enum Shares {
-    Indexed(Vec<(Option<Link>, Prepared)>),
+pub(crate) enum ReadyChanges {
+    Indexed(Vec<(Option<ChainLink>, Prepared)>),
     /// Too small to be worth a segment of their own. They are indexed with the writes around them.
-    Small(Vec<Share>),
+    Small(Vec<ShardChanges>),
 }
 
-impl Admitted {
+impl DecodedPart {
     /// A part of few bytes can still be much work, such as one of many ids.
     pub fn is_bulk(&self) -> bool {
         self.part_bytes >= BULK_BYTES || self.memory.bytes() >= 8 * BULK_BYTES
@@ -56,15 +56,15 @@ impl Admitted {
 
 impl Replication {
     /// Decodes one of some parts that have `all_bytes` together. Fails with `memory_full`.
-    pub(crate) async fn admit(
+    pub(crate) async fn decode_part(
         &self,
         schema: Arc<Schema>,
         part: Part,
         source: Source,
         all_bytes: u64,
-    ) -> Result<Admitted> {
-        let memory = self.host.memory.clone();
-        let admit = move || {
+    ) -> Result<DecodedPart> {
+        let memory = self.env.memory.clone();
+        let decode_part = move || {
             let shares = part.shares()?;
             let bytes = shares.iter().map(|share| memory_to_prepare(&schema, &share.changes)).sum();
             let mut changes = shares.iter().flat_map(|share| &share.changes);
@@ -73,34 +73,34 @@ impl Replication {
                 Source::Disk => memory.charge(bytes),
                 _ if only_removes && bytes <= SMALL_REMOVAL_BYTES => memory.charge(bytes),
                 Source::Coordinator if !only_removes => memory.reserve(bytes, Purpose::Growth)?,
-                Source::Coordinator | Source::Peer => memory.reserve(bytes, Purpose::Upkeep)?,
+                Source::Coordinator | Source::Peer => memory.reserve(bytes, Purpose::Maintenance)?,
             };
-            Ok(Admitted { schema, shares, part_bytes: part.size(), memory })
+            Ok(DecodedPart { schema, shares, part_bytes: part.size(), memory })
         };
-        self.transcode(all_bytes, admit).await
+        self.transcode(all_bytes, decode_part).await
     }
 
-    pub(crate) async fn make_ready(&self, admitted: Admitted, is_small: bool) -> Result<Ready> {
-        if !is_small || admitted.is_bulk() {
-            return self.index(admitted).await;
+    pub(crate) async fn make_ready(&self, decoded: DecodedPart, is_small: bool) -> Result<ReadyPart> {
+        if !is_small || decoded.is_bulk() {
+            return self.index(decoded).await;
         }
-        let Admitted { schema, shares, memory, .. } = admitted;
+        let DecodedPart { schema, shares, memory, .. } = decoded;
         shares.iter().try_for_each(|share| schema.check_changes(&share.changes))?;
-        Ok(Ready { shares: Shares::Small(shares), memory })
+        Ok(ReadyPart { shares: ReadyChanges::Small(shares), memory })
     }
 
-    async fn index(&self, admitted: Admitted) -> Result<Ready> {
-        let is_bulk = admitted.is_bulk();
-        let Admitted { schema, shares, part_bytes, mut memory } = admitted;
-        let index_share = move |share: Share| {
+    async fn index(&self, decoded: DecodedPart) -> Result<ReadyPart> {
+        let is_bulk = decoded.is_bulk();
+        let DecodedPart { schema, shares, part_bytes, mut memory } = decoded;
+        let index_share = move |share: ShardChanges| {
             schema.check_changes(&share.changes)?;
             Ok((share.restores, prepare(&schema, &share.changes)))
         };
         let index = move || {
             let shares = shares.into_iter().map(index_share).collect::<Result<Vec<_>>>()?;
             memory.resize(shares.iter().map(|(_, prepared)| prepared.heap_bytes()).sum());
-            Ok(Ready { shares: Shares::Indexed(shares), memory })
+            Ok(ReadyPart { shares: ReadyChanges::Indexed(shares), memory })
         };
-        self.host.compute(if is_bulk { BULK_BYTES } else { part_bytes }, index).await
+        self.env.compute(if is_bulk { BULK_BYTES } else { part_bytes }, index).await
     }
 }

@@ -1,10 +1,10 @@
-//! Takes writes to the replicas of their shards, and keeps each replica equal to what the ledger says.
+//! Takes writes to the replicas of their shards, and keeps each replica equal to what the cluster state says.
 //!
 //! A write goes around the log. Its coordinator splits it into one *part* for each shard and stores
 //! each on a majority of that shard's replicas (`write`, `parts`); the log then orders one small
-//! record. Replicas watch the ledger, find the parts that it names and apply them in order
+//! record. Replicas watch the cluster state, find the parts that it names and apply them in order
 //! (`replica`). Every start is a rejoin: no replica serves before it has checked its files, replayed
-//! the log and found its content equal to the ledger's chain. Concurrent small writes share their
+//! the log and found its content equal to the cluster state's chain. Concurrent small writes share their
 //! calls and syncs (`group`), and replicas index them together (`replica/gather`).
 //!
 //! ```text
@@ -12,21 +12,21 @@
 //! shards/12-3/             the index of shard 3 of collection 12
 //! ```
 
-mod budget;
 mod exports;
 mod group;
 mod history;
+mod in_flight;
 mod indexing;
 mod messages;
 mod parts;
 mod peers;
+mod quorum;
 mod replica;
 mod restore;
-mod room;
 mod serve;
 mod settings;
+mod space;
 mod supervisor;
-mod tally;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -39,25 +39,25 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_index::{Bases, View};
 use tideline_model::{CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot};
-use tideline_runtime::Host;
-use tideline_state::{Collection, IdBits, Incarnation, ShardKey};
+use tideline_runtime::Env;
+use tideline_state::{Collection, IdBits, Incarnation, ShardRef};
 use tideline_transport::Network;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
-use budget::{Budget, Shares};
 use exports::Exports;
+use in_flight::{InFlightLimit, PeerLimits};
 pub use parts::Lease;
 use parts::{PartStore, PreparedCache};
 use replica::Replica;
-pub use replica::{EMPTY_REPLICA_BYTES, Phase, ReplicaStatus};
-use room::Room;
+pub use replica::{EMPTY_REPLICA_BYTES, ReplicaPhase, ReplicaStatus};
 pub use settings::Settings;
+use space::SpaceReservations;
 pub use write::{Check, Checked, IdempotencyKey};
 
 /// One node's share of replication.
 pub struct Replication {
-    host: Host,
+    env: Env,
     network: Arc<dyn Network>,
     log: Arc<Log>,
     settings: Settings,
@@ -66,20 +66,20 @@ pub struct Replication {
     prepared: PreparedCache,
     exports: Exports,
     /// The small writes that wait for the next group.
-    joining: mpsc::Sender<group::Joiner>,
-    roster: watch::Sender<Roster>,
+    joining: mpsc::Sender<group::WaitingWrite>,
+    replica_table: watch::Sender<ReplicaTable>,
     /// The collections of the replicas that have lately left the roster.
     retired: Mutex<BTreeSet<CollectionId>>,
     has_retired: Notify,
     /// Rung when a replica has progress to report.
     progressed: Notify,
     /// The bytes of the writes that this node coordinates, and of the parts that it is storing.
-    coordinating: Budget,
-    storing: Budget,
+    coordinating: InFlightLimit,
+    storing: InFlightLimit,
     /// The bytes on their way to each peer, so that a paused one can't fill this node's memory.
-    sending: Shares,
-    turns: Turns,
-    room: Room,
+    sending: PeerLimits,
+    work_limits: WorkLimits,
+    space: SpaceReservations,
     /// What the open replicas of each collection share.
     bases: Mutex<BTreeMap<CollectionId, Weak<Bases>>>,
     merges: AtomicU64,
@@ -87,16 +87,16 @@ pub struct Replication {
 
 /// The replicas on this node.
 #[derive(Default)]
-struct Roster {
+struct ReplicaTable {
     /// `None` until this start is registered. There are no replicas before.
     incarnation: Option<Incarnation>,
-    /// The ledger's `placed_at` when it was last searched for this node's shards.
+    /// The cluster state's `placed_at` when it was last searched for this node's shards.
     placed_at: Option<Snapshot>,
-    replicas: BTreeMap<ShardKey, Arc<Replica>>,
+    replicas: BTreeMap<ShardRef, Arc<Replica>>,
 }
 
 /// Bounds each kind of heavy work, however many replicas want it.
-struct Turns {
+struct WorkLimits {
     applying: Semaphore,
     checking: Semaphore,
     checkpoints: Semaphore,
@@ -107,7 +107,7 @@ struct Turns {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Status {
+pub struct ReplicationStatus {
     /// `None` until this start is registered.
     pub incarnation: Option<Incarnation>,
     pub replicas: Vec<ReplicaStatus>,
@@ -119,27 +119,27 @@ pub struct Status {
 
 impl Replication {
     /// Returns at once; the node registers and its replicas rejoin in the background.
-    pub fn start(host: Host, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Arc<Self> {
-        let (joining, joiners) = mpsc::channel(group::MAX_WRITES);
+    pub fn start(env: Env, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Arc<Self> {
+        let (joining, waiting_writes) = mpsc::channel(group::MAX_WRITES);
         let node = Arc::new(Self {
-            room: Room::new(&host, settings.reserve_bytes),
-            host,
+            space: SpaceReservations::new(&env, settings.reserve_bytes),
+            env,
             network,
             log,
             parts: OnceLock::new(),
             prepared: PreparedCache::new(settings.memory_bytes),
             exports: Exports::new(settings.copy_bytes_per_second),
             joining,
-            roster: watch::Sender::default(),
+            replica_table: watch::Sender::default(),
             bases: Mutex::default(),
             retired: Mutex::default(),
             has_retired: Notify::new(),
             progressed: Notify::new(),
-            coordinating: Budget::new(settings.memory_bytes),
-            storing: Budget::new(settings.memory_bytes),
+            coordinating: InFlightLimit::new(settings.memory_bytes),
+            storing: InFlightLimit::new(settings.memory_bytes),
             // A write goes to three replicas or so, and the slowest may get it after its commit.
-            sending: Shares::new(settings.memory_bytes / 2, 4 * settings.memory_bytes),
-            turns: Turns {
+            sending: PeerLimits::new(settings.memory_bytes / 2, 4 * settings.memory_bytes),
+            work_limits: WorkLimits {
                 applying: Semaphore::new(settings.cores.max(2)),
                 checking: Semaphore::new(settings.cores),
                 checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
@@ -151,43 +151,45 @@ impl Replication {
             settings,
         });
         tokio::spawn(node.clone().supervise());
-        tokio::spawn(node.clone().keep_grouping(joiners));
+        tokio::spawn(node.clone().keep_grouping(waiting_writes));
         node
     }
 
     /// This node's replica at snapshot `at`. `needs` is the shard's last write in the coordinator's
-    /// ledger, or `at` if that is less. Waits briefly for a replica that is merely behind.
+    /// cluster state, or `at` if that is less. Waits briefly for a replica that is merely behind.
     pub async fn view(
         &self,
-        key: ShardKey,
+        shard_ref: ShardRef,
         needs: Snapshot,
         at: Snapshot,
         coordinator: NodeId,
     ) -> Result<View> {
         let view = async {
-            self.hurry_ledger_to(needs.max(Snapshot(key.collection.0)), coordinator).await;
-            self.await_replica(key).await?.view(needs, at).await
+            self.catch_up_to(needs.max(Snapshot(shard_ref.collection.0)), coordinator).await;
+            self.await_replica(shard_ref).await?.view(needs, at).await
         };
         let behind = || Error::new(ErrorCode::ShardUnavailable, format!("has yet to apply write {needs}"));
-        let view = timeout(self.settings.patience, view).await.unwrap_or_else(|_| Err(behind()));
-        view.map_err(|error| error.within(format_args!("{key} on node {}", self.me())).at([key.shard]))
+        let view = timeout(self.settings.readiness_timeout, view).await.unwrap_or_else(|_| Err(behind()));
+        view.map_err(|error| {
+            error.within(format_args!("{shard_ref} on node {}", self.me())).at([shard_ref.shard])
+        })
     }
 
     /// For each shard and the write that it needs, what [`Self::view`] gives if it need not wait and does
     /// not fail. That is the usual case, and this way it costs far less.
     pub fn views_at_once(
         &self,
-        wanted: impl Iterator<Item = (ShardKey, Snapshot)>,
+        wanted: impl Iterator<Item = (ShardRef, Snapshot)>,
         at: Snapshot,
     ) -> Vec<Option<View>> {
-        let (position, roster) = (self.log.ledger().position(), self.roster.borrow());
-        let view = |(key, needs): (ShardKey, Snapshot)| {
-            let created = Snapshot(key.collection.0);
-            let is_known = position >= needs.max(created) && roster.placed_at >= Some(created);
-            roster
+        let (position, replica_table) = (self.log.cluster_state().position(), self.replica_table.borrow());
+        let view = |(shard_ref, needs): (ShardRef, Snapshot)| {
+            let created = Snapshot(shard_ref.collection.0);
+            let is_known = position >= needs.max(created) && replica_table.placed_at >= Some(created);
+            replica_table
                 .replicas
-                .get(&key)
-                .filter(|_| is_known && roster.incarnation.is_some())?
+                .get(&shard_ref)
+                .filter(|_| is_known && replica_table.incarnation.is_some())?
                 .view_at_once(needs, at)
         };
         wanted.map(view).collect()
@@ -196,9 +198,9 @@ impl Replication {
     /// Whether this node can tell, with no message and no wait, that the newest snapshot of `collection` has the
     /// document: its own replica has it, and none of the writes that that has yet to apply may delete it.
     pub fn surely_has(&self, collection: &Collection, id: &DocId) -> bool {
-        let key = ShardKey { collection: collection.id, shard: id.shard(collection.shard_count()) };
+        let shard_ref = ShardRef { collection: collection.id, shard: id.shard(collection.shard_count()) };
         let Some((shard, index)) =
-            collection.shard(key.shard).zip(self.replica(key).and_then(|it| it.serving_index()))
+            collection.shard(shard_ref.shard).zip(self.replica(shard_ref).and_then(|it| it.serving_index()))
         else {
             return false;
         };
@@ -208,26 +210,29 @@ impl Replication {
     }
 
     /// A read found the replica damaged. It stops serving until it has rejoined.
-    pub fn report_damage(&self, key: ShardKey) {
-        if let Some(replica) = self.replica(key) {
+    pub fn report_damage(&self, shard_ref: ShardRef) {
+        if let Some(replica) = self.replica(shard_ref) {
             replica.suspect();
         }
     }
 
     /// Whether this start is registered and every replica on the node serves.
     pub fn is_ready(&self) -> bool {
-        let (ledger, roster) = (self.log.ledger(), self.roster.borrow());
+        let (cluster_state, replica_table) = (self.log.cluster_state(), self.replica_table.borrow());
         // Neither a move's newcomer nor a new collection's first moments take a node out of service.
-        let is_owed = |key| {
-            ledger.shard(key).is_some_and(|shard| shard.replicas.iter().any(|each| each.node == self.me()))
+        let is_owed = |shard_ref| {
+            cluster_state
+                .shard(shard_ref)
+                .is_some_and(|shard| shard.replicas.iter().any(|each| each.node == self.me()))
         };
-        let is_fine = |replica: &Arc<Replica>| replica.phase().takes_searches() || !is_owed(replica.key);
-        roster.placed_at.is_some() && roster.replicas.values().all(is_fine)
+        let is_fine =
+            |replica: &Arc<Replica>| replica.phase().takes_searches() || !is_owed(replica.shard_ref);
+        replica_table.placed_at.is_some() && replica_table.replicas.values().all(is_fine)
     }
 
-    pub fn status(&self) -> Status {
-        let incarnation = self.roster.borrow().incarnation;
-        Status {
+    pub fn status(&self) -> ReplicationStatus {
+        let incarnation = self.replica_table.borrow().incarnation;
+        ReplicationStatus {
             incarnation,
             replicas: self.replicas().iter().map(|replica| replica.status()).collect(),
             part_bytes: self.parts.get().map_or(0, PartStore::bytes),
@@ -236,31 +241,36 @@ impl Replication {
     }
 
     /// The log's usual feed is paced, and may come through a node that is paused.
-    async fn hurry_ledger_to(&self, position: Snapshot, coordinator: NodeId) {
-        if self.log.ledger().position() >= position || self.roster.borrow().incarnation.is_none() {
+    async fn catch_up_to(&self, position: Snapshot, coordinator: NodeId) {
+        if self.log.cluster_state().position() >= position
+            || self.replica_table.borrow().incarnation.is_none()
+        {
             return;
         }
         let mut changes = self.log.changes();
         let pull = async {
             self.log.pull_from(coordinator).await;
-            if self.log.ledger().position() < position {
-                _ = self.log.fresh().await;
+            if self.log.cluster_state().position() < position {
+                _ = self.log.read_index().await;
             }
         };
         tokio::select! {
             biased;
-            _ = changes.wait_for(|ledger| ledger.position() >= position) => {}
+            _ = changes.wait_for(|cluster_state| cluster_state.position() >= position) => {}
             _ = pull => {}
         }
     }
 
     /// Waits if the collection is too new for the roster.
-    async fn await_replica(&self, key: ShardKey) -> Result<Arc<Replica>> {
-        let mut roster = self.roster.subscribe();
-        let knows = |roster: &Roster| roster.placed_at >= Some(Snapshot(key.collection.0));
-        let roster = roster.wait_for(|roster| roster.incarnation.is_none() || knows(roster)).await;
-        let roster = roster.expect("the node holds the sender");
-        match (roster.incarnation, roster.replicas.get(&key)) {
+    async fn await_replica(&self, shard_ref: ShardRef) -> Result<Arc<Replica>> {
+        let mut replica_table = self.replica_table.subscribe();
+        let knows =
+            |replica_table: &ReplicaTable| replica_table.placed_at >= Some(Snapshot(shard_ref.collection.0));
+        let replica_table = replica_table
+            .wait_for(|replica_table| replica_table.incarnation.is_none() || knows(replica_table))
+            .await;
+        let replica_table = replica_table.expect("the node holds the sender");
+        match (replica_table.incarnation, replica_table.replicas.get(&shard_ref)) {
             (None, _) => Err(Error::new(ErrorCode::ShardRejoining, "the node is starting")),
             (_, None) => Err(Error::new(ErrorCode::ShardUnavailable, "the node has no such replica")),
             (_, Some(replica)) => Ok(replica.clone()),
@@ -271,12 +281,12 @@ impl Replication {
         self.network.me()
     }
 
-    fn replica(&self, key: ShardKey) -> Option<Arc<Replica>> {
-        self.roster.borrow().replicas.get(&key).cloned()
+    fn replica(&self, shard_ref: ShardRef) -> Option<Arc<Replica>> {
+        self.replica_table.borrow().replicas.get(&shard_ref).cloned()
     }
 
     fn replicas(&self) -> Vec<Arc<Replica>> {
-        self.roster.borrow().replicas.values().cloned().collect()
+        self.replica_table.borrow().replicas.values().cloned().collect()
     }
 
     fn bases_of(&self, collection: CollectionId) -> Arc<Bases> {
@@ -292,13 +302,13 @@ impl Replication {
     }
 
     /// Runs blocking `work` on about so many `bytes`, once there is a free turn.
-    async fn in_turn<T: Send + 'static>(
+    async fn run_limited<T: Send + 'static>(
         &self,
-        turns: &Semaphore,
+        work_limits: &Semaphore,
         bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let _turn = turns.acquire().await.expect("turns are never closed");
-        self.host.blocking_on(bytes, work).await
+        let _turn = work_limits.acquire().await.expect("turns are never closed");
+        self.env.blocking_on(bytes, work).await
     }
 }

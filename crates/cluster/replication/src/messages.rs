@@ -6,10 +6,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Schema, Snapshot};
 use tideline_scheduler::Account;
-use tideline_state::ShardKey;
+use tideline_state::ShardRef;
 use tideline_transport::Service;
 
-use crate::history::Stretch;
+use crate::history::HistoryRange;
 use crate::parts::Part;
 
 #[derive(Serialize, Deserialize)]
@@ -19,20 +19,20 @@ pub(crate) enum Request {
     /// Replies `Supply<Bytes>`.
     Part(Digest),
     /// Asks for a checkpoint that goes at least `through` a write. Replies `Supply<Listing>`.
-    Export { shard: ShardKey, through: Snapshot },
+    Export { shard: ShardRef, through: Snapshot },
     /// A piece of a file that was listed for the caller. Replies `Result<Bytes>`.
-    Chunk { shard: ShardKey, file: Digest, offset: u64 },
+    Chunk { shard: ShardRef, file: Digest, offset: u64 },
     /// Replies `Vec<ReplicaStatus>`.
     Status,
     /// Replies `Result<HistoryPage>`.
-    History(Stretch),
+    History(HistoryRange),
 }
 
 /// All of one write's parts that belong on a node.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Store {
     pub schema: Arc<Schema>,
-    /// The node keeps the parts until the ledger has reached this.
+    /// The node keeps the parts until the cluster state has reached this.
     pub expires: Snapshot,
     pub parts: Vec<Part>,
     /// The whole write is small, so its parts are indexed only after the commit, together with others.

@@ -24,9 +24,12 @@ impl Replication {
     /// What each node that answers promptly says of its replicas. It is for operators only.
     pub async fn replicas_everywhere(&self) -> BTreeMap<NodeId, Vec<ReplicaStatus>> {
         let ask = |node| async move {
-            Some((node, timeout(self.settings.patience, self.ask(node, Request::Status, 0)).await.ok()??))
+            Some((
+                node,
+                timeout(self.settings.readiness_timeout, self.ask(node, Request::Status, 0)).await.ok()??,
+            ))
         };
-        join_all(self.log.ledger().nodes().map(|node| ask(node.spec.id)))
+        join_all(self.log.cluster_state().nodes().map(|node| ask(node.spec.id)))
             .await
             .into_iter()
             .flatten()
@@ -69,7 +72,7 @@ impl Replication {
         bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if bytes < LARGE_BYTES { work() } else { self.host.blocking_on(bytes, work).await }
+        if bytes < LARGE_BYTES { work() } else { self.env.blocking_on(bytes, work).await }
     }
 }
 

@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use tideline_model::{Change, Digest, Error, ErrorCode, Result, ShardId, Snapshot, Write};
 use tideline_scheduler::Lane;
-use tideline_state::{Collection, Command, Key, Link, Restore};
+use tideline_state::{ChainLink, Collection, Command, IdempotencyHash, RestoreBatch};
 
 use crate::Replication;
 use crate::group::Group;
-use crate::parts::{Part, Share, Split, by_shard};
+use crate::parts::{Part, ShardChanges, Split, by_shard};
 
 /// Old writes, divided among the new shards.
-struct Run {
-    head: Link,
+struct ArchivedWrites {
+    head: ChainLink,
     purges: bool,
     /// With each shard's own chain after them.
-    shards: BTreeMap<ShardId, (Link, Vec<Share>)>,
+    shards: BTreeMap<ShardId, (ChainLink, Vec<ShardChanges>)>,
 }
 
 impl Replication {
@@ -28,7 +28,7 @@ impl Replication {
         mut writes: Vec<(Snapshot, Write)>,
         chain: Digest,
     ) -> Result<()> {
-        let collection = self.log.fresh().await?.collection(collection)?.clone();
+        let collection = self.log.read_index().await?.collection(collection)?.clone();
         let not_restored =
             || Error::new(ErrorCode::Conflict, format!("{} is not being restored", collection.name));
         let last_write = collection.origin.as_ref().ok_or_else(not_restored)?.last_write;
@@ -40,24 +40,27 @@ impl Replication {
             return Ok(());
         }
         let (id, after, salt) = (collection.id, collection.chain, self.salt());
-        let divide = move || Ok::<_, Error>(Run::new(&collection, writes)?.split(&collection, salt));
-        let (split, head, shard_heads) = self.host.compute_in(Lane::Long, divide).await?;
+        let divide =
+            move || Ok::<_, Error>(ArchivedWrites::new(&collection, writes)?.split(&collection, salt));
+        let (split, head, shard_heads) = self.env.compute_in(Lane::Long, divide).await?;
         if head.chain != chain {
             return Err(Error::new(
                 ErrorCode::Conflict,
                 "these writes do not continue the collection's hash chain",
             ));
         }
-        let _loan = self.coordinating.lend(split.bytes())?;
+        let _permit = self.coordinating.try_acquire(split.bytes())?;
         let command =
-            |commit| Command::Restore(Restore { commit, after, head, shard_heads: shard_heads.clone() });
-        self.store_and_commit(id, &split, Key::drawn(salt), command, None, Group::none()).await.map(drop)
+            |commit| Command::Restore(RestoreBatch { commit, after, head, shard_heads: shard_heads.clone() });
+        self.store_and_commit(id, &split, IdempotencyHash::drawn(salt), command, None, Group::none())
+            .await
+            .map(drop)
     }
 }
 
-impl Run {
+impl ArchivedWrites {
     fn new(collection: &Collection, writes: Vec<(Snapshot, Write)>) -> Result<Self> {
-        let head = Link { number: collection.last_write, chain: collection.chain };
+        let head = ChainLink { number: collection.last_write, chain: collection.chain };
         let mut run = Self { head, purges: false, shards: BTreeMap::new() };
         for (number, write) in writes {
             if number <= run.head.number || write.changes.is_empty() {
@@ -73,23 +76,23 @@ impl Run {
     }
 
     fn add(&mut self, collection: &Collection, number: Snapshot, write: Write) {
-        self.head = Link { number, chain: self.head.chain.then(number, write.digest()) };
+        self.head = ChainLink { number, chain: self.head.chain.then(number, write.digest()) };
         self.purges |= write.purges();
         for (shard, changes) in by_shard(collection, write) {
             let start = || (collection.shards[shard.0 as usize].head(), Vec::new());
             let (head, shares) = self.shards.entry(shard).or_insert_with(start);
-            *head = Link {
+            *head = ChainLink {
                 number,
                 chain: head.chain.then(number, Digest::of_set(changes.iter().map(Change::digest))),
             };
-            shares.push(Share { restores: Some(self.head), changes });
+            shares.push(ShardChanges { restores: Some(self.head), changes });
         }
     }
 
-    /// The parts, the collection's head, and the head of each part's shard. The ledger takes those
+    /// The parts, the collection's head, and the head of each part's shard. The cluster state takes those
     /// heads in place of the digests that it would extend its chains with.
-    fn split(self, collection: &Collection, salt: u128) -> (Split, Link, Vec<Link>) {
-        let part = |(shard, (head, shares)): (ShardId, (Link, Vec<Share>))| {
+    fn split(self, collection: &Collection, salt: u128) -> (Split, ChainLink, Vec<ChainLink>) {
+        let part = |(shard, (head, shares)): (ShardId, (ChainLink, Vec<ShardChanges>))| {
             ((Part::new(collection, shard, salt, shares), Default::default()), head)
         };
         let (parts, shard_heads) = self.shards.into_iter().map(part).unzip();

@@ -6,7 +6,7 @@ use futures::future::{join, join_all, try_join_all};
 use tideline_index::Listing;
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_scheduler::{Lane, RequestContext};
-use tideline_state::{Incarnation, ShardKey};
+use tideline_state::{Incarnation, ShardRef};
 use tideline_transport::{decode, encode};
 use tokio::time::{sleep_until, timeout};
 
@@ -14,13 +14,13 @@ use crate::Replication;
 use crate::indexing::Source;
 use crate::messages::{Request, Store, Supply};
 use crate::parts::{Lease, Part};
-use crate::room::require_room;
+use crate::space::require_free_space;
 
 impl Replication {
     /// Answers a call to `Service::Replication` or `Service::Copy`.
     pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
         Some(match self.transcode(request.len() as u64, move || decode(&request)).await? {
-            Request::Store(stores) => encode(&self.keep_all(stores).await),
+            Request::Store(stores) => encode(&self.store_all(stores).await),
             Request::Part(name) => {
                 let supply = self.supply_part(name).await;
                 let bytes = if let Supply::Here(part) = &supply { part.len() as u64 } else { 0 };
@@ -31,61 +31,71 @@ impl Replication {
             Request::Chunk { shard, file, offset } => {
                 let chunk = self.chunk(from, shard, file, offset).await;
                 // Encoding is what reads its pages from the disk.
-                self.host.blocking(move || encode(&chunk)).await
+                self.env.blocking(move || encode(&chunk)).await
             }
-            Request::History(stretch) => {
+            Request::History(range) => {
                 let answer = async {
-                    let page = self.read_history(stretch, from).await;
-                    self.host.compute_in(Lane::Long, move || encode(&page)).await
+                    let page = self.read_history(range, from).await;
+                    self.env.compute_in(Lane::Long, move || encode(&page)).await
                 };
-                RequestContext::new(stretch.account).scope(answer).await
+                RequestContext::new(range.account).scope(answer).await
             }
         })
     }
 
     /// Each write succeeds or fails alone, but they reach the disk together and so share a sync.
-    pub(crate) async fn keep_all(&self, stores: Vec<Store>) -> Vec<Result<Incarnation>> {
-        let keep =
-            |store: Store| RequestContext::new(store.account.unwrap_or_default()).scope(self.keep(store));
-        join_all(stores.into_iter().map(keep)).await
+    pub(crate) async fn store_all(&self, stores: Vec<Store>) -> Vec<Result<Incarnation>> {
+        let store_parts = |store: Store| {
+            RequestContext::new(store.account.unwrap_or_default()).scope(self.store_parts(store))
+        };
+        join_all(stores.into_iter().map(store_parts)).await
     }
 
     /// Syncs the parts, and indexes those of a large write. A bulk load thus waits for its own
     /// indexing, and searches don't.
-    async fn keep(&self, Store { schema, expires, parts, is_small, .. }: Store) -> Result<Incarnation> {
+    async fn store_parts(
+        &self,
+        Store { schema, expires, parts, is_small, .. }: Store,
+    ) -> Result<Incarnation> {
         let all_bytes = parts.iter().map(Part::size).sum();
-        let _loan = self.storing.lend(all_bytes)?;
+        let _permit = self.storing.try_acquire(all_bytes)?;
         let incarnation = self.await_incarnation().await?;
         let mut replicas = parts.iter().filter_map(|part| self.replica(part.shard));
         if let Some(lagging) = replicas.find(|replica| replica.lags_by(self.settings.max_lag)) {
             return Err(lagging.reason_for_lag());
         }
-        let admit = |part: &Part| self.admit(schema.clone(), part.clone(), Source::Coordinator, all_bytes);
-        let admitted = try_join_all(parts.iter().map(admit)).await?;
-        let bulk = parts.iter().zip(&admitted).filter(|(_, admitted)| admitted.is_bulk());
-        try_join_all(bulk.map(|(part, _)| self.await_room_to_checkpoint(part, all_bytes))).await?;
-        let index = |(part, admitted): (&Part, _)| {
-            self.prepared.fill(part.name, part.size(), self.make_ready(admitted, is_small))
+        let decode_part =
+            |part: &Part| self.decode_part(schema.clone(), part.clone(), Source::Coordinator, all_bytes);
+        let decoded = try_join_all(parts.iter().map(decode_part)).await?;
+        let bulk = parts.iter().zip(&decoded).filter(|(_, decoded)| decoded.is_bulk());
+        try_join_all(bulk.map(|(part, _)| self.await_space_to_checkpoint(part, all_bytes))).await?;
+        let index = |(part, decoded): (&Part, _)| {
+            self.prepared.fill(part.name, part.size(), self.make_ready(decoded, is_small))
         };
-        let indexed = try_join_all(parts.iter().zip(admitted).map(index));
+        let indexed = try_join_all(parts.iter().zip(decoded).map(index));
         let (stored, indexed) = join(self.parts().put(parts.clone(), Lease::Until(expires)), indexed).await;
         stored.and(indexed).map(|_| incarnation)
     }
 
     /// Only a checkpoint lets parts go. So if they took the room that it needs, the disk would stay full for good.
-    async fn await_room_to_checkpoint(&self, part: &Part, all_bytes: u64) -> Result<()> {
+    async fn await_space_to_checkpoint(&self, part: &Part, all_bytes: u64) -> Result<()> {
         let Some(replica) = self.replica(part.shard) else { return Ok(()) };
         let unsaved_bytes = replica.await_checkpoints(&self.settings).await + part.size();
         let (disk, bytes) =
-            (self.host.disk.clone(), self.settings.checkpoint_floor_bytes() + unsaved_bytes + all_bytes);
-        self.host.blocking(move || require_room(&*disk, bytes)).await
+            (self.env.disk.clone(), self.settings.checkpoint_min_free_bytes() + unsaved_bytes + all_bytes);
+        self.env.blocking(move || require_free_space(&*disk, bytes)).await
     }
 
     async fn await_incarnation(&self) -> Result<Incarnation> {
-        let mut roster = self.roster.subscribe();
-        let registered =
-            async { roster.wait_for(|roster| roster.incarnation.is_some()).await.ok()?.incarnation };
-        let incarnation = timeout(self.settings.patience, registered).await.ok().flatten();
+        let mut replica_table = self.replica_table.subscribe();
+        let registered = async {
+            replica_table
+                .wait_for(|replica_table| replica_table.incarnation.is_some())
+                .await
+                .ok()?
+                .incarnation
+        };
+        let incarnation = timeout(self.settings.readiness_timeout, registered).await.ok().flatten();
         incarnation.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "the node is starting"))
     }
 
@@ -98,8 +108,8 @@ impl Replication {
         }
     }
 
-    async fn export(&self, to: NodeId, key: ShardKey, through: Snapshot) -> Supply<Listing> {
-        let Some(replica) = self.replica(key) else { return Supply::Unknown };
+    async fn export(&self, to: NodeId, shard_ref: ShardRef, through: Snapshot) -> Supply<Listing> {
+        let Some(replica) = self.replica(shard_ref) else { return Supply::Unknown };
         let index = match replica.index_through(through) {
             Supply::Here(index) => index,
             Supply::Unknown => return Supply::Unknown,
@@ -108,18 +118,19 @@ impl Replication {
         if index.durable() < through
             && let Err(error) = self.checkpoint(&index).await
         {
-            self.host.failures.report("checkpoint", &error.within(key));
+            self.env.failures.report("checkpoint", &error.within(shard_ref));
             return Supply::Unknown;
         }
         replica.grown.notify_one();
-        let export = self.host.blocking(move || index.export()).await;
+        let export = self.env.blocking(move || index.export()).await;
         let listing = export.listing().clone();
-        self.exports.pin(to, key, export);
+        self.exports.pin(to, shard_ref, export);
         Supply::Here(listing)
     }
 
-    async fn chunk(&self, to: NodeId, key: ShardKey, file: Digest, offset: u64) -> Result<Bytes> {
-        let chunk = self.exports.pinned(to, key)?.read(file, offset, self.settings.chunk_bytes as usize)?;
+    async fn chunk(&self, to: NodeId, shard_ref: ShardRef, file: Digest, offset: u64) -> Result<Bytes> {
+        let chunk =
+            self.exports.pinned(to, shard_ref)?.read(file, offset, self.settings.chunk_bytes as usize)?;
         sleep_until(self.exports.book(chunk.len() as u64)).await;
         Ok(chunk)
     }

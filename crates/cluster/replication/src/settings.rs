@@ -1,7 +1,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use tideline_state::{Backlog, Shard};
+use tideline_state::{Backlog, ShardState};
 
 const MIB: u64 = 1 << 20;
 
@@ -22,7 +22,7 @@ pub struct Settings {
     /// How long a small call to a peer may take.
     pub call_timeout: Duration,
     /// How long a request waits for a node or a replica that is nearly there.
-    pub patience: Duration,
+    pub readiness_timeout: Duration,
     /// How many log positions a stored part waits for its commit.
     pub part_lifetime: u64,
     /// How long an overdue part waits before its holder asks the log to expire it. See `parts/abandoned.rs`.
@@ -35,9 +35,9 @@ pub struct Settings {
     /// The longest that a small write waits for others to join its group.
     pub group_wait: Duration,
     /// While no search needs them, a replica leaves up to this many committed writes unapplied, for
-    /// up to `gather_age`, so that it can index them together.
-    pub gather: Backlog,
-    pub gather_age: Duration,
+    /// up to `apply_delay`, so that it can index them together.
+    pub apply_batch: Backlog,
+    pub apply_delay: Duration,
     /// A replica that falls further behind its peers' checkpoints has to copy one.
     pub keep_for_stragglers: Backlog,
     /// Kept instead for a replica that may be copying, so that the copy is not out of date when it ends.
@@ -49,7 +49,7 @@ pub struct Settings {
     pub checkpoint_after: Backlog,
     pub checkpoint_age: Duration,
     /// The least time between two reports of progress, and between two collections of parts.
-    pub chore_interval: Duration,
+    pub maintenance_interval: Duration,
     /// The size of one step of a copy or a scrub. Less than a huge page would not be cached as one.
     pub chunk_bytes: u64,
     /// What a node sends to all that copy from it.
@@ -67,21 +67,21 @@ impl Default for Settings {
             memory_bytes: 512 * MIB,
             reserve_bytes: 128 * MIB,
             call_timeout: Duration::from_secs(5),
-            patience: Duration::from_secs(1),
+            readiness_timeout: Duration::from_secs(1),
             part_lifetime: 50_000,
             abandoned_part_grace: Duration::from_secs(90),
             part_file_bytes: 64 * MIB,
             max_lag: Backlog { writes: 1024, bytes: 256 * MIB },
             small_write_bytes: 64 << 10,
             group_wait: Duration::from_millis(16),
-            gather: Backlog { writes: 128, bytes: MIB / 2 },
-            gather_age: Duration::from_secs(1),
+            apply_batch: Backlog { writes: 128, bytes: MIB / 2 },
+            apply_delay: Duration::from_secs(1),
             keep_for_stragglers: Backlog { writes: 4096, bytes: 4096 * MIB },
-            keep_for_copies: Backlog { writes: Shard::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
+            keep_for_copies: Backlog { writes: ShardState::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
             max_pending: None,
             checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
-            chore_interval: Duration::from_millis(500),
+            maintenance_interval: Duration::from_millis(500),
             chunk_bytes: 2 * MIB,
             copy_bytes_per_second: 400 * MIB,
             scrub_bytes_per_second: 16 * MIB,
@@ -102,13 +102,13 @@ impl Settings {
             part_file_bytes: 2048,
             max_lag: Backlog { writes: 16, bytes: 16 * MIB },
             small_write_bytes: 1024,
-            gather: Backlog { writes: 2, bytes: 4096 },
-            gather_age: Duration::from_millis(200),
+            apply_batch: Backlog { writes: 2, bytes: 4096 },
+            apply_delay: Duration::from_millis(200),
             keep_for_stragglers: Backlog { writes: 6, bytes: MIB },
             keep_for_copies: Backlog { writes: 1024, bytes: 64 * MIB },
             checkpoint_after: Backlog { writes: 3, bytes: MIB },
             checkpoint_age: Duration::from_secs(2),
-            chore_interval: Duration::from_millis(200),
+            maintenance_interval: Duration::from_millis(200),
             chunk_bytes: 4096,
             scrub_interval: Duration::from_secs(5),
             ..Self::default()
@@ -124,7 +124,7 @@ impl Settings {
     }
 
     /// A checkpoint may use half of the reserve, because it lets parts be collected.
-    pub(crate) fn checkpoint_floor_bytes(&self) -> u64 {
+    pub(crate) fn checkpoint_min_free_bytes(&self) -> u64 {
         self.reserve_bytes / 2
     }
 

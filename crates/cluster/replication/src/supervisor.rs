@@ -5,21 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{CollectionId, Error, ErrorCode, Result, ShardId, Snapshot};
-use tideline_state::{Command, Incarnation, Ledger, Progress, Shard, ShardKey};
+use tideline_state::{CheckpointProgress, ClusterState, Command, Incarnation, ShardRef, ShardState};
 use tokio::time::{Instant, sleep};
 
 use crate::parts::{PartStore, worth_expiring};
 use crate::replica::{self, Replica};
-use crate::room::free_bytes;
+use crate::space::free_bytes;
 use crate::{Replication, Settings};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After a start every replica has news, and one entry of the log must stay small enough for any link.
-const REPLICAS_A_REPORT: usize = 2048;
+const REPLICAS_PER_REPORT: usize = 2048;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Chores are done this often even if the ledger stands still.
-const IDLE_CHORE_INTERVAL: Duration = Duration::from_secs(10);
+/// Chores are done this often even if the cluster state stands still.
+const IDLE_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Replication {
     pub(crate) async fn supervise(self: Arc<Self>) {
@@ -30,7 +30,7 @@ impl Replication {
             }
             sleep(DISK_RETRY_AFTER).await;
         };
-        let nonce = self.host.random();
+        let nonce = self.env.random();
         let incarnation = loop {
             match self.register(nonce).await {
                 Ok(incarnation) => break incarnation,
@@ -38,29 +38,29 @@ impl Replication {
                 Err(error) if error.code == ErrorCode::NoQuorum => {
                     tracing::debug!(%error, "not registered yet")
                 }
-                Err(error) => self.host.failures.report("register", &error),
+                Err(error) => self.env.failures.report("register", &error),
             }
             sleep(RETRY_AFTER).await;
         };
         tracing::info!(position = %incarnation.0, "registered");
-        // From here on the ledger holds the registration, and so every commit that counted on an earlier start.
+        // From here on the cluster state holds the registration, and so every commit that counted on an earlier start.
         tokio::spawn(self.clone().report_progress(incarnation));
-        tokio::spawn(self.clone().do_chores());
+        tokio::spawn(self.clone().keep_collecting_garbage());
         tokio::spawn(self.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_scrubbing());
-        self.keep_roster(incarnation, on_disk).await;
+        self.keep_replica_table(incarnation, on_disk).await;
     }
 
-    async fn survey_disk(&self) -> io::Result<Vec<ShardKey>> {
-        let disk = self.host.disk.clone();
-        let on_disk = self.host.blocking(move || replica::on_disk(&*disk)).await?;
-        let _ = self.parts.set(PartStore::open(self.host.clone(), &self.settings).await?);
+    async fn survey_disk(&self) -> io::Result<Vec<ShardRef>> {
+        let disk = self.env.disk.clone();
+        let on_disk = self.env.blocking(move || replica::on_disk(&*disk)).await?;
+        let _ = self.parts.set(PartStore::open(self.env.clone(), &self.settings).await?);
         Ok(on_disk)
     }
 
     async fn register(&self, nonce: u64) -> Result<Incarnation> {
         let node = self.me();
-        let replaces = self.log.fresh().await?.incarnation(node);
+        let replaces = self.log.read_index().await?.incarnation(node);
         let supports = self.log.versions().newest;
         Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))
     }
@@ -68,24 +68,26 @@ impl Replication {
     /// Starts a replica for each shard that is placed here or was left on the disk, and shows each
     /// its shard whenever that changes. A node may hold tens of thousands, so it looks only at those
     /// of the collections that have changed.
-    async fn keep_roster(self: &Arc<Self>, incarnation: Incarnation, mut on_disk: Vec<ShardKey>) {
+    async fn keep_replica_table(self: &Arc<Self>, incarnation: Incarnation, mut on_disk: Vec<ShardRef>) {
         let mut changes = self.log.changes();
-        let mut before = Arc::<Ledger>::default();
+        let mut before = Arc::<ClusterState>::default();
         loop {
-            let ledger = changes.borrow_and_update().clone();
-            let changed = ledger.collections_changed_since(&before);
+            let cluster_state = changes.borrow_and_update().clone();
+            let changed = cluster_state.collections_changed_since(&before);
             // A replica may be wanted again by the time that it has deleted itself.
             let retired = std::mem::take(&mut *self.retired.lock());
-            if !retired.is_empty() || self.roster.borrow().placed_at != Some(ledger.placed_at()) {
+            if !retired.is_empty() || self.replica_table.borrow().placed_at != Some(cluster_state.placed_at())
+            {
                 let collections =
-                    changed.iter().chain(&retired).filter_map(|&id| ledger.collection_by_id(id).ok());
-                let shards = collections.flat_map(|collection| collection.keyed_shards());
-                let placed =
-                    shards.filter(|(_, shard)| shard.holder(self.me()).is_some()).map(|(key, _)| key);
-                self.enlist(&ledger, incarnation, placed.chain(on_disk.drain(..)));
+                    changed.iter().chain(&retired).filter_map(|&id| cluster_state.collection_by_id(id).ok());
+                let shards = collections.flat_map(|collection| collection.shards_with_refs());
+                let placed = shards
+                    .filter(|(_, shard)| shard.holder(self.me()).is_some())
+                    .map(|(shard_ref, _)| shard_ref);
+                self.start_replicas(&cluster_state, incarnation, placed.chain(on_disk.drain(..)));
             }
-            changed.into_iter().for_each(|collection| self.aim_replicas(collection, &ledger));
-            before = ledger;
+            changed.into_iter().for_each(|collection| self.update_goals(collection, &cluster_state));
+            before = cluster_state;
             tokio::select! {
                 biased;
                 () = self.has_retired.notified() => {}
@@ -94,25 +96,30 @@ impl Replication {
         }
     }
 
-    fn aim_replicas(&self, collection: CollectionId, ledger: &Ledger) {
-        let [first, last] = [0, u32::MAX].map(|shard| ShardKey { collection, shard: ShardId(shard) });
-        self.roster.borrow().replicas.range(first..=last).for_each(|(_, replica)| replica.aim(ledger));
+    fn update_goals(&self, collection: CollectionId, cluster_state: &ClusterState) {
+        let [first, last] = [0, u32::MAX].map(|shard| ShardRef { collection, shard: ShardId(shard) });
+        self.replica_table
+            .borrow()
+            .replicas
+            .range(first..=last)
+            .for_each(|(_, replica)| replica.update_goal(cluster_state));
     }
 
-    fn enlist(
+    fn start_replicas(
         self: &Arc<Self>,
-        ledger: &Ledger,
+        cluster_state: &ClusterState,
         incarnation: Incarnation,
-        keys: impl Iterator<Item = ShardKey>,
+        keys: impl Iterator<Item = ShardRef>,
     ) {
-        self.roster.send_modify(|roster| {
-            (roster.incarnation, roster.placed_at) = (Some(incarnation), Some(ledger.placed_at()));
-            for key in keys {
-                let is_new = Snapshot(key.collection.0) > incarnation.0;
-                roster
+        self.replica_table.send_modify(|replica_table| {
+            (replica_table.incarnation, replica_table.placed_at) =
+                (Some(incarnation), Some(cluster_state.placed_at()));
+            for shard_ref in keys {
+                let is_new = Snapshot(shard_ref.collection.0) > incarnation.0;
+                replica_table
                     .replicas
-                    .entry(key)
-                    .or_insert_with(|| Replica::start(self.clone(), key, ledger, is_new));
+                    .entry(shard_ref)
+                    .or_insert_with(|| Replica::start(self.clone(), shard_ref, cluster_state, is_new));
             }
         });
     }
@@ -121,28 +128,28 @@ impl Replication {
     async fn report_progress(self: Arc<Self>, incarnation: Incarnation) {
         loop {
             self.progressed.notified().await;
-            sleep(self.settings.chore_interval).await;
-            let (ledger, node) = (self.log.ledger(), self.me());
-            let is_news = |progress: &Progress| {
-                let known = ledger.shard(progress.shard).and_then(|shard| shard.holder(node));
+            sleep(self.settings.maintenance_interval).await;
+            let (cluster_state, node) = (self.log.cluster_state(), self.me());
+            let is_news = |progress: &CheckpointProgress| {
+                let known = cluster_state.shard(progress.shard).and_then(|shard| shard.holder(node));
                 known.is_some_and(|known| {
                     known.since == progress.since && known.durable < Some(progress.durable)
                 })
             };
-            let (awaited, others): (Vec<_>, Vec<_>) = (self.replicas().iter())
-                .filter_map(|each| each.progress())
-                .filter(is_news)
-                .partition(|progress| ledger.shard(progress.shard).is_some_and(|it| self.awaits_copy(it)));
+            let (awaited, others): (Vec<_>, Vec<_>) =
+                (self.replicas().iter()).filter_map(|each| each.progress()).filter(is_news).partition(
+                    |progress| cluster_state.shard(progress.shard).is_some_and(|it| self.awaits_copy(it)),
+                );
             let Settings { keep_for_copies, keep_for_stragglers, .. } = self.settings;
             let awaited =
-                awaited.chunks(REPLICAS_A_REPORT).map(|progress| (progress.to_vec(), keep_for_copies));
+                awaited.chunks(REPLICAS_PER_REPORT).map(|progress| (progress.to_vec(), keep_for_copies));
             let others =
-                others.chunks(REPLICAS_A_REPORT).map(|progress| (progress.to_vec(), keep_for_stragglers));
+                others.chunks(REPLICAS_PER_REPORT).map(|progress| (progress.to_vec(), keep_for_stragglers));
             for (progress, keep) in awaited.chain(others) {
                 if let Err(error) =
                     self.log.commit(Command::Report { node, incarnation, progress, keep }).await
                 {
-                    self.host.failures.report("report_progress", &error);
+                    self.env.failures.report("report_progress", &error);
                     self.progressed.notify_one();
                 }
             }
@@ -150,7 +157,7 @@ impl Replication {
     }
 
     /// Whether a peer has not reported since it started, or is alive and behind the queue.
-    fn awaits_copy(&self, shard: &Shard) -> bool {
+    fn awaits_copy(&self, shard: &ShardState) -> bool {
         let mut peers = shard.holders().filter(|holder| holder.node != self.me());
         peers.any(|peer| {
             peer.durable.is_none_or(|it| it < shard.trimmed.number && self.log.seems_alive(peer.node))
@@ -161,7 +168,7 @@ impl Replication {
         loop {
             sleep(EXPIRY_INTERVAL).await;
             if let Err(error) = self.expire_abandoned_parts().await {
-                self.host.failures.report("expire_parts", &error);
+                self.env.failures.report("expire_parts", &error);
             }
         }
     }
@@ -172,25 +179,27 @@ impl Replication {
         if parts.iter().all(|part| now < part.overdue_at) {
             return Ok(());
         }
-        let disk = self.host.disk.clone();
-        let free_bytes = self.host.blocking(move || free_bytes(&*disk)).await?;
-        if let Some(expires) = worth_expiring(&parts, &self.log.ledger(), free_bytes, now, &self.settings) {
+        let disk = self.env.disk.clone();
+        let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await?;
+        if let Some(expires) =
+            worth_expiring(&parts, &self.log.cluster_state(), free_bytes, now, &self.settings)
+        {
             self.log.commit(Command::Expire(expires)).await??;
         }
         Ok(())
     }
 
-    async fn do_chores(self: Arc<Self>) {
+    async fn keep_collecting_garbage(self: Arc<Self>) {
         let mut changes = self.log.changes();
         loop {
-            let ledger = changes.borrow_and_update().clone();
-            if let Err(error) = self.parts().collect(ledger).await {
-                self.host.failures.report("collect_parts", &Error::disk("collecting parts", &error));
+            let cluster_state = changes.borrow_and_update().clone();
+            if let Err(error) = self.parts().collect(cluster_state).await {
+                self.env.failures.report("collect_parts", &Error::disk("collecting parts", &error));
             }
             self.prepared.drop_stale();
             self.exports.drop_stale();
-            sleep(self.settings.chore_interval).await;
-            let _ = tokio::time::timeout(IDLE_CHORE_INTERVAL, changes.changed()).await;
+            sleep(self.settings.maintenance_interval).await;
+            let _ = tokio::time::timeout(IDLE_MAINTENANCE_INTERVAL, changes.changed()).await;
         }
     }
 }

@@ -10,23 +10,25 @@ use futures::{StreamExt, TryFutureExt};
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Snapshot, Write};
 use tideline_runtime::BULK_BYTES;
 use tideline_scheduler::RequestContext;
-use tideline_state::{Command, Commit, Incarnation, Key, Ledger, Outcome, PartCopies, Refusal};
+use tideline_state::{
+    ClusterState, Command, Commit, IdempotencyHash, Incarnation, Outcome, PartCopies, Refusal,
+};
 use tokio::sync::oneshot;
 
 use crate::Replication;
 use crate::group::{Group, StoreCall, reply_to_each};
 use crate::messages::{Request, Store};
 use crate::parts::Split;
-use crate::tally::Tally;
+use crate::quorum::QuorumTracker;
 
 /// How often a write is stored afresh because a node restarted, a replica moved or its parts expired.
 const MAX_ROUNDS: usize = 4;
 /// How often a checked write is checked afresh because another write came in between.
 const MAX_CHECKS: u64 = 16;
 
-/// Finds that a write may change what its ids hold in a ledger that is no older than the request. It says
+/// Finds that a write may change what its ids hold in a cluster state that is no older than the request. It says
 /// what it looked at if that must still be so at the commit.
-pub type Check<'a> = dyn Fn(Arc<Ledger>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
+pub type Check<'a> = dyn Fn(Arc<ClusterState>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
 
 /// No write that may change this comes between a passed [`Check`] and the commit.
 pub struct Checked {
@@ -77,24 +79,26 @@ impl Replication {
         let bytes = write.total_bytes() as u64;
         let is_small = bytes < self.settings.small_write_bytes;
         // Fresh, or the write could be judged by the schema of a collection that has been replaced.
-        let (ledger, group) = match is_small {
+        let (cluster_state, group) = match is_small {
             true => self.join_group().await?,
-            false => (self.log.fresh().await?, Group::none()),
+            false => (self.log.read_index().await?, Group::none()),
         };
-        let collection = ledger.collection(collection)?.clone();
+        let collection = cluster_state.collection(collection)?.clone();
         collection.require_whole()?;
         let (id, salt) = (collection.id, self.salt());
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
-        let split = if is_small { split() } else { self.host.compute(bytes, split).await }?;
+        let split = if is_small { split() } else { self.env.compute(bytes, split).await }?;
         let split = Split { fingerprint: key.and_then(|key| key.fingerprint), ..split };
-        let _loan = self.coordinating.lend(split.bytes())?;
-        let Some(key) = key.map(|key| Key::chosen(id, key.name)) else {
-            return self.store_and_commit(id, &split, Key::drawn(salt), Command::commit, check, group).await;
+        let _permit = self.coordinating.try_acquire(split.bytes())?;
+        let Some(key) = key.map(|key| IdempotencyHash::chosen(id, key.name)) else {
+            return self
+                .store_and_commit(id, &split, IdempotencyHash::drawn(salt), Command::commit, check, group)
+                .await;
         };
         // One more entry in the log costs far less than storing and indexing a large write a second time.
         if split.bytes() >= BULK_BYTES
-            && let Some(outcome) = self.recall(id, &split, key).await
+            && let Some(outcome) = self.look_up_outcome(id, &split, key).await
         {
             return outcome;
         }
@@ -109,7 +113,7 @@ impl Replication {
                         | ErrorCode::NotFound
                 ) =>
             {
-                self.recall(id, &split, key).await.unwrap_or(Err(error))
+                self.look_up_outcome(id, &split, key).await.unwrap_or(Err(error))
             }
             outcome => outcome,
         }
@@ -117,27 +121,27 @@ impl Replication {
 
     /// What the write with this key and fingerprint was answered, if one has been committed.
     pub async fn first_answer(&self, collection: &str, key: IdempotencyKey<'_>) -> Option<Result<Snapshot>> {
-        let id = self.log.ledger().collection(collection).ok()?.id;
+        let id = self.log.cluster_state().collection(collection).ok()?.id;
         let nothing = Split { fingerprint: key.fingerprint, ..Split::default() };
-        self.recall(id, &nothing, Key::chosen(id, key.name)).await
+        self.look_up_outcome(id, &nothing, IdempotencyHash::chosen(id, key.name)).await
     }
 
     pub fn salt(&self) -> u128 {
-        u128::from(self.host.random()) << 64 | u128::from(self.host.random())
+        u128::from(self.env.random()) << 64 | u128::from(self.env.random())
     }
 
     pub(crate) async fn store_and_commit(
         self: &Arc<Self>,
         id: CollectionId,
         split: &Split,
-        key: Key,
+        key: IdempotencyHash,
         command: impl Fn(Commit) -> Command,
         check: Option<&Check<'_>>,
         mut group: Group,
     ) -> Result<Snapshot> {
         let mut round = 1;
         loop {
-            let commit = self.store(&self.log.ledger(), id, split, key, &mut group).await?;
+            let commit = self.store(&self.log.cluster_state(), id, split, key, &mut group).await?;
             match self.commit_if(commit, &command, check, &mut group).await? {
                 Err(Refusal::TooFewCopies(_) | Refusal::Expired) if round < MAX_ROUNDS => round += 1,
                 outcome => return Ok(outcome?),
@@ -157,20 +161,26 @@ impl Replication {
         let mut checks = 1;
         loop {
             // The write began with a read of the log, so only a rival is a reason for another.
-            let ledger = if checks == 1 { self.log.ledger() } else { self.log.fresh().await? };
+            let cluster_state =
+                if checks == 1 { self.log.cluster_state() } else { self.log.read_index().await? };
             let (checked_at, checked_attributes) =
-                check(ledger).await?.map(|it| (it.at, it.attributes)).unzip();
+                check(cluster_state).await?.map(|it| (it.at, it.attributes)).unzip();
             let checked = Commit { checked_at, checked_attributes, ..commit.clone() };
             match group.commit(&self.log, command(checked)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),
             }
-            tokio::time::sleep(Duration::from_millis(self.host.random() % (checks * checks))).await;
+            tokio::time::sleep(Duration::from_millis(self.env.random() % (checks * checks))).await;
         }
     }
 
     /// What the log says of a key that it knows. The commit that asks has expired, so it can't take effect.
-    async fn recall(&self, collection: CollectionId, split: &Split, key: Key) -> Option<Result<Snapshot>> {
+    async fn look_up_outcome(
+        &self,
+        collection: CollectionId,
+        split: &Split,
+        key: IdempotencyHash,
+    ) -> Option<Result<Snapshot>> {
         let Split { digest, purges, fingerprint, .. } = *split;
         let commit = Commit { collection, key, digest, purges, fingerprint, ..Commit::default() };
         match self.log.commit(Command::commit(commit)).await {
@@ -184,20 +194,20 @@ impl Replication {
     /// Sends the parts to all their holders, and returns as soon as each is on a majority.
     async fn store(
         self: &Arc<Self>,
-        ledger: &Ledger,
+        cluster_state: &ClusterState,
         id: CollectionId,
         split: &Split,
-        key: Key,
+        key: IdempotencyHash,
         group: &mut Group,
     ) -> Result<Commit> {
-        let collection = ledger.collection_by_id(id)?;
-        let expires = ledger.expiry_after(self.settings.part_lifetime);
-        let mut tally = Tally::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
+        let collection = cluster_state.collection_by_id(id)?;
+        let expires = cluster_state.expiry_after(self.settings.part_lifetime);
+        let mut quorum = QuorumTracker::new(collection, split.parts.iter().map(|(part, _)| part.shard.shard));
         let is_small = split.bytes() < self.settings.small_write_bytes;
         let account = (!is_small).then(|| RequestContext::current().account);
         let mut replies = FuturesUnordered::new();
         let mut calls = Vec::new();
-        for (&node, shards) in tally.shares() {
+        for (&node, shards) in quorum.shares() {
             let parts = split.parts.iter().map(|(part, _)| part);
             let parts = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
             let store = Store { schema: collection.schema.clone(), expires, parts, is_small, account };
@@ -206,14 +216,14 @@ impl Replication {
             replies.push(replied.map_ok(move |reply| (node, reply)));
         }
         group.store(self, calls);
-        while !tally.is_complete() {
+        while !quorum.is_complete() {
             let stopping = || Error::new(ErrorCode::ShardUnavailable, "the node is stopping");
             let (node, reply) = replies.next().await.and_then(|reply| reply.ok()).ok_or_else(stopping)?;
-            tally.record(node, reply.flatten())?;
+            quorum.record(node, reply.flatten())?;
         }
         let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {
             let (shard, name, bytes) = (part.shard.shard, part.name, part.size());
-            PartCopies { shard, name, bytes, changes, ids, holders: tally.holders(shard) }
+            PartCopies { shard, name, bytes, changes, ids, holders: quorum.holders(shard) }
         });
         Ok(Commit {
             collection: id,
@@ -254,10 +264,10 @@ impl Replication {
         all_bytes: u64,
     ) -> Result<Vec<Result<Incarnation>>> {
         if node == self.me() {
-            return Ok(self.keep_all(stores).await);
+            return Ok(self.store_all(stores).await);
         }
         let bytes = stores.iter().map(Store::bytes).sum();
-        let _loans = self.sending.lend(node, bytes)?;
+        let _permits = self.sending.try_acquire(node, bytes)?;
         let replies = self.ask_among(node, Request::Store(stores), bytes, all_bytes).await;
         replies.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "no reply"))
     }

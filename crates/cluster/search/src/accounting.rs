@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_protocol::{Client, Spent};
+use tideline_protocol::{Requester, Spent};
 use tideline_scheduler::{Account, Permit, Phase, RequestContext};
 use tokio::time::Instant;
 
@@ -34,15 +34,15 @@ impl Drop for Admitted<'_> {
 }
 
 /// What a node is told with each attempt. Times are relative, so clocks need not agree.
-pub(crate) fn client_of(context: &RequestContext) -> Client {
+pub(crate) fn client_of(context: &RequestContext) -> Requester {
     let Account { key, user, weight } = context.account;
     let time_left_us = context.time_left().map_or(0, |left| microseconds(left).max(1));
-    Client { key, user, weight, age_us: microseconds(context.arrived.elapsed()), time_left_us }
+    Requester { key, user, weight, age_us: microseconds(context.arrived.elapsed()), time_left_us }
 }
 
 /// The context of an attempt, on the node that works on it.
-pub(crate) fn context_for(client: Client) -> Arc<RequestContext> {
-    let Client { key, user, weight, age_us, time_left_us } = client;
+pub(crate) fn context_for(client: Requester) -> Arc<RequestContext> {
+    let Requester { key, user, weight, age_us, time_left_us } = client;
     let context = RequestContext::aged(Account { key, user, weight }, Duration::from_micros(age_us));
     if time_left_us > 0 {
         context.set_timeout(Duration::from_micros(time_left_us));

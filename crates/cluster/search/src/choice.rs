@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashMapExt};
 use tideline_model::{NodeId, Ranking, ShardQuery};
-use tideline_protocol::Target;
+use tideline_protocol::ShardTarget;
 
 /// A node's own load counts this much for a shard whose home it is.
 const PREFERRED_DISCOUNT: f32 = 0.25;
@@ -80,7 +80,7 @@ impl Lists {
 }
 
 impl Holders {
-    pub fn of(targets: &[Target]) -> Self {
+    pub fn of(targets: &[ShardTarget]) -> Self {
         let (mut nodes, mut places) = (Vec::new(), HashMap::with_capacity(targets.len()));
         let mut replicas = Lists { numbers: Vec::new(), starts: vec![0] };
         for target in targets {
@@ -98,7 +98,7 @@ impl Holders {
     /// `statuses` are those of `nodes`. `random` is a random number, which decides among equals.
     pub fn choose(
         self,
-        targets: &mut [Target],
+        targets: &mut [ShardTarget],
         statuses: &[NodeStatus],
         strategy: Strategy,
         me: NodeId,
@@ -247,8 +247,8 @@ mod tests {
     use std::collections::BTreeSet;
     use std::sync::Arc;
 
-    use tideline_protocol::Part;
-    use tideline_runtime::{Host, MemoryDisk};
+    use tideline_protocol::ShardRequest;
+    use tideline_runtime::{Env, MemoryDisk};
 
     use super::*;
 
@@ -257,8 +257,9 @@ mod tests {
     /// The node asked for each of as many shards as there are nodes, dealt out three at a time.
     fn choices(strategy: Strategy, nodes: u32, status: impl Fn(u32) -> NodeStatus, random: u64) -> Vec<u32> {
         let replicas = |shard: u32| (0..3).map(|replica| NodeId((3 * shard + replica) % nodes)).collect();
-        let mut targets: Vec<_> =
-            (0..nodes).map(|shard| Target { part: Part::default(), replicas: replicas(shard) }).collect();
+        let mut targets: Vec<_> = (0..nodes)
+            .map(|shard| ShardTarget { request: ShardRequest::default(), replicas: replicas(shard) })
+            .collect();
         let holders = Holders::of(&targets);
         let statuses = Vec::from_iter(holders.nodes.iter().map(|node| status(node.0)));
         holders.choose(&mut targets, &statuses, strategy, NodeId(nodes), random);
@@ -272,13 +273,13 @@ mod tests {
 
     /// The most shards that one of a hundred nodes gets in the mean, if loads differ at random.
     fn heaviest_load(strategy: Strategy, lost: Option<u32>) -> f32 {
-        let (host, mut shards) = (Host::simulated(Arc::new(MemoryDisk::default()), 1), [0; 100]);
+        let (env, mut shards) = (Env::simulated(Arc::new(MemoryDisk::default()), 1), [0; 100]);
         for _ in 0..4000 {
             let status = |node| NodeStatus {
                 health: if Some(node) == lost { Health::Down } else { Health::Healthy },
-                load: 10.0 + (host.random() % 300) as f32 / 100.0,
+                load: 10.0 + (env.random() % 300) as f32 / 100.0,
             };
-            choices(strategy, 100, status, host.random())
+            choices(strategy, 100, status, env.random())
                 .into_iter()
                 .for_each(|node| shards[node as usize] += 1);
         }

@@ -8,9 +8,9 @@ use tideline_model::{
     Answer, Details, DocId, Error, ErrorCode, Filter, NodeId, Query, RankKey, Ranking, Result, Rrf, Scope,
     Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
 };
-use tideline_protocol::{Gather, Goal, Part, Plan, Ranked, Ranker, Target, Task, fuse};
+use tideline_protocol::{Gather, Goal, Ranked, Ranker, RoundPlan, ShardRequest, ShardTarget, Task, fuse};
 use tideline_scheduler::{Phase, timed};
-use tideline_state::{Collection, Ledger};
+use tideline_state::{ClusterState, Collection};
 use tideline_transport::{decode, encode};
 
 use crate::Searcher;
@@ -53,22 +53,22 @@ impl<'a> Coordinator<'a> {
         name: &str,
         snapshot: Option<Snapshot>,
     ) -> Result<Self> {
-        let ledger = timed(Phase::Snapshot, searcher.log.fresh()).await?;
-        Self::in_ledger(searcher, trace, &ledger, name, snapshot)
+        let cluster_state = timed(Phase::Snapshot, searcher.log.read_index()).await?;
+        Self::in_cluster_state(searcher, trace, &cluster_state, name, snapshot)
     }
 
-    /// For a caller that knows `ledger` to be fresh enough.
-    pub fn in_ledger(
+    /// For a caller that knows `cluster_state` to be fresh enough.
+    pub fn in_cluster_state(
         searcher: &'a Searcher,
         trace: &'a Trace,
-        ledger: &Ledger,
+        cluster_state: &ClusterState,
         name: &str,
         snapshot: Option<Snapshot>,
     ) -> Result<Self> {
-        let collection = ledger.collection(name)?.clone();
-        let snapshot = ledger.snapshot_for(&collection, snapshot)?;
+        let collection = cluster_state.collection(name)?.clone();
+        let snapshot = cluster_state.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();
-        let random = searcher.host.random();
+        let random = searcher.env.random();
         Ok(Self { searcher, trace, collection, snapshot, scope: None, random, salvage: None, wall: None })
     }
 
@@ -113,7 +113,7 @@ impl<'a> Coordinator<'a> {
         let constant = rrf.constant;
         let is_quick = text.keys.len() + vector.keys.len() <= QUICK_FUSION_HITS;
         let fusion = move || fuse(constant, text.keys, vector.keys);
-        let mut keys = if is_quick { fusion() } else { self.searcher.host.compute(0, fusion).await };
+        let mut keys = if is_quick { fusion() } else { self.searcher.env.compute(0, fusion).await };
         let count = search.count.then_some(keys.len() as u64);
         keys.retain(|key| search.after.as_ref().is_none_or(|after| key > after));
         keys.truncate(search.k as usize);
@@ -232,13 +232,16 @@ impl<'a> Coordinator<'a> {
         &self,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
         strategy: Strategy,
-    ) -> Vec<Target> {
+    ) -> Vec<ShardTarget> {
         let target = |(shard, ids)| {
             let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
             let replicas = placed.replicas.iter().map(|replica| replica.node).collect();
-            Target { part: Part { shard, needs: placed.needed_for(self.snapshot), ids }, replicas }
+            ShardTarget {
+                request: ShardRequest { shard, needs: placed.needed_for(self.snapshot), ids },
+                replicas,
+            }
         };
-        let mut targets: Vec<Target> = shards.map(target).collect();
+        let mut targets: Vec<ShardTarget> = shards.map(target).collect();
         for node in self.searcher.rounds.prefer_replicas(&mut targets, strategy, self.random) {
             self.check(node, &targets);
         }
@@ -246,9 +249,9 @@ impl<'a> Coordinator<'a> {
     }
 
     /// Asks `node` alone for the cheapest thing that needs its replicas to have caught up.
-    fn check(&self, node: NodeId, targets: &[Target]) {
+    fn check(&self, node: NodeId, targets: &[ShardTarget]) {
         let held = targets.iter().filter(|target| target.replicas.contains(&node));
-        let alone = held.map(|target| Target { part: target.part.clone(), replicas: vec![node] });
+        let alone = held.map(|target| ShardTarget { request: target.request.clone(), replicas: vec![node] });
         tokio::spawn(self.searcher.rounds.clone().check(
             node,
             self.plan(&Task::Chain, alone.collect()),
@@ -256,10 +259,10 @@ impl<'a> Coordinator<'a> {
         ));
     }
 
-    fn plan(&self, task: &Task, targets: Vec<Target>) -> Plan {
+    fn plan(&self, task: &Task, targets: Vec<ShardTarget>) -> RoundPlan {
         let (collection, snapshot) = (self.collection.id, self.snapshot);
         let (round, lineage) = (self.searcher.rounds.new_id(), self.searcher.log.lineage());
-        Plan {
+        RoundPlan {
             round,
             lineage,
             is_watched: self.trace.is_watched,
@@ -272,7 +275,7 @@ impl<'a> Coordinator<'a> {
     }
 }
 
-fn is_for_one_node(targets: &[Target]) -> bool {
+fn is_for_one_node(targets: &[ShardTarget]) -> bool {
     targets.windows(2).all(|pair| pair[0].replicas.first() == pair[1].replicas.first())
 }
 

@@ -9,7 +9,7 @@ use tideline_model::{
     DocId, Document, Error, ErrorCode, Hit, Include, RankKey, Result, Search, ShardId, Snapshot, highlights,
 };
 use tideline_protocol::Task;
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 use tideline_scheduler::{Lane, Phase, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -84,7 +84,7 @@ impl Reservation {
 
 impl Highlighting {
     /// A long turn does the next hit. A short one does as many as it can, which may be none.
-    async fn take_turn(mut self, host: &Host, lane: Lane) -> Result<Self> {
+    async fn take_turn(mut self, env: &Env, lane: Lane) -> Result<Self> {
         // A turn that has begun outlives a search that is dropped.
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
@@ -104,7 +104,7 @@ impl Highlighting {
             }
             Ok(self)
         };
-        host.compute_in(lane, work).await
+        env.compute_in(lane, work).await
     }
 
     fn hits_for_short_turn(&self) -> usize {
@@ -116,13 +116,13 @@ impl Highlighting {
         self.hits[self.done..].iter().take_while(fits).count()
     }
 
-    async fn finish(mut self, host: &Host, memory: &ContentMemory) -> Result<Vec<Hit>> {
+    async fn finish(mut self, env: &Env, memory: &ContentMemory) -> Result<Vec<Hit>> {
         while self.done < self.hits.len() {
             let done_before = self.done;
-            self = self.take_turn(host, Lane::Short).await?;
+            self = self.take_turn(env, Lane::Short).await?;
             if self.done == done_before {
                 let _place = memory.long_highlighting.acquire().await.expect("it is never closed");
-                self = self.take_turn(host, Lane::Long).await?;
+                self = self.take_turn(env, Lane::Long).await?;
                 assert!(self.done > done_before, "highlighting stopped while its search was waiting");
             }
         }
@@ -171,7 +171,7 @@ impl Coordinator<'_> {
             return Ok(hits);
         }
         let highlighting = Highlighting { hits, done: 0, search, reservation };
-        timed(Phase::Highlight, highlighting.finish(&self.searcher.host, &self.searcher.content_memory)).await
+        timed(Phase::Highlight, highlighting.finish(&self.searcher.env, &self.searcher.content_memory)).await
     }
 
     /// Those of the documents that exist at the snapshot.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tideline_model::NodeId;
-use tideline_protocol::Fault;
+use tideline_protocol::AttemptFault;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -81,11 +81,11 @@ impl Peers {
     }
 
     /// In an overload any node may be late, and the others have no room for its work, so none rests.
-    pub fn record_fault(&self, node: NodeId, fault: &Fault, is_in_overload: bool) {
+    pub fn record_fault(&self, node: NodeId, fault: &AttemptFault, is_in_overload: bool) {
         let health = match fault {
-            Fault::Slow | Fault::Silent | Fault::Unreachable => Health::Down,
-            Fault::Refused(_) => Health::Suspect,
-            Fault::Lost => return,
+            AttemptFault::Slow | AttemptFault::Silent | AttemptFault::Unreachable => Health::Down,
+            AttemptFault::Refused(_) => Health::Suspect,
+            AttemptFault::Lost => return,
         };
         let mut peers = self.known.lock();
         let peer = peers.entry(node).or_default();
@@ -169,7 +169,7 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use tideline_protocol::Target;
+    use tideline_protocol::ShardTarget;
     use tokio::time::advance;
 
     use super::*;
@@ -186,7 +186,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_node_is_used_again_only_after_a_prompt_check() {
         let peers = Peers::default();
-        peers.record_fault(NODE, &Fault::Silent, false);
+        peers.record_fault(NODE, &AttemptFault::Silent, false);
         assert_eq!(status(&peers), (Health::Down, true));
         peers.heard_from(NODE);
         assert_eq!(status(&peers), (Health::Suspect, false));
@@ -202,7 +202,7 @@ mod tests {
         let (peers, mut healthy_ms) = (Peers::default(), 0);
         for ms in 0..10_000 {
             match status(&peers) {
-                (Health::Healthy, _) if ms % 100 == 0 => peers.record_fault(NODE, &Fault::Slow, false),
+                (Health::Healthy, _) if ms % 100 == 0 => peers.record_fault(NODE, &AttemptFault::Slow, false),
                 (Health::Healthy, _) => healthy_ms += 1,
                 (_, true) => peers.checked(NODE, Some(MS)),
                 (_, false) => {}
@@ -224,7 +224,8 @@ mod tests {
     /// How many of 256 searches, of three shards that all of [`TRIO`] hold, would ask `node` first for any.
     fn uses(peers: &Peers, node: NodeId, strategy: Strategy) -> usize {
         let asks = |&random: &u64| {
-            let mut targets = [0; 3].map(|_| Target { part: Default::default(), replicas: TRIO.to_vec() });
+            let mut targets =
+                [0; 3].map(|_| ShardTarget { request: Default::default(), replicas: TRIO.to_vec() });
             let holders = Holders::of(&targets);
             let (statuses, _) = peers.statuses(&holders.nodes, |_| true);
             holders.choose(&mut targets, &statuses, strategy, NodeId(9), random << 32 | random);
@@ -238,7 +239,7 @@ mod tests {
         let peers = Peers::default();
         for _ in 0..5 {
             round(&peers, 100 * MS, true).await;
-            peers.record_fault(NODE, &Fault::Slow, true);
+            peers.record_fault(NODE, &AttemptFault::Slow, true);
             peers.checked(NODE, Some(MS));
         }
         for strategy in [Strategy::FewNodes, Strategy::PreferredReplicas] {
@@ -255,8 +256,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_nodes_are_no_excuse_for_an_unready_one() {
         let (peers, nodes) = (Peers::default(), Vec::from_iter((0..9).map(NodeId)));
-        nodes[..4].iter().for_each(|&node| peers.record_fault(node, &Fault::Slow, true));
-        peers.record_fault(nodes[8], &Fault::Silent, true);
+        nodes[..4].iter().for_each(|&node| peers.record_fault(node, &AttemptFault::Slow, true));
+        peers.record_fault(nodes[8], &AttemptFault::Silent, true);
         nodes.iter().for_each(|&node| peers.heard_from(node));
         nodes[..4].iter().for_each(|&node| peers.checked(node, Some(MS)));
         peers.checked(nodes[8], None);

@@ -37,7 +37,7 @@ use tideline_model::{
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::{Admission, Demand, RequestContext};
 use tideline_transport::{Network, decode, decode_first, encode};
@@ -134,7 +134,7 @@ impl Default for Options {
 }
 
 pub struct Searcher {
-    host: Host,
+    env: Env,
     network: Arc<dyn Network>,
     log: Arc<Log>,
     requests: Requests,
@@ -151,7 +151,7 @@ pub struct Searcher {
 
 impl Searcher {
     pub fn start(
-        host: Host,
+        env: Env,
         network: Arc<dyn Network>,
         log: Arc<Log>,
         replication: Arc<Replication>,
@@ -162,10 +162,10 @@ impl Searcher {
             content_memory: fetch::ContentMemory::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
             admission: Admission::new(settings.latency_goal),
-            rounds: Arc::new(Rounds::new(host.random(), network.clone(), log.clone())),
+            rounds: Arc::new(Rounds::new(env.random(), network.clone(), log.clone())),
             relay: Relay::new(network.clone()),
-            worker: Worker::start(host.clone(), network.clone(), log.clone(), replication, engine, &settings),
-            host,
+            worker: Worker::start(env.clone(), network.clone(), log.clone(), replication, engine, &settings),
+            env,
             network,
             log,
             totals: Totals::default(),
@@ -318,7 +318,7 @@ impl Searcher {
             other => (direct, other),
         };
         match frame {
-            Some(Frame::Order(attempt, order)) => self.worker.obey(origin, attempt, order),
+            Some(Frame::Order(attempt, order)) => self.worker.handle_order(origin, attempt, order),
             Some(Frame::Reply(attempt, reply)) => {
                 self.rounds.deliver(origin.node, attempt, reply, bytes.len())
             }

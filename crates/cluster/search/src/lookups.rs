@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use tideline_model::{DocId, Error, ErrorCode, Filter, Presence, Result, ShardId, Snapshot};
 use tideline_protocol::Task;
-use tideline_state::Ledger;
+use tideline_state::ClusterState;
 
 use crate::coordinator::Coordinator;
 use crate::rounds::Trace;
@@ -15,17 +15,17 @@ use crate::{Options, Searcher, past};
 const IDS_A_ROUND: usize = 16_384;
 
 impl Searcher {
-    /// What the newest snapshot in `ledger` has under each id, and which snapshot that was. `filter` has been admitted.
+    /// What the newest snapshot in `cluster_state` has under each id, and which snapshot that was. `filter` has been admitted.
     pub async fn presence(
         &self,
-        ledger: &Ledger,
+        cluster_state: &ClusterState,
         collection: &str,
         ids: &[DocId],
         filter: Option<&Filter>,
     ) -> Result<(Snapshot, Vec<Presence>)> {
         let trace = Trace::default();
         let work = async {
-            let coordinator = Coordinator::in_ledger(self, &trace, ledger, collection, None)?;
+            let coordinator = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
             Ok((coordinator.snapshot, coordinator.ask_about(&Task::Presence(filter.cloned()), ids).await?))
         };
         self.supervise(&trace, Options::default(), work).await.map_err(|error| past::overtaken(error, None))

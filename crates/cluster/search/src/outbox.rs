@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
 use tideline_model::NodeId;
-use tideline_protocol::{AttemptId, Frame, Order, Spread};
+use tideline_protocol::{AttemptId, Frame, Multicast, Order};
 use tideline_transport::{Network, encode};
 
 use crate::routes::{Route, Routes};
@@ -34,7 +34,7 @@ impl Outbox {
         for (route, node, attempt, order) in orders {
             match route {
                 Route::Direct => self.network.send(node, encode(&Frame::Order(attempt, order))),
-                Route::Via(relay) => Spread::add(spreads.entry(relay).or_default(), node, attempt, order),
+                Route::Via(relay) => Multicast::add(spreads.entry(relay).or_default(), node, attempt, order),
             }
         }
         for (relay, spreads) in spreads {

@@ -9,7 +9,7 @@ use tideline_model::{
     Statistics, TextQuery,
 };
 use tideline_protocol::Task;
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::Lane;
 
@@ -46,7 +46,7 @@ pub(crate) struct Remains {
 }
 
 impl Coordinator<'_> {
-    /// The ledger has only the newest chain. Each older one is with the shards that its write touched.
+    /// The cluster state has only the newest chain. Each older one is with the shards that its write touched.
     pub async fn chain(&self) -> Result<Digest> {
         if self.snapshot >= self.collection.last_write {
             return Ok(self.collection.chain);
@@ -118,7 +118,7 @@ fn joined(shards: impl Iterator<Item = Remains>, k: u32) -> Remains {
 
 /// A shard's end of a salvage.
 pub(crate) async fn scan_remains(
-    host: &Host,
+    env: &Env,
     engine: &Engine,
     view: View,
     query: ShardQuery,
@@ -128,7 +128,7 @@ pub(crate) async fn scan_remains(
         let (view, purged) = view.remains();
         view.statistics(&text).map(|share| (view, share, purged))
     };
-    let (view, share, purged) = host.compute_in(Lane::Long, survey).await?;
+    let (view, share, purged) = env.compute_in(Lane::Long, survey).await?;
     Ok(Remains { found: engine.search(view, query, Arc::new(NoAdvice)).await?, share, purged })
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_model::NodeId;
-use tideline_protocol::{Frame, Spread};
+use tideline_protocol::{Frame, Multicast};
 use tideline_transport::{Network, encode};
 use tokio::time::Instant;
 
@@ -44,7 +44,7 @@ impl Relay {
         Self { network, users: Mutex::default() }
     }
 
-    pub fn spread(&self, coordinator: NodeId, spread: Spread) {
+    pub fn spread(&self, coordinator: NodeId, spread: Multicast) {
         self.users.lock().insert(coordinator, Instant::now());
         for (node, attempt, order) in spread.into_orders() {
             self.network.send(node, relayed(coordinator, node, &Frame::Order(attempt, order)));

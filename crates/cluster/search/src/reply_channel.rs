@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tideline_model::{Advisor, RankKey, Score};
-use tideline_protocol::{AttemptId, Batch, Frame, NodeScan, Reply};
+use tideline_protocol::{AttemptId, Frame, NodeScan, Reply, ReplyBatch};
 use tideline_transport::Network;
 
 use crate::relay::Origin;
@@ -42,9 +42,9 @@ impl ReplyChannel {
         self.send_frame(&Frame::Reply(self.attempt, reply));
     }
 
-    /// In as few frames as `page` allows. See [`Batch::pack`].
+    /// In as few frames as `page` allows. See [`ReplyBatch::pack`].
     pub fn send_all(&self, replies: Vec<Reply>, page: usize) {
-        Batch::pack(self.attempt, replies, page).iter().for_each(|frame| self.send_frame(frame));
+        ReplyBatch::pack(self.attempt, replies, page).iter().for_each(|frame| self.send_frame(frame));
     }
 
     fn send_frame(&self, frame: &Frame) {

@@ -100,8 +100,8 @@ pub(crate) async fn cancel_everywhere(log: &Arc<Log>, me: NodeId, request_id: &s
         // On its own task, so that the first node to find a search doesn't cut the others short.
         tokio::spawn(async move { decode(&log.call(node, Service::Search, cancel, CANCEL_TIMEOUT).await?) })
     };
-    let ledger = log.ledger();
-    let others = ledger.nodes().map(|node| node.spec.id).filter(|&node| node != me);
+    let cluster_state = log.cluster_state();
+    let others = cluster_state.nodes().map(|node| node.spec.id).filter(|&node| node != me);
     let calls: FuturesUnordered<_> = others.chain([me]).map(call).collect();
     calls.any(|reply| async move { matches!(reply, Ok(Some(true))) }).await
 }

@@ -9,7 +9,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
 use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
 use tideline_protocol::{
-    AttemptId, Batch, Fault, Gather, Hedge, Order, Plan, Reply, Round, RoundId, Spent, TICK, Target,
+    AttemptFault, AttemptId, Gather, Hedge, Order, Reply, ReplyBatch, Round, RoundId, RoundPlan, ShardTarget,
+    Spent, TICK,
 };
 use tideline_scheduler::{Phase, RequestContext};
 use tideline_transport::Network;
@@ -39,7 +40,7 @@ enum Event {
     Batch {
         from: NodeId,
         attempt: AttemptId,
-        batch: Batch,
+        batch: ReplyBatch,
         bytes: usize,
     },
     /// The last link of that route to the node broke.
@@ -49,7 +50,7 @@ enum Event {
 
 /// The rounds that this node coordinates.
 pub(crate) struct Rounds {
-    life: u64,
+    boot_id: u64,
     begun: AtomicU64,
     me: NodeId,
     outbox: Outbox,
@@ -91,10 +92,10 @@ struct Path {
 }
 
 impl Rounds {
-    /// `life` tells this start of the node from all others.
-    pub fn new(life: u64, network: Arc<dyn Network>, log: Arc<Log>) -> Self {
+    /// `boot_id` tells this start of the node from all others.
+    pub fn new(boot_id: u64, network: Arc<dyn Network>, log: Arc<Log>) -> Self {
         Self {
-            life,
+            boot_id,
             begun: AtomicU64::new(0),
             me: network.me(),
             outbox: Outbox::new(network, log.clone()),
@@ -106,11 +107,16 @@ impl Rounds {
     }
 
     pub fn new_id(&self) -> RoundId {
-        RoundId { life: self.life, number: self.begun.fetch_add(1, Ordering::Relaxed) }
+        RoundId { boot_id: self.boot_id, number: self.begun.fetch_add(1, Ordering::Relaxed) }
     }
 
     /// Puts each target's healthiest and least loaded replica first. Returns the nodes to [check](Self::check).
-    pub fn prefer_replicas(&self, targets: &mut [Target], strategy: Strategy, random: u64) -> Vec<NodeId> {
+    pub fn prefer_replicas(
+        &self,
+        targets: &mut [ShardTarget],
+        strategy: Strategy,
+        random: u64,
+    ) -> Vec<NodeId> {
         let holders = Holders::of(targets);
         let (statuses, to_check) = self.peers.statuses(&holders.nodes, |node| self.log.seems_alive(node));
         holders.choose(targets, &statuses, strategy, self.me, random);
@@ -121,7 +127,7 @@ impl Rounds {
     /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.
     /// That it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
     /// In an overload that has to do for one that was only late, since rounds would add to the load.
-    pub async fn check(self: Arc<Self>, node: NodeId, plan: Plan, is_in_overload: bool) {
+    pub async fn check(self: Arc<Self>, node: NodeId, plan: RoundPlan, is_in_overload: bool) {
         if !self.peers.await_probe_reply(node).await {
             return self.peers.checked(node, None);
         }
@@ -193,7 +199,7 @@ impl Rounds {
         }
     }
 
-    pub fn deliver_batch(&self, from: NodeId, attempt: AttemptId, batch: Batch, bytes: usize) {
+    pub fn deliver_batch(&self, from: NodeId, attempt: AttemptId, batch: ReplyBatch, bytes: usize) {
         self.peers.heard_from(from);
         if let Some(inbox) = self.inboxes.lock().get(&attempt.round) {
             inbox.try_send(Event::Batch { from, attempt, batch, bytes }).ok();
@@ -208,7 +214,7 @@ impl Rounds {
 
     pub fn unreachable(&self, node: NodeId, route: Route) {
         if self.outbox.routes().route_to(node) == route {
-            self.record_fault(node, Some(route), &Fault::Unreachable, false);
+            self.record_fault(node, Some(route), &AttemptFault::Unreachable, false);
         }
         self.tell_all(|| Event::Unreachable(node, route));
     }
@@ -220,9 +226,11 @@ impl Rounds {
     }
 
     /// There is no telling a relay's silence from that of a node behind it, so both are doubted.
-    fn record_fault(&self, node: NodeId, route: Option<Route>, fault: &Fault, is_in_overload: bool) {
-        if let (Some(route), Fault::Slow | Fault::Silent | Fault::Unreachable) = (route, fault) {
-            let may_go_direct = *fault != Fault::Slow && self.peers.is_down(node);
+    fn record_fault(&self, node: NodeId, route: Option<Route>, fault: &AttemptFault, is_in_overload: bool) {
+        if let (Some(route), AttemptFault::Slow | AttemptFault::Silent | AttemptFault::Unreachable) =
+            (route, fault)
+        {
+            let may_go_direct = *fault != AttemptFault::Slow && self.peers.is_down(node);
             self.outbox.routes().failed(node, route, may_go_direct, Instant::now());
         }
         self.peers.record_fault(node, fault, is_in_overload);
@@ -266,7 +274,7 @@ impl<R: Round> Running<'_, R> {
 
     fn tick(&mut self) {
         let (budget, before) = (&self.rounds.budget, self.round.dispatch().failovers());
-        self.round.dispatch().set_patient(
+        self.round.dispatch().set_long_timeouts(
             budget.is_spent() || self.trace.tolerates_slow_nodes || self.stragglers.awaits_most(),
         );
         self.round.tick();
@@ -303,7 +311,7 @@ impl<R: Round> Running<'_, R> {
     fn send(&mut self, mut orders: Vec<(NodeId, AttemptId, Order)>) {
         let outbox = &self.rounds.outbox;
         self.stragglers.asked(orders.iter().filter_map(|(node, _, order)| match order {
-            Order::Ask(ask) => Some((*node, ask.parts.len() as i32)),
+            Order::Ask(ask) => Some((*node, ask.shard_requests.len() as i32)),
             _ => None,
         }));
         let routes = outbox.routes();

@@ -189,7 +189,7 @@ mod tests {
     fn only_a_prompt_answer_to_its_trial_brings_a_route_back() {
         let (mut routes, mut now) = (routes(0, 100), Instant::now());
         routes.failed(NodeId(57), via(7), false, now);
-        let [trial, other] = [1, 2].map(|number| RoundId { life: 0, number });
+        let [trial, other] = [1, 2].map(|number| RoundId { boot_id: 0, number });
         for (answered, took, after) in [(other, 1, via(50)), (trial, 2, via(50)), (trial, 1, via(7))] {
             now += TRIAL_INTERVAL;
             assert_eq!(routes.trials(trial, now), [(NodeId(57), via(7))]);

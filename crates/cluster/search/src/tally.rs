@@ -10,7 +10,7 @@ use tideline_model::{
 };
 use tideline_postings::{Pace, run_steps};
 use tideline_protocol::{FacetCount, TallySizes, Task, add_page, first_page};
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 use tideline_scheduler::Lane;
 
 use crate::coordinator::Coordinator;
@@ -132,7 +132,7 @@ impl Coordinator<'_> {
     ) -> T {
         match tallies.iter().map(|tally| tally.counts.len()).sum::<usize>() <= QUICK_VALUES {
             true => add(&tallies),
-            false => self.searcher.host.compute(0, move || add(&tallies)).await,
+            false => self.searcher.env.compute(0, move || add(&tallies)).await,
         }
     }
 
@@ -176,7 +176,7 @@ fn unreadable() -> Error {
 
 /// A shard's end of a tally.
 pub(crate) async fn tally(
-    host: &Host,
+    env: &Env,
     channel: &Arc<ReplyChannel>,
     view: View,
     query: TallyQuery,
@@ -188,14 +188,14 @@ pub(crate) async fn tally(
         view.tally(&query, &mut Pace::default(), &|| task_channel.is_cancelled()).await
     };
     match has_tokens {
-        true => host.compute_in(Lane::Long, move || run_steps(count, &|| channel.is_cancelled())).await,
-        false => in_turns(host, count).await,
+        true => env.compute_in(Lane::Long, move || run_steps(count, &|| channel.is_cancelled())).await,
+        false => in_turns(env, count).await,
     }
 }
 
 /// A shard's share of the fingerprint of the filter's `related` values. It is 0 if there are none.
-pub(crate) async fn related_share(host: &Host, view: &View, filter: Option<&Filter>) -> Result<u64> {
+pub(crate) async fn related_share(env: &Env, view: &View, filter: Option<&Filter>) -> Result<u64> {
     let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
     let (view, filter) = (view.clone(), filter.clone());
-    in_turns(host, async move { view.related_share(&filter, &mut Pace::default()).await }).await
+    in_turns(env, async move { view.related_share(&filter, &mut Pace::default()).await }).await
 }

@@ -1,20 +1,20 @@
 //! Runs pausable work on the scheduler, in turns short enough to share the cores with searches.
 
 use tideline_postings::Steps;
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 
 /// About 2 ms.
 const STEPS_A_TURN: usize = 10;
 
 /// Runs work that waits for nothing but its [`Pace`](tideline_postings::Pace).
 pub(crate) async fn in_turns<T: Send + 'static>(
-    host: &Host,
+    env: &Env,
     work: impl Future<Output = T> + Send + 'static,
 ) -> T {
     let mut steps = Steps::new(work);
     loop {
         let turn = move || (0..STEPS_A_TURN).find_map(|_| steps.step()).ok_or(steps);
-        match host.compute(0, turn).await {
+        match env.compute(0, turn).await {
             Ok(result) => return result,
             Err(unfinished) => steps = unfinished,
         }

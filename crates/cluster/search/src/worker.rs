@@ -11,12 +11,15 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_index::View;
 use tideline_model::{Error, ErrorCode, Filter, RankKey, Result, ShardQuery, Statistics, TextQuery};
-use tideline_protocol::{Ask, AttemptId, Basis, Desk, Frame, Job, NodeScan, Order, Part, Reply, TICK, Task};
+use tideline_protocol::{
+    AttemptId, Frame, NodeRequest, NodeScan, Order, Reply, RunningTask, ScoringBasis, ShardRequest, TICK,
+    Task, TaskTable,
+};
 use tideline_replication::Replication;
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::{Phase, RequestContext, charged, timed};
-use tideline_state::ShardKey;
+use tideline_state::ShardRef;
 use tideline_transport::{Network, decode, encode};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -36,14 +39,14 @@ const QUICK_TERMS: usize = 32;
 const QUICK_IDS: usize = 32;
 
 pub(crate) struct Worker {
-    host: Host,
+    env: Env,
     network: Arc<dyn Network>,
     log: Arc<Log>,
     replication: Arc<Replication>,
     engine: Engine,
     settings: Settings,
     runtime: Handle,
-    desk: Mutex<Desk<JobHandle>>,
+    desk: Mutex<TaskTable<JobHandle>>,
     has_work: Notify,
     running: AtomicUsize,
 }
@@ -58,7 +61,7 @@ struct JobHandle {
 struct LeafTask {
     worker: Arc<Worker>,
     channel: Arc<ReplyChannel>,
-    ask: Ask,
+    ask: NodeRequest,
     /// When the node received it.
     began: Instant,
     has_waited: AtomicBool,
@@ -66,14 +69,14 @@ struct LeafTask {
 
 /// A shard that is ready to be scanned, with its share of the statistics.
 struct Member {
-    key: ShardKey,
+    key: ShardRef,
     view: View,
     share: Statistics,
 }
 
 impl Worker {
     pub fn start(
-        host: Host,
+        env: Env,
         network: Arc<dyn Network>,
         log: Arc<Log>,
         replication: Arc<Replication>,
@@ -81,14 +84,14 @@ impl Worker {
         settings: &Settings,
     ) -> Arc<Self> {
         let worker = Arc::new(Self {
-            host,
+            env,
             network,
             log,
             replication,
             engine,
             settings: settings.clone(),
             runtime: Handle::current(),
-            desk: Mutex::new(Desk::new(settings.max_attempts)),
+            desk: Mutex::new(TaskTable::new(settings.max_attempts)),
             has_work: Notify::new(),
             running: AtomicUsize::new(0),
         });
@@ -101,11 +104,11 @@ impl Worker {
         self.running.load(Ordering::Relaxed)
     }
 
-    pub fn obey(self: &Arc<Self>, from: Origin, attempt: AttemptId, order: Order) {
+    pub fn handle_order(self: &Arc<Self>, from: Origin, attempt: AttemptId, order: Order) {
         // A request's vector is decoded before the lock is taken.
         let task = if let Order::Ask(ask) = &order { decode(&ask.task) } else { None };
         let start = |ask| Some(self.start_job(from, attempt, ask, task?));
-        let replies = self.desk.lock().obey(from.node, attempt, order, start);
+        let replies = self.desk.lock().handle_order(from.node, attempt, order, start);
         replies.into_iter().for_each(|reply| from.reply(&*self.network, &Frame::Reply(attempt, reply)));
     }
 
@@ -123,7 +126,7 @@ impl Worker {
         self: &Arc<Self>,
         coordinator: Origin,
         attempt: AttemptId,
-        ask: Ask,
+        ask: NodeRequest,
         task: Task,
     ) -> JobHandle {
         self.has_work.notify_one();
@@ -146,7 +149,7 @@ impl Worker {
             return charged(|| view.statistics(text));
         }
         let (view, text) = (view.clone(), text.clone());
-        self.host.compute(0, move || view.statistics(&text)).await
+        self.env.compute(0, move || view.statistics(&text)).await
     }
 
     async fn statistics_within(
@@ -158,7 +161,7 @@ impl Worker {
         let is_quick = is_quick(view, text) && matches!(filter, Filter::In { .. });
         let (view, text, filter) = (view.clone(), text.clone(), filter.clone());
         let count = move || Ok((view.statistics(&text)?, view.terms_within(&text, &filter)?));
-        if is_quick { charged(count) } else { self.host.compute(0, count).await }
+        if is_quick { charged(count) } else { self.env.compute(0, count).await }
     }
 }
 
@@ -167,8 +170,8 @@ fn is_quick(view: &View, text: &TextQuery) -> bool {
 }
 
 impl LeafTask {
-    fn begin(worker: Arc<Worker>, channel: Arc<ReplyChannel>, ask: Ask, began: Instant) -> Self {
-        worker.running.fetch_add(ask.parts.len(), Ordering::Relaxed);
+    fn begin(worker: Arc<Worker>, channel: Arc<ReplyChannel>, ask: NodeRequest, began: Instant) -> Self {
+        worker.running.fetch_add(ask.shard_requests.len(), Ordering::Relaxed);
         Self { worker, channel, ask, began, has_waited: AtomicBool::new(false) }
     }
 
@@ -190,13 +193,13 @@ impl LeafTask {
                 self.channel.send_all(answers.collect(), self.worker.settings.page_hits);
                 self.answer_each(others, &task).await;
             }
-            task => self.answer_each(self.ask.parts.iter().collect(), &task).await,
+            task => self.answer_each(self.ask.shard_requests.iter().collect(), &task).await,
         }
     }
 
-    async fn answer_each(&self, parts: Vec<&Part>, task: &Task) {
+    async fn answer_each(&self, parts: Vec<&ShardRequest>, task: &Task) {
         let open = AtomicUsize::new(parts.len());
-        let answer = async |part: &Part| {
+        let answer = async |part: &ShardRequest| {
             let answer = self.answer(part, task).await;
             if open.fetch_sub(1, Ordering::Relaxed) == 1 {
                 self.report_times();
@@ -216,13 +219,13 @@ impl LeafTask {
 
     /// Left to itself, a replica that is behind would connect to the coordinator for the log.
     async fn catch_up(&self) {
-        let needs = self.ask.parts.iter().map(|part| part.needs).max().unwrap_or_default();
+        let needs = self.ask.shard_requests.iter().map(|part| part.needs).max().unwrap_or_default();
         if let Origin { node, route: Route::Via(relay) } = self.channel.coordinator {
             self.worker.log.pull_through(relay, node, needs).await;
         }
     }
 
-    async fn answer(&self, part: &Part, task: &Task) -> Result<Bytes> {
+    async fn answer(&self, part: &ShardRequest, task: &Task) -> Result<Bytes> {
         let (worker, view) = (&self.worker, self.view(part).await?);
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
@@ -232,25 +235,25 @@ impl LeafTask {
             Task::Lifetimes => {
                 let ids = part.ids.clone();
                 let lifetimes = move || ids.iter().map(|id| view.lifetimes(id)).collect::<Vec<_>>();
-                encode(&worker.host.compute(0, lifetimes).await)
+                encode(&worker.env.compute(0, lifetimes).await)
             }
             Task::Tally(query) => {
-                encode(&tally::tally(&worker.host, &self.channel, view, query.clone()).await?)
+                encode(&tally::tally(&worker.env, &self.channel, view, query.clone()).await?)
             }
             Task::Presence(None) if part.ids.len() <= QUICK_IDS => encode(&view.presence(&part.ids, None)?),
             Task::Presence(filter) => {
                 let (ids, filter) = (part.ids.clone(), filter.clone());
-                encode(&worker.host.compute(0, move || view.presence(&ids, filter.as_ref())).await?)
+                encode(&worker.env.compute(0, move || view.presence(&ids, filter.as_ref())).await?)
             }
-            Task::WriteSize => encode(&worker.host.compute(0, move || view.changes_in_last_write()).await),
-            Task::Terms(asked) => encode(&report::count_terms(&worker.host, view, asked).await?),
+            Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await),
+            Task::Terms(asked) => encode(&report::count_terms(&worker.env, view, asked).await?),
             Task::Chain => encode(&view.chain()),
             Task::Salvage(query) => {
-                encode(&past::scan_remains(&worker.host, &worker.engine, view, query.clone()).await?)
+                encode(&past::scan_remains(&worker.env, &worker.engine, view, query.clone()).await?)
             }
             &Task::Fetch(include) => {
                 let (ids, bytes) = (part.ids.clone(), worker.settings.fetch_bytes);
-                encode(&worker.host.compute(0, move || fetch::page(&view, &ids, include, bytes)).await?)
+                encode(&worker.env.compute(0, move || fetch::page(&view, &ids, include, bytes)).await?)
             }
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
         })
@@ -258,18 +261,20 @@ impl LeafTask {
 
     /// The shards that can be scanned. The others are refused at once.
     async fn members(&self, query: &ShardQuery) -> Vec<Member> {
-        let ready = async |part: &Part| {
+        let ready = async |part: &ShardRequest| {
             let view = self.view(part).await?;
             let mut share = match query.ranking.text() {
                 Some(text) => self.worker.statistics(&view, text).await?,
                 None => Statistics::default(),
             };
-            share.related = tally::related_share(&self.worker.host, &view, query.filter.as_ref()).await?;
+            share.related = tally::related_share(&self.worker.env, &view, query.filter.as_ref()).await?;
             Ok(Member { key: self.key(part), view, share })
         };
         let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();
         let (mut members, others) = match &query.filter {
-            Some(filter) if !filter.all_related().is_empty() => (Vec::new(), self.ask.parts.iter().collect()),
+            Some(filter) if !filter.all_related().is_empty() => {
+                (Vec::new(), self.ask.shard_requests.iter().collect())
+            }
             _ => self.members_at_once(query.ranking.text()),
         };
         members.extend(join_all(others.into_iter().map(member)).await.into_iter().flatten());
@@ -278,12 +283,12 @@ impl LeafTask {
 
     /// The shards that need no waiting and no other thread, and then the parts that do or that fail.
     /// With hundreds of small shards, a future for each would cost more than their work.
-    fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&Part>) {
-        let wanted = self.ask.parts.iter().map(|part| (self.key(part), part.needs));
+    fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&ShardRequest>) {
+        let wanted = self.ask.shard_requests.iter().map(|part| (self.key(part), part.needs));
         let views = self.worker.replication.views_at_once(wanted, self.ask.snapshot);
         let (mut ready, mut others) = (Vec::with_capacity(views.len()), Vec::new());
         let is_usable = self.check_lineage().is_ok();
-        for (part, view) in self.ask.parts.iter().zip(views) {
+        for (part, view) in self.ask.shard_requests.iter().zip(views) {
             match view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok()) {
                 Some(view) if text.is_none_or(|text| is_quick(&view, text)) => ready.push((part, view)),
                 _ => others.push(part),
@@ -330,10 +335,12 @@ impl LeafTask {
         let advisor = Arc::new(ScanAdvisor { channel: self.channel.clone(), reports });
         let results = engine.search_together(views, query.clone(), advisor).await?;
         self.report_times();
-        let (mut replies, mut basis) = (Vec::with_capacity(members.len()), None::<Basis>);
+        let (mut replies, mut basis) = (Vec::with_capacity(members.len()), None::<ScoringBasis>);
         for (Member { key, view, share }, result) in members.iter().zip(results) {
-            let is_same = |basis: &Basis| basis.snapshot == view.snapshot();
-            let own = basis.filter(is_same).unwrap_or_else(|| Basis::new(view.snapshot(), &query.statistics));
+            let is_same = |basis: &ScoringBasis| basis.snapshot == view.snapshot();
+            let own = basis
+                .filter(is_same)
+                .unwrap_or_else(|| ScoringBasis::new(view.snapshot(), &query.statistics));
             replies.extend(self.channel.scan.lock().end(
                 key.shard,
                 result,
@@ -347,7 +354,7 @@ impl LeafTask {
         Ok(())
     }
 
-    async fn view(&self, part: &Part) -> Result<View> {
+    async fn view(&self, part: &ShardRequest) -> Result<View> {
         let coordinator = self.channel.coordinator.node;
         let view = self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot, coordinator);
         // The shards wait side by side, so the first one's wait stands for all.
@@ -373,11 +380,11 @@ impl LeafTask {
         })
     }
 
-    fn key(&self, part: &Part) -> ShardKey {
-        ShardKey { collection: self.ask.collection, shard: part.shard }
+    fn key(&self, part: &ShardRequest) -> ShardRef {
+        ShardRef { collection: self.ask.collection, shard: part.shard }
     }
 
-    fn refuse(&self, key: ShardKey, error: Error) {
+    fn refuse(&self, key: ShardRef, error: Error) {
         if error.code == ErrorCode::CorruptData {
             tracing::warn!(%error, "a search found {key} damaged");
             self.worker.replication.report_damage(key);
@@ -392,11 +399,11 @@ impl Drop for LeafTask {
         if !channel.is_cancelled() {
             worker.desk.lock().finish(channel.coordinator.node, channel.attempt);
         }
-        worker.running.fetch_sub(ask.parts.len(), Ordering::Relaxed);
+        worker.running.fetch_sub(ask.shard_requests.len(), Ordering::Relaxed);
     }
 }
 
-impl Job for JobHandle {
+impl RunningTask for JobHandle {
     fn advise(&mut self, cutoff: &RankKey) {
         self.channel.scan.lock().advise(cutoff);
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, ErrorCode, Grant, Snapshot};
 
-use crate::{Ledger, Outcome};
+use crate::{ClusterState, Outcome};
 
 /// Every node holds them all. Revoked keys count, though only their names are kept.
 const MAX_KEYS: usize = 100_000;
@@ -27,7 +27,7 @@ pub(crate) struct ApiKeys {
     names: BTreeMap<Arc<str>, Digest>,
 }
 
-impl Ledger {
+impl ClusterState {
     /// `None` for a revoked key as for an unknown one.
     pub fn api_key(&self, hash: Digest) -> Option<&Arc<ApiKey>> {
         self.api_keys.valid.get(&hash)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Schema, ShardId, Snapshot};
 
-use crate::{Origin, Shard, ShardKey};
+use crate::{Origin, ShardRef, ShardState};
 
 /// What a client asks for when it creates a collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub struct Collection {
     /// depend on the sharding.
     pub chain: Digest,
     /// Indexed by [`ShardId`].
-    pub shards: Vec<Arc<Shard>>,
+    pub shards: Vec<Arc<ShardState>>,
     /// The legal holds, each with the position that placed it.
     pub holds: Arc<BTreeMap<String, Snapshot>>,
     /// The archive that it was restored from, if any.
@@ -48,13 +48,13 @@ impl Collection {
         self.shards.len() as u32
     }
 
-    pub fn shard(&self, shard: ShardId) -> Option<&Arc<Shard>> {
+    pub fn shard(&self, shard: ShardId) -> Option<&Arc<ShardState>> {
         self.shards.get(shard.0 as usize)
     }
 
-    pub fn keyed_shards(&self) -> impl Iterator<Item = (ShardKey, &Arc<Shard>)> {
-        let key = |index| ShardKey { collection: self.id, shard: ShardId(index) };
-        (0..).map(key).zip(&self.shards)
+    pub fn shards_with_refs(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
+        let shard_ref = |index| ShardRef { collection: self.id, shard: ShardId(index) };
+        (0..).map(shard_ref).zip(&self.shards)
     }
 
     /// Whether `spec` asks for nothing but what this collection already is, or was created as.

@@ -7,9 +7,9 @@ use tideline_model::{
 };
 use tideline_signature::PublicKey;
 
-use crate::{ApiKey, Backlog, CollectionSpec, Incarnation, NodeSpec, Origin, Restore, ShardKey};
+use crate::{ApiKey, Backlog, CollectionSpec, Incarnation, NodeSpec, Origin, RestoreBatch, ShardRef};
 
-/// A record of the log. Fields that quote the ledger make a late duplicate harmless.
+/// A record of the log. Fields that quote the cluster state make a late duplicate harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Command {
     /// Adds nodes, or changes what is said of known ones. A removed id never comes back.
@@ -48,21 +48,21 @@ pub enum Command {
     Report {
         node: NodeId,
         incarnation: Incarnation,
-        progress: Vec<Progress>,
+        progress: Vec<CheckpointProgress>,
         /// How much of each shard's queue to keep for replicas that have fallen behind.
         keep: Backlog,
     },
     /// Starts a move, in place of any that is under way. It ends by itself, once reports show that
     /// `from` is no longer needed.
     MoveReplica {
-        shard: ShardKey,
+        shard: ShardRef,
         /// The shard's `placed_at` when the move was planned.
         placed_at: Snapshot,
         from: NodeId,
         to: NodeId,
     },
     CancelMove {
-        shard: ShardKey,
+        shard: ShardRef,
         placed_at: Snapshot,
     },
     /// The leader proposes `ticks() + 1` once it has seen `ticks()` for [`crate::TICK_INTERVAL`].
@@ -73,7 +73,7 @@ pub enum Command {
         seen: Snapshot,
         origin: Origin,
     },
-    Restore(Restore),
+    Restore(RestoreBatch),
     PlaceHold {
         collection: CollectionId,
         label: String,
@@ -97,10 +97,10 @@ pub enum Command {
     /// Its outcome is the collection's id, also if it was there already.
     CreateCollection {
         spec: CollectionSpec,
-        /// The position of a fresh ledger. Refused if the name has been dropped since.
+        /// The position of a fresh cluster state. Refused if the name has been dropped since.
         seen: Snapshot,
     },
-    /// Like `CreateCollection`, but for an archive's history, which `Restore`s then bring in.
+    /// Like `CreateCollection`, but for an archive's history, which `RestoreBatch`s then bring in.
     BeginRestore {
         spec: CollectionSpec,
         seen: Snapshot,
@@ -139,10 +139,10 @@ impl Command {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Commit {
     pub collection: CollectionId,
-    pub key: Key,
+    pub key: IdempotencyHash,
     /// The whole write's digest.
     pub digest: Digest,
-    /// Once [`crate::Ledger::has_expired`] holds for this, holders may have collected the parts.
+    /// Once [`crate::ClusterState::has_expired`] holds for this, holders may have collected the parts.
     pub expires: Snapshot,
     /// One for each shard that the write touches, in the shards' order.
     pub parts: Vec<PartCopies>,
@@ -155,7 +155,7 @@ pub struct Commit {
     pub patched: Option<AttributeBits>,
     /// What its key remembers in place of `digest`. A write with patches needs one, since each try has new salts.
     pub fingerprint: Option<Digest>,
-    /// The length at which a shard's queue refuses it, if not [`crate::Shard::MAX_PENDING`].
+    /// The length at which a shard's queue refuses it, if not [`crate::ShardState::MAX_PENDING`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_pending: Option<usize>,
 }
@@ -193,12 +193,12 @@ impl IdBits {
 pub struct AttributeBits([u64; 2]);
 
 impl AttributeBits {
-    const BITS_A_NAME: usize = 4;
+    const BITS_PER_NAME: usize = 4;
 
     pub fn of<'a>(names: impl IntoIterator<Item = &'a str>) -> Self {
         let mut words = [0; 2];
         for name in names {
-            for byte in &Digest::of(name.as_bytes()).0[..Self::BITS_A_NAME] {
+            for byte in &Digest::of(name.as_bytes()).0[..Self::BITS_PER_NAME] {
                 words[usize::from(byte / 64 % 2)] |= 1 << (byte % 64);
             }
         }
@@ -213,8 +213,8 @@ impl AttributeBits {
 /// A replica's checkpoint holds every write to its shard numbered up to `durable`, and its files
 /// hold nothing that those writes purged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Progress {
-    pub shard: ShardKey,
+pub struct CheckpointProgress {
+    pub shard: ShardRef,
     /// The replica's `since`: a node may lose a shard, delete it, and be given it again.
     pub since: Snapshot,
     pub durable: Snapshot,
@@ -222,9 +222,9 @@ pub struct Progress {
 
 /// An idempotency key, hashed with its collection to a fixed size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key(#[serde(with = "serde_bytes")] [u8; 16]);
+pub struct IdempotencyHash(#[serde(with = "serde_bytes")] [u8; 16]);
 
-impl Key {
+impl IdempotencyHash {
     pub fn chosen(collection: CollectionId, key: &str) -> Self {
         Self(shorten(Digest::of_fields([&collection.0.to_le_bytes(), key.as_bytes()])))
     }
@@ -239,7 +239,7 @@ pub(crate) fn shorten(digest: Digest) -> [u8; 16] {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
-/// A position by which the command's effect is in the ledger. For a commit it is the write's
+/// A position by which the command's effect is in the cluster state. For a commit it is the write's
 /// number, for a creation the collection's id, and for a registration the incarnation.
 pub type Outcome = Result<Snapshot, Refusal>;
 
@@ -254,7 +254,7 @@ pub enum Refusal {
     Outdated,
     #[error("other writes to shard {0} kept overtaking this one")]
     Overtaken(ShardId),
-    /// Planning the command again from a newer ledger would not help.
+    /// Planning the command again from a newer cluster state would not help.
     #[error(transparent)]
     Other(#[from] Error),
 }

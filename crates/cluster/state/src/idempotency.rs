@@ -7,7 +7,7 @@ use serde_bytes::ByteArray;
 use tideline_model::{Error, ErrorCode, Snapshot};
 
 use crate::command::shorten;
-use crate::{Command, Commit, Key, Ledger, Outcome};
+use crate::{ClusterState, Command, Commit, IdempotencyHash, Outcome};
 
 /// The least time between two ticks. A slow or restarted timer only makes keys last longer.
 pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
@@ -18,7 +18,7 @@ const TICKS_KEPT: u64 = 25 * TICKS_IN_GENERATION;
 /// The idempotency keys of recent writes. Only voters hold them. They are kept by the hour, so a
 /// clone shares all but the newest, and a whole hour expires at once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Keys {
+pub struct IdempotencyTable {
     generations: VecDeque<Arc<Generation>>,
 }
 
@@ -29,22 +29,22 @@ struct Generation {
     /// Until this position, only the keys stop a duplicate of one of its commits.
     expires: Snapshot,
     /// Half of the write's fingerprint or digest, and its number.
-    writes: BTreeMap<Key, (ByteArray<16>, Snapshot)>,
+    writes: BTreeMap<IdempotencyHash, (ByteArray<16>, Snapshot)>,
 }
 
-impl Keys {
-    /// [`Ledger::apply`], except that a commit with a known key gets its first answer again.
-    pub fn apply(&mut self, ledger: &mut Ledger, at: Snapshot, command: &Command) -> Outcome {
+impl IdempotencyTable {
+    /// [`ClusterState::apply`], except that a commit with a known key gets its first answer again.
+    pub fn apply(&mut self, state: &mut ClusterState, at: Snapshot, command: &Command) -> Outcome {
         if let Command::Commit(commit) | Command::Purge(commit) = command
             && let Some(outcome) = self.recall(commit)
         {
             return outcome;
         }
-        let effective = ledger.apply(at, command)?;
+        let effective = state.apply(at, command)?;
         match command {
-            Command::Commit(commit) | Command::Purge(commit) => self.remember(commit, at, ledger.ticks()),
+            Command::Commit(commit) | Command::Purge(commit) => self.remember(commit, at, state.ticks()),
             Command::Tick(_) => self.generations.retain(|generation| {
-                ledger.ticks() < generation.ends_at_tick + TICKS_KEPT || at < generation.expires
+                state.ticks() < generation.ends_at_tick + TICKS_KEPT || at < generation.expires
             }),
             _ => {}
         }

@@ -1,32 +1,34 @@
 //! The state that the log replicates: nodes, collections, where each shard lives, and the writes
 //! that some replica may still lack. It changes only by [`Command`]s, deterministically.
 //!
-//! Voters apply every command through [`Keys::apply`]. A command *took effect* if the ledger's
+//! Voters apply every command through [`IdempotencyTable::apply`]. A command *took effect* if the cluster state's
 //! position is the command's afterwards. Other nodes need only those commands, and apply them with
-//! [`Ledger::apply`]. Any command may reach the log twice, or long after its sender died.
+//! [`ClusterState::apply`]. Any command may reach the log twice, or long after its sender died.
 //!
 //! `docs/explanation/safety/writes.md` argues why these rules lose no write.
 
 mod access;
+mod cluster_state;
 mod collection;
 mod command;
-mod custody;
 mod idempotency;
-mod ledger;
 mod node;
 mod placement;
 mod repair;
+mod retention;
 mod rules;
 mod shard;
 mod version;
 
 pub use access::ApiKey;
+pub use cluster_state::ClusterState;
 pub use collection::{Collection, CollectionSpec};
-pub use command::{AttributeBits, Command, Commit, IdBits, Key, Outcome, PartCopies, Progress, Refusal};
-pub use custody::{Origin, Restore, Signer};
-pub use idempotency::{Keys, TICK_INTERVAL};
-pub use ledger::Ledger;
-pub use node::{Incarnation, Node, NodeSpec};
+pub use command::{
+    AttributeBits, CheckpointProgress, Command, Commit, IdBits, IdempotencyHash, Outcome, PartCopies, Refusal,
+};
+pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
+pub use node::{Incarnation, NodeSpec, NodeState};
 pub use placement::Placer;
 pub use repair::{Health, plan_moves, plan_voters};
-pub use shard::{Backlog, Link, Move, Pending, Replica, Shard, ShardKey};
+pub use retention::{Origin, RestoreBatch, SignerRecord};
+pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};

@@ -20,7 +20,7 @@ pub struct NodeSpec {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Node {
+pub struct NodeState {
     pub spec: NodeSpec,
     /// `None` until it first starts.
     pub incarnation: Option<Incarnation>,
@@ -33,7 +33,7 @@ pub struct Node {
     pub(crate) supports: Version,
 }
 
-impl Node {
+impl NodeState {
     /// Nodes in this zone only vote or coordinate, so that no scan delays the log.
     const ZONE_WITHOUT_REPLICAS: &str = "no-replicas";
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 
 use crate::placement::crowding;
-use crate::{Command, Ledger, Placer, Shard, ShardKey};
+use crate::{ClusterState, Command, Placer, ShardRef, ShardState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
@@ -21,20 +21,20 @@ pub enum Health {
 /// grown to `count`, as far as there are live nodes for it. A lone voter stays alone, because its
 /// old disk would never ask the others.
 pub fn plan_voters(
-    ledger: &Ledger,
+    state: &ClusterState,
     health: impl Fn(NodeId) -> Health,
     voters: &BTreeSet<NodeId>,
     count: usize,
 ) -> BTreeSet<NodeId> {
-    let is_unfit = |&&id: &&NodeId| health(id) == Health::Dead || is_leaving(ledger, id);
+    let is_unfit = |&&id: &&NodeId| health(id) == Health::Dead || is_leaving(state, id);
     let leaver = voters.iter().filter(is_unfit).max_by_key(|&&id| health(id));
     let staying: Vec<NodeId> = voters.iter().filter(|&id| Some(id) != leaver).copied().collect();
     let fill = |size: usize| {
         let mut chosen = staying.clone();
         while chosen.len() < size {
-            let free = ledger.nodes().map(|node| node.spec.id).filter(|id| !chosen.contains(id));
-            let fit = free.filter(|&id| health(id) == Health::Alive && !is_leaving(ledger, id));
-            chosen.push(fit.min_by_key(|&id| crowding(ledger, id, &chosen))?);
+            let free = state.nodes().map(|node| node.spec.id).filter(|id| !chosen.contains(id));
+            let fit = free.filter(|&id| health(id) == Health::Alive && !is_leaving(state, id));
+            chosen.push(fit.min_by_key(|&id| crowding(state, id, &chosen))?);
         }
         Some(BTreeSet::from_iter(chosen))
     };
@@ -44,26 +44,26 @@ pub fn plan_voters(
 
 /// Commands that leave at most `limit` moves under way: off dead nodes first, then off draining
 /// ones, and then from full nodes to empty ones.
-pub fn plan_moves(ledger: &Ledger, health: impl Fn(NodeId) -> Health, limit: usize) -> Vec<Command> {
-    let mut planner = Planner::new(ledger, health);
+pub fn plan_moves(state: &ClusterState, health: impl Fn(NodeId) -> Health, limit: usize) -> Vec<Command> {
+    let mut planner = Planner::new(state, health);
     let (mut commands, mut under_way) = (Vec::new(), 0);
-    for (key, shard) in ledger.shards() {
+    for (shard_ref, shard) in state.shards() {
         let Some(moving) = shard.moving else { continue };
-        if planner.health(moving.to.node) == Health::Dead || is_leaving(ledger, moving.to.node) {
-            commands.push(Command::CancelMove { shard: key, placed_at: shard.placed_at });
+        if planner.health(moving.to.node) == Health::Dead || is_leaving(state, moving.to.node) {
+            commands.push(Command::CancelMove { shard: shard_ref, placed_at: shard.placed_at });
         } else if planner.has_source(shard) {
             under_way += 1;
         }
     }
     let mut planned = BTreeSet::new();
     for reason in [Reason::Dead, Reason::Draining, Reason::Full] {
-        for (key, shard) in ledger.shards() {
-            let is_free = shard.moving.is_none() && !planned.contains(&key);
+        for (shard_ref, shard) in state.shards() {
+            let is_free = shard.moving.is_none() && !planned.contains(&shard_ref);
             if is_free
                 && under_way + planned.len() < limit
-                && let Some(command) = planner.plan(key, shard, reason)
+                && let Some(command) = planner.plan(shard_ref, shard, reason)
             {
-                planned.insert(key);
+                planned.insert(shard_ref);
                 commands.push(command);
             }
         }
@@ -79,7 +79,7 @@ enum Reason {
 }
 
 struct Planner<'a> {
-    ledger: &'a Ledger,
+    state: &'a ClusterState,
     placer: Placer<'a>,
     health: BTreeMap<NodeId, Health>,
     /// How many replicas each node will hold when all moves have ended.
@@ -89,11 +89,11 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(ledger: &'a Ledger, health: impl Fn(NodeId) -> Health) -> Self {
-        let ids = || ledger.nodes().map(|node| node.spec.id);
+    fn new(state: &'a ClusterState, health: impl Fn(NodeId) -> Health) -> Self {
+        let ids = || state.nodes().map(|node| node.spec.id);
         let health: BTreeMap<_, _> = ids().map(|id| (id, health(id))).collect();
         let mut load: BTreeMap<_, _> = ids().map(|id| (id, 0)).collect();
-        for (_, shard) in ledger.shards() {
+        for (_, shard) in state.shards() {
             let is_staying = |node: &NodeId| shard.moving.is_none_or(|moving| moving.from != *node);
             shard
                 .holders()
@@ -101,36 +101,36 @@ impl<'a> Planner<'a> {
                 .filter(is_staying)
                 .for_each(|node| *load.entry(node).or_default() += 1);
         }
-        let takers = ledger.nodes().filter(|node| node.takes_replicas()).map(|node| node.spec.id);
-        let takers = takers.filter(|&id| health[&id] == Health::Alive && !is_leaving(ledger, id));
+        let takers = state.nodes().filter(|node| node.takes_replicas()).map(|node| node.spec.id);
+        let takers = takers.filter(|&id| health[&id] == Health::Alive && !is_leaving(state, id));
         let lightest = takers.map(|id| load[&id]).min().unwrap_or(usize::MAX);
-        Self { ledger, placer: Placer::new(ledger), health, load, lightest }
+        Self { state, placer: Placer::new(state), health, load, lightest }
     }
 
     fn health(&self, node: NodeId) -> Health {
         self.health.get(&node).copied().unwrap_or(Health::Dead)
     }
 
-    fn has_source(&self, shard: &Shard) -> bool {
+    fn has_source(&self, shard: &ShardState) -> bool {
         shard.replicas.iter().any(|replica| self.health(replica.node) == Health::Alive)
     }
 
-    fn plan(&mut self, key: ShardKey, shard: &Shard, reason: Reason) -> Option<Command> {
+    fn plan(&mut self, shard_ref: ShardRef, shard: &ShardState, reason: Reason) -> Option<Command> {
         let nodes = shard.replicas.iter().map(|replica| replica.node);
         let mut leavers: Vec<_> = nodes.filter(|&id| self.should_leave(id, shard, reason)).collect();
         leavers.sort_by_key(|id| Reverse(self.load[id]));
         let (from, to) =
             leavers.into_iter().find_map(|from| Some((from, self.place(shard, from, reason)?)))?;
-        Some(Command::MoveReplica { shard: key, placed_at: shard.placed_at, from, to })
+        Some(Command::MoveReplica { shard: shard_ref, placed_at: shard.placed_at, from, to })
     }
 
-    fn place(&mut self, shard: &Shard, from: NodeId, reason: Reason) -> Option<NodeId> {
+    fn place(&mut self, shard: &ShardState, from: NodeId, reason: Reason) -> Option<NodeId> {
         let others: Vec<_> =
             shard.replicas.iter().map(|replica| replica.node).filter(|&id| id != from).collect();
-        let Self { ledger, placer, health, load, .. } = self;
+        let Self { state, placer, health, load, .. } = self;
         // Evening out must lower the difference and crowd no machine or zone, or it would never end.
         let evens_out = |to| {
-            load[&to] + 1 < load[&from] && crowding(ledger, to, &others) <= crowding(ledger, from, &others)
+            load[&to] + 1 < load[&from] && crowding(state, to, &others) <= crowding(state, from, &others)
         };
         let is_usable =
             |to| to != from && health[&to] == Health::Alive && (reason != Reason::Full || evens_out(to));
@@ -140,10 +140,10 @@ impl<'a> Planner<'a> {
         Some(to)
     }
 
-    fn should_leave(&self, node: NodeId, shard: &Shard, reason: Reason) -> bool {
+    fn should_leave(&self, node: NodeId, shard: &ShardState, reason: Reason) -> bool {
         match reason {
             Reason::Dead => self.health(node) == Health::Dead && self.has_source(shard),
-            Reason::Draining => is_leaving(self.ledger, node) && self.has_source(shard),
+            Reason::Draining => is_leaving(self.state, node) && self.has_source(shard),
             Reason::Full => {
                 let is_healthy =
                     shard.replicas.iter().all(|replica| self.health(replica.node) == Health::Alive);
@@ -153,8 +153,8 @@ impl<'a> Planner<'a> {
     }
 }
 
-fn is_leaving(ledger: &Ledger, id: NodeId) -> bool {
-    ledger.removed_nodes.contains(&id) || ledger.node(id).is_some_and(|node| node.draining)
+fn is_leaving(state: &ClusterState, id: NodeId) -> bool {
+    state.removed_nodes.contains(&id) || state.node(id).is_some_and(|node| node.draining)
 }
 
 #[cfg(test)]
@@ -162,19 +162,19 @@ mod tests {
     use tideline_model::Snapshot;
 
     use super::*;
-    use crate::{CollectionSpec, NodeSpec, Progress};
+    use crate::{CheckpointProgress, CollectionSpec, NodeSpec};
 
-    fn apply(ledger: &mut Ledger, command: Command) {
-        ledger.apply(Snapshot(ledger.position().0 + 1), &command).unwrap();
+    fn apply(state: &mut ClusterState, command: Command) {
+        state.apply(Snapshot(state.position().0 + 1), &command).unwrap();
     }
 
     /// Node `n` is on machine `n % 3`.
-    fn add_nodes(ledger: &mut Ledger, ids: impl Iterator<Item = u32>) {
+    fn add_nodes(state: &mut ClusterState, ids: impl Iterator<Item = u32>) {
         for id in ids {
             let spec = NodeSpec { id: NodeId(id), machine: (id % 3).to_string(), ..NodeSpec::default() };
-            apply(ledger, Command::AddNodes(vec![spec]));
+            apply(state, Command::AddNodes(vec![spec]));
             apply(
-                ledger,
+                state,
                 Command::Register {
                     node: NodeId(id),
                     replaces: None,
@@ -185,12 +185,12 @@ mod tests {
         }
     }
 
-    fn cluster(nodes: u32) -> Ledger {
-        let mut ledger = Ledger::default();
-        add_nodes(&mut ledger, 1..=nodes);
+    fn cluster(nodes: u32) -> ClusterState {
+        let mut state = ClusterState::default();
+        add_nodes(&mut state, 1..=nodes);
         let spec = CollectionSpec { name: "cases".into(), shards: Some(12), ..CollectionSpec::default() };
-        apply(&mut ledger, Command::CreateCollection { spec, seen: Snapshot(0) });
-        ledger
+        apply(&mut state, Command::CreateCollection { spec, seen: Snapshot(0) });
+        state
     }
 
     fn with(health: Health, nodes: &[u32]) -> impl Fn(NodeId) -> Health {
@@ -198,24 +198,24 @@ mod tests {
     }
 
     /// Plans and ends moves until none is wanted, and returns each node's count of replicas.
-    fn settle(ledger: &mut Ledger, health: impl Fn(NodeId) -> Health) -> Vec<usize> {
-        let ids: Vec<_> = ledger.nodes().map(|node| node.spec.id).collect();
+    fn settle(state: &mut ClusterState, health: impl Fn(NodeId) -> Health) -> Vec<usize> {
+        let ids: Vec<_> = state.nodes().map(|node| node.spec.id).collect();
         for _ in 0..100 {
-            let commands = plan_moves(ledger, &health, 2);
+            let commands = plan_moves(state, &health, 2);
             if commands.is_empty() {
-                return ids.iter().map(|&id| ledger.shards_on(id).count()).collect();
+                return ids.iter().map(|&id| state.shards_on(id).count()).collect();
             }
             assert!(commands.len() <= 2);
-            commands.into_iter().for_each(|command| apply(ledger, command));
+            commands.into_iter().for_each(|command| apply(state, command));
             for &node in ids.iter().filter(|&&id| health(id) == Health::Alive) {
-                let report = |(key, shard): (_, &std::sync::Arc<Shard>)| Progress {
-                    shard: key,
+                let report = |(shard_ref, shard): (_, &std::sync::Arc<ShardState>)| CheckpointProgress {
+                    shard: shard_ref,
                     since: shard.holder(node).unwrap().since,
-                    durable: ledger.position(),
+                    durable: state.position(),
                 };
-                let progress = ledger.shards_on(node).map(report).collect();
-                let incarnation = ledger.incarnation(node).unwrap();
-                apply(ledger, Command::Report { node, incarnation, progress, keep: Default::default() });
+                let progress = state.shards_on(node).map(report).collect();
+                let incarnation = state.incarnation(node).unwrap();
+                apply(state, Command::Report { node, incarnation, progress, keep: Default::default() });
             }
         }
         panic!("the moves never end");
@@ -223,55 +223,55 @@ mod tests {
 
     #[test]
     fn new_nodes_are_filled_without_crowding_a_machine() {
-        let mut ledger = cluster(3);
-        add_nodes(&mut ledger, 4..=5);
-        assert_eq!(settle(&mut ledger, |_| Health::Alive), [6, 6, 12, 6, 6]);
+        let mut state = cluster(3);
+        add_nodes(&mut state, 4..=5);
+        assert_eq!(settle(&mut state, |_| Health::Alive), [6, 6, 12, 6, 6]);
     }
 
     #[test]
     fn the_zone_without_replicas_is_given_none() {
-        let mut ledger = Ledger::default();
+        let mut state = ClusterState::default();
         let apart = NodeSpec { id: NodeId(9), zone: "no-replicas".into(), ..NodeSpec::default() };
-        apply(&mut ledger, Command::AddNodes(vec![apart]));
-        add_nodes(&mut ledger, 1..=2);
+        apply(&mut state, Command::AddNodes(vec![apart]));
+        add_nodes(&mut state, 1..=2);
         let spec = CollectionSpec { name: "cases".into(), shards: Some(12), ..CollectionSpec::default() };
-        apply(&mut ledger, Command::CreateCollection { spec, seen: Snapshot(0) });
-        assert_eq!(ledger.replicas_by_node().get(&NodeId(9)).unwrap_or(&0), &0);
-        assert!(plan_moves(&ledger, with(Health::Dead, &[1]), 12).is_empty());
+        apply(&mut state, Command::CreateCollection { spec, seen: Snapshot(0) });
+        assert_eq!(state.replicas_by_node().get(&NodeId(9)).unwrap_or(&0), &0);
+        assert!(plan_moves(&state, with(Health::Dead, &[1]), 12).is_empty());
     }
 
     #[test]
     fn replicas_leave_dead_and_draining_nodes_but_not_silent_ones() {
-        let mut ledger = cluster(6);
-        assert_eq!(settle(&mut ledger, with(Health::Silent, &[1])), [6; 6]);
-        apply(&mut ledger, Command::DrainNode { node: NodeId(2), draining: true });
-        assert_eq!(settle(&mut ledger, with(Health::Dead, &[1])), [0, 0, 6, 12, 12, 6]);
+        let mut state = cluster(6);
+        assert_eq!(settle(&mut state, with(Health::Silent, &[1])), [6; 6]);
+        apply(&mut state, Command::DrainNode { node: NodeId(2), draining: true });
+        assert_eq!(settle(&mut state, with(Health::Dead, &[1])), [0, 0, 6, 12, 12, 6]);
     }
 
     #[test]
     fn nothing_moves_without_a_live_source() {
-        let mut ledger = cluster(3);
-        add_nodes(&mut ledger, 4..=6);
-        assert_eq!(plan_moves(&ledger, with(Health::Dead, &[1, 2, 3]), 2), []);
+        let mut state = cluster(3);
+        add_nodes(&mut state, 4..=6);
+        assert_eq!(plan_moves(&state, with(Health::Dead, &[1, 2, 3]), 2), []);
     }
 
     #[test]
     fn a_move_to_a_dead_node_is_cancelled() {
-        let mut ledger = cluster(3);
-        add_nodes(&mut ledger, 4..=4);
-        let command = plan_moves(&ledger, |_| Health::Alive, 1).remove(0);
-        apply(&mut ledger, command);
-        assert!(matches!(plan_moves(&ledger, with(Health::Dead, &[4]), 1)[..], [Command::CancelMove { .. }]));
+        let mut state = cluster(3);
+        add_nodes(&mut state, 4..=4);
+        let command = plan_moves(&state, |_| Health::Alive, 1).remove(0);
+        apply(&mut state, command);
+        assert!(matches!(plan_moves(&state, with(Health::Dead, &[4]), 1)[..], [Command::CancelMove { .. }]));
     }
 
     #[test]
     fn a_vote_moves_to_a_machine_that_has_none() {
-        let (ledger, ids) = (cluster(6), |ids: &[u32]| ids.iter().copied().map(NodeId).collect());
-        assert_eq!(plan_voters(&ledger, with(Health::Dead, &[3]), &ids(&[1, 2, 3]), 3), ids(&[1, 2, 6]));
+        let (state, ids) = (cluster(6), |ids: &[u32]| ids.iter().copied().map(NodeId).collect());
+        assert_eq!(plan_voters(&state, with(Health::Dead, &[3]), &ids(&[1, 2, 3]), 3), ids(&[1, 2, 6]));
         assert_eq!(
-            plan_voters(&ledger, with(Health::Dead, &[3, 4, 5, 6]), &ids(&[1, 2, 3]), 5),
+            plan_voters(&state, with(Health::Dead, &[3, 4, 5, 6]), &ids(&[1, 2, 3]), 5),
             ids(&[1, 2, 3])
         );
-        assert_eq!(plan_voters(&ledger, |_| Health::Alive, &ids(&[1]), 3), ids(&[1]));
+        assert_eq!(plan_voters(&state, |_| Health::Alive, &ids(&[1]), 3), ids(&[1]));
     }
 }

@@ -1,23 +1,24 @@
-//! What each command does to the ledger, and when it is refused.
+//! What each command does to the cluster state, and when it is refused.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tideline_model::{AttributeKind, CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot, Version};
 
-use crate::placement::Deal;
+use crate::placement::PlacementOrder;
 use crate::{
-    Backlog, Collection, CollectionSpec, Command, Commit, Incarnation, Ledger, Link, Move, Node, NodeSpec,
-    Outcome, PartCopies, Placer, Progress, Refusal, Replica, Shard, ShardKey,
+    Backlog, ChainLink, CheckpointProgress, ClusterState, Collection, CollectionSpec, Command, Commit,
+    Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Placer, Refusal, ReplicaAssignment,
+    ShardRef, ShardState,
 };
 
 const DEFAULT_REPLICAS: u32 = 3;
 /// A few shards let one node index in parallel and the cluster grow; many make small collections dear.
 const DEFAULT_SHARDS: std::ops::RangeInclusive<u32> = 4..=32;
 
-impl Ledger {
+impl ClusterState {
     /// Applies the command at log position `at`. If it changes nothing, the position stays too.
-    /// It knows nothing of idempotency keys: voters call [`crate::Keys::apply`] instead.
+    /// It knows nothing of idempotency keys: voters call [`crate::IdempotencyTable::apply`] instead.
     pub fn apply(&mut self, at: Snapshot, command: &Command) -> Outcome {
         assert!(at > self.position, "command {at} comes after position {}", self.position);
         let effective = match command {
@@ -28,8 +29,12 @@ impl Ledger {
                 self.register(at, *node, *replaces, *nonce, *supports)
             }
             Command::RaiseVersion(version) => self.raise_version(at, *version),
-            Command::CreateCollection { spec, seen } => self.create_collection(at, spec, *seen, Deal::Ring),
-            Command::CreateInGroups { spec, seen } => self.create_collection(at, spec, *seen, Deal::Groups),
+            Command::CreateCollection { spec, seen } => {
+                self.create_collection(at, spec, *seen, PlacementOrder::Ring)
+            }
+            Command::CreateInGroups { spec, seen } => {
+                self.create_collection(at, spec, *seen, PlacementOrder::Groups)
+            }
             Command::DropCollection(id) => self.drop_collection(at, *id),
             Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
             Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
@@ -49,10 +54,10 @@ impl Ledger {
             }
             Command::Tick(count) => self.tick(at, *count),
             Command::BeginRestore { spec, seen, origin } => {
-                self.begin_restore(at, spec, *seen, origin, Deal::Ring)
+                self.begin_restore(at, spec, *seen, origin, PlacementOrder::Ring)
             }
             Command::BeginRestoreInGroups { spec, seen, origin } => {
-                self.begin_restore(at, spec, *seen, origin, Deal::Groups)
+                self.begin_restore(at, spec, *seen, origin, PlacementOrder::Groups)
             }
             Command::Restore(restore) => self.restore(at, restore),
             Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label),
@@ -76,8 +81,8 @@ impl Ledger {
                 continue;
             }
             let node = match known {
-                Some(known) => Node { spec: spec.clone(), ..*known },
-                None => Node {
+                Some(known) => NodeState { spec: spec.clone(), ..*known },
+                None => NodeState {
                     spec: spec.clone(),
                     incarnation: None,
                     draining: false,
@@ -130,7 +135,7 @@ impl Ledger {
         node.incarnation = Some(Incarnation(at));
         node.nonce = nonce;
         node.supports = supports;
-        let held: Vec<ShardKey> = self.shards_on(id).map(|(key, _)| key).collect();
+        let held: Vec<ShardRef> = self.shards_on(id).map(|(key, _)| key).collect();
         for key in held {
             self.shard_mut(key).holder_mut(id).expect("the node holds this shard").durable = None;
         }
@@ -142,7 +147,7 @@ impl Ledger {
         at: Snapshot,
         spec: &CollectionSpec,
         seen: Snapshot,
-        deal: Deal,
+        order: PlacementOrder,
     ) -> Outcome {
         if let Ok(existing) = self.collection(&spec.name) {
             let message = format!("collection {} exists with other settings", spec.name);
@@ -163,7 +168,7 @@ impl Ledger {
             last_write: at,
             chain: Digest::default(),
             shards: (0..shards)
-                .map(|_| Arc::new(Shard::new(placer.place_shard(replicas, deal), at)))
+                .map(|_| Arc::new(ShardState::new(placer.place_shard(replicas, order), at)))
                 .collect(),
             holds: Arc::default(),
             origin: None,
@@ -198,8 +203,8 @@ impl Ledger {
     /// or draining. It is asked before the command is sent, since the rules that replay old logs can't change.
     pub fn require_nodes_for(&self, spec: &CollectionSpec) -> Result<(), Error> {
         let count =
-            |is_counted: fn(&Node) -> bool| self.nodes().filter(|node| is_counted(node)).count() as u32;
-        let (all, free) = (count(Node::may_hold_replicas), count(Node::takes_replicas));
+            |is_counted: fn(&NodeState) -> bool| self.nodes().filter(|node| is_counted(node)).count() as u32;
+        let (all, free) = (count(NodeState::may_hold_replicas), count(NodeState::takes_replicas));
         let wanted = spec.replicas.unwrap_or(all.min(DEFAULT_REPLICAS));
         let message = if self.nodes().next().is_none() {
             // The log works a moment before its first node is in it.
@@ -265,7 +270,7 @@ impl Ledger {
         }
         for part in &commit.parts {
             let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
-            let link = Link { number: at, chain: shard.head().chain.then(at, part.changes) };
+            let link = ChainLink { number: at, chain: shard.head().chain.then(at, part.changes) };
             shard.append(link, collection.chain, part, commit);
         }
         Ok(at)
@@ -284,13 +289,13 @@ impl Ledger {
 
     fn check_part(&self, collection: &Collection, part: &PartCopies, commit: &Commit) -> Result<(), Refusal> {
         let shard = collection.shard(part.shard).ok_or_else(|| Error::invalid("no such shard"))?;
-        let has_copy = |replica: &Replica| {
+        let has_copy = |replica: &ReplicaAssignment| {
             self.incarnation(replica.node).is_some_and(|now| part.holders.contains(&(replica.node, now)))
         };
         if !shard.has_quorum(has_copy) {
             return Err(Refusal::TooFewCopies(part.shard));
         }
-        if shard.pending.len() >= commit.max_pending.unwrap_or(Shard::MAX_PENDING) {
+        if shard.pending.len() >= commit.max_pending.unwrap_or(ShardState::MAX_PENDING) {
             let message = format!("the replicas of shard {} of {} lag", part.shard, collection.name);
             return Err(Error::new(ErrorCode::Overloaded, message).at([part.shard]).into());
         }
@@ -306,14 +311,14 @@ impl Ledger {
         at: Snapshot,
         node: NodeId,
         incarnation: Incarnation,
-        progress: &[Progress],
+        progress: &[CheckpointProgress],
         keep: Backlog,
     ) -> Outcome {
         if self.incarnation(node) != Some(incarnation) {
             return Err(Refusal::Outdated);
         }
         let mut effective = self.position;
-        for &Progress { shard: key, since, durable } in progress {
+        for &CheckpointProgress { shard: key, since, durable } in progress {
             let replica = self.shard(key).and_then(|shard| shard.holder(node));
             if !replica.is_some_and(|replica| replica.since == since && replica.durable < Some(durable)) {
                 continue;
@@ -338,7 +343,7 @@ impl Ledger {
     fn start_move(
         &mut self,
         at: Snapshot,
-        key: ShardKey,
+        key: ShardRef,
         placed_at: Snapshot,
         from: NodeId,
         to: NodeId,
@@ -349,11 +354,11 @@ impl Ledger {
         if !is_replica(from) || is_replica(to) {
             return Err(Error::invalid(format!("{key} can't move from node {from} to node {to}")).into());
         }
-        let to = Replica { node: to, since: at, durable: None };
+        let to = ReplicaAssignment { node: to, since: at, durable: None };
         Ok(self.set_move(at, key, Some(Move { from, to, through: shard.last_write() })))
     }
 
-    fn set_move(&mut self, at: Snapshot, key: ShardKey, moving: Option<Move>) -> Snapshot {
+    fn set_move(&mut self, at: Snapshot, key: ShardRef, moving: Option<Move>) -> Snapshot {
         let shard = self.shard_mut(key);
         (shard.moving, shard.placed_at) = (moving, at);
         self.placed_at = at;
@@ -368,15 +373,15 @@ impl Ledger {
         Ok(at)
     }
 
-    fn placed_shard(&self, key: ShardKey, placed_at: Snapshot) -> Result<&Arc<Shard>, Refusal> {
+    fn placed_shard(&self, key: ShardRef, placed_at: Snapshot) -> Result<&Arc<ShardState>, Refusal> {
         self.shard(key).filter(|shard| shard.placed_at == placed_at).ok_or(Refusal::Outdated)
     }
 
-    pub(crate) fn known_node(&self, id: NodeId) -> Result<&Node, Error> {
+    pub(crate) fn known_node(&self, id: NodeId) -> Result<&NodeState, Error> {
         self.node(id).ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no node {id}")))
     }
 
-    fn node_mut(&mut self, id: NodeId) -> &mut Node {
+    fn node_mut(&mut self, id: NodeId) -> &mut NodeState {
         Arc::make_mut(Arc::make_mut(&mut self.nodes).get_mut(&id).expect("the node was looked up"))
     }
 
@@ -384,7 +389,7 @@ impl Ledger {
         Arc::make_mut(self.collections.get_mut(&id).expect("the collection was looked up"))
     }
 
-    fn shard_mut(&mut self, key: ShardKey) -> &mut Shard {
+    fn shard_mut(&mut self, key: ShardRef) -> &mut ShardState {
         Arc::make_mut(&mut self.collection_mut(key.collection).shards[key.shard.0 as usize])
     }
 }

@@ -8,34 +8,34 @@ use crate::{AttributeBits, Commit, IdBits, PartCopies};
 
 /// A shard of a particular collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ShardKey {
+pub struct ShardRef {
     pub collection: CollectionId,
     pub shard: ShardId,
 }
 
-impl fmt::Display for ShardKey {
+impl fmt::Display for ShardRef {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "shard {} of collection {}", self.shard, self.collection)
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Shard {
+pub struct ShardState {
     /// The nodes that searches may ask. A move's newcomer is not among them until it ends.
-    pub replicas: Vec<Replica>,
+    pub replicas: Vec<ReplicaAssignment>,
     pub moving: Option<Move>,
     /// The position that last changed `replicas` or `moving`.
     pub placed_at: Snapshot,
     /// The last write that has left `pending`. A replica that lacks it has to copy a peer.
-    pub trimmed: Link,
+    pub trimmed: ChainLink,
     /// The writes after `trimmed`, oldest first.
-    pub pending: VecDeque<Pending>,
+    pub pending: VecDeque<PendingWrite>,
     /// The newest write that purged here; 0 if none has. No search may overlook it, at any snapshot.
     pub last_purge: Snapshot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Replica {
+pub struct ReplicaAssignment {
     pub node: NodeId,
     /// The position that gave the shard to this node.
     pub since: Snapshot,
@@ -47,23 +47,23 @@ pub struct Replica {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Move {
     pub from: NodeId,
-    pub to: Replica,
+    pub to: ReplicaAssignment,
     /// The shard's last write before the move: up to here, only the old majority was asked.
     pub through: Snapshot,
 }
 
 /// A shard's history up to one write. The default is that of a shard never written to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Link {
+pub struct ChainLink {
     pub number: Snapshot,
     /// [`Digest::then`] over the number and the changes of each of the shard's parts.
     pub chain: Digest,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Pending {
-    pub link: Link,
-    /// The collection's chain after this write. The shard keeps it, so that the ledger need not.
+pub struct PendingWrite {
+    pub link: ChainLink,
+    /// The collection's chain after this write. The shard keeps it, so that the cluster state need not.
     pub collection_chain: Digest,
     /// The hash of the part's bytes.
     pub part: Digest,
@@ -86,17 +86,18 @@ impl Backlog {
     }
 }
 
-impl Shard {
+impl ShardState {
     /// Commits are refused while the queue is this long, which takes a majority that can't checkpoint.
     pub const MAX_PENDING: usize = 16_384;
 
     pub(crate) fn new(nodes: Vec<NodeId>, at: Snapshot) -> Self {
-        let replicas = nodes.into_iter().map(|node| Replica { node, since: at, durable: None }).collect();
+        let replicas =
+            nodes.into_iter().map(|node| ReplicaAssignment { node, since: at, durable: None }).collect();
         let (trimmed, pending, last_purge) = Default::default();
         Self { replicas, moving: None, placed_at: at, trimmed, pending, last_purge }
     }
 
-    pub fn head(&self) -> Link {
+    pub fn head(&self) -> ChainLink {
         self.pending.back().map_or(self.trimmed, |pending| pending.link)
     }
 
@@ -111,15 +112,15 @@ impl Shard {
     }
 
     /// The replicas, and a move's newcomer.
-    pub fn holders(&self) -> impl Iterator<Item = &Replica> {
+    pub fn holders(&self) -> impl Iterator<Item = &ReplicaAssignment> {
         self.replicas.iter().chain(self.moving.iter().map(|moving| &moving.to))
     }
 
-    pub fn holder(&self, node: NodeId) -> Option<&Replica> {
+    pub fn holder(&self, node: NodeId) -> Option<&ReplicaAssignment> {
         self.holders().find(|replica| replica.node == node)
     }
 
-    pub fn pending_after(&self, number: Snapshot) -> impl Iterator<Item = &Pending> {
+    pub fn pending_after(&self, number: Snapshot) -> impl Iterator<Item = &PendingWrite> {
         self.pending.range(self.pending.partition_point(|pending| pending.link.number <= number)..)
     }
 
@@ -131,7 +132,7 @@ impl Shard {
         attributes: Option<&BTreeSet<String>>,
         since: Snapshot,
     ) -> bool {
-        let matters = |pending: &Pending| match pending.patched.zip(attributes) {
+        let matters = |pending: &PendingWrite| match pending.patched.zip(attributes) {
             Some((patched, attributes)) => attributes.iter().any(|name| patched.may_hold(name)),
             None => true,
         };
@@ -145,12 +146,12 @@ impl Shard {
     }
 
     /// Whether those that `count` are a majority of the replicas, before a move and after it.
-    pub fn has_quorum(&self, counts: impl Fn(&Replica) -> bool) -> bool {
+    pub fn has_quorum(&self, counts: impl Fn(&ReplicaAssignment) -> bool) -> bool {
         let after_move = self.moving.is_none_or(|moving| self.has_majority_after(&moving, &counts));
         after_move && self.is_majority(self.replicas.iter().filter(|replica| counts(replica)).count())
     }
 
-    fn has_majority_after(&self, moving: &Move, counts: impl Fn(&Replica) -> bool) -> bool {
+    fn has_majority_after(&self, moving: &Move, counts: impl Fn(&ReplicaAssignment) -> bool) -> bool {
         let staying = self.holders().filter(|replica| replica.node != moving.from);
         self.is_majority(staying.filter(|replica| counts(replica)).count())
     }
@@ -159,19 +160,19 @@ impl Shard {
         count > self.replicas.len() / 2
     }
 
-    pub(crate) fn holder_mut(&mut self, node: NodeId) -> Option<&mut Replica> {
+    pub(crate) fn holder_mut(&mut self, node: NodeId) -> Option<&mut ReplicaAssignment> {
         let newcomer = self.moving.iter_mut().map(|moving| &mut moving.to);
         self.replicas.iter_mut().chain(newcomer).find(|replica| replica.node == node)
     }
 
     pub(crate) fn append(
         &mut self,
-        link: Link,
+        link: ChainLink,
         collection_chain: Digest,
         part: &PartCopies,
         commit: &Commit,
     ) {
-        self.pending.push_back(Pending {
+        self.pending.push_back(PendingWrite {
             link,
             collection_chain,
             part: part.name,
@@ -187,7 +188,7 @@ impl Shard {
     /// Ends the move, if the newcomer and a majority of the new set hold all that came before it.
     pub(crate) fn try_to_end_move(&mut self, at: Snapshot) {
         let Some(moving) = self.moving else { return };
-        let caught_up = |replica: &Replica| replica.durable >= Some(moving.through);
+        let caught_up = |replica: &ReplicaAssignment| replica.durable >= Some(moving.through);
         if caught_up(&moving.to) && self.has_majority_after(&moving, caught_up) {
             self.replicas.retain(|replica| replica.node != moving.from);
             self.replicas.push(moving.to);
@@ -200,8 +201,8 @@ impl Shard {
     pub(crate) fn trim(&mut self, keep: Backlog) {
         let mut backlog = self.backlog_after(Snapshot(0));
         let has_purged = self.has_quorum(|replica| replica.durable >= Some(self.last_purge));
-        while let Some(&Pending { link, bytes, .. }) = self.pending.front() {
-            let holds = |replica: &Replica| replica.durable >= Some(link.number);
+        while let Some(&PendingWrite { link, bytes, .. }) = self.pending.front() {
+            let holds = |replica: &ReplicaAssignment| replica.durable >= Some(link.number);
             let is_pressing = backlog.exceeds(keep) || has_purged && link.number <= self.last_purge;
             if !(self.holders().all(holds) || is_pressing && self.has_quorum(holds)) {
                 break;

@@ -5,7 +5,7 @@
 
 use tideline_model::{Error, ErrorCode, Snapshot, Version};
 
-use crate::{Command, Ledger, Node, Outcome};
+use crate::{ClusterState, Command, NodeState, Outcome};
 
 /// How many nodes a refusal names.
 const MAX_NAMED_NODES: usize = 8;
@@ -59,7 +59,7 @@ impl Command {
     }
 }
 
-impl Node {
+impl NodeState {
     /// The newest version that its program supports. A node that has not said so can only ever join with a
     /// program of version 2 or later.
     pub fn supported_version(&self) -> Version {
@@ -67,7 +67,7 @@ impl Node {
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// It never falls.
     pub fn version(&self) -> Version {
         self.version

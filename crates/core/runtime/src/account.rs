@@ -3,17 +3,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The sum of some [`Charge`]s, in bytes. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct Account(Arc<AtomicU64>);
+pub struct ByteAccount(Arc<AtomicU64>);
 
 /// Counts in its account until it is dropped.
 #[derive(Debug)]
 #[must_use]
 pub struct Charge {
-    account: Account,
+    account: ByteAccount,
     bytes: u64,
 }
 
-impl Account {
+impl ByteAccount {
     pub fn bytes(&self) -> u64 {
         self.0.load(Relaxed)
     }

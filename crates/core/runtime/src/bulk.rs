@@ -65,15 +65,15 @@ pub fn spawn_sized<T: Send + 'static>(
 }
 
 /// To unmap a buffer or a removed file is to free its pages, and the last to let go of it may be a search.
-pub(crate) struct Map<M: Deref<Target = [u8]> + Send + 'static>(pub Option<M>);
+pub(crate) struct DeferredUnmap<M: Deref<Target = [u8]> + Send + 'static>(pub Option<M>);
 
-impl<M: Deref<Target = [u8]> + Send> AsRef<[u8]> for Map<M> {
+impl<M: Deref<Target = [u8]> + Send> AsRef<[u8]> for DeferredUnmap<M> {
     fn as_ref(&self) -> &[u8] {
         self.0.as_deref().unwrap_or_default()
     }
 }
 
-impl<M: Deref<Target = [u8]> + Send> Drop for Map<M> {
+impl<M: Deref<Target = [u8]> + Send> Drop for DeferredUnmap<M> {
     fn drop(&mut self) {
         if let Some(map) = self.0.take_if(|map| map.len() as u64 >= BULK_BYTES) {
             spawn_sized(BULK_BYTES, || drop(map));

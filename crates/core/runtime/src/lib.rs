@@ -1,6 +1,6 @@
 //! What a node needs of its machine: a disk, memory, threads to block on, and chance.
 //!
-//! Cluster code reaches these only through [`Host`], and time only through `tokio::time`, so the
+//! Cluster code reaches these only through [`Env`], and time only through `tokio::time`, so the
 //! simulation can run the same code on one thread and replay it from a seed.
 
 mod account;
@@ -22,13 +22,13 @@ use rand_chacha::ChaCha8Rng;
 use tideline_scheduler::{Lane, Scheduler};
 use tokio::sync::watch;
 
-pub use account::{Account, Charge};
+pub use account::{ByteAccount, Charge};
 pub use bulk::{BULK_BYTES, expect_searches, spawn_sized};
 pub use disk::{Disk, File, is_shortage};
 pub use failures::Failures;
 pub use maps::{Maps, SMALL_FILE_BYTES};
 pub use memory::{Memory, Purpose, available_memory_bytes};
-pub use memory_disk::{Fault, MemoryDisk};
+pub use memory_disk::{DiskFault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;
 
@@ -36,19 +36,19 @@ pub use real_disk::RealDisk;
 const SHORT_TURN_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
-pub struct Host {
+pub struct Env {
     pub disk: Arc<dyn Disk>,
     /// It has no limit until one is set.
     pub memory: Memory,
     pub failures: Failures,
-    chance: Arc<Mutex<ChaCha8Rng>>,
+    rng: Arc<Mutex<ChaCha8Rng>>,
     scheduler: Option<Scheduler>,
     simulated: bool,
     /// Only a simulation sets it.
     threads_are_taken: Arc<watch::Sender<bool>>,
 }
 
-impl Host {
+impl Env {
     /// This machine, with `data` as the root of the disk.
     pub fn real(data: impl Into<PathBuf>) -> std::io::Result<Self> {
         Ok(Self::new(Arc::new(RealDisk::open(data.into())?), ChaCha8Rng::from_os_rng(), false))
@@ -59,13 +59,13 @@ impl Host {
         Self::new(disk, ChaCha8Rng::seed_from_u64(seed), true)
     }
 
-    fn new(disk: Arc<dyn Disk>, chance: ChaCha8Rng, simulated: bool) -> Self {
-        let chance = Arc::new(Mutex::new(chance));
+    fn new(disk: Arc<dyn Disk>, rng: ChaCha8Rng, simulated: bool) -> Self {
+        let rng = Arc::new(Mutex::new(rng));
         Self {
             disk,
             memory: Memory::default(),
             failures: Failures::default(),
-            chance,
+            rng,
             scheduler: None,
             simulated,
             threads_are_taken: Arc::default(),
@@ -82,7 +82,7 @@ impl Host {
     }
 
     pub fn random(&self) -> u64 {
-        self.chance.lock().next_u64()
+        self.rng.lock().next_u64()
     }
 
     /// Runs CPU work on about so many bytes as one turn of the current request, which is charged for it.
@@ -102,7 +102,7 @@ impl Host {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let Some(scheduler) = &self.scheduler else { return self.blocking(work).await };
-        self.let_others_come_between().await;
+        self.simulate_thread_delay().await;
         scheduler.run(lane, work).await
     }
 
@@ -118,12 +118,12 @@ impl Host {
         bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        self.let_others_come_between().await;
+        self.simulate_thread_delay().await;
         if self.simulated { work() } else { joined(spawn_sized(bytes, work)).await }
     }
 
     /// A simulated thread is mostly prompt and now and then slow, so that tasks and crashes come between.
-    async fn let_others_come_between(&self) {
+    async fn simulate_thread_delay(&self) {
         if !self.simulated {
             return;
         }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tideline_model::{Error, ErrorCode, Result};
 
-use crate::{Account, Charge, Maps};
+use crate::{ByteAccount, Charge, Maps};
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 const MIB: u64 = 1 << 20;
@@ -22,7 +22,7 @@ const MIB: u64 = 1 << 20;
 /// Clones share one account. The default has no limit.
 #[derive(Clone, Debug)]
 pub struct Memory {
-    charged: Account,
+    charged: ByteAccount,
     limit_bytes: Arc<AtomicU64>,
     /// By how much the process exceeded its charges when it was last measured.
     uncharged_bytes: Arc<AtomicU64>,
@@ -36,7 +36,7 @@ pub enum Purpose {
     /// A term report, whose tables grow with the corpus. It still runs when writes are refused, and gives way to upkeep.
     Report,
     /// Work that keeps the node going, such as a merge or catching up. It leaves a tenth to searches.
-    Upkeep,
+    Maintenance,
 }
 
 impl Default for Memory {
@@ -48,7 +48,7 @@ impl Default for Memory {
 impl Memory {
     pub fn new(limit_bytes: u64) -> Self {
         let limit_bytes = Arc::new(AtomicU64::new(limit_bytes));
-        Self { charged: Account::default(), limit_bytes, uncharged_bytes: Arc::default() }
+        Self { charged: ByteAccount::default(), limit_bytes, uncharged_bytes: Arc::default() }
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -81,7 +81,7 @@ impl Memory {
         let allowed_bytes = match purpose {
             Purpose::Growth => limit_bytes / 4 * 3,
             Purpose::Report => limit_bytes / 20 * 17,
-            Purpose::Upkeep => limit_bytes / 10 * 9,
+            Purpose::Maintenance => limit_bytes / 10 * 9,
         };
         let chargeable_bytes = allowed_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed));
         self.charged.charge_within(bytes, chargeable_bytes).ok_or_else(|| {
@@ -157,8 +157,8 @@ mod tests {
         let memory = Memory::new(1000);
         let documents = memory.reserve(750, Purpose::Growth).unwrap();
         assert_eq!(memory.reserve(1, Purpose::Growth).unwrap_err().code, ErrorCode::MemoryFull);
-        assert!(memory.reserve(150, Purpose::Upkeep).is_ok());
-        assert!(memory.reserve(151, Purpose::Upkeep).is_err());
+        assert!(memory.reserve(150, Purpose::Maintenance).is_ok());
+        assert!(memory.reserve(151, Purpose::Maintenance).is_err());
         drop(documents);
         memory.uncharged_bytes.store(700, Relaxed);
         assert!(memory.reserve(50, Purpose::Growth).is_ok());

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use crate::disk::{Disk, File, folder_of};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Fault {
+pub enum DiskFault {
     #[default]
     None,
     /// Creating and appending fail; an append may leave half of its bytes.
@@ -39,7 +39,7 @@ struct State {
     synced_files: BTreeMap<String, Inode>,
     /// Changes to names since their folder's last sync, oldest first. Each is atomic.
     unsynced: Vec<Vec<(String, Option<Inode>)>>,
-    fault: Fault,
+    fault: DiskFault,
     capacity_bytes: Option<u64>,
     /// The most that the files have held since the capacity was set.
     peak_bytes: u64,
@@ -62,7 +62,7 @@ struct Content {
 }
 
 impl MemoryDisk {
-    pub fn set_fault(&self, fault: Fault) {
+    pub fn set_fault(&self, fault: DiskFault) {
         self.0.lock().fault = fault;
     }
 
@@ -84,12 +84,12 @@ impl MemoryDisk {
 
     /// A separate disk with what this one would hold if the power failed now.
     pub fn after_power_loss(&self, seed: u64) -> MemoryDisk {
-        let (state, mut chance) = (self.0.lock(), ChaCha8Rng::seed_from_u64(seed));
+        let (state, mut rng) = (self.0.lock(), ChaCha8Rng::seed_from_u64(seed));
         let mut files = state.synced_files.clone();
         let mut stopped_folders = Vec::new();
         for change in &state.unsynced {
             let folder = folder_of(&change[0].0);
-            if stopped_folders.contains(&folder) || chance.random_bool(0.5) {
+            if stopped_folders.contains(&folder) || rng.random_bool(0.5) {
                 stopped_folders.push(folder);
             } else {
                 apply(&mut files, change);
@@ -98,8 +98,8 @@ impl MemoryDisk {
         Self::holding(&files, state.capacity_bytes, |content| {
             let mut bytes = content.bytes.clone();
             content.dropped.iter().for_each(|dropped| bytes[dropped.clone()].fill(0));
-            let longest = if chance.random_bool(0.5) { content.synced } else { bytes.len() };
-            bytes.truncate(chance.random_range(content.synced..=longest));
+            let longest = if rng.random_bool(0.5) { content.synced } else { bytes.len() };
+            bytes.truncate(rng.random_range(content.synced..=longest));
             bytes
         })
     }
@@ -158,15 +158,17 @@ impl MemoryDisk {
     }
 
     fn take_descriptor(&self) -> io::Result<()> {
-        if self.0.lock().fault == Fault::NoDescriptors { Err(Errno::MFILE.into()) } else { Ok(()) }
+        if self.0.lock().fault == DiskFault::NoDescriptors { Err(Errno::MFILE.into()) } else { Ok(()) }
     }
 
     /// Counts one change to the disk, and fails it under the fault `stopped_by`.
-    fn step(&self, stopped_by: Option<Fault>) -> io::Result<()> {
+    fn step(&self, stopped_by: Option<DiskFault>) -> io::Result<()> {
         match &mut self.0.lock().fault {
-            Fault::StopAfter(0) => return Err(io::Error::other("the machine has stopped")),
-            Fault::StopAfter(left) => *left -= 1,
-            Fault::Full if stopped_by == Some(Fault::Full) => return Err(ErrorKind::StorageFull.into()),
+            DiskFault::StopAfter(0) => return Err(io::Error::other("the machine has stopped")),
+            DiskFault::StopAfter(left) => *left -= 1,
+            DiskFault::Full if stopped_by == Some(DiskFault::Full) => {
+                return Err(ErrorKind::StorageFull.into());
+            }
             fault if stopped_by == Some(*fault) => {
                 return Err(io::Error::new(ErrorKind::InvalidData, "sync failed"));
             }
@@ -198,7 +200,7 @@ fn below<'a>(folder: &str, path: &'a str) -> Option<&'a str> {
 impl Disk for MemoryDisk {
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
         self.take_descriptor()?;
-        self.step(Some(Fault::Full))?;
+        self.step(Some(DiskFault::Full))?;
         let inode = Inode::default();
         self.change_names(vec![(path.to_owned(), Some(inode.clone()))]);
         Ok(Box::new(MemoryFile { disk: self.clone(), inode }))
@@ -223,7 +225,7 @@ impl Disk for MemoryDisk {
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
         self.take_descriptor()?;
-        if self.0.lock().fault == Fault::NoMaps {
+        if self.0.lock().fault == DiskFault::NoMaps {
             return Err(Errno::NOMEM.into());
         }
         let inode = self.inode(path)?;
@@ -275,7 +277,7 @@ impl Disk for MemoryDisk {
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
         self.take_descriptor()?;
-        self.step(Some(Fault::FailingSync))?;
+        self.step(Some(DiskFault::FailingSync))?;
         let state = &mut *self.0.lock();
         for change in state.unsynced.extract_if(.., |change| folder_of(&change[0].0) == folder) {
             apply(&mut state.synced_files, &change);
@@ -286,7 +288,7 @@ impl Disk for MemoryDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let state = self.0.lock();
         Ok(match state.capacity_bytes {
-            _ if state.fault == Fault::Full => 0,
+            _ if state.fault == DiskFault::Full => 0,
             Some(capacity_bytes) => capacity_bytes.saturating_sub(state.used_bytes()),
             None => 1 << 40,
         })
@@ -300,7 +302,7 @@ struct MemoryFile {
 
 impl File for MemoryFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let step = self.disk.step(Some(Fault::Full));
+        let step = self.disk.step(Some(DiskFault::Full));
         let written = match &step {
             Ok(()) => bytes.len(),
             Err(error) if error.kind() == ErrorKind::StorageFull => bytes.len() / 2,
@@ -312,7 +314,7 @@ impl File for MemoryFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        let step = self.disk.step(Some(Fault::FailingSync));
+        let step = self.disk.step(Some(DiskFault::FailingSync));
         let mut content = self.inode.lock();
         let unsynced = content.synced..content.bytes.len();
         match &step {

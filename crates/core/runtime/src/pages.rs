@@ -4,7 +4,7 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use rustix::mm::{Advice, madvise};
 
-use crate::bulk::Map;
+use crate::bulk::DeferredUnmap;
 
 const LINE_BYTES: usize = 64;
 const MIN_HUGE_BYTES: usize = 4 << 20;
@@ -28,7 +28,7 @@ pub fn aligned_bytes<E>(length: usize, fill: impl FnOnce(&mut [u8]) -> Result<()
     let mut map = MmapMut::map_anon(length).expect("there is memory");
     prefer_huge_pages(&map);
     fill(&mut map)?;
-    Ok(Bytes::from_owner(Map(Some(map))))
+    Ok(Bytes::from_owner(DeferredUnmap(Some(map))))
 }
 
 /// For a large buffer that is about to be filled, and then read for long.

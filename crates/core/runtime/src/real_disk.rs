@@ -7,7 +7,7 @@ use bytes::Bytes;
 use memmap2::{Advice, Mmap};
 use parking_lot::Mutex;
 
-use crate::bulk::Map;
+use crate::bulk::DeferredUnmap;
 use crate::disk::{Disk, File, folder_of};
 use crate::maps::{Access, CountedMap, Maps};
 use crate::pages::aligned_bytes;
@@ -69,7 +69,7 @@ fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
     // that it maps.
     let map = unsafe { Mmap::map(&file) }?;
     advice.map_or(Ok(()), |advice| map.advise(advice))?;
-    Ok(Bytes::from_owner(Map(Some(CountedMap::new(map)))))
+    Ok(Bytes::from_owner(DeferredUnmap(Some(CountedMap::new(map)))))
 }
 
 /// Direct IO moves whole sectors to aligned memory.

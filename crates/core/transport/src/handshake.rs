@@ -12,7 +12,7 @@ const HEADER: &str = "tideline-versions";
 static OUR_VERSIONS: LazyLock<AsciiMetadataValue> =
     LazyLock::new(|| VersionRange::SUPPORTED.to_string().parse().expect("a range is ASCII"));
 
-pub(crate) fn state_versions<T>(request: &mut Request<T>) {
+pub(crate) fn add_versions_header<T>(request: &mut Request<T>) {
     request.metadata_mut().insert(HEADER, OUR_VERSIONS.clone());
 }
 

@@ -17,7 +17,7 @@ use crate::outbound::{
     CONNECTION_WINDOW_BYTES, HTTP2_FRAME_BYTES, Links, SENDER_HEADER, STREAM_WINDOW_BYTES,
 };
 use crate::proto::peer_server::{Peer, PeerServer};
-use crate::proto::{Batch, Question, Reply};
+use crate::proto::{Batch, CallRequest, Reply};
 use crate::tls::{self, Credentials};
 use crate::{Handler, MAX_MESSAGE_BYTES, Service, dispatch};
 
@@ -70,9 +70,9 @@ fn sender<T>(request: &Request<T>) -> Result<NodeId, Status> {
 impl Peer for Inbound {
     type FramesStream = BoxStream<'static, Result<Batch, Status>>;
 
-    async fn call(&self, request: Request<Question>) -> Result<Response<Reply>, Status> {
+    async fn call(&self, request: Request<CallRequest>) -> Result<Response<Reply>, Status> {
         let from = sender(&request)?;
-        let Question { service, payload } = request.into_inner();
+        let CallRequest { service, payload } = request.into_inner();
         let service = Service::ALL.into_iter().find(|known| *known as u32 == service);
         let service = service.ok_or_else(|| Status::unimplemented("unknown service"))?;
         match dispatch(self.handler.clone(), from, service, payload).await {

@@ -28,7 +28,7 @@ impl LocalHub {
     }
 
     /// The hub and its nodes hold each other, so until this call none of them is ever freed.
-    pub fn disband(&self) {
+    pub fn remove_all_nodes(&self) {
         self.0.write().clear();
     }
 

@@ -20,8 +20,8 @@ use tonic::{Request, Response, Status};
 
 use crate::inbound::{self, Inbound};
 use crate::proto::peer_client::PeerClient;
-use crate::proto::{Batch, Question};
-use crate::stream::End;
+use crate::proto::{Batch, CallRequest};
+use crate::stream::StreamEnd;
 use crate::tls::Credentials;
 use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch, handshake};
 
@@ -41,7 +41,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(20);
 /// Idle connections for urgent messages stay open, unless there are more than this in all. A node's
 /// usual links are fewer, also among thousands, so the rest were made to get round failures.
 const KEPT_CONNECTIONS: usize = 128;
-const URGENT_LANE: usize = 0;
+const URGENT_CONNECTION: usize = 0;
 
 pub struct TlsNetwork {
     me: NodeId,
@@ -61,11 +61,11 @@ pub(crate) struct Links {
 #[derive(Default)]
 struct Peer {
     address: String,
-    /// By [`lane`].
+    /// By [`connection_index`].
     connections: [Option<Connection>; 3],
     /// Our ends of the latest streams that we opened, and that it did.
-    ours: Option<Arc<End>>,
-    theirs: Option<Arc<End>>,
+    ours: Option<Arc<StreamEnd>>,
+    theirs: Option<Arc<StreamEnd>>,
     has_refused_us: bool,
 }
 
@@ -76,7 +76,7 @@ struct Connection {
 
 impl Peer {
     /// If both have opened a stream, both use that of the lower id, and the other falls idle.
-    fn stream(&self, has_lower_id: bool) -> Option<&Arc<End>> {
+    fn stream(&self, has_lower_id: bool) -> Option<&Arc<StreamEnd>> {
         let ours = || self.ours.as_ref().filter(|end| end.is_open());
         let theirs = || self.theirs.as_ref().filter(|end| end.is_trusted());
         if has_lower_id { theirs().or_else(ours) } else { ours().or_else(theirs) }
@@ -85,8 +85,8 @@ impl Peer {
 
 impl Links {
     /// Our end of a stream that `from` has opened, and what we send on it.
-    pub fn accept(&self, from: NodeId) -> (Arc<End>, impl Stream<Item = Batch> + use<>) {
-        let end = End::new(self.queued_bytes.clone());
+    pub fn accept(&self, from: NodeId) -> (Arc<StreamEnd>, impl Stream<Item = Batch> + use<>) {
+        let end = StreamEnd::new(self.queued_bytes.clone());
         self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
         (end.clone(), end.batches())
     }
@@ -94,11 +94,13 @@ impl Links {
     /// A call that is under way keeps its connection open until it ends.
     fn close_idle(&self, now: Instant) {
         let mut peers = self.peers.lock();
-        let urgent = peers.values().filter(|peer| peer.connections[URGENT_LANE].is_some()).count();
+        let urgent = peers.values().filter(|peer| peer.connections[URGENT_CONNECTION].is_some()).count();
         for peer in peers.values_mut() {
             let is_kept = urgent <= KEPT_CONNECTIONS || peer.ours.as_ref().is_some_and(|end| end.is_open());
-            for (lane, slot) in peer.connections.iter_mut().enumerate() {
-                slot.take_if(|it| now >= it.used_at + IDLE_AFTER && !(lane == URGENT_LANE && is_kept));
+            for (connection_index, slot) in peer.connections.iter_mut().enumerate() {
+                slot.take_if(|it| {
+                    now >= it.used_at + IDLE_AFTER && !(connection_index == URGENT_CONNECTION && is_kept)
+                });
             }
         }
     }
@@ -112,9 +114,9 @@ impl Links {
 }
 
 /// Which connection a service uses. Small urgent messages never wait behind a bulk load or a copy.
-fn lane(service: Service) -> usize {
+fn connection_index(service: Service) -> usize {
     match service {
-        Service::Log | Service::Search => URGENT_LANE,
+        Service::Log | Service::Search => URGENT_CONNECTION,
         Service::Replication => 1,
         Service::Copy => 2,
     }
@@ -140,7 +142,7 @@ impl TlsNetwork {
     }
 
     fn connection(&self, to: NodeId, peer: &mut Peer, service: Service) -> Option<PeerClient<Channel>> {
-        let slot = &mut peer.connections[lane(service)];
+        let slot = &mut peer.connections[connection_index(service)];
         let client = slot.take().map_or_else(|| self.connect(to, &peer.address), |open| Ok(open.client));
         let client = client.inspect_err(|error| tracing::warn!(%to, %error, "can't address a peer")).ok()?;
         *slot = Some(Connection { client: client.clone(), used_at: Instant::now() });
@@ -161,9 +163,9 @@ impl TlsNetwork {
         Ok(PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 
-    fn signed<T>(&self, message: T) -> Request<T> {
+    fn with_headers<T>(&self, message: T) -> Request<T> {
         let mut request = Request::new(message);
-        handshake::state_versions(&mut request);
+        handshake::add_versions_header(&mut request);
         request.metadata_mut().insert(SENDER_HEADER, self.me.0.into());
         request
     }
@@ -174,7 +176,7 @@ impl TlsNetwork {
         }
         let connection =
             self.links.peers.lock().get_mut(&to).and_then(|peer| self.connection(to, peer, service));
-        let question = self.signed(Question { service: service as u32, payload });
+        let question = self.with_headers(CallRequest { service: service as u32, payload });
         match connection.ok_or(NoReply::NotSent)?.call(question).await {
             Ok(reply) => Ok(reply.into_inner().payload),
             Err(status) if failed_to_connect(&status) => Err(NoReply::NotSent),
@@ -194,15 +196,15 @@ impl TlsNetwork {
     }
 
     /// Starts the task that keeps a stream to `to` until it breaks or falls idle.
-    fn open_stream(&self, to: NodeId, peer: &mut Peer) -> Option<Arc<End>> {
-        let (handler, end) = (self.handler.get()?.clone(), End::new(self.links.queued_bytes.clone()));
+    fn open_stream(&self, to: NodeId, peer: &mut Peer) -> Option<Arc<StreamEnd>> {
+        let (handler, end) = (self.handler.get()?.clone(), StreamEnd::new(self.links.queued_bytes.clone()));
         let its_end = end.clone();
         if to == self.me {
             self.runtime.spawn(async move { its_end.loop_back(to, &*handler).await });
             return Some(end);
         }
         let mut connection = self.connection(to, peer, Service::Search)?;
-        let request = self.signed(end.clone().batches());
+        let request = self.with_headers(end.clone().batches());
         let batches = async move { connection.frames(request).await.map(Response::into_inner) };
         self.runtime.spawn(async move { its_end.listen(to, batches, &*handler).await });
         Some(end)

@@ -27,7 +27,7 @@ const TRUSTED_FOR: Duration = Duration::from_secs(2);
 const MAX_QUEUED_BYTES: usize = 512 << 20;
 const BATCH_BYTES: usize = 256 << 10;
 
-pub(crate) struct End {
+pub(crate) struct StreamEnd {
     queue: Mutex<Queue>,
     has_news: Notify,
     /// In all of this node's queues.
@@ -35,7 +35,7 @@ pub(crate) struct End {
 }
 
 /// Takes an end's frames away. Once it is dropped, they can't be sent.
-struct Outlet(Arc<End>);
+struct SenderGuard(Arc<StreamEnd>);
 
 #[derive(Default)]
 struct Queue {
@@ -45,7 +45,7 @@ struct Queue {
     is_closed: bool,
 }
 
-impl End {
+impl StreamEnd {
     pub fn new(all_bytes: Arc<AtomicUsize>) -> Arc<Self> {
         Arc::new(Self { queue: Mutex::default(), has_news: Notify::new(), all_bytes })
     }
@@ -107,7 +107,7 @@ impl End {
 
     /// All that is waiting goes in one batch, so batches grow with the load, and no timer delays them.
     pub fn batches(self: Arc<Self>) -> impl Stream<Item = Batch> + Send {
-        futures::stream::unfold(Outlet(self), |outlet| async move {
+        futures::stream::unfold(SenderGuard(self), |outlet| async move {
             if outlet.0.waiting_bytes().await? < BATCH_BYTES {
                 // A packet costs far more than the frames in it. Yielding lets this thread first run the tasks that
                 // are ready, which may add frames for the same peer. On an idle node it takes no time.
@@ -151,7 +151,7 @@ impl End {
     }
 }
 
-impl Drop for Outlet {
+impl Drop for SenderGuard {
     fn drop(&mut self) {
         let mut queue = self.0.queue.lock();
         self.0.all_bytes.fetch_sub(queue.bytes, Relaxed);
@@ -171,7 +171,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_frames_of_ready_tasks_share_a_batch_and_no_time_passes() {
-        let (end, began) = (End::new(Arc::default()), Instant::now());
+        let (end, began) = (StreamEnd::new(Arc::default()), Instant::now());
         let mut batches = Box::pin(end.clone().batches());
         for _ in 0..1000 {
             end.push(Bytes::new()).unwrap();
@@ -184,7 +184,7 @@ mod tests {
 
     #[test]
     fn a_peer_that_takes_nothing_costs_bounded_memory() {
-        let (end, frame) = (End::new(Arc::default()), Bytes::from(vec![0; 1 << 20]));
+        let (end, frame) = (StreamEnd::new(Arc::default()), Bytes::from(vec![0; 1 << 20]));
         (0..1000).for_each(|_| end.push(frame.clone()).unwrap());
         assert_eq!(end.queue.lock().frames.len(), MAX_QUEUED_BYTES / 2 / frame.len());
         assert_eq!(end.take().len(), 1);
@@ -196,7 +196,7 @@ mod tests {
     fn many_such_peers_share_one_bound_leave_room_for_others_and_give_it_back_when_their_streams_break() {
         let (all_bytes, frame) = (Arc::<AtomicUsize>::default(), Bytes::from(vec![0; 64 << 10]));
         let mut streams = Vec::new();
-        let ends = Vec::from_iter((0..100).map(|_| End::new(all_bytes.clone())));
+        let ends = Vec::from_iter((0..100).map(|_| StreamEnd::new(all_bytes.clone())));
         for end in &ends {
             streams.push(end.clone().batches());
             (0..5000).for_each(|_| end.push(frame.clone()).unwrap());

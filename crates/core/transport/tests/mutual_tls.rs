@@ -9,7 +9,7 @@ use tideline_transport::{Handler, Network, NoReply, Service, TlsNetwork};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const ONE: NodeId = NodeId(1);
 const TWO: NodeId = NodeId(2);
 
@@ -64,7 +64,7 @@ async fn calls_and_frames_arrive_under_the_senders_name() {
     let authority = Authority::generate().unwrap();
     let (one, mut two) = pair(&authority, authority.issue(ONE).unwrap()).await;
     let large = Bytes::from(vec![7; 70 << 20]);
-    assert!(one.network.call(TWO, Service::Copy, large.clone(), PATIENCE).await == Ok(large));
+    assert!(one.network.call(TWO, Service::Copy, large.clone(), TIMEOUT).await == Ok(large));
     assert_eq!(two.heard.recv().await, Some(Heard::Call(ONE, Service::Copy)));
     let frames: Vec<Bytes> = (0..5000).map(|number| number.to_string().into()).collect();
     frames.iter().for_each(|frame| one.network.send(TWO, frame.clone()));
@@ -81,7 +81,7 @@ async fn an_authority_with_the_curve_of_earlier_versions_still_admits_nodes() {
     let authority =
         Authority { certificate: params.self_signed(&key).unwrap().pem(), key: key.serialize_pem() };
     let (one, _two) = pair(&authority, authority.issue(ONE).unwrap()).await;
-    assert!(one.network.call(TWO, Service::Log, Bytes::new(), PATIENCE).await.is_ok());
+    assert!(one.network.call(TWO, Service::Log, Bytes::new(), TIMEOUT).await.is_ok());
 }
 
 #[tokio::test]
@@ -91,7 +91,7 @@ async fn neither_a_stranger_nor_an_impostor_is_heard() {
     let stranger = Credentials { authority: authority.certificate.clone(), ..foreign };
     for credentials in [stranger, authority.issue(NodeId(3)).unwrap()] {
         let (mut one, mut two) = pair(&authority, credentials).await;
-        assert!(one.network.call(TWO, Service::Log, "a vote".into(), PATIENCE).await.is_err());
+        assert!(one.network.call(TWO, Service::Log, "a vote".into(), TIMEOUT).await.is_err());
         one.network.send(TWO, "a cutoff".into());
         assert_eq!(one.heard.recv().await, Some(Heard::LinkLost(TWO)));
         assert!(two.heard.try_recv().is_err());
@@ -105,7 +105,7 @@ async fn a_call_that_reaches_the_wrong_node_is_known_to_be_unsent() {
     one.network.introduce(NodeId(3), &two.address);
     for absent in [NodeId(3), NodeId(4)] {
         assert_eq!(
-            one.network.call(absent, Service::Log, Bytes::new(), PATIENCE).await,
+            one.network.call(absent, Service::Log, Bytes::new(), TIMEOUT).await,
             Err(NoReply::NotSent)
         );
     }
@@ -120,7 +120,7 @@ async fn replies_come_back_on_the_stream_that_the_asker_opened() {
         one.network.send(TWO, "an order".into());
         assert_eq!(two.heard.recv().await, Some(Heard::Frame(ONE, "an order".into())));
         two.network.send(ONE, "a reply".into());
-        if let Ok(heard) = tokio::time::timeout(PATIENCE / 10, one.heard.recv()).await {
+        if let Ok(heard) = tokio::time::timeout(TIMEOUT / 10, one.heard.recv()).await {
             return assert_eq!(heard, Some(Heard::Frame(TWO, "a reply".into())));
         }
     }

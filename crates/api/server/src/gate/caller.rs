@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, header};
 use tideline_api::{Secret, USER_HEADER};
 use tideline_model::{Error, ErrorCode, Grant, Result, Role, Wall};
 use tideline_scheduler::Account;
-use tideline_state::{ApiKey, Ledger};
+use tideline_state::{ApiKey, ClusterState};
 
 use super::needs::Need;
 use crate::App;
@@ -31,10 +31,10 @@ pub enum Caller {
 impl Caller {
     pub const RESERVED_NAMES: [&str; 2] = ["root", "monitor"];
 
-    /// By this node's ledger, which may not know yet that the key is revoked: see [`Self::confirm`].
+    /// By this node's cluster state, which may not know yet that the key is revoked: see [`Self::confirm`].
     pub(super) async fn identify(app: &App, headers: &HeaderMap) -> Result<Self> {
-        let ledger = app.node.log.ledger();
-        if app.root_key_hash.is_none() && !ledger.has_had_api_keys() {
+        let cluster_state = app.node.log.cluster_state();
+        if app.root_key_hash.is_none() && !cluster_state.has_had_api_keys() {
             return Ok(Self::Anyone);
         }
         // Only hashes are compared, so the time that it takes says nothing about a secret.
@@ -45,8 +45,12 @@ impl Caller {
         if app.monitor_key_hash == Some(hash) {
             return Ok(Self::Monitor);
         }
-        let ledger = if ledger.api_key(hash).is_some() { ledger } else { app.node.log.fresh().await? };
-        ledger.api_key(hash).cloned().map(Self::Key).ok_or_else(key_invalid)
+        let cluster_state = if cluster_state.api_key(hash).is_some() {
+            cluster_state
+        } else {
+            app.node.log.read_index().await?
+        };
+        cluster_state.api_key(hash).cloned().map(Self::Key).ok_or_else(key_invalid)
     }
 
     /// Fails if the key was revoked before this call, or if this node can't find out.
@@ -55,24 +59,24 @@ impl Caller {
     /// key could keep a request open to use after the revocation.
     pub async fn confirm(&self, app: &App) -> Result<()> {
         if let Self::Key(_) = self {
-            app.node.log.fresh().await?;
+            app.node.log.read_index().await?;
         }
-        self.is_valid_in(&app.node.log.ledger())
+        self.is_valid_in(&app.node.log.cluster_state())
     }
 
-    pub fn is_valid_in(&self, ledger: &Ledger) -> Result<()> {
+    pub fn is_valid_in(&self, cluster_state: &ClusterState) -> Result<()> {
         match self {
-            Self::Anyone if ledger.has_had_api_keys() => Err(key_needed()),
-            Self::Key(key) if ledger.api_key(key.hash).is_none() => Err(key_invalid()),
+            Self::Anyone if cluster_state.has_had_api_keys() => Err(key_needed()),
+            Self::Key(key) if cluster_state.api_key(key.hash).is_none() => Err(key_invalid()),
             _ => Ok(()),
         }
     }
 
-    pub(super) fn meets(&self, need: Need, collection: &str, ledger: &Ledger) -> Result<()> {
+    pub(super) fn meets(&self, need: Need, collection: &str, cluster_state: &ClusterState) -> Result<()> {
         let grant = self.grant();
         let (is_met, needed) = match need {
             Need::Nothing | Need::AnyKey => return Ok(()),
-            Need::Collection(role) => return self.may(role, collection, ledger),
+            Need::Collection(role) => return self.may(role, collection, cluster_state),
             Need::Overview => (
                 matches!(self, Self::Monitor) || grant.sees_everything(),
                 "the monitor key, or a key for all collections with no filter",
@@ -83,7 +87,7 @@ impl Caller {
     }
 
     /// A refusal is the same whether or not a collection beyond the key's exists.
-    pub fn may(&self, role: Role, collection: &str, ledger: &Ledger) -> Result<()> {
+    pub fn may(&self, role: Role, collection: &str, cluster_state: &ClusterState) -> Result<()> {
         let grant = self.grant();
         if !grant.names(collection) {
             return Err(Error::new(ErrorCode::Forbidden, "this key is not for that collection"));
@@ -92,7 +96,7 @@ impl Caller {
             let message = format!("this takes a key with the role {role:?}").to_lowercase();
             return Err(Error::new(ErrorCode::Forbidden, message));
         }
-        match ledger.collection(collection) {
+        match cluster_state.collection(collection) {
             Ok(found) if grant.is_confined() => {
                 grant.wall_in(&found.schema)?.map_or(Ok(()), |wall| wall.under(&found.schema).map(drop))
             }
@@ -125,9 +129,9 @@ impl Caller {
     }
 
     /// What a document of the collection must pass for this caller to fetch or change it.
-    pub fn wall_in(&self, collection: &str, ledger: &Ledger) -> Result<Option<Wall>> {
+    pub fn wall_in(&self, collection: &str, cluster_state: &ClusterState) -> Result<Option<Wall>> {
         match self.grant() {
-            grant if grant.is_confined() => grant.wall_in(&ledger.collection(collection)?.schema),
+            grant if grant.is_confined() => grant.wall_in(&cluster_state.collection(collection)?.schema),
             _ => Ok(None),
         }
     }

@@ -1,8 +1,8 @@
 //! The gate before every route: who is asking, whether they may, and the record that they did.
 //!
-//! A revoked key must fail on every node at once, so it is checked against a fresh ledger. A search
+//! A revoked key must fail on every node at once, so it is checked against a fresh cluster state. A search
 //! takes one of those for its snapshot anyway. So it alone is let in on the word of the local
-//! ledger, and checked again on its way out, when that ledger is as new as the search's own read.
+//! cluster state, and checked again on its way out, when that cluster state is as new as the search's own read.
 
 mod caller;
 mod needs;
@@ -87,7 +87,7 @@ impl Visit<'_> {
         if !self.is_search {
             self.caller.confirm(self.app).await?;
         }
-        self.caller.meets(self.need, &self.collection, &self.app.node.log.ledger())?;
+        self.caller.meets(self.need, &self.collection, &self.app.node.log.cluster_state())?;
         // Recorded first, so that neither a crash nor a hang-up leaves a change with no trace.
         if self.may_change { self.record(Stage::Begun).await } else { Ok(()) }
     }
@@ -96,11 +96,11 @@ impl Visit<'_> {
         if !self.is_search {
             return response;
         }
-        let ledger = self.app.node.log.ledger();
+        let cluster_state = self.app.node.log.cluster_state();
         match self
             .caller
-            .is_valid_in(&ledger)
-            .and_then(|()| self.caller.meets(self.need, &self.collection, &ledger))
+            .is_valid_in(&cluster_state)
+            .and_then(|()| self.caller.meets(self.need, &self.collection, &cluster_state))
         {
             Ok(()) => response,
             Err(error) => Refusal::from(error).into_response(),

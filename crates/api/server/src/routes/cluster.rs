@@ -3,8 +3,8 @@ use tideline_api::{
     ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
 };
 use tideline_model::NodeId;
-use tideline_replication::{Phase, ReplicaStatus};
-use tideline_state::{Ledger, Replica};
+use tideline_replication::{ReplicaPhase, ReplicaStatus};
+use tideline_state::{ClusterState, ReplicaAssignment};
 
 use super::Shared;
 use super::health::waiting_for;
@@ -14,9 +14,9 @@ use crate::reply::{Reply, json};
 /// Show nodes, shards and replicas
 #[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterBody)))]
 pub async fn status(State(app): Shared) -> Reply {
-    let (ledger, log) = (app.node.log.ledger(), app.node.log.status());
-    let held = ledger.replicas_by_node();
-    let nodes = ledger.nodes().map(|node| NodeBody {
+    let (cluster_state, log) = (app.node.log.cluster_state(), app.node.log.status());
+    let held = cluster_state.replicas_by_node();
+    let nodes = cluster_state.nodes().map(|node| NodeBody {
         name: node.spec.name.clone(),
         url: node.spec.url.clone(),
         machine: node.spec.machine.clone(),
@@ -31,12 +31,12 @@ pub async fn status(State(app): Shared) -> Reply {
     Ok(json(&ClusterBody {
         node: app.name.clone(),
         waiting_for: waiting_for(&app.node).map(|reason| reason.message),
-        position: ledger.position().0,
-        version: ledger.version().0,
-        leader: log.leader.map(|leader| name_of(&ledger, leader)),
+        position: cluster_state.position().0,
+        version: cluster_state.version().0,
+        leader: log.leader.map(|leader| name_of(&cluster_state, leader)),
         nodes: nodes.collect(),
-        shards: shards(&ledger),
-        replicas: replicas.filter_map(|replica| local_replica(&ledger, replica)).collect(),
+        shards: shards(&cluster_state),
+        replicas: replicas.filter_map(|replica| local_replica(&cluster_state, replica)).collect(),
     }))
 }
 
@@ -45,10 +45,11 @@ pub async fn status(State(app): Shared) -> Reply {
 /// Each node is asked for its own. One that doesn't answer within a second is left out.
 #[utoipa::path(get, path = "/v1/cluster/replicas", responses((status = 200, body = ReplicasBody)))]
 pub async fn replicas(State(app): Shared) -> Reply {
-    let (reports, ledger) = (app.node.replication.replicas_everywhere().await, app.node.log.ledger());
+    let (reports, cluster_state) =
+        (app.node.replication.replicas_everywhere().await, app.node.log.cluster_state());
     let nodes = reports.into_iter().map(|(node, replicas)| {
-        let replicas = replicas.into_iter().filter_map(|replica| local_replica(&ledger, replica));
-        (name_of(&ledger, node), replicas.collect())
+        let replicas = replicas.into_iter().filter_map(|replica| local_replica(&cluster_state, replica));
+        (name_of(&cluster_state, node), replicas.collect())
     });
     Ok(json(&ReplicasBody { nodes: nodes.collect() }))
 }
@@ -93,17 +94,17 @@ pub async fn force_recovery(State(app): Shared) -> Reply {
 }
 
 /// `None` for one whose collection has been dropped.
-fn local_replica(ledger: &Ledger, replica: ReplicaStatus) -> Option<LocalReplica> {
+fn local_replica(cluster_state: &ClusterState, replica: ReplicaStatus) -> Option<LocalReplica> {
     let state = match replica.phase {
-        Phase::Starting | Phase::Serving => ReplicaState::Serving,
-        Phase::Rejoining => ReplicaState::Rejoining,
-        Phase::Copying { from, copied_bytes, total_bytes } => {
-            ReplicaState::Copying { from: name_of(ledger, from), copied_bytes, total_bytes }
+        ReplicaPhase::Starting | ReplicaPhase::Serving => ReplicaState::Serving,
+        ReplicaPhase::Rejoining => ReplicaState::Rejoining,
+        ReplicaPhase::Copying { from, copied_bytes, total_bytes } => {
+            ReplicaState::Copying { from: name_of(cluster_state, from), copied_bytes, total_bytes }
         }
-        Phase::Lost(error) => ReplicaState::Lost { cause: error.message },
+        ReplicaPhase::Lost(error) => ReplicaState::Lost { cause: error.message },
     };
     Some(LocalReplica {
-        collection: ledger.collection_by_id(replica.shard.collection).ok()?.name.to_string(),
+        collection: cluster_state.collection_by_id(replica.shard.collection).ok()?.name.to_string(),
         shard: replica.shard.shard.0,
         state,
         applied: replica.applied.0,
@@ -111,27 +112,27 @@ fn local_replica(ledger: &Ledger, replica: ReplicaStatus) -> Option<LocalReplica
     })
 }
 
-fn shards(ledger: &Ledger) -> Vec<ShardBody> {
-    let replica = |replica: &Replica| ReplicaBody {
-        node: name_of(ledger, replica.node),
+fn shards(cluster_state: &ClusterState) -> Vec<ShardBody> {
+    let replica = |replica: &ReplicaAssignment| ReplicaBody {
+        node: name_of(cluster_state, replica.node),
         checkpoint: replica.durable.map(|durable| durable.0),
     };
-    let shards = ledger.collections().flat_map(|collection| {
-        collection.keyed_shards().map(move |(key, shard)| ShardBody {
+    let shards = cluster_state.collections().flat_map(|collection| {
+        collection.shards_with_refs().map(move |(key, shard)| ShardBody {
             collection: collection.name.to_string(),
             shard: key.shard.0,
             last_write: shard.last_write().0,
             replicas: shard.replicas.iter().map(replica).collect(),
             moving: shard.moving.map(|moving| MoveBody {
-                from: name_of(ledger, moving.from),
-                to: name_of(ledger, moving.to.node),
+                from: name_of(cluster_state, moving.from),
+                to: name_of(cluster_state, moving.to.node),
             }),
         })
     });
     shards.collect()
 }
 
-/// A voter may be known before it has put its name in the ledger.
-fn name_of(ledger: &Ledger, node: NodeId) -> String {
-    ledger.node(node).map_or_else(|| format!("#{node}"), |node| node.spec.name.clone())
+/// A voter may be known before it has put its name in the cluster state.
+fn name_of(cluster_state: &ClusterState, node: NodeId) -> String {
+    cluster_state.node(node).map_or_else(|| format!("#{node}"), |node| node.spec.name.clone())
 }

@@ -105,8 +105,8 @@ fn described_to(caller: &Caller, app: &App, collection: &Collection) -> Collecti
 }
 
 pub fn described(app: &App, collection: &Collection) -> CollectionBody {
-    let (schema, ledger) = (&collection.schema, app.node.log.ledger());
-    let name_of = |id| Some(ledger.node(id)?.spec.name.clone());
+    let (schema, cluster_state) = (&collection.schema, app.node.log.cluster_state());
+    let name_of = |id| Some(cluster_state.node(id)?.spec.name.clone());
     CollectionBody {
         name: collection.name.to_string(),
         dimensions: schema.dimensions,

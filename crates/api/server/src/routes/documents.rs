@@ -6,7 +6,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{DocId, Error, ErrorCode, Ranking, Result, Schema, Scope, Search, Snapshot, Value};
-use tideline_node::Writer;
+use tideline_node::WriteTarget;
 use tideline_runtime::joined;
 use tideline_scheduler::{Phase, inherit, timed};
 use tideline_search::Options;
@@ -35,11 +35,11 @@ pub async fn write(
     let (((write, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
     caller.confirm(&app).await?;
-    let wall = caller.wall_in(&name, &app.node.log.ledger())?;
+    let wall = caller.wall_in(&name, &app.node.log.cluster_state())?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
         let _held = (share, permit);
-        let writer = Writer { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
+        let writer = WriteTarget { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
         node.write(writer, write).await
     };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
@@ -64,11 +64,11 @@ pub async fn patch(
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
     let candidates = app.answers.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     caller.confirm(&app).await?;
-    let wall = caller.wall_in(&name, &app.node.log.ledger())?;
+    let wall = caller.wall_in(&name, &app.node.log.cluster_state())?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
         let _held = (share, permit, candidates);
-        let writer = Writer { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
+        let writer = WriteTarget { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
         node.patch_by_filter(writer, patch).await
     };
     let (snapshot, count) =
@@ -130,7 +130,7 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
         }
         (found, _) => found?,
     };
-    let schema = app.node.log.ledger().collection(name)?.schema.clone();
+    let schema = app.node.log.cluster_state().collection(name)?.schema.clone();
     let wall = caller.grant().wall_in(&schema)?;
     let wall = wall.map(|wall| wall.under(&schema)).transpose()?;
     let document = document.filter(|document| wall.is_none_or(|wall| wall.admits(document)));

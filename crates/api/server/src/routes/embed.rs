@@ -35,9 +35,9 @@ pub async fn embed_for(
     texts: &[String],
     role: TextRole,
 ) -> Result<(String, Vec<Vec<f32>>)> {
-    let ledger = app.node.log.fresh().await?;
-    caller.is_valid_in(&ledger)?;
-    let schema = &ledger.collection(collection)?.schema;
+    let cluster_state = app.node.log.read_index().await?;
+    caller.is_valid_in(&cluster_state)?;
+    let schema = &cluster_state.collection(collection)?.schema;
     let vectors = timed(Phase::Embed, app.models.embed(schema, texts, role)).await?;
     Ok((schema.model.clone().unwrap_or_default(), vectors))
 }

@@ -29,11 +29,11 @@ const MAX_RESTORED_SNAPSHOT: Snapshot = Snapshot(1 << 50);
 #[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path)),
     responses((status = 200, body = Seal)))]
 pub async fn seal(State(app): Shared, Path(name): Path<String>) -> Reply {
-    app.node.log.fresh().await?;
-    let (key, ledger) = (app.node.notary.key().await?, app.node.log.ledger());
-    let collection = ledger.collection(&name)?;
+    app.node.log.read_index().await?;
+    let (key, cluster_state) = (app.node.signer.key().await?, app.node.log.cluster_state());
+    let collection = cluster_state.collection(&name)?;
     collection.require_whole()?;
-    let Origin { created, last_write, through, chain, signers, holds } = ledger.origin_for(collection);
+    let Origin { created, last_write, through, chain, signers, holds } = cluster_state.origin_for(collection);
     let (shards, replicas) = (Some(collection.shard_count()), Some(collection.replicas));
     let seal = Seal {
         collection: name,

@@ -25,9 +25,9 @@ pub async fn whoami(Extension(caller): Extension<Caller>) -> Reply {
 /// List the keys that are not revoked
 #[utoipa::path(get, path = "/v1/keys", operation_id = "list_keys", responses((status = 200, body = KeyList)))]
 pub async fn list(State(app): Shared) -> Reply {
-    let ledger = app.node.log.fresh().await?;
+    let cluster_state = app.node.log.read_index().await?;
     Ok(json(&KeyList {
-        keys: ledger.api_keys().map(|key| KeyBody::new(Some(&key.name), &key.grant)).collect(),
+        keys: cluster_state.api_keys().map(|key| KeyBody::new(Some(&key.name), &key.grant)).collect(),
     }))
 }
 

@@ -57,7 +57,7 @@ async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: 
     caller.grant().check_scope(report.scope.as_ref())?;
     let options = Options { timeout: timeout.unwrap_or(Options::default().timeout), ..Options::default() };
     let reported = app.node.searcher.report(name, report.clone(), options).await?;
-    let key = app.node.notary.key().await?;
+    let key = app.node.signer.key().await?;
     let findings = request.findings(&report, reported.figures);
     let mut receipt = Receipt::for_report(name, &request, reported.snapshot, reported.chain, asked_at);
     receipt.asked_by = caller.name().map(str::to_owned);

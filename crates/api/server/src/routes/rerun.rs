@@ -42,11 +42,11 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     };
     let ((signer, asked, RerunRequest { receipt, timeout_ms }), _share) =
         app.other_bodies.read(body, read).await?;
-    let ledger = app.node.log.fresh().await?;
-    caller.is_valid_in(&ledger)?;
-    caller.may(Role::Read, &receipt.collection, &ledger)?;
+    let cluster_state = app.node.log.read_index().await?;
+    caller.is_valid_in(&cluster_state)?;
+    caller.may(Role::Read, &receipt.collection, &cluster_state)?;
     check_confinement(&caller, &asked)?;
-    if !ledger.honours(ledger.collection(&receipt.collection)?, &signer) {
+    if !cluster_state.honours(cluster_state.collection(&receipt.collection)?, &signer) {
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
     }
     let timeout = timeout_ms.map_or(Options::default().timeout, |ms| Duration::from_millis(ms.into()));
@@ -138,11 +138,12 @@ fn check_chain(Receipt { collection, snapshot, chain, .. }: &Receipt, found: Dig
 /// Someone who verifies a receipt without the cluster must get this list from a source they trust.
 #[utoipa::path(get, path = "/v1/signers", responses((status = 200, body = SignerList)))]
 pub async fn signers(State(app): Shared) -> Reply {
-    let ledger = app.node.log.fresh().await?;
-    let origins = ledger.collections().filter_map(|collection| collection.origin.as_ref());
+    let cluster_state = app.node.log.read_index().await?;
+    let origins = cluster_state.collections().filter_map(|collection| collection.origin.as_ref());
     let inherited = origins.flat_map(|origin| &origin.signers).map(|key| (key, (None, true)));
-    let own =
-        ledger.signers().map(|(key, signer)| (key, (Some(signer.node.clone()), ledger.is_retired(signer))));
+    let own = cluster_state
+        .signers()
+        .map(|(key, signer)| (key, (Some(signer.node.clone()), cluster_state.is_retired(signer))));
     let all: BTreeMap<_, _> = inherited.chain(own).collect();
     let signers =
         all.into_iter().map(|(key, (node, retired))| SignerBody { key: key.to_string(), node, retired });

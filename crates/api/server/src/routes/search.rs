@@ -80,7 +80,7 @@ pub async fn search(
     if asked.profile {
         answer.profile.ms = milliseconds_by_phase(&RequestContext::current());
     }
-    let key = app.node.notary.key().await?;
+    let key = app.node.signer.key().await?;
     let (collection, snapshot, bytes) = (name.clone(), answer.snapshot, answer_bytes(&answer, request_bytes));
     let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);

@@ -87,7 +87,7 @@ async fn a_retryable_refusal_says_when_to_come_back() {
 
 #[tokio::test]
 async fn metrics_count_requests_by_route_and_refusals_by_code() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     for name in ["a", "b"] {
         let raw = serve.send(&format!("GET /v1/collections/{name}"), "").await;
         assert!(raw.headers.contains_key("x-request-id"));
@@ -102,7 +102,7 @@ async fn metrics_count_requests_by_route_and_refusals_by_code() {
 
 #[tokio::test]
 async fn the_description_defines_every_schema_that_it_names() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     let description = serve.ok("GET /openapi.json", json!({})).await;
     assert!(description["paths"]["/v1/collections/{name}/search"]["post"].is_object());
     for reference in description.to_string().split("\"$ref\":\"#").skip(1) {
@@ -113,7 +113,7 @@ async fn the_description_defines_every_schema_that_it_names() {
 
 #[tokio::test]
 async fn sigterm_closes_the_port_and_lets_a_running_request_finish() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
     let (address, body) = (serve.url.trim_start_matches("http://"), r#"{"delete": ["a"]}"#);
     let mut connection = TcpStream::connect(address).await.unwrap();
@@ -188,7 +188,7 @@ async fn slow_highlights_leave_threads_for_writes_and_for_quick_ones() {
 
 #[tokio::test]
 async fn highlights_that_prove_slow_halfway_are_whole() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
     let documents = ["x", "y", "z"].map(|id| json!({"id": id, "text": "c ".repeat(600) + "a"}));
     serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
@@ -201,7 +201,7 @@ async fn highlights_that_prove_slow_halfway_are_whole() {
 
 #[tokio::test]
 async fn the_client_fetches_ids_that_a_path_cannot_hold() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
     for id in [".", "..", "a/../b", "%2e", "a+b &c=#?"] {
         serve.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": id}]})).await;

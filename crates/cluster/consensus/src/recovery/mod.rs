@@ -51,17 +51,17 @@ impl Tip {
 
 /// A log that reaches the floor holds every entry committed before the fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Floor(Option<Tip>);
+pub struct RecoveryTarget(Option<Tip>);
 
-impl Floor {
-    pub fn admits(self, log: Option<Tip>) -> bool {
+impl RecoveryTarget {
+    pub fn is_reached_by(self, log: Option<Tip>) -> bool {
         log >= self.0
     }
 }
 
 /// A node makes what is asked durable before it reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Ask {
+pub enum RecoveryRequest {
     Survey,
     Reserve(Era),
     Fence(Era),
@@ -69,21 +69,25 @@ pub enum Ask {
 
 /// How far a node's store can be trusted to hold all that the node ever promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Memory {
+pub enum Integrity {
     /// It was found empty or damaged, and has reached no floor since.
     Lost,
     /// It looks whole, but so would an old copy.
-    Doubtful,
+    #[serde(rename = "Doubtful")]
+    Unverified,
     /// It has reached a floor since this process started.
-    Sound,
+    #[serde(rename = "Sound")]
+    Verified,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Report {
+pub struct VoterReport {
     /// Kept outside the store from before the node first runs Raft: the last change of members
     /// that it knows to be committed.
-    pub mark: Option<Tip>,
-    pub memory: Memory,
+    #[serde(rename = "mark")]
+    pub committed_membership: Option<Tip>,
+    #[serde(rename = "memory")]
+    pub integrity: Integrity,
     pub reserved: Era,
     /// The era of its vote.
     pub fenced: Era,
@@ -93,16 +97,16 @@ pub struct Report {
     pub learners: BTreeSet<NodeId>,
 }
 
-pub type Reports = BTreeMap<NodeId, Report>;
+pub type VoterReports = BTreeMap<NodeId, VoterReport>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Step {
+pub enum RecoveryStep {
     /// Write the log's first entry, which is the same on every seed, and survey again.
     Found,
-    Ask(Ask),
+    Ask(RecoveryRequest),
     /// The best log gives this node no part in Raft.
     Outside,
-    Start(Floor),
+    Start(RecoveryTarget),
 }
 
 #[derive(Clone, Debug)]
@@ -115,63 +119,71 @@ pub struct Recovery {
 
 impl Recovery {
     /// What follows from the answers to one round of `ask`; `None` while they are too few.
-    pub fn next(&self, ask: Ask, reports: &Reports) -> Option<Step> {
-        let mine = reports.get(&self.me).filter(|report| report.obeys(ask))?;
-        if ask == Ask::Survey && self.is_founding(reports) {
+    pub fn next(&self, ask: RecoveryRequest, reports: &VoterReports) -> Option<RecoveryStep> {
+        let mine = reports.get(&self.me).filter(|report| report.has_done(ask))?;
+        if ask == RecoveryRequest::Survey && self.is_founding(reports) {
             let all_answered = self.seeds.iter().all(|seed| reports.contains_key(seed));
             let is_seed = self.seeds.contains(&self.me);
-            return (all_answered && is_seed && mine.memory == Memory::Lost).then_some(Step::Found);
+            return (all_answered && is_seed && mine.integrity == Integrity::Lost)
+                .then_some(RecoveryStep::Found);
         }
         let best = reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())?;
         if !best.configs.iter().chain([&best.learners]).any(|nodes| nodes.contains(&self.me)) {
-            return Some(Step::Outside);
+            return Some(RecoveryStep::Outside);
         }
         // A former voter never catches up, so any number of them may have forgotten being replaced.
-        let is_outdated = !self.forced && reports.values().any(|report| report.mark > best.tip);
+        let is_outdated =
+            !self.forced && reports.values().any(|report| report.committed_membership > best.tip);
         if is_outdated || !best.configs.iter().all(|voters| self.is_quorum(voters, ask, reports)) {
             return None;
         }
         Some(match ask {
-            Ask::Survey => {
+            RecoveryRequest::Survey => {
                 let Era(highest) = reports.values().map(|report| report.reserved.max(report.fenced)).max()?;
                 let next_lineage = (Era::of(best.tip?.term).lineage().0 + 1) * ERAS_IN_LINEAGE;
                 let is_by_force =
                     self.forced && Self { forced: false, ..self.clone() }.next(ask, reports).is_none();
-                Step::Ask(Ask::Reserve(Era((highest + 1).max(if is_by_force { next_lineage } else { 0 }))))
+                RecoveryStep::Ask(RecoveryRequest::Reserve(Era((highest + 1).max(if is_by_force {
+                    next_lineage
+                } else {
+                    0
+                }))))
             }
-            Ask::Reserve(era) => Step::Ask(Ask::Fence(era)),
-            Ask::Fence(_) => {
+            RecoveryRequest::Reserve(era) => RecoveryStep::Ask(RecoveryRequest::Fence(era)),
+            RecoveryRequest::Fence(_) => {
                 // A learner may hold more than any voter, but can't be elected to hand it on.
                 let voters = best.configs.iter().flatten().filter_map(|voter| reports.get(voter));
-                Step::Start(Floor(voters.map(|report| report.tip).max()?))
+                RecoveryStep::Start(RecoveryTarget(voters.map(|report| report.tip).max()?))
             }
         })
     }
 
     /// Whether nobody who answered has ever run Raft, and some seed still lacks the first entry.
-    fn is_founding(&self, reports: &Reports) -> bool {
-        let is_new = |report: &Report| report.mark.is_none() && report.tip <= Some(Tip::FIRST);
-        let is_empty = |seed| reports.get(seed).is_some_and(|report| report.memory == Memory::Lost);
+    fn is_founding(&self, reports: &VoterReports) -> bool {
+        let is_new =
+            |report: &VoterReport| report.committed_membership.is_none() && report.tip <= Some(Tip::FIRST);
+        let is_empty = |seed| reports.get(seed).is_some_and(|report| report.integrity == Integrity::Lost);
         reports.values().all(is_new) && self.seeds.iter().any(is_empty)
     }
 
     /// Whether those who answered meet every majority of `voters` in a node that forgot nothing.
-    fn is_quorum(&self, voters: &BTreeSet<NodeId>, ask: Ask, reports: &Reports) -> bool {
-        let answers = voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.obeys(ask));
-        let with = |memory| answers.clone().filter(|report| report.memory == memory).count();
+    fn is_quorum(&self, voters: &BTreeSet<NodeId>, ask: RecoveryRequest, reports: &VoterReports) -> bool {
+        let answers =
+            voters.iter().filter_map(|voter| reports.get(voter)).filter(|report| report.has_done(ask));
+        let with = |integrity| answers.clone().filter(|report| report.integrity == integrity).count();
         let majority = voters.len() / 2 + 1;
-        let old = with(Memory::Doubtful).min(OLD_DISKS).min(voters.len() - majority);
-        let forgetful = if self.forced { 0 } else { old.max(with(Memory::Lost)) };
+        let old = with(Integrity::Unverified).min(OLD_DISKS).min(voters.len() - majority);
+        let forgetful = if self.forced { 0 } else { old.max(with(Integrity::Lost)) };
         answers.count() >= majority + forgetful
     }
 }
 
-impl Report {
-    fn obeys(&self, ask: Ask) -> bool {
+impl VoterReport {
+    fn has_done(&self, ask: RecoveryRequest) -> bool {
         match ask {
-            Ask::Survey => true,
-            Ask::Reserve(era) => self.reserved >= era,
-            Ask::Fence(era) => self.fenced >= era,
+            RecoveryRequest::Survey => true,
+            RecoveryRequest::Reserve(era) => self.reserved >= era,
+            RecoveryRequest::Fence(era) => self.fenced >= era,
         }
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::{DecodeError, v1};
 
-use super::{frame, open_snapshot};
+use super::{frame, open_raft_snapshot};
 use crate::recovery::Era;
 use crate::types::{Entry, LogId, Membership, RaftSnapshot, Vote};
 
@@ -48,7 +48,7 @@ impl Image {
         let mut image = Image::default();
         let mut is_intact = image.replay(journal)?;
         if let Some(file) = snapshot {
-            image.snapshot = open_snapshot(file);
+            image.snapshot = open_raft_snapshot(file);
             is_intact &= image.snapshot.is_some();
         }
         let covered = image.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id);

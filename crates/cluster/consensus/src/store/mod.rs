@@ -5,9 +5,9 @@
 //! The journal is written anew from memory after a start, a purge or any failure, so
 //! nothing relies on a file whose sync once failed. While the disk fails, writers just wait.
 
+mod bootstrap;
 pub mod frame;
 mod image;
-mod mark;
 mod raft;
 pub mod snapshot;
 
@@ -19,13 +19,13 @@ use openraft::EntryPayload;
 use parking_lot::Mutex;
 use tideline_codec::stored::encode;
 use tideline_model::{Error, Lineage};
-use tideline_runtime::{Disk, File, Host};
+use tideline_runtime::{Disk, Env, File};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
+pub use bootstrap::BootstrapState;
 pub use image::{Image, Record};
-pub use mark::Mark;
-pub use snapshot::open_snapshot;
+pub use snapshot::open_raft_snapshot;
 
 use crate::recovery::{Era, Tip};
 use crate::types::RaftSnapshot;
@@ -38,8 +38,8 @@ pub const DISK_RETRY: Duration = Duration::from_millis(500);
 pub struct Store(Arc<Shared>);
 
 struct Shared {
-    host: Host,
-    mark: Mark,
+    env: Env,
+    bootstrap: BootstrapState,
     state: Mutex<State>,
     work: Notify,
     saving_snapshot: tokio::sync::Mutex<()>,
@@ -52,7 +52,7 @@ struct State {
     image: Image,
     unwritten: Vec<Record>,
     /// What the mark must say before the journal is next written.
-    to_mark: Option<Tip>,
+    membership_to_record: Option<Tip>,
     waiters: Vec<Waiter>,
     failure: Option<Error>,
     /// Until when an election that this node has voted in may just be waiting for disks like ours.
@@ -68,19 +68,19 @@ struct Journal {
 
 impl Store {
     /// Damaged files are copied aside for the operator. An intact or absent store is only read.
-    pub async fn open(host: &Host, marks: Arc<dyn Disk>) -> io::Result<Store> {
-        let mark = Mark::open(host, marks).await?;
-        let disk = host.disk.clone();
-        let image = host.blocking(move || load(&*disk)).await?;
+    pub async fn open(env: &Env, bootstrap_disk: Arc<dyn Disk>) -> io::Result<Store> {
+        let bootstrap = BootstrapState::open(env, bootstrap_disk).await?;
+        let disk = env.disk.clone();
+        let image = env.blocking(move || load(&*disk)).await?;
         let state = Mutex::new(State { image, ..State::default() });
         let (work, saving_snapshot) = Default::default();
-        let store = Store(Arc::new(Shared { host: host.clone(), mark, state, work, saving_snapshot }));
+        let store = Store(Arc::new(Shared { env: env.clone(), bootstrap, state, work, saving_snapshot }));
         tokio::spawn(store.clone().keep_writing());
         Ok(store)
     }
 
-    pub fn mark(&self) -> &Mark {
-        &self.0.mark
+    pub fn bootstrap_state(&self) -> &BootstrapState {
+        &self.0.bootstrap
     }
 
     /// What is read may not be durable yet.
@@ -139,12 +139,12 @@ impl Store {
             return;
         }
         loop {
-            let (disk, bytes) = (self.0.host.disk.clone(), snapshot.snapshot.clone());
-            match self.0.host.blocking(move || disk.replace(SNAPSHOT, &bytes)).await {
+            let (disk, bytes) = (self.0.env.disk.clone(), snapshot.snapshot.clone());
+            match self.0.env.blocking(move || disk.replace(SNAPSHOT, &bytes)).await {
                 Ok(()) => break,
                 Err(error) => self
                     .0
-                    .host
+                    .env
                     .failures
                     .report("compact_log", &Error::disk("saving the log's snapshot", &error)),
             }
@@ -170,7 +170,7 @@ impl Store {
     }
 
     async fn write_out(&self, journal: &mut Option<Journal>) -> io::Result<()> {
-        let (open, records, to_mark) = {
+        let (open, records, membership_to_record) = {
             let mut state = self.0.state.lock();
             let records = std::mem::take(&mut state.unwritten);
             if records.is_empty() && state.failure.is_none() {
@@ -178,19 +178,19 @@ impl Store {
             }
             match journal.take().filter(|_| !records.iter().any(|record| matches!(record, Record::Purge(_))))
             {
-                Some(open) => (Some(open), records, state.to_mark),
-                None => (None, state.image.records(), state.to_mark),
+                Some(open) => (Some(open), records, state.membership_to_record),
+                None => (None, state.image.records(), state.membership_to_record),
             }
         };
-        if let Some(tip) = to_mark {
-            self.mark().raise(tip).await?;
+        if let Some(tip) = membership_to_record {
+            self.bootstrap_state().raise(tip).await?;
         }
-        let disk = self.0.host.disk.clone();
+        let disk = self.0.env.disk.clone();
         let write = move || match open {
             Some(open) => open.append(&records),
             None => Journal::replace(&*disk, &records),
         };
-        *journal = Some(self.0.host.blocking(write).await?);
+        *journal = Some(self.0.env.blocking(write).await?);
         Ok(())
     }
 }
@@ -203,7 +203,8 @@ impl State {
             && let EntryPayload::Membership(_) = entry.payload
         {
             self.image.apply(Record::Truncate(entry.log_id.index));
-            self.to_mark = self.to_mark.max(self.image.membership().log_id().map(Tip::from));
+            self.membership_to_record =
+                self.membership_to_record.max(self.image.membership().log_id().map(Tip::from));
         }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
-use tideline_state::{Keys, Ledger};
+use tideline_state::{ClusterState, IdempotencyTable};
 
 use super::frame;
 use crate::types::{RaftSnapshot, SnapshotMeta};
@@ -22,8 +22,9 @@ impl Stored for Head {
 /// All that the commands up to the snapshot have made.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Contents {
-    pub ledger: Ledger,
-    pub keys: Keys,
+    #[serde(rename = "ledger")]
+    pub cluster_state: ClusterState,
+    pub keys: IdempotencyTable,
 }
 
 impl Stored for Contents {
@@ -35,7 +36,7 @@ pub fn seal(meta: &SnapshotMeta, contents: &Contents) -> Vec<u8> {
 }
 
 /// `None` if the file is damaged.
-pub fn open_snapshot(file: Bytes) -> Option<RaftSnapshot> {
+pub fn open_raft_snapshot(file: Bytes) -> Option<RaftSnapshot> {
     let (Head(meta), _) = stored::decode_first(frame::open(0, &file)?.0).ok()?;
     Some(RaftSnapshot { meta, snapshot: file })
 }

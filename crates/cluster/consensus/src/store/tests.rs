@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use openraft::storage::RaftLogStorage;
 use openraft::{BasicNode, EntryPayload, LogIdOptionExt, RaftLogReader};
 use tideline_model::NodeId;
-use tideline_runtime::{Fault, MemoryDisk};
+use tideline_runtime::{DiskFault, MemoryDisk};
 
 use super::*;
 use crate::types::{Entry, LogId, SnapshotMeta, Vote};
@@ -19,7 +19,7 @@ fn entry(index: u64) -> Record {
 }
 
 async fn open(disk: &MemoryDisk) -> Store {
-    Store::open(&Host::simulated(Arc::new(disk.clone()), 0), Arc::new(MemoryDisk::default())).await.unwrap()
+    Store::open(&Env::simulated(Arc::new(disk.clone()), 0), Arc::new(MemoryDisk::default())).await.unwrap()
 }
 
 async fn save_snapshot(store: &Store, last: u64) {
@@ -116,7 +116,7 @@ async fn a_sound_snapshot_does_not_make_up_for_a_damaged_journal() {
 async fn a_power_loss_during_compaction_keeps_what_was_flushed() {
     for (steps, seed) in (0..16).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
         let (disk, store) = filled().await;
-        disk.set_fault(Fault::StopAfter(steps));
+        disk.set_fault(DiskFault::StopAfter(steps));
         _ = tokio::time::timeout(DISK_RETRY * 2, compact(&store, 50)).await;
         let reopened = open(&disk.after_power_loss(seed)).await;
         let kept = reopened.read(|image| (image.whole, image.entries(51..).len() as u64));
@@ -126,13 +126,13 @@ async fn a_power_loss_during_compaction_keeps_what_was_flushed() {
 
 #[tokio::test(start_paused = true)]
 async fn a_flush_waits_until_the_disk_works_again() {
-    for fault in [Fault::Full, Fault::FailingSync] {
+    for fault in [DiskFault::Full, DiskFault::FailingSync] {
         let (disk, store) = filled().await;
         disk.set_fault(fault);
         store.write([entry(ENTRIES)]);
         assert!(tokio::time::timeout(DISK_RETRY * 10, store.flush()).await.is_err());
         assert!(store.failure().is_some());
-        disk.set_fault(Fault::None);
+        disk.set_fault(DiskFault::None);
         store.flush().await;
         let reopened = open(&disk.after_power_loss(0)).await;
         assert_eq!(reopened.read(|image| (image.whole, image.last())), (true, Some(log_id(ENTRIES))));
@@ -177,19 +177,23 @@ async fn a_log_is_kept_only_if_it_leads_up_to_the_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_change_of_members_is_marked_when_the_next_is_written() {
-    let (disk, marks) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryDisk::default()));
-    let host = Host::simulated(disk, 0);
-    let store = Store::open(&host, marks.clone()).await.unwrap();
+async fn a_change_of_members_is_recorded_when_the_next_is_written() {
+    let (disk, bootstrap_disk) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryDisk::default()));
+    let env = Env::simulated(disk, 0);
+    let store = Store::open(&env, bootstrap_disk.clone()).await.unwrap();
     let change = |index| {
         let payload = EntryPayload::Membership(BTreeMap::from([(NodeId(1), BasicNode::default())]).into());
         Record::Entry(Entry { log_id: log_id(index), payload })
     };
-    for (record, marked) in [(change(0), None), (entry(1), None), (change(2), Some(0)), (change(3), Some(2))]
+    for (record, recorded) in
+        [(change(0), None), (entry(1), None), (change(2), Some(0)), (change(3), Some(2))]
     {
         store.write([record]);
         store.flush().await;
-        assert_eq!(Mark::open(&host, marks.clone()).await.unwrap().get().map(|tip| tip.index), marked);
+        assert_eq!(
+            BootstrapState::open(&env, bootstrap_disk.clone()).await.unwrap().get().map(|tip| tip.index),
+            recorded
+        );
     }
 }
 

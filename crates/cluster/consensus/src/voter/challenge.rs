@@ -16,8 +16,8 @@ use tideline_transport::NoReply;
 use tokio::time::{Instant, sleep};
 
 use super::Voter;
-use crate::advice::Leader;
-use crate::message::{Doubt, RaftRequest, Request};
+use crate::liveness::Leader;
+use crate::message::{LogRequest, RaftRequest, Suspicion};
 use crate::types::Vote;
 
 /// A read that has taken this long is late.
@@ -28,19 +28,19 @@ pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_millis(150);
 /// How long an election is left to itself, and then its winner. On machines so busy that any leader
 /// is late, the second bounds how often it changes.
-const ELECTION_PEACE: Duration = Duration::from_millis(150);
-const LEADER_PEACE: Duration = Duration::from_secs(2);
+const ELECTION_GRACE: Duration = Duration::from_millis(150);
+const LEADER_GRACE: Duration = Duration::from_secs(2);
 /// How long a voter that has doubted takes no entries from that leader: until the poll and the election are over.
-const DEAF_FOR: Duration = Duration::from_millis(150);
+const APPEND_PAUSE: Duration = Duration::from_millis(150);
 /// Where every leader is late, no election follows a poll. So a voter is deaf only in the first part of each such period.
-const LONGEST_DEAFNESS: Duration = Duration::from_millis(500);
-const DEAFNESS_PERIOD: Duration = Duration::from_secs(10);
+const MAX_PAUSED_PER_PERIOD: Duration = Duration::from_millis(500);
+const PAUSE_PERIOD: Duration = Duration::from_secs(10);
 /// How often a voter names an heir to one leader. After that it trusts Raft's timers.
 const NOMINATIONS: u32 = 2;
 
 /// The entries of a leader that this node has doubted wait for a while.
 #[derive(Clone, Copy)]
-pub(super) struct Deafness {
+pub(super) struct AppendPause {
     leader: Vote,
     period_began: Instant,
     until: Instant,
@@ -53,68 +53,72 @@ impl Voter {
         while self.raft().is_some() {
             sleep(pause).await;
             pause += LATE;
-            let Some(leader) = self.context.hearsay.leader() else { continue };
-            if let Some((heir, doubt)) = self.poll_voters(leader.node).await
+            let Some(leader) = self.context.liveness.leader() else { continue };
+            if let Some((successor, suspicion)) = self.poll_voters(leader.node).await
                 && self.may_nominate(leader)
             {
-                tracing::info!(leader = %leader.node, %heir, "the log's leader is late");
+                tracing::info!(leader = %leader.node, %successor, "the log's leader is late");
                 // As if the leader had named it: that sets aside the leases of those who followed it.
-                self.tell(heir, RaftRequest::Transfer(TransferLeaderRequest::new(doubt.vote, heir, None)));
+                self.tell(
+                    successor,
+                    RaftRequest::Transfer(TransferLeaderRequest::new(suspicion.vote, successor, None)),
+                );
             }
         }
     }
 
     /// `None` if the leader answers in time, or if this voter could not take its place.
-    pub(super) async fn doubt(&self) -> Option<Doubt> {
-        let (leader, raft) = (self.context.hearsay.leader()?, self.raft()?);
-        self.suspicion.notify_one();
+    pub(super) async fn suspicion(&self) -> Option<Suspicion> {
+        let (leader, raft) = (self.context.liveness.leader()?, self.raft()?);
+        self.read_is_late.notify_one();
         let leads = match self.has_found_sluggish(leader) {
             true => Err(NoReply::Lost),
-            false => self.context.ask(leader.node, Request::Raft(RaftRequest::Leads), CALL_TIMEOUT).await,
+            false => self.context.ask(leader.node, LogRequest::Raft(RaftRequest::Leads), CALL_TIMEOUT).await,
         };
         let (vote, last) = self.store.read(|image| Some((image.vote?, image.last())))?;
         let may_only_be_busy = vote.committed && leads == Err(NoReply::Lost);
-        let peace = if may_only_be_busy { LEADER_PEACE } else { ELECTION_PEACE };
-        let objects = self.store.has_voted_within(peace) || self.store.is_voting() || raft.is_leader();
-        let doubts = leads != Ok(true) && self.may_support(last);
-        if doubts && !objects {
-            self.turn_deaf_to(vote);
+        let grace = if may_only_be_busy { LEADER_GRACE } else { ELECTION_GRACE };
+        let objects = self.store.has_voted_within(grace) || self.store.is_voting() || raft.is_leader();
+        let suspicions = leads != Ok(true) && self.may_support(last);
+        if suspicions && !objects {
+            self.pause_appends_from(vote);
         }
-        doubts.then_some(Doubt { vote, last, objects })
+        suspicions.then_some(Suspicion { vote, last, objects })
     }
 
-    fn turn_deaf_to(&self, leader: Vote) {
-        let (deafness, now) = (&mut self.state.lock().deafness, Instant::now());
-        let going_on = deafness.filter(|it| it.leader == leader && now < it.period_began + DEAFNESS_PERIOD);
+    fn pause_appends_from(&self, leader: Vote) {
+        let (append_pause, now) = (&mut self.state.lock().append_pause, Instant::now());
+        let going_on = append_pause.filter(|it| it.leader == leader && now < it.period_began + PAUSE_PERIOD);
         let period_began = going_on.map_or(now, |it| it.period_began);
-        let until = (now + DEAF_FOR).min(period_began + LONGEST_DEAFNESS);
-        *deafness = Some(Deafness { leader, period_began, until });
+        let until = (now + APPEND_PAUSE).min(period_began + MAX_PAUSED_PER_PERIOD);
+        *append_pause = Some(AppendPause { leader, period_began, until });
     }
 
     /// A leader that is only slow goes on sending entries. If one reached another voter between the
     /// poll and the election, the heir's log would no longer be the best, and it would lose.
-    pub(super) async fn keep_log_still(&self, leader: Vote) {
-        let deafness = self.state.lock().deafness;
-        if let Some(deafness) = deafness.filter(|it| it.leader == leader) {
-            crate::pause_until(deafness.until).await;
+    pub(super) async fn wait_out_append_pause(&self, leader: Vote) {
+        let append_pause = self.state.lock().append_pause;
+        if let Some(append_pause) = append_pause.filter(|it| it.leader == leader) {
+            crate::pause_until(append_pause.until).await;
         }
     }
 
     /// The voter with the best log, if a majority doubt the leader.
-    async fn poll_voters(&self, leader: NodeId) -> Option<(NodeId, Doubt)> {
-        let voters: Vec<NodeId> = self.context.hearsay.advice()?.membership.voter_ids().collect();
+    async fn poll_voters(&self, leader: NodeId) -> Option<(NodeId, Suspicion)> {
+        let voters: Vec<NodeId> = self.context.liveness.announcement()?.membership.voter_ids().collect();
         let ask = async |&voter: &NodeId| {
-            let request = Request::Raft(RaftRequest::Doubt);
-            let doubt = match voter == self.context.me {
-                true => self.doubt().await,
+            let request = LogRequest::Raft(RaftRequest::Suspect);
+            let suspicion = match voter == self.context.me {
+                true => self.suspicion().await,
                 false => self.context.ask(voter, request, POLL_TIMEOUT).await.ok()?,
             };
-            Some((voter, doubt?))
+            Some((voter, suspicion?))
         };
         let answers = join_all(voters.iter().filter(|&&voter| voter != leader).map(ask)).await;
-        let doubts: Vec<_> = answers.into_iter().flatten().collect();
-        let is_agreed = doubts.len() > voters.len() / 2 && !doubts.iter().any(|(_, doubt)| doubt.objects);
-        doubts.into_iter().max_by_key(|(voter, doubt)| (doubt.last, *voter)).filter(|_| is_agreed)
+        let suspicions: Vec<_> = answers.into_iter().flatten().collect();
+        let is_agreed =
+            suspicions.len() > voters.len() / 2 && !suspicions.iter().any(|(_, suspicion)| suspicion.objects);
+        suspicions.into_iter().max_by_key(|(voter, suspicion)| (suspicion.last, *voter)).filter(|_| is_agreed)
     }
 
     fn may_nominate(&self, leader: Leader) -> bool {

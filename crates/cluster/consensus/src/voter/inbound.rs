@@ -6,7 +6,7 @@ use tideline_transport::encode;
 
 use super::{Voter, metrics};
 use crate::message::{Appended, Chunk, RaftRequest};
-use crate::store::open_snapshot;
+use crate::store::open_raft_snapshot;
 use crate::types::{Raft, Types};
 
 impl Voter {
@@ -14,10 +14,10 @@ impl Voter {
         if let RaftRequest::Append(append) = &request
             && !append.entries.is_empty()
         {
-            self.keep_log_still(append.vote).await;
+            self.wait_out_append_pause(append.vote).await;
         }
         let Some(raft) = self.raft() else {
-            self.summons.notify_one();
+            self.should_start.notify_one();
             return None;
         };
         // Heartbeats need no disk, so reads go on even when every voter's disk is full.
@@ -36,7 +36,7 @@ impl Voter {
             RaftRequest::Transfer(transfer) => encode(&raft.handle_transfer_leader(transfer).await.ok()?),
             RaftRequest::Campaign => encode(&raft.trigger().elect(true).await.ok()?),
             RaftRequest::Leads => encode(&raft.is_leader()),
-            RaftRequest::Doubt => encode(&self.doubt().await),
+            RaftRequest::Suspect => encode(&self.suspicion().await),
         })
     }
 
@@ -59,7 +59,7 @@ impl Voter {
             }
             Bytes::from(std::mem::take(received))
         };
-        let snapshot = self.context.host.blocking(move || open_snapshot(file)).await?;
+        let snapshot = self.context.env.blocking(move || open_raft_snapshot(file)).await?;
         raft.install_full_snapshot(chunk.vote, snapshot).await.ok()
     }
 }

@@ -13,9 +13,9 @@ use tideline_state::{Command, Health, Outcome};
 use tokio::time::{Instant, sleep};
 
 use super::{HEARTBEAT_MS, Voter, metrics};
-use crate::advice::{Advice, BEAT, CUT_OFF_AFTER, Edition, Leader};
 use crate::context::Context;
-use crate::message::{Errand, Unserved};
+use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER, Edition, Leader};
+use crate::message::{LeaderError, LeaderRequest};
 use crate::repair;
 use crate::types::{Proposal, Raft};
 
@@ -23,37 +23,42 @@ use crate::types::{Proposal, Raft};
 const MAX_UNCOMMITTED: u64 = 8192;
 
 impl Voter {
-    pub async fn serve(&self, errand: Errand) -> Result<Vec<Outcome>, Unserved> {
-        let raft = self.raft().filter(Raft::is_leader).ok_or(Unserved::NotLeading)?;
-        match errand {
-            Errand::Commit(commands) => self.propose(&raft, commands).await,
-            Errand::Read => {
-                self.confirmations.share(confirm(&raft)).await.then(Vec::new).ok_or(Unserved::NotLeading)
+    pub async fn serve(&self, request: LeaderRequest) -> Result<Vec<Outcome>, LeaderError> {
+        let raft = self.raft().filter(Raft::is_leader).ok_or(LeaderError::NotLeading)?;
+        match request {
+            LeaderRequest::Commit(commands) => self.propose(&raft, commands).await,
+            LeaderRequest::Read => {
+                self.confirmations.share(confirm(&raft)).await.then(Vec::new).ok_or(LeaderError::NotLeading)
             }
         }
     }
 
-    async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, Unserved> {
+    async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
         if let Some(failure) = self.store.failure() {
-            return Err(Unserved::Refused(failure.within(format!("node {}", self.context.config.me.name))));
+            return Err(LeaderError::Refused(
+                failure.within(format!("node {}", self.context.config.me.name)),
+            ));
         }
         let committed = raft.metrics().borrow_watched().local_committed.next_index();
         let logged = self.store.read(|image| image.last()).next_index();
         // A leader that has just started doesn't know yet how much of its log is committed.
-        let is_established =
-            self.context.hearsay.advice().is_some_and(|advice| advice.edition.0.node == self.context.me);
+        let is_established = self
+            .context
+            .liveness
+            .announcement()
+            .is_some_and(|announcement| announcement.edition.0.node == self.context.me);
         if is_established && logged > committed + MAX_UNCOMMITTED {
-            return Err(Unserved::Refused(Error::new(ErrorCode::Overloaded, "the log's voters lag")));
+            return Err(LeaderError::Refused(Error::new(ErrorCode::Overloaded, "the log's voters lag")));
         }
         let proposals = commands.into_iter().map(Proposal);
         let results = raft.client_write_many(proposals, WriteOption::default()).await;
-        let results: Vec<_> = results.map_err(|_| Unserved::Unsure)?.collect().await;
+        let results: Vec<_> = results.map_err(|_| LeaderError::Unsure)?.collect().await;
         let is_turned_away = |result: &_| matches!(result, Ok(Err(ClientWriteError::ForwardToLeader(_))));
         if results.iter().all(is_turned_away) {
-            return Err(Unserved::NotLeading);
+            return Err(LeaderError::NotLeading);
         }
         let outcomes = results.into_iter().map(|result| result.ok()?.ok()?.response);
-        outcomes.collect::<Option<_>>().ok_or(Unserved::Unsure)
+        outcomes.collect::<Option<_>>().ok_or(LeaderError::Unsure)
     }
 
     pub(super) async fn lead_when_elected(&self, raft: &Raft) {
@@ -74,37 +79,37 @@ impl Voter {
 
     async fn lead(&self, raft: &Raft, leader: Leader) {
         tokio::join!(
-            self.keep_advising(raft, leader),
+            self.keep_announcing(raft, leader),
             repair::keep_repairing(&self.context, raft, &self.store)
         );
     }
 
-    async fn keep_advising(&self, raft: &Raft, leader: Leader) {
+    async fn keep_announcing(&self, raft: &Raft, leader: Leader) {
         let (mut listening_since, mut confirmed_at) = (Instant::now(), Instant::now());
-        for beat in 0.. {
+        for number in 0.. {
             if was_lately_confirmed(raft).await {
                 // Silence means nothing while this node is itself paused or cut off.
                 if confirmed_at.elapsed() > CUT_OFF_AFTER {
                     listening_since = Instant::now();
                 }
                 confirmed_at = Instant::now();
-                self.advise(raft, (leader, beat), listening_since.elapsed());
+                self.announce(raft, (leader, number), listening_since.elapsed());
             }
             if self.store.failure().is_some() {
                 self.hand_over(raft).await;
             }
-            sleep(BEAT).await;
+            sleep(ANNOUNCE_INTERVAL).await;
         }
     }
 
-    fn advise(&self, raft: &Raft, edition: Edition, listened: Duration) {
-        let Context { me, hearsay, feed, config, .. } = &*self.context;
-        hearsay.hear_of_nodes([(*me, Duration::ZERO)]);
-        let (ledger, membership) = (feed.ledger(), metrics(raft).committed_membership_config);
-        let nodes = ledger.nodes().map(|node| node.spec.id).chain(membership.voter_ids());
-        let judged = nodes.map(|node| (node, hearsay.judge(node, listened, config.settings.dead_after)));
+    fn announce(&self, raft: &Raft, edition: Edition, listened: Duration) {
+        let Context { me, liveness, tail, config, .. } = &*self.context;
+        liveness.hear_of_nodes([(*me, Duration::ZERO)]);
+        let (cluster_state, membership) = (tail.cluster_state(), metrics(raft).committed_membership_config);
+        let nodes = cluster_state.nodes().map(|node| node.spec.id).chain(membership.voter_ids());
+        let judged = nodes.map(|node| (node, liveness.judge(node, listened, config.settings.dead_after)));
         let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
-        hearsay.take_advice(Arc::new(Advice { edition, membership, missing }));
+        liveness.accept_announcement(Arc::new(Announcement { edition, membership, missing }));
     }
 
     /// To a voter that has saved what this one could not, if the others have committed it. If they
@@ -114,8 +119,8 @@ impl Voter {
         let has_all =
             |node: &NodeId| now.replication.as_ref().is_some_and(|matched| matched.get(node) == Some(&last));
         let mut others = now.membership_config.voter_ids().filter(|&node| node != self.context.me);
-        if let Some(heir) = others.find(has_all).filter(|_| now.local_committed == last)
-            && let Err(error) = raft.trigger().transfer_leader(heir).await
+        if let Some(successor) = others.find(has_all).filter(|_| now.local_committed == last)
+            && let Err(error) = raft.trigger().transfer_leader(successor).await
         {
             tracing::warn!(%error, "can't hand the lead over");
         }
@@ -123,7 +128,7 @@ impl Voter {
 }
 
 /// Whether a majority still follows this node, by a new round of heartbeats and not by a lease. If
-/// so, all that was committed before the call is in this node's ledger.
+/// so, all that was committed before the call is in this node's cluster state.
 async fn confirm(raft: &Raft) -> bool {
     raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
 }

@@ -19,11 +19,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::confirmations::Confirmations;
-use crate::advice::{BEAT, CUT_OFF_AFTER, Leader};
 use crate::context::Context;
-use crate::machine::Machine;
+use crate::liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER, Leader};
 use crate::message::RaftRequest;
-use crate::recovery::{Floor, Tip};
+use crate::recovery::{RecoveryTarget, Tip};
+use crate::state_machine::StateMachine;
 use crate::store::{Record, Store};
 use crate::types::{LogId, Raft, Runtime, Types, members};
 
@@ -42,9 +42,9 @@ pub struct Voter {
     /// Held to start or stop Raft, and to change the vote, which is Raft's own while it runs.
     changing: tokio::sync::Mutex<()>,
     /// Another node has treated this one as a member.
-    summons: Notify,
+    should_start: Notify,
     /// Some voter's read is late.
-    suspicion: Notify,
+    read_is_late: Notify,
     confirmations: Confirmations,
 }
 
@@ -52,29 +52,29 @@ pub struct Voter {
 struct State {
     raft: Option<Raft>,
     /// Set by a recovery, and dropped when the log reaches it.
-    floor: Option<Floor>,
-    is_sound: bool,
+    target: Option<RecoveryTarget>,
+    is_verified: bool,
     is_forced: bool,
     /// What the recovery under way is waiting for.
     recovering: Option<String>,
     incoming_snapshot: Vec<u8>,
     /// The last leader that this node has named an heir to, and how often.
     nominated: Option<(Leader, u32)>,
-    deafness: Option<challenge::Deafness>,
-    finding: Option<timing::Finding>,
+    append_pause: Option<challenge::AppendPause>,
+    slow_leader: Option<timing::SlowLeader>,
 }
 
 impl Voter {
     pub async fn open(context: Arc<Context>) -> io::Result<Arc<Self>> {
-        let store = Store::open(&context.host, context.config.marks.clone()).await?;
+        let store = Store::open(&context.env, context.config.bootstrap_disk.clone()).await?;
         context.meet(&store.read(|image| image.membership()));
         Ok(Arc::new(Self {
             context,
             store,
             state: Default::default(),
             changing: Default::default(),
-            summons: Notify::new(),
-            suspicion: Notify::new(),
+            should_start: Notify::new(),
+            read_is_late: Notify::new(),
             confirmations: Default::default(),
         }))
     }
@@ -90,7 +90,7 @@ impl Voter {
 
     /// Whether this node founded the cluster alone and has lost its log. No peer can give it back.
     pub fn has_lost_the_only_log(&self) -> bool {
-        self.store.mark().get().is_some()
+        self.store.bootstrap_state().get().is_some()
             && self.context.contacts().iter().eq([&self.context.me])
             && !self.store.read(|image| image.whole)
     }
@@ -100,7 +100,7 @@ impl Voter {
         if let Some(failure) = self.store.failure() {
             return Some(format!("its disk: {failure}"));
         }
-        let is_voting = self.raft().is_some() && self.state.lock().is_sound;
+        let is_voting = self.raft().is_some() && self.state.lock().is_verified;
         (!is_voting).then(|| self.recovering().unwrap_or_else(|| "its log to catch up".into()))
     }
 
@@ -110,7 +110,7 @@ impl Voter {
 
     /// Whether this node may help a candidate with that log, be it another or itself.
     fn may_support(&self, log: Option<LogId>) -> bool {
-        self.state.lock().floor.is_none_or(|floor| floor.admits(log.map(Tip::from)))
+        self.state.lock().target.is_none_or(|target| target.is_reached_by(log.map(Tip::from)))
             && self.store.failure().is_none()
     }
 
@@ -118,11 +118,11 @@ impl Voter {
         let me = self.context.me;
         let is_member = self.store.read(|image| members(&image.membership()).contains(&me));
         if is_member || self.context.config.seeds.contains_key(&me) {
-            self.summons.notify_one();
+            self.should_start.notify_one();
         }
-        let mut pause = BEAT;
+        let mut pause = ANNOUNCE_INTERVAL;
         loop {
-            self.summons.notified().await;
+            self.should_start.notified().await;
             let Some(best) = self.recover().await else { continue };
             let began = Instant::now();
             if let Some(raft) = self.start_raft().await {
@@ -131,27 +131,32 @@ impl Voter {
                     biased;
                     _ = self.watch(&raft) => {}
                     () = self.keep_timing_leader() => {}
-                    _ = async { tokio::join!(self.reach_floor(&raft), self.lead_when_elected(&raft), self.keep_marking()) } => {}
+                    _ = async { tokio::join!(self.reach_target(&raft), self.lead_when_elected(&raft), self.keep_recording_membership()) } => {}
                 }
                 self.stop_raft(raft).await;
             }
             // Each start deposes the leader, so a Raft that keeps failing must back off.
-            pause = if began.elapsed() > LONGEST_STALL { BEAT } else { LONGEST_STALL.min(pause * 2) };
+            pause = if began.elapsed() > LONGEST_STALL {
+                ANNOUNCE_INTERVAL
+            } else {
+                LONGEST_STALL.min(pause * 2)
+            };
             sleep(pause).await;
             // Whatever stopped Raft, only a survey may decide that it stays stopped.
-            self.summons.notify_one();
+            self.should_start.notify_one();
         }
     }
 
     async fn start_raft(self: &Arc<Self>) -> Option<Raft> {
         let _changing = self.changing.lock().await;
-        let Context { me, host, config, feed, .. } = &*self.context;
-        let machine = Machine::new(host.clone(), self.store.clone(), feed.clone());
-        let (config, peers) = (raft_config(config.settings.snapshot_entries), outbound::Peers(self.clone()));
+        let Context { me, env, config, tail, .. } = &*self.context;
+        let state_machine = StateMachine::new(env.clone(), self.store.clone(), tail.clone());
+        let (config, peers) =
+            (raft_config(config.settings.raft_snapshot_entries), outbound::Peers(self.clone()));
         // Raft takes all that it reads from the store to be durable.
         self.store.flush().await;
-        let start = Raft::new(*me, config, peers, self.store.clone(), machine);
-        let raft = Runtime::scope(host.random(), start).await;
+        let start = Raft::new(*me, config, peers, self.store.clone(), state_machine);
+        let raft = Runtime::scope(env.random(), start).await;
         let raft = raft.inspect_err(|error| tracing::error!(%error, "can't start Raft")).ok();
         self.state.lock().raft.clone_from(&raft);
         raft
@@ -170,18 +175,19 @@ impl Voter {
 
     /// Passes on who leads, until Raft fails or this node is no longer a member.
     async fn watch(&self, raft: &Raft) {
-        let (hearsay, mut changes, mut outside_since) = (&self.context.hearsay, raft.server_metrics(), None);
-        let mut advices = hearsay.advice.subscribe();
+        let (liveness, mut changes, mut outside_since) =
+            (&self.context.liveness, raft.server_metrics(), None);
+        let mut announcements = liveness.announcement.subscribe();
         loop {
             let RaftMetrics { vote, membership_config, .. } = metrics(raft);
             self.context.meet(&membership_config);
             if vote.committed {
-                hearsay.hear_of_leader(Leader { term: vote.leader_id.term, node: vote.leader_id.node_id });
+                liveness.hear_of_leader(Leader { term: vote.leader_id.term, node: vote.leader_id.node_id });
             }
             // Advice lags, and may be from just before this node was added.
-            let advice = hearsay.recent_advice(CUT_OFF_AFTER);
-            let is_outside =
-                advice.is_some_and(|advice| !members(&advice.membership).contains(&self.context.me));
+            let announcement = liveness.recent_announcement(CUT_OFF_AFTER);
+            let is_outside = announcement
+                .is_some_and(|announcement| !members(&announcement.membership).contains(&self.context.me));
             outside_since = is_outside.then(|| outside_since.unwrap_or_else(Instant::now));
             if outside_since.is_some_and(|since| since.elapsed() > CUT_OFF_AFTER) {
                 return tracing::info!("no longer a voter");
@@ -189,7 +195,7 @@ impl Voter {
             let has_stopped = tokio::select! {
                 biased;
                 changed = changes.changed() => changed.is_err(),
-                _ = timeout(2 * BEAT, advices.changed()) => false,
+                _ = timeout(2 * ANNOUNCE_INTERVAL, announcements.changed()) => false,
             };
             if has_stopped {
                 return tracing::error!(state = ?metrics(raft).running_state, "Raft has stopped");
@@ -197,24 +203,26 @@ impl Voter {
         }
     }
 
-    async fn reach_floor(self: &Arc<Self>, raft: &Raft) {
-        let (mut changes, mut patience, mut led_at) = (raft.data_metrics(), STALL, Instant::now());
+    async fn reach_target(self: &Arc<Self>, raft: &Raft) {
+        let (mut changes, mut stall_timeout, mut led_at) = (raft.data_metrics(), STALL, Instant::now());
         while !self.may_support(self.store.read(|image| image.last())) {
             // A recovery deposes the leader, so it is done again only when there is none.
-            if self.context.hearsay.recent_advice(CUT_OFF_AFTER).is_some() || self.store.failure().is_some() {
+            if self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some()
+                || self.store.failure().is_some()
+            {
                 led_at = Instant::now();
-            } else if led_at.elapsed() > patience {
+            } else if led_at.elapsed() > stall_timeout {
                 if let Some(best) = self.recover().await {
                     self.tell(best, RaftRequest::Campaign);
                 }
-                (patience, led_at) = (LONGEST_STALL.min(patience * 2), Instant::now());
+                (stall_timeout, led_at) = (LONGEST_STALL.min(stall_timeout * 2), Instant::now());
             }
-            _ = timeout(BEAT, changes.changed()).await;
+            _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
         }
         self.store.write([Record::Whole]);
         self.store.flush().await;
         let mut state = self.state.lock();
-        (state.floor, state.is_sound) = (None, true);
+        (state.target, state.is_verified) = (None, true);
     }
 }
 
@@ -222,7 +230,7 @@ fn metrics(raft: &Raft) -> RaftMetrics<Types> {
     raft.metrics().borrow_watched().clone()
 }
 
-fn raft_config(snapshot_entries: u64) -> Arc<openraft::Config> {
+fn raft_config(raft_snapshot_entries: u64) -> Arc<openraft::Config> {
     let config = openraft::Config {
         cluster_name: "tideline".into(),
         heartbeat_interval: HEARTBEAT_MS,
@@ -236,8 +244,8 @@ fn raft_config(snapshot_entries: u64) -> Arc<openraft::Config> {
         // The fence makes it safe. Without it, a late reply from a shorter log is a panic.
         allow_log_reversion: Some(true),
         backoff: Some("50ms 100ms ...250ms".into()),
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_entries),
-        max_in_snapshot_log_to_keep: snapshot_entries,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(raft_snapshot_entries),
+        max_in_snapshot_log_to_keep: raft_snapshot_entries,
         ..Default::default()
     };
     Arc::new(config.validate().expect("the timeouts are consistent"))

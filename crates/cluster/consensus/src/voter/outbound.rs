@@ -18,9 +18,9 @@ use tideline_model::NodeId;
 use tokio::time::{Instant, timeout_at};
 
 use super::Voter;
-use crate::message::{Appended, Chunk, RaftRequest, Request};
+use crate::message::{Appended, Chunk, LogRequest, RaftRequest};
+use crate::routes::DETOUR;
 use crate::types::{RaftSnapshot, Types, Vote};
-use crate::ways::DETOUR;
 
 /// openraft's own deadlines are the heartbeat interval, which no real disk meets. Ours starts
 /// short, so that a lost message costs little, and stays at twice the last call's time.
@@ -32,7 +32,7 @@ const CHUNK_ATTEMPTS: usize = 3;
 /// The reply to the last chunk also waits for the snapshot to be decoded and saved.
 const INSTALLED_BYTES_PER_SECOND: usize = 10 << 20;
 /// Of this many failing calls, the last is not sent directly.
-const WAYS_IN_TURN: usize = 4;
+const ROUTES_IN_TURN: usize = 4;
 /// How long word of a commit waits for new entries to travel with. Nobody is waiting for that word,
 /// and alone it would double the calls that a write takes.
 const NOTICE_DELAY: Duration = Duration::from_millis(30);
@@ -64,8 +64,8 @@ fn unreachable(why: &str) -> Unreachable<Types> {
 
 impl Peer {
     async fn ask<T: DeserializeOwned>(&mut self, request: RaftRequest, timeout: Duration) -> Reply<T> {
-        let via = self.choose_way().unwrap_or(self.node);
-        let reply = self.voter.context.ask_via(via, self.node, Request::Raft(request), timeout).await;
+        let via = self.choose_route().unwrap_or(self.node);
+        let reply = self.voter.context.ask_via(via, self.node, LogRequest::Raft(request), timeout).await;
         if reply.is_err() {
             (self.failures, self.failed_at) = (self.failures + 1, Instant::now());
         }
@@ -73,16 +73,16 @@ impl Peer {
     }
 
     /// While calls fail, some go through another voter. A way that works is kept for a while.
-    fn choose_way(&mut self) -> Option<NodeId> {
-        if self.failures % WAYS_IN_TURN != WAYS_IN_TURN - 1 {
+    fn choose_route(&mut self) -> Option<NodeId> {
+        if self.failures % ROUTES_IN_TURN != ROUTES_IN_TURN - 1 {
             return None;
         }
         if self.failed_at.elapsed() > DETOUR {
             self.failures -= 1;
             return None;
         }
-        let others = self.voter.context.go_betweens(self.node);
-        others.get(self.failures / WAYS_IN_TURN % others.len().max(1)).copied()
+        let others = self.voter.context.possible_relays(self.node);
+        others.get(self.failures / ROUTES_IN_TURN % others.len().max(1)).copied()
     }
 
     fn may_campaign(&self, request: &VoteRequest<Types>) -> Reply<()> {
@@ -93,7 +93,7 @@ impl Peer {
     async fn send_snapshot(&mut self, vote: Vote, file: Bytes) -> Reply<SnapshotResponse<Types>> {
         let mut offset = 0;
         loop {
-            let end = file.len().min(offset + self.voter.context.config.settings.snapshot_chunk_bytes);
+            let end = file.len().min(offset + self.voter.context.config.settings.chunk_bytes);
             let (bytes, is_last) = (file.slice(offset..end), end == file.len());
             let installing = if is_last { file.len() / INSTALLED_BYTES_PER_SECOND + 1 } else { 0 };
             let timeout = CHUNK_TIMEOUT + Duration::from_secs(installing as u64);

@@ -12,10 +12,12 @@ use tideline_model::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Voter;
-use crate::advice::{BEAT, CUT_OFF_AFTER};
 use crate::context::Context;
-use crate::message::{RaftRequest, Request, Surveyed};
-use crate::recovery::{Ask, Era, Memory, Recovery, Report, Reports, Step, Tip};
+use crate::liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};
+use crate::message::{LogRequest, RaftRequest, RecoveryReply};
+use crate::recovery::{
+    Era, Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReport, VoterReports,
+};
 use crate::store::{DISK_RETRY, Record};
 use crate::types::{Entry, LogId, NOBODY, Vote, members};
 
@@ -30,17 +32,17 @@ impl Voter {
     /// Sets the floor, and returns the best placed candidate; `None` if this node is no member.
     pub(super) async fn recover(&self) -> Option<NodeId> {
         self.state.lock().recovering = Some("the other voters".into());
-        let mut ask = Ask::Survey;
+        let mut ask = RecoveryRequest::Survey;
         let best = loop {
             let (step, reports) = self.round(ask).await;
             match step {
                 None => self.wait_for_more(&reports).await,
-                Some(Step::Found) => self.found().await,
-                Some(Step::Ask(next)) => ask = next,
-                Some(Step::Outside) => break None,
-                Some(Step::Start(floor)) => {
-                    self.mark_founded().await;
-                    self.state.lock().floor = Some(floor);
+                Some(RecoveryStep::Found) => self.found().await,
+                Some(RecoveryStep::Ask(next)) => ask = next,
+                Some(RecoveryStep::Outside) => break None,
+                Some(RecoveryStep::Start(target)) => {
+                    self.record_founding().await;
+                    self.state.lock().target = Some(target);
                     break self.best_candidate(&reports);
                 }
             }
@@ -55,27 +57,27 @@ impl Voter {
     pub async fn keep_introducing(self: Arc<Self>) {
         loop {
             sleep(CUT_OFF_AFTER).await;
-            if self.context.hearsay.recent_advice(CUT_OFF_AFTER).is_none() {
+            if self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_none() {
                 let membership = self.store.read(|image| image.membership());
                 let tell =
-                    |node| self.context.ask::<()>(node, Request::Meet(membership.clone()), SURVEY_TIMEOUT);
+                    |node| self.context.ask::<()>(node, LogRequest::Meet(membership.clone()), SURVEY_TIMEOUT);
                 join_all(members(&membership).into_iter().map(tell)).await;
             }
         }
     }
 
-    async fn round(&self, ask: Ask) -> (Option<Step>, Reports) {
+    async fn round(&self, ask: RecoveryRequest) -> (Option<RecoveryStep>, VoterReports) {
         let Context { me, config, .. } = &*self.context;
         let (seeds, forced) = (config.seeds.keys().copied().collect(), self.state.lock().is_forced);
         let recovery = Recovery { me: *me, seeds, forced };
-        let limit = if ask == Ask::Survey { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
+        let limit = if ask == RecoveryRequest::Survey { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let mut asked = self.context.contacts();
         asked.insert(*me);
         let mut answers: FuturesUnordered<_> =
             asked.into_iter().map(|node| self.ask(node, ask, limit)).collect();
-        let (mut reports, mut deadline) = (Reports::new(), Instant::now() + limit);
+        let (mut reports, mut deadline) = (VoterReports::new(), Instant::now() + limit);
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            let Some((node, Surveyed { report, membership })) = answer else { continue };
+            let Some((node, RecoveryReply { report, membership })) = answer else { continue };
             self.context.meet(&membership);
             reports.insert(node, report);
             if recovery.next(ask, &reports).is_some() {
@@ -85,30 +87,40 @@ impl Voter {
         (recovery.next(ask, &reports), reports)
     }
 
-    async fn ask(&self, node: NodeId, ask: Ask, limit: Duration) -> Option<(NodeId, Surveyed)> {
-        let surveyed = match node == self.context.me {
+    async fn ask(
+        &self,
+        node: NodeId,
+        ask: RecoveryRequest,
+        limit: Duration,
+    ) -> Option<(NodeId, RecoveryReply)> {
+        let reply = match node == self.context.me {
             true => self.answer(ask).await?,
-            false => self.ask_by_any_way(node, ask, limit).await?,
+            false => self.ask_by_any_route(node, ask, limit).await?,
         };
-        Some((node, surveyed))
+        Some((node, reply))
     }
 
     /// Some steps need every voter's answer, so one broken link would stop them for good.
-    async fn ask_by_any_way(&self, node: NodeId, ask: Ask, limit: Duration) -> Option<Surveyed> {
-        let via = |via| Box::pin(self.context.ask_via(via, node, Request::Recover(ask), limit));
+    async fn ask_by_any_route(
+        &self,
+        node: NodeId,
+        ask: RecoveryRequest,
+        limit: Duration,
+    ) -> Option<RecoveryReply> {
+        let via = |via| Box::pin(self.context.ask_via(via, node, LogRequest::Recover(ask), limit));
         let mut direct = via(node);
         let direct = match timeout(limit / 3, &mut direct).await {
-            Ok(Ok(surveyed)) => return Some(surveyed),
+            Ok(Ok(reply)) => return Some(reply),
             Ok(Err(_)) => None,
             Err(_) => Some(direct),
         };
-        let ways: FuturesUnordered<_> =
-            self.context.go_betweens(node).into_iter().map(via).chain(direct).collect();
-        ways.filter_map(|reply| ready(reply.ok())).next().await
+        let routes: FuturesUnordered<_> =
+            self.context.possible_relays(node).into_iter().map(via).chain(direct).collect();
+        routes.filter_map(|reply| ready(reply.ok())).next().await
     }
 
-    async fn wait_for_more(&self, reports: &Reports) {
-        let empty = reports.values().filter(|report| report.memory == Memory::Lost).count();
+    async fn wait_for_more(&self, reports: &VoterReports) {
+        let empty = reports.values().filter(|report| report.integrity == Integrity::Lost).count();
         let answered: Vec<u32> = reports.keys().map(|node| node.0).collect();
         let reason =
             format!("more voters: nodes {answered:?} answer, {empty} of them with an empty or damaged log");
@@ -130,33 +142,37 @@ impl Voter {
         self.store.flush().await;
     }
 
-    async fn mark_founded(&self) {
-        while let Err(error) = self.store.mark().raise(Tip::FIRST).await {
+    async fn record_founding(&self) {
+        while let Err(error) = self.store.bootstrap_state().raise(Tip::FIRST).await {
             self.state.lock().recovering = Some(format!("its disk: writing the founding mark: {error}"));
             sleep(DISK_RETRY).await;
         }
     }
 
     /// The store marks every change of members but the last. This catches up with that one too.
-    pub(super) async fn keep_marking(&self) {
-        let mut advices = self.context.hearsay.advice.subscribe();
+    pub(super) async fn keep_recording_membership(&self) {
+        let mut announcements = self.context.liveness.announcement.subscribe();
         loop {
-            let changed_at = self.context.hearsay.advice().and_then(|advice| *advice.membership.log_id());
+            let changed_at = self
+                .context
+                .liveness
+                .announcement()
+                .and_then(|announcement| *announcement.membership.log_id());
             if let Some(changed_at) = changed_at
-                && let Err(error) = self.store.mark().raise(changed_at.into()).await
+                && let Err(error) = self.store.bootstrap_state().raise(changed_at.into()).await
             {
                 tracing::debug!(%error, "can't write the mark");
             }
             // A timer of its own would wake an idle voter once more for each advice.
-            _ = timeout(2 * BEAT, advices.changed()).await;
+            _ = timeout(2 * ANNOUNCE_INTERVAL, announcements.changed()).await;
         }
     }
 
     /// The voter with the best log: one that is surely running Raft, or else this one, if possible.
-    fn best_candidate(&self, reports: &Reports) -> Option<NodeId> {
-        let rank = |&(&node, report): &(&NodeId, &Report)| {
+    fn best_candidate(&self, reports: &VoterReports) -> Option<NodeId> {
+        let rank = |&(&node, report): &(&NodeId, &VoterReport)| {
             let is_voter = report.configs.iter().any(|voters| voters.contains(&node));
-            (is_voter, report.tip, report.memory == Memory::Sound, node == self.context.me)
+            (is_voter, report.tip, report.integrity == Integrity::Verified, node == self.context.me)
         };
         reports.iter().max_by_key(rank).map(|(&node, _)| node)
     }
@@ -168,26 +184,28 @@ impl Voter {
             if node == voter.context.me {
                 voter.handle(request).await;
             } else {
-                _ = voter.context.ask::<()>(node, Request::Raft(request), SURVEY_TIMEOUT).await;
+                _ = voter.context.ask::<()>(node, LogRequest::Raft(request), SURVEY_TIMEOUT).await;
             }
         });
     }
 
-    pub async fn answer(&self, ask: Ask) -> Option<Surveyed> {
+    pub async fn answer(&self, ask: RecoveryRequest) -> Option<RecoveryReply> {
         match ask {
-            Ask::Survey if self.store.mark().get().is_some() => return Some(self.report()),
+            RecoveryRequest::Survey if self.store.bootstrap_state().get().is_some() => {
+                return Some(self.report());
+            }
             // Founders go on once all have the first entry, so it must be on this disk when they hear of it.
-            Ask::Survey => {}
+            RecoveryRequest::Survey => {}
             _ if self.store.failure().is_some() => return None,
-            Ask::Reserve(era) if self.store.read(|image| image.reserved < era) => {
+            RecoveryRequest::Reserve(era) if self.store.read(|image| image.reserved < era) => {
                 self.store.write([Record::Reserve(era)])
             }
-            Ask::Reserve(_) => {}
-            Ask::Fence(era) => timeout(ROUND_TIMEOUT, self.fence(era)).await.ok()??,
+            RecoveryRequest::Reserve(_) => {}
+            RecoveryRequest::Fence(era) => timeout(ROUND_TIMEOUT, self.fence(era)).await.ok()??,
         }
-        let surveyed = self.report();
+        let reply = self.report();
         self.store.flush().await;
-        Some(surveyed)
+        Some(reply)
     }
 
     /// Raises the vote to the era's first term. The report shows whether that worked.
@@ -208,16 +226,16 @@ impl Voter {
         raft.vote(VoteRequest { vote, last_log_id, leadership_transfer_from }).await.ok().map(drop)
     }
 
-    fn report(&self) -> Surveyed {
+    fn report(&self) -> RecoveryReply {
         let state = self.state.lock();
         self.store.read(|image| {
             let membership = image.membership();
-            let report = Report {
-                mark: self.store.mark().get(),
-                memory: match (state.is_sound, image.whole) {
-                    (true, _) => Memory::Sound,
-                    (false, true) => Memory::Doubtful,
-                    (false, false) => Memory::Lost,
+            let report = VoterReport {
+                committed_membership: self.store.bootstrap_state().get(),
+                integrity: match (state.is_verified, image.whole) {
+                    (true, _) => Integrity::Verified,
+                    (false, true) => Integrity::Unverified,
+                    (false, false) => Integrity::Lost,
                 },
                 reserved: image.reserved,
                 fenced: Era::of(image.vote.map_or(0, |vote| vote.leader_id.term)),
@@ -225,7 +243,7 @@ impl Voter {
                 configs: membership.get_joint_config().clone(),
                 learners: membership.membership().non_write_voter_ids().collect(),
             };
-            Surveyed { report, membership }
+            RecoveryReply { report, membership }
         })
     }
 }

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
-use tideline_runtime::{Fault, Host, MemoryDisk};
+use tideline_runtime::{DiskFault, Env, MemoryDisk};
 use tideline_state::NodeSpec;
 use tideline_transport::{LocalHub, decode, encode};
 
 use super::*;
-use crate::advice::Advice;
+use crate::liveness::Announcement;
 use crate::message::Chunk;
-use crate::recovery::{Ask, Era, Recovery, Step};
+use crate::recovery::{Era, Recovery, RecoveryRequest, RecoveryStep};
 use crate::store::snapshot;
 use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
 use crate::{Config, Settings};
@@ -29,11 +29,11 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
         me: NodeSpec { id: me, ..NodeSpec::default() },
         seeds: [(me, String::new())].into(),
         voters: 3,
-        marks: Arc::new(MemoryDisk::default()),
+        bootstrap_disk: Arc::new(MemoryDisk::default()),
         settings: Settings::small(),
     };
     let context =
-        Context::new(Host::simulated(Arc::new(disk.clone()), 0), LocalHub::default().join(me), config);
+        Context::new(Env::simulated(Arc::new(disk.clone()), 0), LocalHub::default().join(me), config);
     (Voter::open(Arc::new(context)).await.unwrap(), disk)
 }
 
@@ -46,13 +46,13 @@ async fn forgetful_voter() -> (Arc<Voter>, MemoryDisk) {
         (LogId::new(Vote::new(0, NOBODY).leader_id, 0), EntryPayload::Membership(nodes.clone().into()));
     voter.store.write([Record::Entry(Entry { log_id: first, payload }), Record::Whole]);
 
-    let mut report = voter.answer(Ask::Survey).await.unwrap().report;
+    let mut report = voter.answer(RecoveryRequest::Survey).await.unwrap().report;
     report.tip = Some(log_id(7).into());
     let reports = nodes.keys().map(|&node| (node, report.clone())).collect();
-    let step =
-        Recovery { me, seeds: nodes.into_keys().collect(), forced: false }.next(Ask::Fence(Era(0)), &reports);
-    let Some(Step::Start(floor)) = step else { panic!("{step:?}") };
-    voter.state.lock().floor = Some(floor);
+    let step = Recovery { me, seeds: nodes.into_keys().collect(), forced: false }
+        .next(RecoveryRequest::Fence(Era(0)), &reports);
+    let Some(RecoveryStep::Start(target)) = step else { panic!("{step:?}") };
+    voter.state.lock().target = Some(target);
     voter.start_raft().await.unwrap();
     (voter, disk)
 }
@@ -66,27 +66,31 @@ fn candidacy(last: u64) -> VoteRequest<Types> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_mark_is_set_before_raft_starts_and_follows_the_members() {
+async fn the_bootstrap_state_is_written_before_raft_starts_and_follows_the_members() {
     let (voter, _) = new_voter().await;
     voter.recover().await.unwrap();
-    assert_eq!(voter.store.mark().get(), Some(Tip::FIRST));
+    assert_eq!(voter.store.bootstrap_state().get(), Some(Tip::FIRST));
     let membership = Arc::new(Membership::new(Some(log_id(5)), Default::default()));
     let edition = (Leader { term: 1, node: NodeId(2) }, 0);
-    voter.context.hearsay.take_advice(Arc::new(Advice { edition, membership, missing: BTreeMap::new() }));
-    _ = timeout(BEAT, voter.keep_marking()).await;
-    assert_eq!(voter.store.mark().get(), Some(log_id(5).into()));
+    voter.context.liveness.accept_announcement(Arc::new(Announcement {
+        edition,
+        membership,
+        missing: BTreeMap::new(),
+    }));
+    _ = timeout(ANNOUNCE_INTERVAL, voter.keep_recording_membership()).await;
+    assert_eq!(voter.store.bootstrap_state().get(), Some(log_id(5).into()));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_neither_leads_nor_campaigns_just_by_starting_again() {
     let (voter, _) = forgetful_voter().await;
-    sleep(BEAT / 10).await;
+    sleep(ANNOUNCE_INTERVAL / 10).await;
     assert_eq!(metrics(&voter.raft().unwrap()).current_term, 1);
     assert_eq!(voter.handle(RaftRequest::Leads).await, Some(encode(&false)));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_candidate_that_is_ahead_of_its_log_but_below_its_floor_gets_no_vote() {
+async fn a_candidate_that_is_ahead_of_its_log_but_below_its_target_gets_no_vote() {
     let (voter, _) = forgetful_voter().await;
     for request in [RaftRequest::PreVote, RaftRequest::Vote] {
         assert_eq!(voter.handle(request(candidacy(6))).await, None);
@@ -98,12 +102,14 @@ async fn a_candidate_that_is_ahead_of_its_log_but_below_its_floor_gets_no_vote()
 #[tokio::test(start_paused = true)]
 async fn a_voter_whose_disk_fails_takes_no_part_but_says_how_it_stands() {
     let (voter, disk) = forgetful_voter().await;
-    voter.store.mark().raise(Tip::FIRST).await.unwrap();
-    disk.set_fault(Fault::Full);
+    voter.store.bootstrap_state().raise(Tip::FIRST).await.unwrap();
+    disk.set_fault(DiskFault::Full);
     voter.store.write([Record::Whole]);
-    _ = timeout(BEAT, voter.store.flush()).await;
-    let is_answered = async |ask| timeout(BEAT, voter.answer(ask)).await.unwrap().is_some();
-    assert!(is_answered(Ask::Survey).await && !is_answered(Ask::Reserve(Era(1))).await);
+    _ = timeout(ANNOUNCE_INTERVAL, voter.store.flush()).await;
+    let is_answered = async |ask| timeout(ANNOUNCE_INTERVAL, voter.answer(ask)).await.unwrap().is_some();
+    assert!(
+        is_answered(RecoveryRequest::Survey).await && !is_answered(RecoveryRequest::Reserve(Era(1))).await
+    );
     assert_eq!(voter.handle(RaftRequest::Campaign).await, None);
     assert_eq!(voter.handle(RaftRequest::Leads).await, Some(encode(&false)));
 }
@@ -120,7 +126,7 @@ async fn a_snapshot_is_taken_only_without_gaps_and_from_the_latest_leader() {
         Some(reply.vote.leader_id.term)
     };
     voter.handle(RaftRequest::Vote(candidacy(7))).await;
-    sleep(BEAT / 10).await;
+    sleep(ANNOUNCE_INTERVAL / 10).await;
     assert_eq!((send(1, 0, 10).await, send(2, 10, 20).await), (Some(2), None));
     for (offset, end) in [(0, 10), (10, 20), (0, 10), (20, file.len())] {
         assert_eq!(send(2, offset, end).await, Some(2));

@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 
 use super::Voter;
 use super::challenge::CALL_TIMEOUT;
-use crate::advice::Leader;
-use crate::message::{RaftRequest, Request};
+use crate::liveness::Leader;
+use crate::message::{LogRequest, RaftRequest};
 
 /// The median of these counts, so that one stall doesn't.
 const CALLS: usize = 3;
@@ -20,12 +20,12 @@ const CALLS: usize = 3;
 const SLUGGISH_FACTOR: u32 = 2;
 const SLUGGISH_MARGIN: Duration = Duration::from_millis(10);
 const REST: Duration = Duration::from_millis(100);
-const FINDING_LASTS: Duration = Duration::from_millis(500);
+const VERDICT_LASTS: Duration = Duration::from_millis(500);
 /// It may be leading that makes a node slow. Then this bounds how often the leader changes.
-const SUCCESSORS_PEACE: Duration = Duration::from_secs(15);
+const SUCCESSOR_GRACE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy)]
-pub(super) struct Finding {
+pub(super) struct SlowLeader {
     sluggish: Leader,
     at: Instant,
 }
@@ -34,26 +34,29 @@ impl Voter {
     /// Runs only while reads are late.
     pub(super) async fn keep_timing_leader(&self) {
         loop {
-            self.suspicion.notified().await;
-            let recent = self.state.lock().finding.filter(|it| it.at.elapsed() < SUCCESSORS_PEACE);
-            if let Some(leader) = self.context.hearsay.leader()
+            self.read_is_late.notified().await;
+            let recent = self.state.lock().slow_leader.filter(|it| it.at.elapsed() < SUCCESSOR_GRACE);
+            if let Some(leader) = self.context.liveness.leader()
                 && recent.is_none_or(|it| it.sluggish == leader)
                 && let Some(is_sluggish) = self.is_far_slower(leader.node).await
             {
-                let finding = Finding { sluggish: leader, at: Instant::now() };
-                self.state.lock().finding = is_sluggish.then_some(finding);
+                let slow_leader = SlowLeader { sluggish: leader, at: Instant::now() };
+                self.state.lock().slow_leader = is_sluggish.then_some(slow_leader);
             }
             sleep(REST).await;
         }
     }
 
     pub(super) fn has_found_sluggish(&self, leader: Leader) -> bool {
-        self.state.lock().finding.is_some_and(|it| it.sluggish == leader && it.at.elapsed() < FINDING_LASTS)
+        self.state
+            .lock()
+            .slow_leader
+            .is_some_and(|it| it.sluggish == leader && it.at.elapsed() < VERDICT_LASTS)
     }
 
     /// `None` if there is nothing to compare. A leader that misses a call is left to the challenge.
     async fn is_far_slower(&self, leader: NodeId) -> Option<bool> {
-        let voters: Vec<NodeId> = self.context.hearsay.advice()?.membership.voter_ids().collect();
+        let voters: Vec<NodeId> = self.context.liveness.announcement()?.membership.voter_ids().collect();
         let others = voters.into_iter().filter(|&voter| voter != leader && voter != self.context.me);
         let others = join_all(others.map(|voter| self.time_calls(voter)));
         let (took, others) = tokio::join!(self.time_calls(leader), others);
@@ -64,7 +67,7 @@ impl Voter {
         let mut times = [Duration::ZERO; CALLS];
         for time in &mut times {
             let began = Instant::now();
-            self.context.ask::<bool>(voter, Request::Raft(RaftRequest::Leads), CALL_TIMEOUT).await.ok()?;
+            self.context.ask::<bool>(voter, LogRequest::Raft(RaftRequest::Leads), CALL_TIMEOUT).await.ok()?;
             *time = began.elapsed();
         }
         times.sort();

@@ -23,7 +23,7 @@ async fn longest_read(cluster: &Cluster, nodes: &[u32]) -> Duration {
         let mut longest = Duration::ZERO;
         while Instant::now() < end {
             let (began, least) = (Instant::now(), acknowledged.get());
-            assert!(cluster.log(node).fresh().await.unwrap().position() >= least);
+            assert!(cluster.log(node).read_index().await.unwrap().position() >= least);
             longest = longest.max(began.elapsed());
             sleep(Duration::from_millis(node.into())).await;
         }
@@ -115,7 +115,7 @@ async fn challenges_do_not_go_on_slowing_commits_where_all_nodes_are_far_apart()
         }
     };
     let read = async |node: u32| {
-        while cluster.log(node).fresh().await.is_ok() {
+        while cluster.log(node).read_index().await.is_ok() {
             sleep(Duration::from_millis(node.into())).await;
         }
     };
@@ -155,7 +155,7 @@ async fn steady_commits_cost_nodes_deep_in_the_tree_no_more_calls_and_a_lone_one
     for name in 0..200 {
         pace.tick().await;
         numbers.push(cluster.create(1, name).await.unwrap());
-        assert!(name < 20 || cluster.log(8).ledger().position() >= numbers[name - 20]);
+        assert!(name < 20 || cluster.log(8).cluster_state().position() >= numbers[name - 20]);
     }
     let calls = cluster.calls_by(8).len() - before;
     assert!(calls <= 30, "{calls} calls in 10 s");
@@ -163,7 +163,7 @@ async fn steady_commits_cost_nodes_deep_in_the_tree_no_more_calls_and_a_lone_one
     sleep(Duration::from_millis(2250)).await;
     let number = cluster.create(1, "lone").await.unwrap();
     sleep(Duration::from_millis(120)).await;
-    assert!(cluster.log(8).ledger().position() >= number);
+    assert!(cluster.log(8).cluster_state().position() >= number);
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_consensus::{Config, Log, Settings};
 use tideline_model::{NodeId, Result, Snapshot, VersionRange};
-use tideline_runtime::{Host, MemoryDisk};
+use tideline_runtime::{Env, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Network, NoReply, Service};
 use tokio::time::{Instant, sleep, timeout};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 const LATENCY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
-struct Wires {
+struct NetworkState {
     /// Each running node, and which start of it that is.
     running: BTreeMap<NodeId, (u64, Arc<Log>)>,
     cut_off: BTreeSet<NodeId>,
@@ -33,36 +33,36 @@ struct Wires {
     calls: Vec<(NodeId, NodeId)>,
 }
 
-struct Plug {
+struct TestNetwork {
     me: NodeId,
     start: u64,
-    wires: Arc<Mutex<Wires>>,
+    network_state: Arc<Mutex<NetworkState>>,
 }
 
-impl Plug {
+impl TestNetwork {
     fn reach(&self, to: NodeId) -> Option<(u64, Arc<Log>)> {
-        let wires = self.wires.lock();
-        let is_running = wires.running.get(&self.me).is_some_and(|(start, _)| *start == self.start);
-        let is_connected = wires.cut_off.contains(&self.me) == wires.cut_off.contains(&to);
-        let is_heard =
-            wires.muted != Some(self.me) && !wires.broken.contains(&(self.me.min(to), self.me.max(to)));
-        wires.running.get(&to).filter(|_| is_running && is_connected && is_heard).cloned()
+        let network_state = self.network_state.lock();
+        let is_running = network_state.running.get(&self.me).is_some_and(|(start, _)| *start == self.start);
+        let is_connected = network_state.cut_off.contains(&self.me) == network_state.cut_off.contains(&to);
+        let is_heard = network_state.muted != Some(self.me)
+            && !network_state.broken.contains(&(self.me.min(to), self.me.max(to)));
+        network_state.running.get(&to).filter(|_| is_running && is_connected && is_heard).cloned()
     }
 
     async fn carry(&self, to: NodeId, bytes: usize) {
-        let per_byte = self.wires.lock().slow_links.get(&to).copied();
+        let per_byte = self.network_state.lock().slow_links.get(&to).copied();
         if let Some(per_byte) = per_byte {
             sleep(per_byte * bytes as u32).await;
         }
     }
 
     fn latency(&self, from: NodeId) -> Duration {
-        LATENCY + self.wires.lock().delays.get(&from).copied().unwrap_or_default()
+        LATENCY + self.network_state.lock().delays.get(&from).copied().unwrap_or_default()
     }
 }
 
 #[async_trait]
-impl Network for Plug {
+impl Network for TestNetwork {
     fn me(&self) -> NodeId {
         self.me
     }
@@ -70,7 +70,7 @@ impl Network for Plug {
     fn introduce(&self, _: NodeId, _: &str) {}
 
     async fn call(&self, to: NodeId, _: Service, request: Bytes, limit: Duration) -> Result<Bytes, NoReply> {
-        self.wires.lock().calls.push((self.me, to));
+        self.network_state.lock().calls.push((self.me, to));
         let exchange = async {
             sleep(self.latency(self.me)).await;
             self.carry(to, request.len()).await;
@@ -88,29 +88,29 @@ impl Network for Plug {
 }
 
 pub struct Cluster {
-    wires: Arc<Mutex<Wires>>,
+    network_state: Arc<Mutex<NetworkState>>,
     founders: u32,
     pub voters: usize,
     pub settings: Settings,
     /// What the nodes that start from now on support.
     pub versions: VersionRange,
     pub disks: BTreeMap<u32, MemoryDisk>,
-    pub marks: BTreeMap<u32, MemoryDisk>,
+    pub bootstrap_disk: BTreeMap<u32, MemoryDisk>,
     /// Counts starts, and seeds each.
     draw: u64,
 }
 
 impl Cluster {
     pub fn new(founders: u32, seed: u64) -> Self {
-        let (wires, disks, marks) = Default::default();
+        let (network_state, disks, bootstrap_disk) = Default::default();
         Self {
-            wires,
+            network_state,
             founders,
             voters: founders as usize,
             settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
             disks,
-            marks,
+            bootstrap_disk,
             draw: seed << 16,
         }
     }
@@ -129,19 +129,19 @@ impl Cluster {
             me: NodeSpec { id, machine: name.clone(), name, ..NodeSpec::default() },
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
             voters: self.voters,
-            marks: Arc::new(self.marks.entry(node).or_default().clone()),
+            bootstrap_disk: Arc::new(self.bootstrap_disk.entry(node).or_default().clone()),
             settings: Settings { versions: self.versions, ..self.settings.clone() },
         };
-        let host = Host::simulated(Arc::new(self.disks.entry(node).or_default().clone()), self.draw);
-        let plug = Plug { me: id, start: self.draw, wires: self.wires.clone() };
-        let log = Log::start(host, Arc::new(plug), config);
-        self.wires.lock().running.insert(id, (self.draw, log));
+        let env = Env::simulated(Arc::new(self.disks.entry(node).or_default().clone()), self.draw);
+        let network = TestNetwork { me: id, start: self.draw, network_state: self.network_state.clone() };
+        let log = Log::start(env, Arc::new(network), config);
+        self.network_state.lock().running.insert(id, (self.draw, log));
     }
 
     /// With a loss of power.
     pub fn crash(&mut self, node: u32) {
-        self.wires.lock().running.remove(&NodeId(node));
-        for disks in [&mut self.disks, &mut self.marks] {
+        self.network_state.lock().running.remove(&NodeId(node));
+        for disks in [&mut self.disks, &mut self.bootstrap_disk] {
             disks.insert(node, disks[&node].after_power_loss(self.draw));
         }
     }
@@ -154,35 +154,41 @@ impl Cluster {
 
     /// From the rest, but not from each other.
     pub fn cut_off(&self, nodes: &[u32]) {
-        self.wires.lock().cut_off = nodes.iter().copied().map(NodeId).collect();
+        self.network_state.lock().cut_off = nodes.iter().copied().map(NodeId).collect();
     }
 
     pub fn mute(&self, node: Option<u32>) {
-        self.wires.lock().muted = node.map(NodeId);
+        self.network_state.lock().muted = node.map(NodeId);
     }
 
     pub fn break_link(&self, one: u32, other: u32) {
-        self.wires.lock().broken.insert((NodeId(one.min(other)), NodeId(one.max(other))));
+        self.network_state.lock().broken.insert((NodeId(one.min(other)), NodeId(one.max(other))));
     }
 
     pub fn delay(&self, node: u32, by: Duration) {
-        self.wires.lock().delays.insert(NodeId(node), by);
+        self.network_state.lock().delays.insert(NodeId(node), by);
     }
 
     pub fn slow_down(&self, node: u32, bytes_per_second: u32) {
-        self.wires.lock().slow_links.insert(NodeId(node), Duration::from_secs(1) / bytes_per_second);
+        self.network_state.lock().slow_links.insert(NodeId(node), Duration::from_secs(1) / bytes_per_second);
     }
 
     pub fn calls_by(&self, node: u32) -> Vec<u32> {
-        self.wires.lock().calls.iter().filter(|(from, _)| from.0 == node).map(|(_, to)| to.0).collect()
+        self.network_state
+            .lock()
+            .calls
+            .iter()
+            .filter(|(from, _)| from.0 == node)
+            .map(|(_, to)| to.0)
+            .collect()
     }
 
     pub fn log(&self, node: u32) -> Arc<Log> {
-        self.wires.lock().running[&NodeId(node)].1.clone()
+        self.network_state.lock().running[&NodeId(node)].1.clone()
     }
 
     pub fn logs(&self) -> Vec<Arc<Log>> {
-        self.wires.lock().running.values().map(|(_, log)| log.clone()).collect()
+        self.network_state.lock().running.values().map(|(_, log)| log.clone()).collect()
     }
 
     pub fn leader(&self) -> u32 {
@@ -208,13 +214,15 @@ impl Cluster {
         Ok(self.log(node).commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await??)
     }
 
-    /// Every node must read the same ledger, with this many collections.
+    /// Every node must read the same cluster state, with this many collections.
     pub async fn expect_collections(&self, count: usize) {
         self.wait_ready().await;
         let mut seen = Vec::new();
         for log in self.logs() {
-            let ledger = log.fresh().await.unwrap();
-            seen.push(ledger.collections().map(|each| (each.id, each.name.clone())).collect::<Vec<_>>());
+            let cluster_state = log.read_index().await.unwrap();
+            seen.push(
+                cluster_state.collections().map(|each| (each.id, each.name.clone())).collect::<Vec<_>>(),
+            );
         }
         assert!(seen.iter().all(|each| *each == seen[0] && each.len() == count), "{seen:?}");
     }

@@ -8,7 +8,7 @@ mod upgrades;
 use std::time::Duration;
 
 use tideline_model::{ErrorCode, NodeId};
-use tideline_runtime::{Disk, Fault, MemoryDisk};
+use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use tideline_state::Command;
 use tokio::time::{Instant, sleep};
 
@@ -27,7 +27,7 @@ async fn every_node_commits_and_reads_through_compaction_and_total_power_loss() 
         let mut cluster = Cluster::ready(voters, nodes, 0).await;
         for round in 0..60 {
             let number = cluster.create(round % nodes + 1, round).await.unwrap();
-            assert!(cluster.log((round + 1) % nodes + 1).fresh().await.unwrap().position() >= number);
+            assert!(cluster.log((round + 1) % nodes + 1).read_index().await.unwrap().position() >= number);
         }
         assert!(cluster.disks[&1].read("log/snapshot").unwrap().is_some(), "nothing was compacted");
         (1..=nodes).for_each(|node| cluster.crash(node));
@@ -44,10 +44,10 @@ async fn a_lost_leader_is_replaced_within_two_simulated_seconds() {
         let (leader, began) = (cluster.leader(), Instant::now());
         cluster.cut_off(&[leader]);
         for node in others(6, leader) {
-            cluster.log(node).fresh().await.unwrap();
+            cluster.log(node).read_index().await.unwrap();
         }
         assert!(began.elapsed() < Duration::from_secs(2), "seed {seed}: {:?}", began.elapsed());
-        assert_eq!(cluster.log(leader).fresh().await.unwrap_err().code, ErrorCode::NoQuorum);
+        assert_eq!(cluster.log(leader).read_index().await.unwrap_err().code, ErrorCode::NoQuorum);
         assert_eq!(cluster.create(leader, "refused").await.unwrap_err().code, ErrorCode::NoQuorum);
     }
 }
@@ -66,7 +66,7 @@ async fn a_forgetful_voter_does_not_decide_an_election() {
         cluster.cut_off(&[leader]);
         cluster.restart_on(forgetful, old);
         sleep(A_WHILE).await;
-        assert_eq!(cluster.log(behind).fresh().await.unwrap_err().code, ErrorCode::NoQuorum);
+        assert_eq!(cluster.log(behind).read_index().await.unwrap_err().code, ErrorCode::NoQuorum);
         cluster.cut_off(&[]);
         cluster.expect_collections(40).await;
     }
@@ -107,7 +107,7 @@ async fn founding_survives_a_power_loss_after_any_disk_operation() {
         cluster
             .disks
             .iter()
-            .for_each(|(&node, disk)| disk.set_fault(Fault::StopAfter(steps / u64::from(node))));
+            .for_each(|(&node, disk)| disk.set_fault(DiskFault::StopAfter(steps / u64::from(node))));
         sleep(Duration::from_secs(2)).await;
         (1..=voters).for_each(|node| cluster.crash(node));
         (1..=voters).for_each(|node| cluster.start(node));
@@ -117,14 +117,14 @@ async fn founding_survives_a_power_loss_after_any_disk_operation() {
 
 #[tokio::test(start_paused = true)]
 async fn failing_disks_refuse_writes_by_name_but_not_reads() {
-    for (voters, fault) in [(1, Fault::Full), (1, Fault::FailingSync), (3, Fault::Full)] {
+    for (voters, fault) in [(1, DiskFault::Full), (1, DiskFault::FailingSync), (3, DiskFault::Full)] {
         let mut cluster = Cluster::ready(voters, voters, 0).await;
         cluster.disks.values().for_each(|disk| disk.set_fault(fault));
         assert_eq!(cluster.create(1, "doubtful").await.unwrap_err().code, ErrorCode::OutcomeUnknown);
         assert_eq!(cluster.create(1, "refused").await.unwrap_err().code, ErrorCode::DiskFull);
         sleep(A_WHILE).await;
-        assert_eq!(cluster.log(1).fresh().await.unwrap().collections().count(), 0);
-        cluster.disks.values().for_each(|disk| disk.set_fault(Fault::None));
+        assert_eq!(cluster.log(1).read_index().await.unwrap().collections().count(), 0);
+        cluster.disks.values().for_each(|disk| disk.set_fault(DiskFault::None));
         cluster.wait_ready().await;
         cluster.create(1, "doubtful").await.unwrap();
         (1..=voters).for_each(|node| cluster.crash(node));
@@ -137,11 +137,11 @@ async fn failing_disks_refuse_writes_by_name_but_not_reads() {
 async fn a_voter_that_starts_on_a_full_disk_says_so() {
     let mut cluster = Cluster::ready(1, 1, 0).await;
     cluster.crash(1);
-    cluster.disks[&1].set_fault(Fault::Full);
+    cluster.disks[&1].set_fault(DiskFault::Full);
     cluster.start(1);
     sleep(A_WHILE).await;
     assert!(cluster.log(1).status().waiting_for.unwrap().starts_with("its disk"));
-    cluster.disks[&1].set_fault(Fault::None);
+    cluster.disks[&1].set_fault(DiskFault::None);
     cluster.wait_ready().await;
 }
 
@@ -149,12 +149,12 @@ async fn a_voter_that_starts_on_a_full_disk_says_so() {
 async fn a_leader_with_a_full_disk_hands_over() {
     let cluster = Cluster::ready(3, 3, 0).await;
     let leader = cluster.leader();
-    cluster.disks[&leader].set_fault(Fault::Full);
+    cluster.disks[&leader].set_fault(DiskFault::Full);
     _ = cluster.create(leader, "first").await;
     cluster.wait_for("another leader", |log| log.status().leader.is_some_and(|now| now.0 != leader)).await;
     cluster.create(leader, "second").await.unwrap();
     assert!(!cluster.log(leader).is_ready());
-    cluster.disks[&leader].set_fault(Fault::None);
+    cluster.disks[&leader].set_fault(DiskFault::None);
     cluster.expect_collections(2).await;
 }
 
@@ -187,7 +187,7 @@ async fn three_voters_grow_to_five_and_the_leader_ticks() {
     cluster.voters = 5;
     (1..=5).for_each(|node| cluster.start(node));
     cluster.wait_for("five voters", |log| log.status().voters.len() == 5 && log.is_ready()).await;
-    cluster.wait_for("ticks", |log| log.ledger().ticks() >= 3).await;
+    cluster.wait_for("ticks", |log| log.cluster_state().ticks() >= 3).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -207,26 +207,26 @@ async fn former_voters_do_not_revive_their_old_group() {
     cluster.start(1);
     sleep(A_WHILE).await;
     for node in 1..=3 {
-        assert_eq!(cluster.log(node).fresh().await.unwrap_err().code, ErrorCode::NoQuorum);
+        assert_eq!(cluster.log(node).read_index().await.unwrap_err().code, ErrorCode::NoQuorum);
         assert!(cluster.create(node, "forked").await.is_err());
     }
     cluster.cut_off(&[]);
     cluster.expect_collections(1).await;
-    assert!(cluster.log(1).ledger().collection("kept").is_ok());
+    assert!(cluster.log(1).cluster_state().collection("kept").is_ok());
 }
 
 /// 1. Node 3 lags while node 2 is replaced, and the others are slow to write their marks.
 /// 2. Node 1 gets an old disk and node 2 an empty one, so none of the founders knows of node 4.
 #[tokio::test(start_paused = true)]
-async fn a_change_of_voters_is_not_forgotten_before_it_is_marked() {
+async fn a_change_of_voters_is_not_forgotten_before_it_is_recorded() {
     let mut cluster = Cluster::ready(3, 4, 0).await;
     let old = cluster.disks[&1].copy();
     cluster.log(1).commit(Command::DrainNode { node: NodeId(2), draining: true }).await.unwrap().unwrap();
     cluster.crash(3);
-    [1, 2].iter().for_each(|node| cluster.marks[node].set_fault(Fault::Full));
+    [1, 2].iter().for_each(|node| cluster.bootstrap_disk[node].set_fault(DiskFault::Full));
     sleep(A_WHILE).await;
     if cluster.log(1).status().voters.contains(&NodeId(2)) {
-        [1, 2].iter().for_each(|node| cluster.marks[node].set_fault(Fault::None));
+        [1, 2].iter().for_each(|node| cluster.bootstrap_disk[node].set_fault(DiskFault::None));
         cluster.wait_for("a new voter", |log| !log.status().voters.contains(&NodeId(2))).await;
     }
     cluster.create(4, "kept").await.unwrap();
@@ -260,7 +260,7 @@ async fn a_voter_that_is_no_seed_is_found_by_those_that_forgot_it() {
 async fn founding_waits_until_every_seed_has_saved_the_first_entry() {
     let mut cluster = Cluster::new(3, 0);
     (1..=3).for_each(|node| cluster.start(node));
-    cluster.disks[&3].set_fault(Fault::FailingSync);
+    cluster.disks[&3].set_fault(DiskFault::FailingSync);
     sleep(A_WHILE).await;
     cluster.mute(Some(3));
     cluster.restart_on(3, MemoryDisk::default());
@@ -291,7 +291,7 @@ async fn a_node_that_ran_through_a_forced_recovery_reads_nothing_until_it_starts
     assert_ne!(cluster.log(4).lineage(), cluster.log(1).lineage());
     cluster.cut_off(&[]);
     sleep(A_WHILE).await;
-    assert!(cluster.log(4).fresh().await.is_err());
+    assert!(cluster.log(4).read_index().await.is_err());
     cluster.crash(4);
     cluster.start(4);
     cluster.expect_collections(0).await;

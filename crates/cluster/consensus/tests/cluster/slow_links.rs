@@ -42,14 +42,14 @@ async fn returns_after(absent: u32, settings: Settings, commands: impl IntoItera
         }
         assert!(began.elapsed() < Duration::from_secs(60), "{:?}", cluster.log(absent).status());
     }
-    assert_eq!(cluster.log(absent).fresh().await.unwrap(), cluster.log(1).ledger());
+    assert_eq!(cluster.log(absent).read_index().await.unwrap(), cluster.log(1).cluster_state());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_ledger_arrives_in_pieces() {
+async fn a_large_cluster_state_arrives_in_pieces() {
     let commands =
         [large_command(0, 800)].into_iter().chain((0..10).map(|id| Command::Expire(Snapshot(1000 + id))));
-    returns_after(4, Settings { feed_commands: 8, ..Settings::default() }, commands).await;
+    returns_after(4, Settings { tail_commands: 8, ..Settings::default() }, commands).await;
 }
 
 #[tokio::test(start_paused = true)]

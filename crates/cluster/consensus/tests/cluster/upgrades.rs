@@ -15,7 +15,7 @@ async fn install(cluster: &mut Cluster, node: u32, newest: Version) {
     cluster.start(node);
     cluster.wait_ready().await;
     let (log, node) = (cluster.log(node), NodeId(node));
-    let replaces = log.fresh().await.unwrap().incarnation(node);
+    let replaces = log.read_index().await.unwrap().incarnation(node);
     log.commit(Command::Register { node, replaces, nonce: 0, supports: newest }).await.unwrap().unwrap();
 }
 
@@ -34,7 +34,7 @@ async fn a_feature_is_refused_by_name_until_the_last_node_is_upgraded() {
     }
     install(&mut cluster, 4, NEXT).await;
     cluster.log(1).require_version(NEXT, "sorting").await.unwrap();
-    assert_eq!(cluster.log(4).fresh().await.unwrap().version(), NEXT);
+    assert_eq!(cluster.log(4).read_index().await.unwrap().version(), NEXT);
 }
 
 #[tokio::test(start_paused = true)]
@@ -45,5 +45,5 @@ async fn a_node_may_go_back_until_something_new_has_been_used() {
     }
     install(&mut cluster, 2, TODAY).await;
     assert!(cluster.log(1).commit(Command::RaiseVersion(NEXT)).await.unwrap().is_err());
-    assert_eq!(cluster.log(2).fresh().await.unwrap().version(), TODAY);
+    assert_eq!(cluster.log(2).read_index().await.unwrap().version(), TODAY);
 }

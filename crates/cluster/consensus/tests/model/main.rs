@@ -121,7 +121,7 @@ fn growing_to_five_voters_survives_an_old_disk() {
 
 #[test]
 fn a_bare_majority_is_not_enough_with_an_old_disk() {
-    breaks(ONE_OLD, Rule::DoubtOldDisks);
+    breaks(ONE_OLD, Rule::AllowForOldDisks);
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn every_empty_disk_must_be_counted() {
 }
 
 #[test]
-fn the_founding_mark_is_needed() {
+fn the_bootstrap_state_is_needed() {
     breaks(ALL_WIPED, Rule::FoundOnce);
 }
 
@@ -150,13 +150,13 @@ fn logs_must_be_read_after_the_fence() {
 }
 
 #[test]
-fn no_vote_may_go_to_a_log_below_the_floor() {
-    breaks(ONE_OLD, Rule::VoteAboveFloor);
+fn no_vote_may_go_to_a_log_below_the_target() {
+    breaks(ONE_OLD, Rule::VoteAboveTarget);
 }
 
 #[test]
-fn no_log_below_the_floor_may_campaign() {
-    breaks(ONE_OLD, Rule::CampaignAboveFloor);
+fn no_log_below_the_target_may_campaign() {
+    breaks(ONE_OLD, Rule::CampaignAboveTarget);
 }
 
 #[test]
@@ -170,6 +170,6 @@ fn halfway_through_a_change_the_incoming_voters_must_answer() {
 }
 
 #[test]
-fn a_change_must_be_marked_before_the_next_is_acknowledged() {
-    breaks(FORMER_VOTER_WIPED, Rule::MarkChanges);
+fn a_change_must_be_recorded_before_the_next_is_acknowledged() {
+    breaks(FORMER_VOTER_WIPED, Rule::RecordChanges);
 }

@@ -1,6 +1,8 @@
 //! One node of the model, and what it tells a voter that recovers.
 
-use tideline_consensus::recovery::{Ask, Era, Floor, Memory, Report, Reports, Tip};
+use tideline_consensus::recovery::{
+    Era, Integrity, RecoveryRequest, RecoveryTarget, Tip, VoterReport, VoterReports,
+};
 use tideline_model::NodeId;
 
 use crate::scope::{Nodes, Rule, Scope, Stage, ids};
@@ -50,7 +52,7 @@ impl Store {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
-    Recovering(Ask, Reports),
+    Recovering(RecoveryRequest, VoterReports),
     Follower,
     /// With those who have granted their votes.
     Candidate(Nodes),
@@ -62,24 +64,24 @@ pub enum Role {
 pub struct Node {
     pub store: Store,
     /// The least that it can be. A real node also raises it on hearsay, which only refuses more.
-    pub mark: Tip,
+    pub committed_membership: Tip,
     pub role: Role,
-    pub floor: Option<Floor>,
+    pub target: Option<RecoveryTarget>,
     /// Used only when [`Rule::ReadLogsAfterFence`] is out.
     pub surveyed_tip: Option<Tip>,
 }
 
 impl Node {
-    pub fn new(store: Store, mark: Tip, role: Role) -> Self {
-        Self { store, mark, role, floor: None, surveyed_tip: None }
+    pub fn new(store: Store, committed_membership: Tip, role: Role) -> Self {
+        Self { store, committed_membership, role, target: None, surveyed_tip: None }
     }
 
     pub fn is_running(&self) -> bool {
         !matches!(self.role, Role::Recovering(..))
     }
 
-    pub fn admits(&self, log: Option<Tip>) -> bool {
-        self.floor.is_none_or(|floor| floor.admits(log))
+    pub fn is_reached_by(&self, log: Option<Tip>) -> bool {
+        self.target.is_none_or(|target| target.is_reached_by(log))
     }
 
     pub fn raise_vote(&mut self, vote: Vote) {
@@ -92,50 +94,52 @@ impl Node {
     }
 
     pub fn settle(&mut self) {
-        if self.admits(self.store.tip()) {
-            (self.floor, self.store.whole) = (None, true);
+        if self.is_reached_by(self.store.tip()) {
+            (self.target, self.store.whole) = (None, true);
         }
     }
 
     /// A change of members is only proposed once the one before it is committed.
-    pub fn mark_the_change_before_last(&mut self) {
+    pub fn record_the_change_before_last(&mut self) {
         let committed = self.store.start_of(self.store.stage().saturating_sub(1));
-        self.mark = self.mark.max(self.store.tip_at(committed));
+        self.committed_membership = self.committed_membership.max(self.store.tip_at(committed));
     }
 
-    pub fn memory(&self) -> Memory {
-        match (self.is_running() && self.floor.is_none(), self.store.whole) {
-            (true, _) => Memory::Sound,
-            (false, true) => Memory::Doubtful,
-            (false, false) => Memory::Lost,
+    pub fn integrity(&self) -> Integrity {
+        match (self.is_running() && self.target.is_none(), self.store.whole) {
+            (true, _) => Integrity::Verified,
+            (false, true) => Integrity::Unverified,
+            (false, false) => Integrity::Lost,
         }
     }
 
-    pub fn answer(&mut self, ask: Ask, scope: &Scope) -> Report {
+    pub fn answer(&mut self, ask: RecoveryRequest, scope: &Scope) -> VoterReport {
         let (mut claimed_reserve, mut claimed_fence) = (Era(0), Era(0));
         match ask {
-            Ask::Survey if !scope.keeps(Rule::ReadLogsAfterFence) => self.surveyed_tip = self.store.tip(),
-            Ask::Survey => {}
-            Ask::Reserve(era) if !scope.keeps(Rule::Reserve) => claimed_reserve = era,
-            Ask::Reserve(era) => self.store.reserved = self.store.reserved.max(era),
-            Ask::Fence(era) if !scope.keeps(Rule::Fence) => claimed_fence = era,
-            Ask::Fence(era) => self.raise_vote((era.first_term(), 0)),
+            RecoveryRequest::Survey if !scope.keeps(Rule::ReadLogsAfterFence) => {
+                self.surveyed_tip = self.store.tip()
+            }
+            RecoveryRequest::Survey => {}
+            RecoveryRequest::Reserve(era) if !scope.keeps(Rule::Reserve) => claimed_reserve = era,
+            RecoveryRequest::Reserve(era) => self.store.reserved = self.store.reserved.max(era),
+            RecoveryRequest::Fence(era) if !scope.keeps(Rule::Fence) => claimed_fence = era,
+            RecoveryRequest::Fence(era) => self.raise_vote((era.first_term(), 0)),
         }
         let groups = match scope.voting_groups(self.store.stage()) {
             [_, incoming] if !scope.keeps(Rule::AskOutgoingVoters) => vec![*incoming],
             [outgoing, _] if !scope.keeps(Rule::AskIncomingVoters) => vec![*outgoing],
             groups => groups.to_vec(),
         };
-        Report {
-            mark: match scope.without {
+        VoterReport {
+            committed_membership: match scope.without {
                 Some(Rule::FoundOnce) => None,
-                Some(Rule::MarkChanges) => Some(Tip::FIRST),
-                _ => Some(self.mark),
+                Some(Rule::RecordChanges) => Some(Tip::FIRST),
+                _ => Some(self.committed_membership),
             },
-            memory: match self.memory() {
-                Memory::Doubtful if !scope.keeps(Rule::DoubtOldDisks) => Memory::Sound,
-                Memory::Lost if !scope.keeps(Rule::CountEmptyDisks) => Memory::Doubtful,
-                memory => memory,
+            integrity: match self.integrity() {
+                Integrity::Unverified if !scope.keeps(Rule::AllowForOldDisks) => Integrity::Verified,
+                Integrity::Lost if !scope.keeps(Rule::CountEmptyDisks) => Integrity::Unverified,
+                integrity => integrity,
             },
             reserved: self.store.reserved.max(claimed_reserve),
             fenced: Era::of(self.store.vote.0).max(claimed_fence),

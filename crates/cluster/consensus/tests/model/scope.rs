@@ -7,17 +7,17 @@ use tideline_model::NodeId;
 /// A rule is taken out by making the nodes around the production code lie or shirk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    DoubtOldDisks,
+    AllowForOldDisks,
     CountEmptyDisks,
     FoundOnce,
     Reserve,
     Fence,
     ReadLogsAfterFence,
-    VoteAboveFloor,
-    CampaignAboveFloor,
+    VoteAboveTarget,
+    CampaignAboveTarget,
     AskOutgoingVoters,
     AskIncomingVoters,
-    MarkChanges,
+    RecordChanges,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

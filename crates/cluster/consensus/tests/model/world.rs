@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
-use tideline_consensus::recovery::{Ask, Memory, Recovery, Reports, Step, Tip};
+use tideline_consensus::recovery::{Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReports};
 
 use crate::node::{Entry, Node, Role, Store};
 use crate::scope::{Disk, Nodes, Rule, Scope, Stage, each, has, id, ids};
@@ -46,7 +46,7 @@ impl Scope {
         // Former voters don't count, for they never do.
         let counts = |node, disk| disk != Disk::Same && has(self.members(world.committed_stage()), node);
         let is_behind = |&&(other, disk): &&(usize, Disk)| {
-            other != node && counts(other, disk) && world.nodes[other].memory() != Memory::Sound
+            other != node && counts(other, disk) && world.nodes[other].integrity() != Integrity::Verified
         };
         let mut behind = self.restarts[..world.restarts].iter().filter(is_behind);
         if counts(node, disk) && behind.any(|&(_, earlier)| earlier == Disk::Old || disk == Disk::Old) {
@@ -58,7 +58,11 @@ impl Scope {
             Disk::Old => Store::founded(),
             Disk::Empty => Store::default(),
         };
-        *node = Node::new(store, node.mark, Role::Recovering(Ask::Survey, Reports::new()));
+        *node = Node::new(
+            store,
+            node.committed_membership,
+            Role::Recovering(RecoveryRequest::Survey, VoterReports::new()),
+        );
         world.restarts += 1;
         Some(())
     }
@@ -76,14 +80,14 @@ impl Scope {
         node.role = match recovery.next(ask, &reports) {
             None if is_open => Role::Recovering(ask, reports),
             // An outsider asks again whenever some node takes it for a member.
-            None | Some(Step::Outside) => Role::Recovering(ask, Reports::new()),
-            Some(Step::Ask(next)) => Role::Recovering(next, Reports::new()),
-            Some(Step::Found) => {
+            None | Some(RecoveryStep::Outside) => Role::Recovering(ask, VoterReports::new()),
+            Some(RecoveryStep::Ask(next)) => Role::Recovering(next, VoterReports::new()),
+            Some(RecoveryStep::Found) => {
                 node.store = Store::founded();
-                Role::Recovering(Ask::Survey, Reports::new())
+                Role::Recovering(RecoveryRequest::Survey, VoterReports::new())
             }
-            Some(Step::Start(floor)) => {
-                node.floor = Some(floor);
+            Some(RecoveryStep::Start(target)) => {
+                node.target = Some(target);
                 node.settle();
                 Role::Follower
             }
@@ -93,7 +97,7 @@ impl Scope {
 
     fn campaign(&self, world: &mut World, candidate: usize) -> Option<()> {
         let node = &mut world.nodes[candidate];
-        let is_fit = node.admits(node.store.tip()) || !self.keeps(Rule::CampaignAboveFloor);
+        let is_fit = node.is_reached_by(node.store.tip()) || !self.keeps(Rule::CampaignAboveTarget);
         let is_voter = has(self.voters(node.store.log.last()?.stage), candidate);
         if !node.is_running() || !is_fit || !is_voter || world.campaigns == self.campaigns {
             return None;
@@ -111,8 +115,8 @@ impl Scope {
             return None;
         }
         receiver.raise_vote(vote);
-        let may_vote =
-            tip >= receiver.store.tip() && (receiver.admits(tip) || !self.keeps(Rule::VoteAboveFloor));
+        let may_vote = tip >= receiver.store.tip()
+            && (receiver.is_reached_by(tip) || !self.keeps(Rule::VoteAboveTarget));
         match &mut sender.role {
             Role::Candidate(grants) if may_vote && has(self.voters(stage), to) => {
                 *grants |= 1 << to;
@@ -125,7 +129,7 @@ impl Scope {
             Role::Leader(acks) if has(self.members(stage), to) => {
                 *acks |= 1 << to;
                 receiver.store.log.clone_from(&sender.store.log);
-                receiver.mark_the_change_before_last();
+                receiver.record_the_change_before_last();
                 receiver.settle();
                 if self.is_majority(*acks, stage) {
                     world.committed.insert(sender.store.log.clone());
@@ -145,7 +149,7 @@ impl Scope {
         let last_change = &node.store.log[..=node.store.start_of(last.stage)];
         world.committed.iter().find(|log| log.starts_with(last_change))?;
         node.store.log.push(Entry { stage: last.stage + 1, ..last });
-        node.mark_the_change_before_last();
+        node.record_the_change_before_last();
         node.role = Role::Leader(1 << leader);
         Some(())
     }

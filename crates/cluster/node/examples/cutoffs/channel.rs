@@ -38,7 +38,7 @@ impl Channel {
         match (self, order) {
             (Channel::Unaided, Order::Ask(mut ask)) => {
                 if let Pruning::Advised { shards, .. } = &mut ask.pruning {
-                    *shards = ask.parts.len() as u32;
+                    *shards = ask.shard_requests.len() as u32;
                 }
                 network.send(to, encode(&Frame::Order(attempt, Order::Ask(ask))));
             }

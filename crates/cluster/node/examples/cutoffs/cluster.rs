@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tideline_corpus::Corpus;
 use tideline_model::NodeId;
 use tideline_node::{Config, Node, Settings};
-use tideline_runtime::{Host, MemoryDisk};
+use tideline_runtime::{Env, MemoryDisk};
 use tideline_scan::Engine;
 use tideline_state::{CollectionSpec, NodeSpec};
 use tideline_transport::LocalHub;
@@ -39,10 +39,10 @@ impl Cluster {
         let (hub, engine, folder) = (LocalHub::default(), Engine::new(SCAN_THREADS), tempfile::tempdir()?);
         let (mut nodes, channel) = (Vec::new(), Arc::new(RwLock::new(Channel::PLAIN)));
         for id in (1..=size).map(NodeId) {
-            let (host, channel) = (Host::real(folder.path().join(id.to_string()))?, channel.clone());
+            let (env, channel) = (Env::real(folder.path().join(id.to_string()))?, channel.clone());
             let network =
                 hub.join(id).intercepted(move |plain, to, frame| channel.read().carry(plain, to, frame));
-            let node = Node::start(host, network.clone(), config(id, engine.clone()));
+            let node = Node::start(env, network.clone(), config(id, engine.clone()));
             network.serve(node.clone());
             nodes.push(node);
         }
@@ -94,7 +94,7 @@ fn config(id: NodeId, engine: Engine) -> Config {
         me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
         seeds: [(NodeId(1), "n1".into())].into(),
         voters: 1,
-        marks: Arc::new(MemoryDisk::default()),
+        bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine,
         settings,
     }

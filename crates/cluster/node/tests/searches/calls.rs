@@ -5,20 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_consensus::message::Request;
+use tideline_consensus::message::LogRequest;
 use tideline_model::{
     Change, Document, ErrorCode, NodeId, Ranking, Result, Search, Snapshot, TextQuery, Write,
 };
 use tideline_transport::{Service, decode};
 use tokio::time::Instant;
 
-use crate::cluster::{CASES, Call, Cluster, Fate};
+use crate::cluster::{CASES, Call, Cluster, Delivery};
 use crate::relays::{COORDINATOR, NODES, WITHOUT_SHARDS, is_on_the_grid};
 
 const WRITER: NodeId = NodeId(COORDINATOR as u32 + 1);
 
-fn is_parcel(call: &Call) -> bool {
-    call.service == Service::Log && matches!(decode(&call.request), Some(Request::Forward(_)))
+fn is_forwarded(call: &Call) -> bool {
+    call.service == Service::Log && matches!(decode(&call.request), Some(LogRequest::Forward(_)))
 }
 
 /// To every shard, and of about so many bytes. Searches are not checked after it.
@@ -34,10 +34,10 @@ fn watch_calls(cluster: &Cluster) -> Arc<Mutex<BTreeSet<(u32, u32)>>> {
     let links = Arc::new(Mutex::new(BTreeSet::new()));
     let seen = links.clone();
     cluster.decide_calls(move |call| {
-        if is_parcel(call) || call.service != Service::Log {
+        if is_forwarded(call) || call.service != Service::Log {
             seen.lock().insert((call.from.0, call.to.0));
         }
-        Fate::Arrives
+        Delivery::Arrives
     });
     links
 }
@@ -63,16 +63,16 @@ async fn a_write_goes_round_a_silent_relay_and_direct_if_none_is_left() {
     let links = Arc::new(Mutex::new(BTreeSet::new()));
     let seen = links.clone();
     cluster.decide_calls(move |call| {
-        seen.lock().extend(is_parcel(call).then_some((call.from.0, call.to.0)));
-        if is_parcel(call) && call.to == WITHOUT_SHARDS { Fate::IsLost } else { Fate::Arrives }
+        seen.lock().extend(is_forwarded(call).then_some((call.from.0, call.to.0)));
+        if is_forwarded(call) && call.to == WITHOUT_SHARDS { Delivery::IsLost } else { Delivery::Arrives }
     });
     let began = Instant::now();
     write(&cluster, 10_000).await.unwrap();
     assert!(began.elapsed() < Duration::from_millis(500) && links.lock().iter().all(is_on_the_grid));
 
-    cluster.decide_calls(
-        |call| if is_parcel(call) && call.from != WRITER { Fate::IsLost } else { Fate::Arrives },
-    );
+    cluster.decide_calls(|call| {
+        if is_forwarded(call) && call.from != WRITER { Delivery::IsLost } else { Delivery::Arrives }
+    });
     write(&cluster, 10_000).await.unwrap();
 }
 
@@ -81,19 +81,23 @@ async fn a_write_goes_round_a_silent_relay_and_direct_if_none_is_left() {
 async fn a_call_or_a_reply_that_was_changed_on_its_way_counts_for_nothing() {
     let cluster = Cluster::of(NODES, 1, 1).await;
     // Early in a request are its schema and its expiry, which no part's name covers.
-    let requests = (3..60).map(Fate::RequestIsChangedAt);
-    for fate in requests.chain((0..8).map(Fate::ReplyIsChangedAt)) {
-        cluster.decide_calls(
-            move |call| if is_parcel(call) && call.from == WRITER { fate } else { Fate::Arrives },
+    let requests = (3..60).map(Delivery::RequestIsChangedAt);
+    for delivery in requests.chain((0..8).map(Delivery::ReplyIsChangedAt)) {
+        cluster.decide_calls(move |call| {
+            if is_forwarded(call) && call.from == WRITER { delivery } else { Delivery::Arrives }
+        });
+        assert_eq!(
+            write(&cluster, 1000).await.unwrap_err().code,
+            ErrorCode::ShardUnavailable,
+            "{delivery:?}"
         );
-        assert_eq!(write(&cluster, 1000).await.unwrap_err().code, ErrorCode::ShardUnavailable, "{fate:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_repeats_calls_late_changes_no_answer() {
     let mut cluster = Cluster::of(NODES, 1, 3).await;
-    cluster.decide_calls(|call| if is_parcel(call) { Fate::IsRepeated } else { Fate::Arrives });
+    cluster.decide_calls(|call| if is_forwarded(call) { Delivery::IsRepeated } else { Delivery::Arrives });
     for _ in 0..8 {
         cluster.write().await;
         tokio::time::sleep(Duration::from_millis(300)).await;
@@ -108,18 +112,18 @@ async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
         let (mut cluster, mut failovers) = (Cluster::of(nodes, 1, 3).await, 0);
         for starved in [2, 3].map(NodeId) {
             cluster.decide_calls(move |call| {
-                let is_for_parts = is_parcel(call) || call.service != Service::Log;
+                let is_for_parts = is_forwarded(call) || call.service != Service::Log;
                 if is_for_parts && [call.from, call.to].contains(&starved) {
-                    Fate::IsLost
+                    Delivery::IsLost
                 } else {
-                    Fate::Arrives
+                    Delivery::Arrives
                 }
             });
             cluster.write().await;
             let (search, began) = (Search::top(10, Ranking::Text(TextQuery::new("bid"))), Instant::now());
             failovers += cluster.check(starved.0 as usize - 1, &search).await.profile.failovers;
             assert!(began.elapsed() < Duration::from_millis(300), "{nodes} nodes: {:?}", began.elapsed());
-            cluster.decide_calls(|_| Fate::Arrives);
+            cluster.decide_calls(|_| Delivery::Arrives);
             tokio::time::sleep(Duration::from_secs(20)).await;
         }
         assert!(failovers > 0, "{nodes} nodes");

@@ -11,7 +11,7 @@ use tideline_model::{Answer, NodeId, Profile, Ranking, Result, Search, Snapshot}
 use tideline_node::{Config, Node, Settings};
 use tideline_protocol::Frame;
 use tideline_reference::History;
-use tideline_runtime::{Host, MemoryDisk};
+use tideline_runtime::{Env, MemoryDisk};
 use tideline_scan::Engine;
 use tideline_search::Options;
 use tideline_state::{CollectionSpec, NodeSpec};
@@ -70,7 +70,7 @@ pub struct Call {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Fate {
+pub enum Delivery {
     Arrives,
     IsLost,
     /// It arrives again a second later.
@@ -79,13 +79,13 @@ pub enum Fate {
     ReplyIsChangedAt(usize),
 }
 
-type Fates = Arc<Mutex<Box<dyn FnMut(&Call) -> Fate + Send>>>;
+type DeliveryRule = Arc<Mutex<Box<dyn FnMut(&Call) -> Delivery + Send>>>;
 
 /// A node's way in, where calls meet their fates.
-struct Door {
+struct Inbound {
     id: NodeId,
     node: Arc<Node>,
-    fates: Fates,
+    delivery_rule: DeliveryRule,
 }
 
 fn changed_at(bytes: &[u8], place: usize) -> Bytes {
@@ -93,21 +93,21 @@ fn changed_at(bytes: &[u8], place: usize) -> Bytes {
 }
 
 #[async_trait]
-impl Handler for Door {
+impl Handler for Inbound {
     async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
         let call = Call { from, to: self.id, service, request: request.clone() };
-        let fate = if from == self.id { Fate::Arrives } else { self.fates.lock()(&call) };
+        let delivery = if from == self.id { Delivery::Arrives } else { self.delivery_rule.lock()(&call) };
         let handle = |request| self.node.clone().call(from, service, request);
-        match fate {
-            Fate::Arrives => handle(request).await,
-            Fate::IsLost => std::future::pending().await,
-            Fate::IsRepeated => {
+        match delivery {
+            Delivery::Arrives => handle(request).await,
+            Delivery::IsLost => std::future::pending().await,
+            Delivery::IsRepeated => {
                 let again = handle(request.clone());
                 tokio::spawn(tokio::time::sleep(Duration::from_secs(1)).then(|()| again));
                 handle(request).await
             }
-            Fate::RequestIsChangedAt(place) => handle(changed_at(&request, place)).await,
-            Fate::ReplyIsChangedAt(place) => Some(changed_at(&handle(request).await?, place)),
+            Delivery::RequestIsChangedAt(place) => handle(changed_at(&request, place)).await,
+            Delivery::ReplyIsChangedAt(place) => Some(changed_at(&handle(request).await?, place)),
         }
     }
 
@@ -127,7 +127,7 @@ pub struct Cluster {
     pub history: History,
     pub snapshots: Vec<Snapshot>,
     tamper: Arc<Mutex<Tamper>>,
-    fates: Fates,
+    delivery_rule: DeliveryRule,
 }
 
 impl Cluster {
@@ -141,10 +141,11 @@ impl Cluster {
 
     pub async fn with_shards(shards: u32, nodes: u32, seed: u64, replicas: u32) -> Self {
         let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
-        let fates: Fates = Arc::new(Mutex::new(Box::new(|_| Fate::Arrives)));
+        let delivery_rule: DeliveryRule = Arc::new(Mutex::new(Box::new(|_| Delivery::Arrives)));
         let hub = LocalHub::default();
-        let nodes: Vec<_> =
-            (1..=nodes).map(|id| start_node(NodeId(id), &hub, tamper.clone(), fates.clone())).collect();
+        let nodes: Vec<_> = (1..=nodes)
+            .map(|id| start_node(NodeId(id), &hub, tamper.clone(), delivery_rule.clone()))
+            .collect();
         while !nodes.iter().all(|node| node.is_ready()) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -154,8 +155,14 @@ impl Cluster {
             .create_collection(CollectionSpec { name: CASES.into(), schema, shards, replicas })
             .await
             .unwrap();
-        let mut cluster =
-            Self { nodes, adversary, history: History::default(), snapshots: Vec::new(), tamper, fates };
+        let mut cluster = Self {
+            nodes,
+            adversary,
+            history: History::default(),
+            snapshots: Vec::new(),
+            tamper,
+            delivery_rule,
+        };
         while cluster.snapshots.last().is_none_or(|&last| cluster.history.live(last).count() < 800) {
             cluster.write().await;
         }
@@ -174,8 +181,8 @@ impl Cluster {
         *self.tamper.lock() = Box::new(tamper);
     }
 
-    pub fn decide_calls(&self, fate: impl FnMut(&Call) -> Fate + Send + 'static) {
-        *self.fates.lock() = Box::new(fate);
+    pub fn decide_calls(&self, delivery: impl FnMut(&Call) -> Delivery + Send + 'static) {
+        *self.delivery_rule.lock() = Box::new(delivery);
     }
 
     /// A search that needs no statistics and scans every document.
@@ -218,20 +225,25 @@ impl Cluster {
     }
 }
 
-fn start_node(id: NodeId, hub: &LocalHub, tamper: Arc<Mutex<Tamper>>, fates: Fates) -> Arc<Node> {
+fn start_node(
+    id: NodeId,
+    hub: &LocalHub,
+    tamper: Arc<Mutex<Tamper>>,
+    delivery_rule: DeliveryRule,
+) -> Arc<Node> {
     let name = format!("n{id}");
     let log = tideline_consensus::Settings { direct_nodes: 3, ..Default::default() };
     let config = Config {
         me: NodeSpec { id, name: name.clone(), address: name.clone(), machine: name, ..NodeSpec::default() },
         seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect::<BTreeMap<_, _>>(),
         voters: 3,
-        marks: Arc::new(MemoryDisk::default()),
+        bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings { log, search: tideline_search::Settings::small(), ..Settings::default() },
     };
     let network = hub.join(id).intercepted(move |plain, to, frame| send_tampered(&tamper, plain, to, &frame));
-    let host = Host::simulated(Arc::new(MemoryDisk::default()), id.0.into());
-    let node = Node::start(host, network.clone(), config);
-    network.serve(Arc::new(Door { id, node: node.clone(), fates }));
+    let env = Env::simulated(Arc::new(MemoryDisk::default()), id.0.into());
+    let node = Node::start(env, network.clone(), config);
+    network.serve(Arc::new(Inbound { id, node: node.clone(), delivery_rule }));
     node
 }

@@ -14,7 +14,7 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
             CollectionSpec { name: name.into(), schema: schema.clone(), shards: Some(SHARDS), replicas };
         node.create_collection(spec).await.map(|collection| collection.replicas).map_err(|error| error.code)
     };
-    let name = node.log.ledger().nodes().last().unwrap().spec.name.clone();
+    let name = node.log.cluster_state().nodes().last().unwrap().spec.name.clone();
     node.drain_node(&name, true).await.unwrap();
     assert_eq!(create("a", None).await, Err(ErrorCode::NoQuorum));
     assert_eq!(create("a", Some(3)).await, Err(ErrorCode::NoQuorum));

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_model::{Error, ErrorCode, NodeId, ShardId};
-use tideline_protocol::{Frame, Order, Part, Reply};
-use tideline_state::ShardKey;
+use tideline_protocol::{Frame, Order, Reply, ShardRequest};
+use tideline_state::ShardRef;
 use tideline_transport::Handler;
 use tokio::time::{Instant, sleep};
 
@@ -17,7 +17,7 @@ use crate::cluster::{CASES, Cluster, Packet};
 const VICTIM: NodeId = NodeId(3);
 
 fn shards_on_victim(cluster: &Cluster) -> Vec<ShardId> {
-    cluster.nodes[0].log.ledger().shards_on(VICTIM).map(|(key, _)| key.shard).collect()
+    cluster.nodes[0].log.cluster_state().shards_on(VICTIM).map(|(key, _)| key.shard).collect()
 }
 
 fn silence_victim(cluster: &Cluster) {
@@ -128,8 +128,8 @@ async fn a_damaged_replica_is_replaced_while_it_rejoins() {
     let victim = cluster.nodes[2].clone();
     cluster.tamper(move |packet| {
         if let (VICTIM, Frame::Order(_, Order::Ask(ask))) = (packet.to, &packet.frame) {
-            let key = |part: &Part| ShardKey { collection: ask.collection, shard: part.shard };
-            ask.parts.iter().for_each(|part| victim.replication.report_damage(key(part)));
+            let key = |request: &ShardRequest| ShardRef { collection: ask.collection, shard: request.shard };
+            ask.shard_requests.iter().for_each(|request| victim.replication.report_damage(key(request)));
         }
         packet.pass()
     });

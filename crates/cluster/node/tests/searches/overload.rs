@@ -51,7 +51,7 @@ async fn flood(cluster: &Cluster, search: &Search, searches: u32) -> Vec<(Durati
     join_all((0..searches).map(one)).await
 }
 
-async fn await_line(searcher: &Searcher) {
+async fn await_queue(searcher: &Searcher) {
     while searcher.counters().waiting_searches == 0 {
         sleep(SERVICE).await;
     }
@@ -95,7 +95,7 @@ async fn a_search_that_waits_for_room_can_be_cancelled() {
     let searcher = &cluster.nodes[0].searcher;
     let waiting = || searcher.counters().waiting_searches;
     let cancelled = async {
-        await_line(searcher).await;
+        await_queue(searcher).await;
         let (before, options) = (waiting(), Options { request_id: Some("r".into()), ..Options::default() });
         let cancel = async {
             assert_eq!(waiting(), before + 1);
@@ -116,7 +116,7 @@ async fn a_deadline_runs_while_a_search_waits_for_room() {
     let searcher = &cluster.nodes[0].searcher;
     let waiting = || searcher.counters().waiting_searches;
     let hasty = async {
-        await_line(searcher).await;
+        await_queue(searcher).await;
         let (before, began, timeout) = (waiting(), Instant::now(), Duration::from_millis(1));
         let answer = searcher.search(CASES, search.clone(), Options { timeout, ..Options::default() });
         let (answer, ()) = futures::join!(answer, async { assert_eq!(waiting(), before + 1) });

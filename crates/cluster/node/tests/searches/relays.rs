@@ -108,14 +108,14 @@ async fn a_broken_link_costs_no_wait_on_either_side_of_the_relay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_false_word_that_a_node_is_unreachable_changes_no_answer() {
+async fn a_false_report_that_a_node_is_unreachable_changes_no_answer() {
     let (mut cluster, mut failovers) = (Cluster::of(NODES, 1, 3).await, 0);
-    for slandered in (1..=NODES).map(NodeId) {
+    for accused in (1..=NODES).map(NodeId) {
         // Each relay says so just before it passes on its first reply.
         let mut liars = BTreeSet::new();
         cluster.tamper(move |packet| {
             let is_reply = matches!(packet.frame, Frame::Relayed { to, .. } if to == packet.to && to.0 == 13);
-            let lie = (Duration::ZERO, encode(&Frame::Unreachable(slandered)));
+            let lie = (Duration::ZERO, encode(&Frame::Unreachable(accused)));
             let lie = (is_reply && liars.insert(packet.from)).then_some(lie);
             lie.into_iter().chain(packet.after(Duration::from_millis(1))).collect()
         });
@@ -133,11 +133,12 @@ async fn with_no_relay_left_frames_go_direct() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_no_way_reaches_is_named() {
+async fn a_node_that_no_route_reaches_is_named() {
     let mut cluster = Cluster::of(NODES, 1, 1).await;
     cluster.tamper(|packet| if touches(&packet, NodeId(6)) { Vec::new() } else { packet.pass() });
     let search = cluster.vector_search();
     let error = cluster.search(COORDINATOR, &search).await.unwrap_err();
-    let held = Vec::from_iter(cluster.nodes[0].log.ledger().shards_on(NodeId(6)).map(|(key, _)| key.shard));
+    let held =
+        Vec::from_iter(cluster.nodes[0].log.cluster_state().shards_on(NodeId(6)).map(|(key, _)| key.shard));
     assert_eq!((error.code, error.shards), (ErrorCode::Incomplete, held));
 }

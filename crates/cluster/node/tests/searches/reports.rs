@@ -48,8 +48,8 @@ async fn a_term_report_without_room_is_overloaded_and_runs_once_there_is_some() 
         TermReport { terms: vec![Match::parse("bid").unwrap()], filter: None, family: None, split: None };
     let report = Report { subject: Subject::Terms(terms), within: None, scope: None, snapshot: None };
     let ask = || cluster.nodes[0].searcher.report(CASES, report.clone(), Options::default());
-    cluster.nodes.iter().for_each(|node| node.host.memory.set_limit(1));
+    cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(1));
     assert_eq!(ask().await.unwrap_err().code, ErrorCode::Overloaded);
-    cluster.nodes.iter().for_each(|node| node.host.memory.set_limit(u64::MAX));
+    cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(u64::MAX));
     ask().await.unwrap();
 }

@@ -133,7 +133,7 @@ async fn candidates_that_are_far_too_late_are_repaired() {
 }
 
 /// Any frame of any round may be lost, late or repeated.
-fn weather(seed: u64) -> impl FnMut(Packet) -> Deliveries {
+fn faulty_network(seed: u64) -> impl FnMut(Packet) -> Deliveries {
     let mut dice = Dice::new(&[seed]);
     move |packet| {
         let copies = [0, 1, 1, 1, 1, 1, 1, 1, 2, 2][dice.below(10) as usize];
@@ -145,13 +145,13 @@ fn weather(seed: u64) -> impl FnMut(Packet) -> Deliveries {
 
 #[tokio::test(start_paused = true)]
 async fn frames_of_every_kind_are_lost_late_and_repeated() {
-    assert!(repairs_under(weather(2)).await > 0);
+    assert!(repairs_under(faulty_network(2)).await > 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn winners_come_with_their_documents_in_any_weather() {
+async fn winners_come_with_their_documents_on_a_faulty_network() {
     let mut cluster = Cluster::start(3, 3).await;
-    cluster.tamper(weather(3));
+    cluster.tamper(faulty_network(3));
     let include = Include { text: true, attributes: true, vector: true, highlights: true };
     for &snapshot in &cluster.snapshots.clone()[..] {
         let search = Search { include, snapshot: Some(snapshot), k: 1, ..cluster.adversary.search() };

@@ -1,7 +1,7 @@
 //! The frames that a scan ends with. The proof repairs most mistakes here, so searches don't show them.
 
 use tideline_model::{RankKey, ShardHits, ShardId};
-use tideline_protocol::{Ask, NodeScan, Part, Pruning, Reply};
+use tideline_protocol::{NodeRequest, NodeScan, Pruning, Reply, ShardRequest};
 
 use crate::world::{SNAPSHOT, key};
 
@@ -13,7 +13,7 @@ fn at(score: u8) -> RankKey {
 
 fn scan(pruning: Pruning, advice: &[u8]) -> NodeScan {
     let (lineage, collection, task) = Default::default();
-    let ask = Ask {
+    let ask = NodeRequest {
         scope: None,
         client: Default::default(),
         lineage,
@@ -22,7 +22,7 @@ fn scan(pruning: Pruning, advice: &[u8]) -> NodeScan {
         snapshot: SNAPSHOT,
         task,
         pruning,
-        parts: vec![Part::default()],
+        shard_requests: vec![ShardRequest::default()],
     };
     let mut scan = NodeScan::new(Default::default(), &ask, 10);
     advice.iter().for_each(|&score| scan.advise(&at(score)));

@@ -13,11 +13,11 @@ const MAX_STEPS: u32 = 1_000_000;
 
 /// The chance of each evil, for a frame.
 #[derive(Clone, Copy, Default)]
-struct Evils {
+struct FaultRates {
     loss: f64,
     repeat: f64,
     forgery: f64,
-    stranger: f64,
+    foreign: f64,
     restart: f64,
 }
 
@@ -52,14 +52,21 @@ fn forged(corpus: &Corpus, dice: &mut ChaCha8Rng) -> RankKey {
 }
 
 /// Frames leave the channel in any order. Returns the world at the end, and all frames delivered.
-fn run(mut world: World, evils: Evils, strangers: &[Packet], dice: &mut ChaCha8Rng) -> (World, Vec<Packet>) {
+fn run(
+    mut world: World,
+    rates: FaultRates,
+    foreign_frames: &[Packet],
+    dice: &mut ChaCha8Rng,
+) -> (World, Vec<Packet>) {
     let mut delivered = Vec::new();
     let stride = 1 + world.corpus.shards.concat().len() / 30;
     for _ in 0..MAX_STEPS {
         let node = NodeId(dice.random_range(0..world.corpus.nodes));
         match dice.random_range(0..100) {
             // Even if a `Cancel` is lost, no scan outlives its search for long.
-            _ if world.outcome.is_some() && world.desks.values().all(|desk| desk.is_empty()) => {
+            _ if world.outcome.is_some()
+                && world.task_tables.values().all(|task_table| task_table.is_empty()) =>
+            {
                 return (world, delivered);
             }
             0 => world.tick(),
@@ -67,22 +74,22 @@ fn run(mut world: World, evils: Evils, strangers: &[Packet], dice: &mut ChaCha8R
             _ if world.in_flight.is_empty() => {}
             _ => {
                 let packet = world.in_flight.swap_remove(dice.random_range(0..world.in_flight.len()));
-                if dice.random_bool(evils.repeat) {
+                if dice.random_bool(rates.repeat) {
                     world.in_flight.push(packet.clone());
                 }
                 if let (to, Frame::Order(attempt, _)) = packet
-                    && dice.random_bool(evils.forgery)
+                    && dice.random_bool(rates.forgery)
                 {
                     let cutoff = Order::Cutoff(forged(&world.corpus, dice));
                     world.in_flight.push((to, Frame::Order(attempt, cutoff)));
                 }
-                if dice.random_bool(evils.stranger) {
-                    world.in_flight.extend(strangers.choose(dice).cloned());
+                if dice.random_bool(rates.foreign) {
+                    world.in_flight.extend(foreign_frames.choose(dice).cloned());
                 }
-                if dice.random_bool(evils.restart) {
+                if dice.random_bool(rates.restart) {
                     world.restart(node, dice.random());
                 }
-                if !dice.random_bool(evils.loss) {
+                if !dice.random_bool(rates.loss) {
                     delivered.push(packet.clone());
                     world.deliver(packet);
                 }
@@ -93,23 +100,24 @@ fn run(mut world: World, evils: Evils, strangers: &[Packet], dice: &mut ChaCha8R
 }
 
 /// The replies that the same nodes gave to another search: the one before, or one of an earlier life.
-fn strangers(like: &Corpus, dice: &mut ChaCha8Rng) -> Vec<Packet> {
+fn foreign_frames(like: &Corpus, dice: &mut ChaCha8Rng) -> Vec<Packet> {
     let other = Arc::new(Corpus { nodes: like.nodes, replicas: like.replicas, ..corpus(dice) });
-    let round = if dice.random() { RoundId { life: 6, ..ROUND } } else { RoundId { number: 2, ..ROUND } };
+    let round = if dice.random() { RoundId { boot_id: 6, ..ROUND } } else { RoundId { number: 2, ..ROUND } };
     let (_, mut frames) =
-        run(World::new(other.clone(), round, Some(other.sums())), Evils::default(), &[], dice);
+        run(World::new(other.clone(), round, Some(other.sums())), FaultRates::default(), &[], dice);
     frames.retain(|(_, frame)| !matches!(frame, Frame::Order(_, Order::Ask(_))));
     frames
 }
 
 /// Returns how many searches were served, and how many repairs they took.
-fn search_under(evils: Evils) -> (u64, u32) {
+fn search_under(rates: FaultRates) -> (u64, u32) {
     let (mut served, mut repairs) = (0, 0);
     for seed in 0..SEEDS {
         let dice = &mut ChaCha8Rng::seed_from_u64(seed);
         let corpus = Arc::new(corpus(dice));
-        let strangers = strangers(&corpus, dice);
-        let (world, _) = run(World::new(corpus.clone(), ROUND, Some(corpus.sums())), evils, &strangers, dice);
+        let foreign_frames = foreign_frames(&corpus, dice);
+        let (world, _) =
+            run(World::new(corpus.clone(), ROUND, Some(corpus.sums())), rates, &foreign_frames, dice);
         repairs += world.profile().repairs;
         match world.outcome.unwrap() {
             Ok(ranked) => {
@@ -130,23 +138,23 @@ fn search_under(evils: Evils) -> (u64, u32) {
 
 #[test]
 fn late_repeated_and_foreign_frames_change_nothing() {
-    assert_eq!(search_under(Evils { repeat: 0.2, stranger: 0.3, ..Evils::default() }).0, SEEDS);
+    assert_eq!(search_under(FaultRates { repeat: 0.2, foreign: 0.3, ..FaultRates::default() }).0, SEEDS);
 }
 
 #[test]
 fn forged_cutoffs_are_repaired() {
-    let (served, repairs) = search_under(Evils { forgery: 0.4, ..Evils::default() });
+    let (served, repairs) = search_under(FaultRates { forgery: 0.4, ..FaultRates::default() });
     assert_eq!(served, SEEDS);
     assert!(repairs > 0);
 }
 
 #[test]
-fn every_evil_at_once_gives_the_right_answer_or_a_named_error() {
-    let evils = Evils { loss: 0.1, repeat: 0.2, forgery: 0.2, stranger: 0.2, restart: 0.01 };
-    assert!(search_under(evils).0 > SEEDS * 9 / 10);
+fn every_fault_at_once_gives_the_right_answer_or_a_named_error() {
+    let rates = FaultRates { loss: 0.1, repeat: 0.2, forgery: 0.2, foreign: 0.2, restart: 0.01 };
+    assert!(search_under(rates).0 > SEEDS * 9 / 10);
 }
 
 #[test]
 fn a_channel_that_loses_nearly_everything_never_hangs_a_search() {
-    assert!(search_under(Evils { loss: 0.8, ..Evils::default() }).0 < SEEDS);
+    assert!(search_under(FaultRates { loss: 0.8, ..FaultRates::default() }).0 < SEEDS);
 }

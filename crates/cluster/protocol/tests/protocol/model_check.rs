@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use tideline_model::{NodeId, ShardId, Snapshot, Statistics};
-use tideline_protocol::{AttemptId, Basis, Ending, Frame, Order, Pruning, Ranked, Reply, RoundId};
+use tideline_protocol::{AttemptId, Ending, Frame, Order, Pruning, Ranked, Reply, RoundId, ScoringBasis};
 
 use crate::world::{Corpus, Packet, ROUND, SNAPSHOT, World, key};
 
@@ -40,9 +40,9 @@ enum Fault {
     Repeat(usize),
     Forge(NodeId, f32),
     /// A request's quota is one hit, as if the hash had put all winners on that node.
-    Stint(usize),
+    ShrinkQuota(usize),
     /// An ending from the coordinator's earlier life, with the same attempt number.
-    Stranger,
+    ForeignEnding,
     Restart(NodeId),
     /// Time passes while frames are in flight.
     Stall,
@@ -103,7 +103,7 @@ impl Protocol {
         if let Frame::Reply(_, Reply::Hits(.., basis) | Reply::Ended(.., Ending { basis, .. })) = &mut frame {
             match self.without {
                 Some(Rule::Snapshot) => basis.snapshot = SNAPSHOT,
-                Some(Rule::Digest) => basis.digest = Basis::new(SNAPSHOT, &sums).digest,
+                Some(Rule::Digest) => basis.digest = ScoringBasis::new(SNAPSHOT, &sums).digest,
                 _ => {}
             }
         }
@@ -118,15 +118,15 @@ impl Protocol {
                 let attempt = world.scans(node).first()?.attempt;
                 world.deliver((node, Frame::Order(attempt, Order::Cutoff(key(score, "a")))));
             }
-            Fault::Stint(nth) => {
+            Fault::ShrinkQuota(nth) => {
                 let Frame::Order(_, Order::Ask(ask)) = &mut world.in_flight[nth].1 else { return None };
                 let Pruning::Advised { shards, .. } = &mut ask.pruning else { return None };
                 *shards = u32::MAX;
             }
-            Fault::Stranger => {
-                let attempt = AttemptId { round: RoundId { life: 6, ..ROUND }, number: 0 };
+            Fault::ForeignEnding => {
+                let attempt = AttemptId { round: RoundId { boot_id: 6, ..ROUND }, number: 0 };
                 let (basis, count) =
-                    (Basis::new(SNAPSHOT, &world.sums.clone().unwrap_or(self.corpus.sums())), Some(2));
+                    (ScoringBasis::new(SNAPSHOT, &world.sums.clone().unwrap_or(self.corpus.sums())), Some(2));
                 let share = Statistics { documents: 2, ..Statistics::default() };
                 let ending = Ending { attempt, basis, share, hits: 1, count, ..Ending::default() };
                 let reply = Reply::Ended(ShardId(0), vec![key(9.0, "z")], ending);
@@ -167,18 +167,18 @@ impl Model for Protocol {
         }
         let frames = 0..world.in_flight.len();
         actions.extend(frames.clone().map(Action::Deliver));
-        for (&node, desk) in &world.desks {
-            actions.extend((0..desk.clone().jobs().count()).map(|nth| Action::Scan(node, nth)));
+        for (&node, task_table) in &world.task_tables {
+            actions.extend((0..task_table.clone().jobs().count()).map(|nth| Action::Scan(node, nth)));
         }
         if actions.is_empty() {
             actions.push(Action::Wait);
         }
         if *faults_left > 0 {
             use Fault::*;
-            let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth), Stint(nth)]);
+            let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth), ShrinkQuota(nth)]);
             let of_node =
                 |it| [Forge(it, 3.0), Forge(it, f32::INFINITY), Restart(it), OldSnapshot(it), OtherSums(it)];
-            let faults = of_frames.chain(NODES.into_iter().flat_map(of_node)).chain([Stranger, Stall]);
+            let faults = of_frames.chain(NODES.into_iter().flat_map(of_node)).chain([ForeignEnding, Stall]);
             actions.extend(faults.map(Action::Fault));
         }
     }

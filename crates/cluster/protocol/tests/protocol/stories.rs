@@ -1,7 +1,9 @@
 use std::sync::Arc;
 
 use tideline_model::{Error, ErrorCode, NodeId, ShardId, Snapshot};
-use tideline_protocol::{Ask, AttemptId, Basis, Desk, Frame, Order, Part, Pruning, Reply};
+use tideline_protocol::{
+    AttemptId, Frame, NodeRequest, Order, Pruning, Reply, ScoringBasis, ShardRequest, TaskTable,
+};
 
 use crate::world::{COORDINATOR, Corpus, Packet, ROUND, SNAPSHOT, Scan, World, key};
 
@@ -151,8 +153,11 @@ fn one_repair_is_enough_however_many_cutoffs_are_forged() {
 fn a_hit_from_a_second_run_on_another_snapshot_is_not_served() {
     let mut world = world(2, 2, 1, 3);
     let Some((node, Frame::Order(attempt, _))) = world.in_flight.first().cloned() else { unreachable!() };
-    let stale =
-        Reply::Hits(ShardId(0), vec![key(999.0, "deleted")], Basis::new(Snapshot(4), &world.corpus.sums()));
+    let stale = Reply::Hits(
+        ShardId(0),
+        vec![key(999.0, "deleted")],
+        ScoringBasis::new(Snapshot(4), &world.corpus.sums()),
+    );
     world.deliver((node, Frame::Reply(attempt, stale)));
     finish(&mut world, 64, Some);
     assert_served(&world);
@@ -174,16 +179,17 @@ fn a_cutoff_of_nan_does_not_decode() {
 fn a_node_forgets_a_coordinator_that_went_quiet() {
     let mut world = world(1, 1, 1, 3);
     settle(&mut world, &mut Some);
-    let desk = world.desks.get_mut(&NodeId(0)).unwrap();
-    assert!(!desk.is_empty());
-    (0..60).for_each(|_| desk.tick());
-    assert!(desk.is_empty());
+    let task_table = world.task_tables.get_mut(&NodeId(0)).unwrap();
+    assert!(!task_table.is_empty());
+    (0..60).for_each(|_| task_table.tick());
+    assert!(task_table.is_empty());
 }
 
 #[test]
-fn a_full_desk_refuses() {
-    let (collection, task, parts) = (Default::default(), Default::default(), vec![Part::default()]);
-    let ask = Ask {
+fn a_full_task_table_refuses() {
+    let (collection, task, shard_requests) =
+        (Default::default(), Default::default(), vec![ShardRequest::default()]);
+    let ask = NodeRequest {
         scope: None,
         client: Default::default(),
         lineage: Default::default(),
@@ -192,8 +198,13 @@ fn a_full_desk_refuses() {
         snapshot: SNAPSHOT,
         task,
         pruning: Pruning::Proven(None),
-        parts,
+        shard_requests,
     };
-    let replies = Desk::<Scan>::new(0).obey(COORDINATOR, AttemptId::default(), Order::Ask(ask), |_| panic!());
+    let replies = TaskTable::<Scan>::new(0).handle_order(
+        COORDINATOR,
+        AttemptId::default(),
+        Order::Ask(ask),
+        |_| panic!(),
+    );
     assert!(matches!(&replies[..], [Reply::Refused(_, error)] if error.code == ErrorCode::Overloaded));
 }

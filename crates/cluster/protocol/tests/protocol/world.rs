@@ -8,12 +8,12 @@ use tideline_model::{
     CollectionId, NodeId, Profile, RankKey, Result, Score, ShardHits, ShardId, Side, Snapshot, Statistics,
 };
 use tideline_protocol::{
-    AttemptId, Basis, Desk, Frame, Goal, Job, NodeScan, Order, Part, Plan, Ranked, Ranker, Reply, Round,
-    RoundId, Target,
+    AttemptId, Frame, Goal, NodeScan, Order, Ranked, Ranker, Reply, Round, RoundId, RoundPlan, RunningTask,
+    ScoringBasis, ShardRequest, ShardTarget, TaskTable,
 };
 
 pub const COORDINATOR: NodeId = NodeId(100);
-pub const ROUND: RoundId = RoundId { life: 7, number: 3 };
+pub const ROUND: RoundId = RoundId { boot_id: 7, number: 3 };
 pub const SNAPSHOT: Snapshot = Snapshot(5);
 
 pub fn key(score: f32, id: &str) -> RankKey {
@@ -54,7 +54,7 @@ impl Corpus {
 pub struct Scan {
     pub attempt: AttemptId,
     pub end: NodeScan,
-    pub basis: Basis,
+    pub basis: ScoringBasis,
     shards: Vec<ShardId>,
     pub candidates: Vec<(RankKey, ShardId)>,
     pub position: usize,
@@ -62,7 +62,7 @@ pub struct Scan {
     floor: Option<RankKey>,
 }
 
-impl Job for Scan {
+impl RunningTask for Scan {
     fn advise(&mut self, cutoff: &RankKey) {
         self.end.advise(cutoff);
     }
@@ -109,15 +109,15 @@ pub struct World {
     /// What the statistics round came to. Without one, each node sums the shares that it was asked for.
     pub sums: Option<Statistics>,
     pub ranker: Ranker,
-    pub desks: BTreeMap<NodeId, Desk<Scan>>,
+    pub task_tables: BTreeMap<NodeId, TaskTable<Scan>>,
     pub in_flight: Vec<Packet>,
     pub outcome: Option<Result<Ranked>>,
 }
 
 impl World {
     pub fn new(corpus: Arc<Corpus>, round: RoundId, sums: Option<Statistics>) -> Self {
-        let target = |shard| Target {
-            part: Part { shard: ShardId(shard), ..Part::default() },
+        let target = |shard| ShardTarget {
+            request: ShardRequest { shard: ShardId(shard), ..ShardRequest::default() },
             replicas: (0..corpus.replicas)
                 .map(|replica| {
                     NodeId((if corpus.is_gathered { replica } else { shard + replica }) % corpus.nodes)
@@ -126,7 +126,7 @@ impl World {
         };
         let targets = (0..corpus.shards.len() as u32).map(target).collect();
         let (collection, task) = (CollectionId(1), Default::default());
-        let plan = Plan {
+        let plan = RoundPlan {
             scope: None,
             round,
             lineage: Default::default(),
@@ -137,15 +137,15 @@ impl World {
             targets,
         };
         let ranker = Ranker::new(plan, Goal { k: corpus.k, sums: sums.clone(), side: Side::Text });
-        let desks = (0..corpus.nodes).map(|node| (NodeId(node), Desk::new(64))).collect();
-        let mut world = Self { corpus, sums, ranker, desks, in_flight: Vec::new(), outcome: None };
+        let task_tables = (0..corpus.nodes).map(|node| (NodeId(node), TaskTable::new(64))).collect();
+        let mut world = Self { corpus, sums, ranker, task_tables, in_flight: Vec::new(), outcome: None };
         world.advance();
         world
     }
 
     pub fn deliver(&mut self, (node, frame): Packet) {
         match frame {
-            Frame::Order(attempt, order) => self.obey(node, attempt, order),
+            Frame::Order(attempt, order) => self.handle_order(node, attempt, order),
             Frame::Reply(attempt, reply) if self.outcome.is_none() => {
                 self.ranker.receive(node, attempt, reply);
                 self.advance();
@@ -155,7 +155,7 @@ impl World {
     }
 
     pub fn scans(&mut self, node: NodeId) -> Vec<&mut Scan> {
-        self.desks.get_mut(&node).unwrap().jobs().collect()
+        self.task_tables.get_mut(&node).unwrap().jobs().collect()
     }
 
     /// Lets the node's `nth` scan go through some more documents.
@@ -165,13 +165,13 @@ impl World {
         let replies = scan.step(documents, page);
         let attempt = scan.attempt;
         if scan.position == scan.candidates.len() {
-            self.desks.get_mut(&node).unwrap().finish(COORDINATOR, attempt);
+            self.task_tables.get_mut(&node).unwrap().finish(COORDINATOR, attempt);
         }
         self.reply(node, attempt, replies);
     }
 
     pub fn tick(&mut self) {
-        self.desks.values_mut().for_each(Desk::tick);
+        self.task_tables.values_mut().for_each(TaskTable::tick);
         if self.outcome.is_none() {
             self.ranker.tick();
             self.advance();
@@ -180,7 +180,7 @@ impl World {
 
     /// The node restarts, and forgets what it was doing.
     pub fn restart(&mut self, node: NodeId, is_noticed: bool) {
-        self.desks.insert(node, Desk::new(64));
+        self.task_tables.insert(node, TaskTable::new(64));
         if is_noticed && self.outcome.is_none() {
             self.ranker.dispatch().link_lost(node);
             self.advance();
@@ -204,10 +204,10 @@ impl World {
         self.in_flight.extend(orders.map(|(node, attempt, order)| (node, Frame::Order(attempt, order))));
     }
 
-    fn obey(&mut self, node: NodeId, attempt: AttemptId, order: Order) {
-        let Self { corpus, sums, desks, .. } = self;
-        let replies = desks.get_mut(&node).unwrap().obey(COORDINATOR, attempt, order, |ask| {
-            let shards: Vec<ShardId> = ask.parts.iter().map(|part| part.shard).collect();
+    fn handle_order(&mut self, node: NodeId, attempt: AttemptId, order: Order) {
+        let Self { corpus, sums, task_tables, .. } = self;
+        let replies = task_tables.get_mut(&node).unwrap().handle_order(COORDINATOR, attempt, order, |ask| {
+            let shards: Vec<ShardId> = ask.shard_requests.iter().map(|request| request.shard).collect();
             let of_shard =
                 |&shard: &ShardId| corpus.shards[shard.0 as usize].iter().map(move |it| (it, shard));
             let documents = shards.iter().flat_map(of_shard).count() as u64;
@@ -218,7 +218,7 @@ impl World {
             Some(Scan {
                 attempt,
                 end: NodeScan::new(attempt, &ask, corpus.k),
-                basis: Basis::new(ask.snapshot, &sums),
+                basis: ScoringBasis::new(ask.snapshot, &sums),
                 candidates: shards.iter().flat_map(of_shard).map(scored).collect(),
                 shards,
                 position: 0,

@@ -1,12 +1,12 @@
 //! Parts whose commit never came: those of refused and repeated writes, and of coordinators that died.
 //!
-//! Their holder may drop them only once the ledger would refuse the commit. Left alone that takes
+//! Their holder may drop them only once the cluster state would refuse the commit. Left alone that takes
 //! many positions of the log, and the log stands still when writes do. So the holder asks the log to
 //! expire them. That also expires every write in flight that began earlier, whose coordinator must then
 //! store it again. The clock therefore decides only how much work is wasted, and never what is safe.
 
 use tideline_model::Snapshot;
-use tideline_state::{Ledger, ShardKey};
+use tideline_state::{ClusterState, ShardRef};
 use tokio::time::Instant;
 
 use crate::Settings;
@@ -17,7 +17,7 @@ const SHORT_DISK_RATIO: u64 = 4;
 /// A stored part that no commit names so far.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Uncommitted {
-    pub shard: ShardKey,
+    pub shard: ShardRef,
     pub expires: Snapshot,
     pub bytes: u64,
     /// When its coordinator will have stopped waiting for calls of its size.
@@ -30,7 +30,7 @@ pub(crate) struct Uncommitted {
 /// disk is short, or if it is older than a purge of its shard and so may hold what was purged.
 pub(crate) fn worth_expiring(
     parts: &[Uncommitted],
-    ledger: &Ledger,
+    cluster_state: &ClusterState,
     free_bytes: u64,
     now: Instant,
     settings: &Settings,
@@ -39,12 +39,12 @@ pub(crate) fn worth_expiring(
     let is_disk_short = bytes * SHORT_DISK_RATIO > free_bytes.saturating_sub(settings.reserve_bytes);
     let predates_purge = |part: &Uncommitted| {
         let began = Snapshot(part.expires.0.saturating_sub(settings.part_lifetime));
-        ledger.shard(part.shard).is_some_and(|shard| began < shard.last_purge)
+        cluster_state.shard(part.shard).is_some_and(|shard| began < shard.last_purge)
     };
     let is_due = |part: &&Uncommitted| match is_disk_short || predates_purge(part) {
         true => now >= part.overdue_at,
         false => now >= part.overdue_at + settings.abandoned_part_grace,
     };
     let latest = parts.iter().filter(is_due).map(|part| part.expires).max();
-    latest.filter(|&expires| !ledger.has_expired(expires))
+    latest.filter(|&expires| !cluster_state.has_expired(expires))
 }

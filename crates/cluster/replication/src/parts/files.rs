@@ -20,7 +20,7 @@ use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
 use tideline_model::{CollectionId, Digest, ShardId, Snapshot};
 use tideline_runtime::{Disk, File};
-use tideline_state::{Ledger, ShardKey};
+use tideline_state::{ClusterState, ShardRef};
 use tokio::time::Instant;
 
 use super::{Lease, Part, Uncommitted};
@@ -35,7 +35,7 @@ pub(super) struct PartFiles {
     disk: Arc<dyn Disk>,
     file_bytes: u64,
     /// Moving parts frees a file only afterwards, so it must leave this much of the disk free.
-    floor_bytes: u64,
+    min_free_bytes: u64,
     /// Held throughout an append or a collection. Readers never take it.
     tail: Mutex<Tail>,
     catalog: Mutex<Catalog>,
@@ -52,13 +52,13 @@ struct Tail {
 struct Catalog {
     entries: BTreeMap<Digest, Entry>,
     file_lengths: BTreeMap<u64, u64>,
-    /// The ledger's `discarded_at` when the files were last known to hold no purged content.
+    /// The cluster state's `discarded_at` when the files were last known to hold no purged content.
     swept_at: Snapshot,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 struct Entry {
-    shard: ShardKey,
+    shard: ShardRef,
     file: u64,
     offset: u64,
     length: usize,
@@ -68,7 +68,7 @@ struct Entry {
 }
 
 impl PartFiles {
-    pub fn open(disk: Arc<dyn Disk>, file_bytes: u64, floor_bytes: u64) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, file_bytes: u64, min_free_bytes: u64) -> io::Result<Self> {
         let mut catalog = Catalog::default();
         for number in disk.list(FOLDER)?.iter().filter_map(|name| name.parse().ok()) {
             let content = disk.map(&path_of(number))?;
@@ -77,7 +77,7 @@ impl PartFiles {
         }
         let number = catalog.file_lengths.last_key_value().map_or(0, |(&number, _)| number);
         let tail = Mutex::new(Tail { number, file: None, length: 0 });
-        Ok(Self { disk, file_bytes, floor_bytes, tail, catalog: Mutex::new(catalog) })
+        Ok(Self { disk, file_bytes, min_free_bytes, tail, catalog: Mutex::new(catalog) })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -115,13 +115,13 @@ impl PartFiles {
         }
     }
 
-    /// Forgets the parts whose leases are over and frees their files. The ledger must hold this
+    /// Forgets the parts whose leases are over and frees their files. The cluster state must hold this
     /// start's registration, or a commit could still count on a part that an earlier start stored.
-    pub fn collect(&self, ledger: &Ledger) -> io::Result<()> {
+    pub fn collect(&self, cluster_state: &ClusterState) -> io::Result<()> {
         let tail = &mut *self.tail.lock();
-        let needed_bytes = self.catalog.lock().review(ledger);
+        let needed_bytes = self.catalog.lock().review(cluster_state);
         let files = self.catalog.lock().file_lengths.clone();
-        let must_sweep = self.catalog.lock().swept_at < ledger.discarded_at();
+        let must_sweep = self.catalog.lock().swept_at < cluster_state.discarded_at();
         let (mut sparse, mut tainted) = (None, Vec::new());
         for (number, length) in files {
             match needed_bytes.get(&number) {
@@ -135,7 +135,7 @@ impl PartFiles {
         }
         if must_sweep {
             self.sweep(tail, &tainted)?;
-            self.catalog.lock().swept_at = ledger.discarded_at();
+            self.catalog.lock().swept_at = cluster_state.discarded_at();
         }
         sparse.map_or(Ok(()), |number| self.vacate(tail, number))
     }
@@ -155,7 +155,7 @@ impl PartFiles {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
         let bytes: usize = entries.values().map(|entry| HEADER_BYTES + entry.length).sum();
-        if self.disk.free_bytes()? < self.floor_bytes + bytes as u64 {
+        if self.disk.free_bytes()? < self.min_free_bytes + bytes as u64 {
             return Err(io::Error::new(io::ErrorKind::StorageFull, format!("no room to move {bytes} bytes")));
         }
         let mut parts = Vec::new();
@@ -225,12 +225,12 @@ impl PartFiles {
 
 impl Catalog {
     /// Returns how many bytes are still needed in each file that has any.
-    fn review(&mut self, ledger: &Ledger) -> BTreeMap<u64, u64> {
+    fn review(&mut self, cluster_state: &ClusterState) -> BTreeMap<u64, u64> {
         let mut needed_bytes = BTreeMap::new();
         self.entries.retain(|&name, entry| {
-            let Some(lease) = entry.lease.reviewed(entry.shard, name, ledger) else {
+            let Some(lease) = entry.lease.reviewed(entry.shard, name, cluster_state) else {
                 // It may have arrived after the sweep that was meant for it.
-                if entry.lease.may_hold_discarded(entry.shard, ledger) {
+                if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
                     self.swept_at = Snapshot(0);
                 }
                 return false;
@@ -258,11 +258,11 @@ fn header(part: &Part) -> Vec<u8> {
 }
 
 /// The shard, name and length of the whole record that `bytes` begin with, if they do.
-fn parse_header(bytes: &[u8]) -> Option<(ShardKey, Digest, usize)> {
+fn parse_header(bytes: &[u8]) -> Option<(ShardRef, Digest, usize)> {
     let (covered, mut checksum) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
     let mut fields = covered.strip_prefix(MAGIC)?;
     let shard =
-        ShardKey { collection: CollectionId(fields.get_u64_le()), shard: ShardId(fields.get_u32_le()) };
+        ShardRef { collection: CollectionId(fields.get_u64_le()), shard: ShardId(fields.get_u32_le()) };
     let length = fields.get_u32_le() as usize;
     let is_sound = checksum.get_u32_le() == crc32fast::hash(covered) && HEADER_BYTES + length <= bytes.len();
     is_sound.then_some((shard, Digest(fields.try_into().ok()?), length))

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
 use tideline_model::{Change, Digest, Error, PatchGroup, Result, ShardId, Write};
-use tideline_state::{AttributeBits, Collection, IdBits, Link, ShardKey};
+use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
 pub use lease::Lease;
@@ -23,7 +23,7 @@ pub(crate) use store::PartStore;
 /// One shard's share of a write.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Part {
-    pub shard: ShardKey,
+    pub shard: ShardRef,
     /// The hash of `bytes`.
     pub name: Digest,
     /// Its stored [`Content`].
@@ -35,26 +35,26 @@ struct Content {
     /// Drawn for each request, so no two commits share a part, and one that has been committed and trimmed can be
     /// collected at once.
     salt: u128,
-    shares: Vec<StoredShare>,
+    shares: Vec<StoredChanges>,
 }
 
-/// A [`Share`] with each edit only once.
+/// A [`ShardChanges`] with each edit only once.
 #[derive(Serialize, Deserialize)]
-struct StoredShare {
-    restores: Option<Link>,
+struct StoredChanges {
+    restores: Option<ChainLink>,
     changes: Vec<Change>,
     #[serde(default)]
     patches: Vec<PatchGroup>,
 }
 
-impl From<Share> for StoredShare {
-    fn from(Share { restores, mut changes }: Share) -> Self {
+impl From<ShardChanges> for StoredChanges {
+    fn from(ShardChanges { restores, mut changes }: ShardChanges) -> Self {
         Self { restores, patches: PatchGroup::extract(&mut changes), changes }
     }
 }
 
-impl From<StoredShare> for Share {
-    fn from(StoredShare { restores, mut changes, patches }: StoredShare) -> Self {
+impl From<StoredChanges> for ShardChanges {
+    fn from(StoredChanges { restores, mut changes, patches }: StoredChanges) -> Self {
         changes.extend(patches.into_iter().flat_map(PatchGroup::into_changes));
         Self { restores, changes }
     }
@@ -65,9 +65,9 @@ impl Stored for Content {
 }
 
 /// A shard's changes from one write. A part has one, unless it restores a run of old writes.
-pub(crate) struct Share {
+pub(crate) struct ShardChanges {
     /// An old write's number, and the collection's chain after it. The log gives a new one's.
-    pub restores: Option<Link>,
+    pub restores: Option<ChainLink>,
     pub changes: Vec<Change>,
 }
 
@@ -91,7 +91,7 @@ impl Split {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
             all_digests.extend(&digests);
             let ids = IdBits::of(changes.iter().map(Change::id));
-            let part = Part::new(collection, shard, salt, vec![Share { restores: None, changes }]);
+            let part = Part::new(collection, shard, salt, vec![ShardChanges { restores: None, changes }]);
             parts.push((part, (Digest::of_set(digests), ids)));
         }
         Self { digest: Digest::of_set(all_digests), purges, patched, fingerprint: None, parts }
@@ -120,10 +120,10 @@ pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardI
 }
 
 impl Part {
-    pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: Vec<Share>) -> Self {
-        let shares = shares.into_iter().map(StoredShare::from).collect();
+    pub fn new(collection: &Collection, shard: ShardId, salt: u128, shares: Vec<ShardChanges>) -> Self {
+        let shares = shares.into_iter().map(StoredChanges::from).collect();
         let bytes = Bytes::from(stored::encode(&Content { salt, shares }));
-        Self { shard: ShardKey { collection: collection.id, shard }, name: Digest::of(&bytes), bytes }
+        Self { shard: ShardRef { collection: collection.id, shard }, name: Digest::of(&bytes), bytes }
     }
 
     pub fn size(&self) -> u64 {
@@ -134,12 +134,12 @@ impl Part {
         Digest::of(&self.bytes) == self.name
     }
 
-    pub fn shares(&self) -> Result<Vec<Share>> {
+    pub fn shares(&self) -> Result<Vec<ShardChanges>> {
         if !self.is_intact() {
             return Err(Error::corrupt(format!("part {} is damaged", self.name)));
         }
         let content: Content = stored::decode(&self.bytes)
             .map_err(|error| Error::corrupt(format!("part {} can't be decoded: {error}", self.name)))?;
-        Ok(content.shares.into_iter().map(Share::from).collect())
+        Ok(content.shares.into_iter().map(ShardChanges::from).collect())
     }
 }

@@ -7,7 +7,7 @@ use tideline_model::{Digest, Result};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
-use crate::indexing::Ready;
+use crate::indexing::ReadyPart;
 
 /// By then the write was abandoned, or the replica came by the part in another way.
 const MAX_AGE: Duration = Duration::from_secs(30);
@@ -27,7 +27,7 @@ struct Content {
 
 struct Slot {
     /// Locked while the part is being indexed.
-    prepared: Arc<tokio::sync::Mutex<Option<Ready>>>,
+    prepared: Arc<tokio::sync::Mutex<Option<ReadyPart>>>,
     bytes: u64,
     made: Instant,
 }
@@ -42,7 +42,7 @@ impl PreparedCache {
         &self,
         name: Digest,
         bytes: u64,
-        work: impl Future<Output = Result<Ready>>,
+        work: impl Future<Output = Result<ReadyPart>>,
     ) -> Result<()> {
         if let Some(mut slot) = self.reserve(name, bytes) {
             *slot = Some(work.await?);
@@ -51,7 +51,7 @@ impl PreparedCache {
     }
 
     /// Waits if the part is being indexed right now.
-    pub async fn take(&self, name: Digest) -> Option<Ready> {
+    pub async fn take(&self, name: Digest) -> Option<ReadyPart> {
         let slot = {
             let mut content = self.content.lock();
             let slot = content.slots.remove(&name)?;
@@ -67,7 +67,7 @@ impl PreparedCache {
         content.bytes = content.slots.values().map(|slot| slot.bytes).sum();
     }
 
-    fn reserve(&self, name: Digest, bytes: u64) -> Option<OwnedMutexGuard<Option<Ready>>> {
+    fn reserve(&self, name: Digest, bytes: u64) -> Option<OwnedMutexGuard<Option<ReadyPart>>> {
         let mut content = self.content.lock();
         if content.slots.contains_key(&name) || content.bytes + bytes > self.limit_bytes {
             return None;

@@ -2,22 +2,22 @@ use std::io;
 use std::sync::Arc;
 
 use tideline_model::{Digest, Error, Result, Snapshot};
-use tideline_runtime::{Host, is_shortage};
-use tideline_state::Ledger;
+use tideline_runtime::{Env, is_shortage};
+use tideline_state::ClusterState;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::files::PartFiles;
 use super::{Lease, Part, Uncommitted};
-use crate::room::require_room;
 use crate::settings::Settings;
+use crate::space::require_free_space;
 
 /// Requests that wait for the disk, and so the most that share one sync.
 const QUEUE_LENGTH: usize = 1024;
 
 /// A node's parts. Whatever arrives during one sync shares the next.
 pub(crate) struct PartStore {
-    host: Host,
+    env: Env,
     files: Arc<PartFiles>,
     queue: mpsc::Sender<Append>,
 }
@@ -29,13 +29,13 @@ struct Append {
 }
 
 impl PartStore {
-    pub async fn open(host: Host, settings: &Settings) -> io::Result<Self> {
-        let (disk, file_bytes) = (host.disk.clone(), settings.part_file_bytes);
-        let floor_bytes = settings.reserve_bytes / 4;
-        let files = Arc::new(host.blocking(move || PartFiles::open(disk, file_bytes, floor_bytes)).await?);
+    pub async fn open(env: Env, settings: &Settings) -> io::Result<Self> {
+        let (disk, file_bytes) = (env.disk.clone(), settings.part_file_bytes);
+        let min_free_bytes = settings.reserve_bytes / 4;
+        let files = Arc::new(env.blocking(move || PartFiles::open(disk, file_bytes, min_free_bytes)).await?);
         let (queue, appends) = mpsc::channel(QUEUE_LENGTH);
-        tokio::spawn(append_in_groups(host.clone(), files.clone(), appends, settings.clone()));
-        Ok(Self { host, files, queue })
+        tokio::spawn(append_in_groups(env.clone(), files.clone(), appends, settings.clone()));
+        Ok(Self { env, files, queue })
     }
 
     /// Returns once the parts are synced. Fails with `disk_full`.
@@ -50,9 +50,9 @@ impl PartStore {
     /// `None` if the part is absent, damaged or unreadable. It fails if the node is only short of descriptors or memory.
     pub async fn get(&self, name: Digest) -> Result<Option<Part>> {
         let files = self.files.clone();
-        self.host.blocking(move || files.read(name)).await.or_else(|cause| {
+        self.env.blocking(move || files.read(name)).await.or_else(|cause| {
             let error = Error::disk("reading a part", &cause);
-            self.host.failures.report("read_part", &error);
+            self.env.failures.report("read_part", &error);
             if is_shortage(&cause) { Err(error) } else { Ok(None) }
         })
     }
@@ -63,9 +63,9 @@ impl PartStore {
     }
 
     /// See [`PartFiles::collect`].
-    pub async fn collect(&self, ledger: Arc<Ledger>) -> io::Result<()> {
+    pub async fn collect(&self, cluster_state: Arc<ClusterState>) -> io::Result<()> {
         let files = self.files.clone();
-        self.host.blocking(move || files.collect(&ledger)).await
+        self.env.blocking(move || files.collect(&cluster_state)).await
     }
 
     pub fn uncommitted(&self) -> Vec<Uncommitted> {
@@ -78,7 +78,7 @@ impl PartStore {
 }
 
 async fn append_in_groups(
-    host: Host,
+    env: Env,
     files: Arc<PartFiles>,
     mut appends: mpsc::Receiver<Append>,
     settings: Settings,
@@ -87,12 +87,12 @@ async fn append_in_groups(
     while appends.recv_many(&mut group, QUEUE_LENGTH).await > 0 {
         let leased =
             group.iter().flat_map(|append| append.parts.iter().map(|part| (part.clone(), append.lease)));
-        let (disk, files, parts): (_, _, Vec<_>) = (host.disk.clone(), files.clone(), leased.collect());
+        let (disk, files, parts): (_, _, Vec<_>) = (env.disk.clone(), files.clone(), leased.collect());
         let bytes = parts.iter().map(|(part, _)| part.size()).sum();
         let room_bytes = settings.reserve_bytes + bytes;
         let overdue_at = Instant::now() + settings.timeout_for(bytes);
-        let outcome = host.blocking_on(bytes, move || {
-            require_room(&*disk, room_bytes)?;
+        let outcome = env.blocking_on(bytes, move || {
+            require_free_space(&*disk, room_bytes)?;
             files.append(&parts, overdue_at).map_err(|error| Error::disk("storing parts", &error))
         });
         let outcome = outcome.await;

@@ -7,15 +7,15 @@ use bytes::Bytes;
 use tideline_index::{Import, Listing, Shard as Index};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::{Charge, Purpose};
-use tideline_state::ShardKey;
+use tideline_state::ShardRef;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::follow::{Files, Follower};
-use super::{Goal, Phase};
+use super::driver::{Files, ReplicaDriver};
+use super::{Goal, ReplicaPhase};
 use crate::Replication;
 use crate::messages::{Request, Supply};
 use crate::peers::first_to_supply;
-use crate::room::require_room;
+use crate::space::require_free_space;
 
 /// How often one chunk is asked for before the copy starts over, keeping what it has.
 const CHUNK_ATTEMPTS: usize = 3;
@@ -24,9 +24,9 @@ const FAILURES_BEFORE_DISCARDING: u32 = 8;
 /// So that the peer's disk, the network and this disk all work at the same time.
 const CHUNKS_AHEAD: usize = 3;
 
-impl Follower {
+impl ReplicaDriver {
     /// Installs a peer's checkpoint that goes at least `through` a write. The old files stay until
-    /// the new are all here and checked, unless [`Self::make_room`] can do no better.
+    /// the new are all here and checked, unless [`Self::reserve_space`] can do no better.
     /// Fails with `corrupt_data` only if no peer has one.
     pub(super) async fn copy(&mut self, goal: &Goal, through: Snapshot) -> Result<Arc<Index>> {
         let node = self.node.clone();
@@ -35,12 +35,18 @@ impl Follower {
         // from the same, whose files it has: starting over each time, it might never catch up.
         let is_damaged = self.replica.state.borrow().is_damaged;
         self.rotation += usize::from(std::mem::take(&mut self.holds_copy) && is_damaged);
-        let _turn = node.turns.copies.acquire().await.expect("turns are never closed");
+        let _turn = node.work_limits.copies.acquire().await.expect("turns are never closed");
         // How much memory a peer's files will take is not known before they are here.
-        drop(node.host.memory.reserve(0, Purpose::Upkeep).map_err(|error| error.within("waiting to copy"))?);
+        drop(
+            node.env
+                .memory
+                .reserve(0, Purpose::Maintenance)
+                .map_err(|error| error.within("waiting to copy"))?,
+        );
         let (peer, listing) = self.find_checkpoint(goal, through).await?;
-        let room = self.make_room(goal, &listing).await.map_err(|error| error.within("waiting to copy"))?;
-        tracing::info!(shard = %self.replica.key, %peer, write = %listing.durable, "copying");
+        let space =
+            self.reserve_space(goal, &listing).await.map_err(|error| error.within("waiting to copy"))?;
+        tracing::info!(shard = %self.replica.shard_ref, %peer, write = %listing.durable, "copying");
         self.close().await;
         let held_up = |error: Error| {
             let is_shortage = matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull);
@@ -50,15 +56,17 @@ impl Follower {
         let durable = listing.durable;
         let imported = tokio::select! {
             biased;
-            imported = self.import(peer, listing, room) => imported,
-            never = self.stock_up(goal, durable) => match never {},
+            imported = self.import(peer, listing, space) => imported,
+            never = self.prefetch(goal, durable) => match never {},
         };
         if let Err(error) = imported {
-            let got_nothing = matches!(self.replica.phase(), Phase::Copying { copied_bytes: 0, .. });
+            let got_nothing = matches!(self.replica.phase(), ReplicaPhase::Copying { copied_bytes: 0, .. });
             self.rotation += usize::from(got_nothing || error.code == ErrorCode::CorruptData);
             return Err(held_up(error));
         }
-        self.replica.state.send_modify(|state| (state.phase, state.is_damaged) = (Phase::Rejoining, false));
+        self.replica
+            .state
+            .send_modify(|state| (state.phase, state.is_damaged) = (ReplicaPhase::Rejoining, false));
         self.holds_copy = true;
         self.open(goal, Files::JustChecked)
             .await?
@@ -67,7 +75,7 @@ impl Follower {
 
     async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, Listing)> {
         // The peer may have to write a checkpoint first.
-        let (shard, bytes) = (self.replica.key, self.node.settings.checkpoint_after.bytes / 8);
+        let (shard, bytes) = (self.replica.shard_ref, self.node.settings.checkpoint_after.bytes / 8);
         let ask = |peer| async move {
             self.node.ask(peer, Request::Export { shard, through }, bytes).await.unwrap_or(Supply::Unknown)
         };
@@ -81,53 +89,53 @@ impl Follower {
     }
 
     /// Reserves the disk for a whole copy. One that has to wait keeps no half-copied file in the others' way.
-    async fn make_room(&self, goal: &Goal, listing: &Listing) -> Result<Charge> {
-        let (host, room) = (&self.node.host, self.node.room.clone());
-        let (disk, folder, wanted) = (host.disk.clone(), self.replica.folder(), listing.clone());
+    async fn reserve_space(&self, goal: &Goal, listing: &Listing) -> Result<Charge> {
+        let (env, space) = (&self.node.env, self.node.space.clone());
+        let (disk, folder, wanted) = (env.disk.clone(), self.replica.folder(), listing.clone());
         let reserve = move || {
             let bytes = Import::bytes_to_fetch(disk.clone(), &folder, &wanted);
-            room.reserve_disk(bytes).inspect_err(|_| Import::abandon(disk, &folder))
+            space.reserve_disk(bytes).inspect_err(|_| Import::abandon(disk, &folder))
         };
-        let reserved = host.blocking(reserve).await;
+        let reserved = env.blocking(reserve).await;
         if reserved.is_err() && self.must_discard_old_files(goal, listing).await? {
-            tracing::warn!(shard = %self.replica.key, "deleting out-of-date files, to make room for a copy");
+            tracing::warn!(shard = %self.replica.shard_ref, "deleting out-of-date files, to make room for a copy");
             self.close().await;
-            let (disk, folder) = (host.disk.clone(), self.replica.folder());
-            host.blocking(move || Import::discard_old_files(disk, &folder)).await?;
+            let (disk, folder) = (env.disk.clone(), self.replica.folder());
+            env.blocking(move || Import::discard_old_files(disk, &folder)).await?;
         }
         reserved
     }
 
-    /// Whether the copy fits only in their place, and they are of no use to anyone. The ledger trims a write only
+    /// Whether the copy fits only in their place, and they are of no use to anyone. The cluster state trims a write only
     /// when a majority have it in their checkpoints, so files that end before it count towards no majority.
     /// Damaged files are never given up like this, since they may be all that is left.
     async fn must_discard_old_files(&self, goal: &Goal, listing: &Listing) -> Result<bool> {
         let outdated = self.replica.index().filter(|index| index.applied() < goal.shard.trimmed.number);
         // Another job that ends, or parts that are collected, may yet free enough.
-        let has_waited = self.failures >= FAILURES_BEFORE_DISCARDING && !self.node.room.is_in_use();
+        let has_waited = self.failures >= FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
         let Some(index) = outdated.filter(|_| has_waited) else { return Ok(false) };
-        let (old_bytes, room) = (index.export().listing().bytes(), self.node.room.clone());
-        let usable_bytes = self.node.host.blocking(move || room.usable_bytes()).await?;
+        let (old_bytes, space) = (index.export().listing().bytes(), self.node.space.clone());
+        let usable_bytes = self.node.env.blocking(move || space.usable_bytes()).await?;
         Ok(old_bytes > 0 && listing.bytes() <= usable_bytes + old_bytes)
     }
 
-    async fn import(&self, from: NodeId, listing: Listing, mut room: Charge) -> Result<()> {
-        let (host, folder) = (&self.node.host, self.replica.folder());
-        let (disk, total_bytes) = (host.disk.clone(), listing.bytes());
-        let mut import = host.blocking(move || Import::begin(disk, &folder, listing)).await?;
+    async fn import(&self, from: NodeId, listing: Listing, mut space: Charge) -> Result<()> {
+        let (env, folder) = (&self.node.env, self.replica.folder());
+        let (disk, total_bytes) = (env.disk.clone(), listing.bytes());
+        let mut import = env.blocking(move || Import::begin(disk, &folder, listing)).await?;
         let (mut copied_bytes, mut ahead) = (0, VecDeque::new());
         while let Some((file, offset)) = import.wanted() {
             if self.replica.goal().is_none() {
                 return Err(Error::new(ErrorCode::NotFound, "the replica is no longer wanted"));
             }
-            self.replica.set_phase(Phase::Copying { from, copied_bytes, total_bytes });
+            self.replica.set_phase(ReplicaPhase::Copying { from, copied_bytes, total_bytes });
             // A peer whose chunks are of another size, or a file that failed its check, breaks the run.
             if ahead.front().is_some_and(|(place, _)| *place != (file, offset)) {
                 ahead.clear();
             }
             for place in import.upcoming(self.node.settings.chunk_bytes).take(CHUNKS_AHEAD).skip(ahead.len())
             {
-                let chunk = self.node.clone().fetch_chunk(from, self.replica.key, place);
+                let chunk = self.node.clone().fetch_chunk(from, self.replica.shard_ref, place);
                 ahead.push_back((place, AbortOnDropHandle::new(tokio::spawn(chunk))));
             }
             let (_, chunk) = ahead.pop_front().expect("what is wanted comes first");
@@ -137,14 +145,14 @@ impl Follower {
             let chunk_bytes = chunk.len() as u64;
             copied_bytes += chunk_bytes;
             // Writes don't heed reservations, so they may have taken the room meanwhile.
-            let (disk, needed_bytes) = (host.disk.clone(), self.node.settings.reserve_bytes + chunk_bytes);
+            let (disk, needed_bytes) = (env.disk.clone(), self.node.settings.reserve_bytes + chunk_bytes);
             let append = move || {
-                require_room(&*disk, needed_bytes).and_then(|()| import.append(&chunk)).map(|()| import)
+                require_free_space(&*disk, needed_bytes).and_then(|()| import.append(&chunk)).map(|()| import)
             };
-            import = host.blocking(append).await?;
-            room.resize(room.bytes().saturating_sub(chunk_bytes));
+            import = env.blocking(append).await?;
+            space.resize(space.bytes().saturating_sub(chunk_bytes));
         }
-        host.blocking(move || import.install()).await
+        env.blocking(move || import.install()).await
     }
 }
 
@@ -152,7 +160,7 @@ impl Replication {
     async fn fetch_chunk(
         self: Arc<Self>,
         from: NodeId,
-        shard: ShardKey,
+        shard: ShardRef,
         (file, offset): (Digest, u64),
     ) -> Result<Bytes> {
         // Chunks share a connection, so each may have to wait for the others.

@@ -1,10 +1,10 @@
 //! One replica of one shard, and the state that its tasks share with searches and peers.
 
+mod apply_batch;
 mod copy;
-mod follow;
-mod gather;
+mod driver;
+mod maintenance;
 mod replay;
-mod upkeep;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tideline_index::{Shard as Index, View};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot};
 use tideline_runtime::{Charge, Disk};
-use tideline_state::{Backlog, Ledger, Progress, Shard, ShardKey};
+use tideline_state::{Backlog, CheckpointProgress, ClusterState, ShardRef, ShardState};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -28,13 +28,13 @@ const FOLDER: &str = "shards";
 pub const EMPTY_REPLICA_BYTES: u64 = 8 << 10;
 /// How long a search waits for a replica that has to get a part from its peers, and so can ask two of
 /// them. After that it is better off with one of the majority that stored the part.
-const PATIENCE_WITH_FETCH: Duration = Duration::from_millis(250);
+const PART_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Phase {
+pub enum ReplicaPhase {
     /// Of a collection that has just been created. Searches wait the moment that it takes.
     Starting,
-    /// Checking its files, replaying the log, or comparing its content with the ledger's chain.
+    /// Checking its files, replaying the log, or comparing its content with the cluster state's chain.
     Rejoining,
     Copying {
         from: NodeId,
@@ -48,8 +48,8 @@ pub enum Phase {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
-    pub shard: ShardKey,
-    pub phase: Phase,
+    pub shard: ShardRef,
+    pub phase: ReplicaPhase,
     pub applied: Snapshot,
     pub durable: Snapshot,
     /// The writes that it knows of and has yet to apply.
@@ -57,9 +57,9 @@ pub struct ReplicaStatus {
 }
 
 pub(crate) struct Replica {
-    pub key: ShardKey,
+    pub shard_ref: ShardRef,
     me: NodeId,
-    /// What the ledger wants it to be; `None` if the ledger has no such replica.
+    /// What the cluster state wants it to be; `None` if the cluster state has no such replica.
     goal: watch::Sender<Option<Goal>>,
     state: watch::Sender<State>,
     /// The newest write that a reader has asked for.
@@ -73,12 +73,12 @@ pub(crate) struct Replica {
 #[derive(Clone)]
 struct Goal {
     schema: Arc<Schema>,
-    shard: Arc<Shard>,
+    shard: Arc<ShardState>,
     since: Snapshot,
 }
 
 struct State {
-    phase: Phase,
+    phase: ReplicaPhase,
     /// `None` before it is opened, during a copy, and if it is damaged.
     index: Option<Arc<Index>>,
     /// The files were found damaged, and stay as they are until a copy has replaced them.
@@ -93,18 +93,24 @@ struct State {
     sought: BTreeSet<Snapshot>,
 }
 
-impl Phase {
+impl ReplicaPhase {
     pub fn takes_searches(&self) -> bool {
-        matches!(self, Phase::Starting | Phase::Serving)
+        matches!(self, ReplicaPhase::Starting | ReplicaPhase::Serving)
     }
 }
 
 impl Replica {
-    pub fn start(node: Arc<Replication>, key: ShardKey, ledger: &Ledger, is_new: bool) -> Arc<Self> {
-        let is_founder =
-            |shard: &Arc<Shard>| shard.holder(node.me()).is_some_and(|me| me.since.0 == key.collection.0);
-        let is_founder = is_new && ledger.shard(key).is_some_and(is_founder);
-        let phase = if is_founder { Phase::Starting } else { Phase::Rejoining };
+    pub fn start(
+        node: Arc<Replication>,
+        shard_ref: ShardRef,
+        cluster_state: &ClusterState,
+        is_new: bool,
+    ) -> Arc<Self> {
+        let is_founder = |shard: &Arc<ShardState>| {
+            shard.holder(node.me()).is_some_and(|me| me.since.0 == shard_ref.collection.0)
+        };
+        let is_founder = is_new && cluster_state.shard(shard_ref).is_some_and(is_founder);
+        let phase = if is_founder { ReplicaPhase::Starting } else { ReplicaPhase::Rejoining };
         let state = State {
             phase,
             index: None,
@@ -116,18 +122,18 @@ impl Replica {
         };
         let (goal, state) = (watch::Sender::new(None), watch::Sender::new(state));
         let wanted = watch::Sender::default();
-        let memory = Mutex::new(node.host.memory.charge(EMPTY_REPLICA_BYTES));
+        let memory = Mutex::new(node.env.memory.charge(EMPTY_REPLICA_BYTES));
         let replica =
-            Arc::new(Self { key, me: node.me(), goal, state, wanted, grown: Notify::new(), memory });
-        replica.aim(ledger);
-        tokio::spawn(follow::run(node, replica.clone()));
+            Arc::new(Self { shard_ref, me: node.me(), goal, state, wanted, grown: Notify::new(), memory });
+        replica.update_goal(cluster_state);
+        tokio::spawn(driver::run(node, replica.clone()));
         replica
     }
 
-    /// Wakes the replica if `ledger` has changed its shard.
-    pub fn aim(&self, ledger: &Ledger) {
-        let goal = ledger.collection_by_id(self.key.collection).ok().and_then(|collection| {
-            let shard = collection.shard(self.key.shard)?;
+    /// Wakes the replica if `cluster_state` has changed its shard.
+    pub fn update_goal(&self, cluster_state: &ClusterState) {
+        let goal = cluster_state.collection_by_id(self.shard_ref.collection).ok().and_then(|collection| {
+            let shard = collection.shard(self.shard_ref.shard)?;
             Some(Goal {
                 since: shard.holder(self.me)?.since,
                 schema: collection.schema.clone(),
@@ -145,8 +151,10 @@ impl Replica {
     /// What [`Self::view`] gives if it need not wait and does not fail.
     pub fn view_at_once(&self, needs: Snapshot, at: Snapshot) -> Option<View> {
         let state = self.state.borrow();
-        let index =
-            state.index.as_ref().filter(|_| state.phase == Phase::Serving && state.applied() >= needs)?;
+        let index = state
+            .index
+            .as_ref()
+            .filter(|_| state.phase == ReplicaPhase::Serving && state.applied() >= needs)?;
         Some(index.view(at))
     }
 
@@ -157,19 +165,19 @@ impl Replica {
         }
         let mut states = self.state.subscribe();
         let is_decided = |state: &State| match state.phase {
-            Phase::Starting => false,
-            Phase::Serving => state.applied() >= needs,
+            ReplicaPhase::Starting => false,
+            ReplicaPhase::Serving => state.applied() >= needs,
             _ => true,
         };
-        _ = timeout(PATIENCE_WITH_FETCH, states.wait_for(is_decided)).await;
+        _ = timeout(PART_FETCH_TIMEOUT, states.wait_for(is_decided)).await;
         let state = states.wait_for(|state| is_decided(state) || state.lacks_a_part_for(needs)).await;
         let state = state.expect("the replica holds the sender");
         match (&state.phase, &state.index) {
             _ if !is_decided(&state) => {
                 Err(Error::new(ErrorCode::ShardUnavailable, format!("lacks a part, up to write {needs}")))
             }
-            (Phase::Serving, Some(index)) => Ok(index.view(at)),
-            (Phase::Lost(cause), _) => Err(cause.clone()),
+            (ReplicaPhase::Serving, Some(index)) => Ok(index.view(at)),
+            (ReplicaPhase::Lost(cause), _) => Err(cause.clone()),
             _ => Err(Error::new(ErrorCode::ShardRejoining, "the replica is rejoining")),
         }
     }
@@ -187,9 +195,9 @@ impl Replica {
 
     pub fn suspect(&self) {
         self.state.send_if_modified(|state| {
-            let was_serving = state.phase == Phase::Serving;
+            let was_serving = state.phase == ReplicaPhase::Serving;
             if was_serving {
-                (state.phase, state.is_suspect) = (Phase::Rejoining, true);
+                (state.phase, state.is_suspect) = (ReplicaPhase::Rejoining, true);
             }
             was_serving
         });
@@ -198,22 +206,27 @@ impl Replica {
 
     /// A rejoining replica is behind through no fault of the writers, and may still store their parts.
     pub fn lags_by(&self, limit: Backlog) -> bool {
-        self.phase() == Phase::Serving && self.status().lag.exceeds(limit)
+        self.phase() == ReplicaPhase::Serving && self.status().lag.exceeds(limit)
     }
 
     pub fn reason_for_lag(&self) -> Error {
-        let overloaded = || Error::new(ErrorCode::Overloaded, format!("its replica of {} lags", self.key));
+        let overloaded =
+            || Error::new(ErrorCode::Overloaded, format!("its replica of {} lags", self.shard_ref));
         self.state.borrow().disk_error.clone().unwrap_or_else(overloaded)
     }
 
     /// Only a replica that has proven its content may be counted on.
-    pub fn progress(&self) -> Option<Progress> {
+    pub fn progress(&self) -> Option<CheckpointProgress> {
         let state = self.state.borrow();
-        let index = state.index.as_ref().filter(|_| state.phase == Phase::Serving)?;
-        Some(Progress { shard: self.key, since: state.since?, durable: index.erased_through() })
+        let index = state.index.as_ref().filter(|_| state.phase == ReplicaPhase::Serving)?;
+        Some(CheckpointProgress {
+            shard: self.shard_ref,
+            since: state.since?,
+            durable: index.erased_through(),
+        })
     }
 
-    pub fn phase(&self) -> Phase {
+    pub fn phase(&self) -> ReplicaPhase {
         self.state.borrow().phase.clone()
     }
 
@@ -221,7 +234,7 @@ impl Replica {
         let (applied, durable) =
             self.index().map(|index| (index.applied(), index.durable())).unwrap_or_default();
         let lag = self.goal().map(|goal| goal.shard.backlog_after(applied)).unwrap_or_default();
-        ReplicaStatus { shard: self.key, phase: self.phase(), applied, durable, lag }
+        ReplicaStatus { shard: self.shard_ref, phase: self.phase(), applied, durable, lag }
     }
 
     /// Follows each change to its segments.
@@ -240,15 +253,15 @@ impl Replica {
 
     pub fn serving_index(&self) -> Option<Arc<Index>> {
         let state = self.state.borrow();
-        state.index.clone().filter(|_| state.phase == Phase::Serving)
+        state.index.clone().filter(|_| state.phase == ReplicaPhase::Serving)
     }
 
-    fn set_phase(&self, phase: Phase) {
+    fn set_phase(&self, phase: ReplicaPhase) {
         self.state.send_modify(|state| state.phase = phase);
     }
 
     fn folder(&self) -> String {
-        format!("{FOLDER}/{}-{}", self.key.collection, self.key.shard)
+        format!("{FOLDER}/{}-{}", self.shard_ref.collection, self.shard_ref.shard)
     }
 }
 
@@ -263,10 +276,10 @@ impl State {
 }
 
 /// The replicas that have folders.
-pub(crate) fn on_disk(disk: &dyn Disk) -> io::Result<Vec<ShardKey>> {
+pub(crate) fn on_disk(disk: &dyn Disk) -> io::Result<Vec<ShardRef>> {
     let parse = |name: &String| {
         let (collection, shard) = name.split_once('-')?;
-        Some(ShardKey {
+        Some(ShardRef {
             collection: CollectionId(collection.parse().ok()?),
             shard: ShardId(shard.parse().ok()?),
         })

@@ -1,4 +1,4 @@
-//! Applying the writes that the ledger names, in order.
+//! Applying the writes that the cluster state names, in order.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,12 +6,12 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use tideline_index::Shard as Index;
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
-use tideline_state::Pending;
+use tideline_state::PendingWrite;
 
 use super::Goal;
-use super::follow::Follower;
-use super::gather::Run;
-use crate::indexing::{Ready, Source};
+use super::apply_batch::ApplyBatch;
+use super::driver::ReplicaDriver;
+use crate::indexing::{ReadyPart, Source};
 use crate::messages::{Request, Supply};
 use crate::parts::{Lease, Part};
 use crate::peers::first_to_supply;
@@ -41,14 +41,14 @@ impl Missing {
     }
 }
 
-impl Follower {
+impl ReplicaDriver {
     /// Applies the goal's writes as far as their parts can be found.
     pub(super) async fn replay(&mut self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
-        let writes: Vec<Pending> = goal.shard.pending_after(index.applied()).copied().collect();
+        let writes: Vec<PendingWrite> = goal.shard.pending_after(index.applied()).copied().collect();
         let (this, mut supplier) = (&*self, None);
         let find = |write| async move { (write, this.find(goal, write).await) };
         let mut found = stream::iter(writes).map(find).buffered(READ_AHEAD);
-        let mut run = Run::default();
+        let mut batch = ApplyBatch::default();
         let missing = loop {
             let Some((write, supply)) = found.next().await else { break None };
             let number = write.link.number;
@@ -58,13 +58,13 @@ impl Follower {
                 Supply::Absent => break Some(Missing { number, everywhere: true }),
             };
             supplier = from.or(supplier);
-            run.add(write, ready);
-            if run.is_complete(this.node.settings.gather) {
-                this.apply(goal, index, std::mem::take(&mut run)).await?;
+            batch.add(write, ready);
+            if batch.is_complete(this.node.settings.apply_batch) {
+                this.apply(goal, index, std::mem::take(&mut batch)).await?;
             }
         };
         drop(found);
-        self.apply(goal, index, run).await?;
+        self.apply(goal, index, batch).await?;
         self.supplier = supplier.or(self.supplier);
         Ok(missing)
     }
@@ -72,33 +72,34 @@ impl Follower {
     /// Fetches and indexes the first writes `after` a checkpoint that is being copied, so that the
     /// replay need not wait for a peer's answer to each. It never returns, and may be dropped at any time.
     /// What fails here is tried again by the replay, which reports it.
-    pub(super) async fn stock_up(&self, goal: &Goal, after: Snapshot) -> Infallible {
-        let stock = |write: Pending| async move {
+    pub(super) async fn prefetch(&self, goal: &Goal, after: Snapshot) -> Infallible {
+        let fetch = |write: PendingWrite| async move {
             if let Ok(Supply::Here((_, ready))) = self.find(goal, write).await {
                 _ = self.node.prepared.fill(write.part, write.bytes, async { Ok(ready) }).await;
             }
         };
         // More would not fit the cache, and would take room on the disk that the copy may need.
         let (room, mut bytes) = (self.node.settings.memory_bytes / COPIES_AT_ONCE as u64, 0);
-        let fits = |write: &Pending| {
+        let fits = |write: &PendingWrite| {
             bytes += write.bytes;
             bytes <= room
         };
-        let writes: Vec<Pending> = goal.shard.pending_after(after).copied().take_while(fits).collect();
-        stream::iter(writes).for_each_concurrent(READ_AHEAD, stock).await;
+        let writes: Vec<PendingWrite> = goal.shard.pending_after(after).copied().take_while(fits).collect();
+        stream::iter(writes).for_each_concurrent(READ_AHEAD, fetch).await;
         std::future::pending().await
     }
 
-    async fn apply(&self, goal: &Goal, index: &Arc<Index>, run: Run) -> Result<()> {
+    async fn apply(&self, goal: &Goal, index: &Arc<Index>, batch: ApplyBatch) -> Result<()> {
         let node = &self.node;
-        let writes = run.writes();
+        let writes = batch.writes();
         let Some(last) = writes.last().map(|write| write.link.number) else { return Ok(()) };
         if index.unsaved_bytes() > node.settings.checkpoint_after.bytes * MAX_UNSAVED_CHECKPOINTS {
             node.checkpoint(index).await?;
             self.replica.grown.notify_one();
         }
         let (index, schema) = (index.clone(), goal.schema.clone());
-        let reserved = node.in_turn(&node.turns.applying, 0, move || run.apply_to(&index, &schema)).await?;
+        let reserved =
+            node.run_limited(&node.work_limits.applying, 0, move || batch.apply_to(&index, &schema)).await?;
         self.replica.update_memory();
         drop(reserved);
         for write in writes {
@@ -109,7 +110,7 @@ impl Follower {
     }
 
     /// The write's part, ready to be applied, and the peer that it came from if it wasn't here.
-    async fn find(&self, goal: &Goal, write: Pending) -> Result<Supply<(Option<NodeId>, Ready)>> {
+    async fn find(&self, goal: &Goal, write: PendingWrite) -> Result<Supply<(Option<NodeId>, ReadyPart)>> {
         if let Some(prepared) = self.node.prepared.take(write.part).await {
             return Ok(Supply::Here((None, prepared)));
         }
@@ -122,18 +123,18 @@ impl Follower {
             },
         };
         let source = if from.is_some() { Source::Peer } else { Source::Disk };
-        let admitted = self.node.admit(goal.schema.clone(), part.clone(), source, write.bytes).await?;
+        let decoded = self.node.decode_part(goal.schema.clone(), part.clone(), source, write.bytes).await?;
         // It restores this node's share of the write's copies. A full disk is no reason not to serve.
         if source == Source::Peer
             && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
         {
-            self.node.host.failures.report("store_fetched_part", &error.within(self.replica.key));
+            self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
         }
         let is_small = write.bytes < self.node.settings.small_write_bytes;
-        Ok(Supply::Here((from, self.node.make_ready(admitted, is_small).await?)))
+        Ok(Supply::Here((from, self.node.make_ready(decoded, is_small).await?)))
     }
 
-    async fn seek(&self, goal: &Goal, write: Pending) -> Supply<(NodeId, Part)> {
+    async fn seek(&self, goal: &Goal, write: PendingWrite) -> Supply<(NodeId, Part)> {
         let (state, number) = (&self.replica.state, write.link.number);
         state.send_modify(|state| _ = state.sought.insert(number));
         let supply = first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await;
@@ -143,9 +144,9 @@ impl Follower {
         supply
     }
 
-    async fn fetch(&self, peer: NodeId, write: Pending) -> Supply<Part> {
+    async fn fetch(&self, peer: NodeId, write: PendingWrite) -> Supply<Part> {
         let part = match self.node.ask(peer, Request::Part(write.part), write.bytes).await {
-            Some(Supply::Here(bytes)) => Part { shard: self.replica.key, name: write.part, bytes },
+            Some(Supply::Here(bytes)) => Part { shard: self.replica.shard_ref, name: write.part, bytes },
             Some(Supply::Absent) => return Supply::Absent,
             Some(Supply::Unknown) | None => return Supply::Unknown,
         };

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tideline_model::{Change, Document, ErrorCode, NodeId, Write};
-use tideline_replication::{Phase, Settings};
-use tideline_runtime::Fault;
+use tideline_replication::{ReplicaPhase, Settings};
+use tideline_runtime::DiskFault;
 use tideline_state::Command;
 use tideline_transport::Service::{Copy, Replication};
 use tokio::time::sleep;
@@ -122,7 +122,7 @@ fn purge_in_both_shards() -> Write {
 }
 
 fn has_failed(cluster: &Cluster, node: u32, task: &'static str, code: ErrorCode) -> bool {
-    cluster.node(node).host.failures.counts().contains_key(&(task, code))
+    cluster.node(node).env.failures.counts().contains_key(&(task, code))
 }
 
 /// Node 3 misses a purge, and returns with so many percent of its data's size free beyond the reserve.
@@ -196,15 +196,14 @@ async fn past_its_memory_a_node_refuses_only_new_documents() {
     cluster.check().await;
     cluster.await_collection_of_parts().await;
     cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
-    until("the memory is free", || (1..=3).all(|node| cluster.node(node).host.memory.used_bytes() == 0))
-        .await;
+    until("the memory is free", || (1..=3).all(|node| cluster.node(node).env.memory.used_bytes() == 0)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_with_less_memory_than_its_peers_falls_behind_until_it_has_more() {
     let mut cluster = Cluster::new().await;
     cluster.check().await;
-    let memory = cluster.node(3).host.memory.clone();
+    let memory = cluster.node(3).env.memory.clone();
     let used_bytes = memory.used_bytes();
     memory.set_limit(used_bytes);
     cluster.write(20).await;
@@ -223,15 +222,15 @@ async fn a_part_that_peers_have_no_descriptor_to_read_is_not_taken_for_lost() {
     cluster.hold(SPARE, [3], Replication);
     cluster.hold(3, [1, 2], Replication);
     cluster.write(1).await;
-    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::NoDescriptors));
+    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(DiskFault::NoDescriptors));
     cluster.release(3, [1, 2], Replication);
     for _ in 0..200 {
         sleep(Duration::from_millis(50)).await;
         let replicas = cluster.node(3).replication.status().replicas;
-        assert!(!replicas.iter().any(|replica| matches!(replica.phase, Phase::Lost(_))));
+        assert!(!replicas.iter().any(|replica| matches!(replica.phase, ReplicaPhase::Lost(_))));
     }
     assert!(has_failed(&cluster, 1, "read_part", ErrorCode::Overloaded));
-    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::None));
+    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(DiskFault::None));
     sleep(Duration::from_secs(2)).await;
     cluster.check().await;
 }

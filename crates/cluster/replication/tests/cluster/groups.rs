@@ -105,11 +105,11 @@ async fn clients_that_wait_for_their_answers_never_wait_for_the_time_limit() {
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_puts_off_small_writes_until_they_are_read_or_old() {
-    let gather_age = Duration::from_secs(60);
-    let mut cluster = Cluster::with(Settings { gather_age, ..Settings::default() }, 3).await;
+    let apply_delay = Duration::from_secs(60);
+    let mut cluster = Cluster::with(Settings { apply_delay, ..Settings::default() }, 3).await;
     cluster.check().await;
     cluster.write(5).await;
-    sleep(gather_age / 2).await;
+    sleep(apply_delay / 2).await;
     let lag = |node| cluster.node(node).replication.status().replicas[0].lag.writes;
     assert_eq!([lag(1), lag(2)], [5, 5]);
     let view = cluster.view(1, 0).await.unwrap();

@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tideline_consensus::{Config, Log};
 use tideline_index::View;
 use tideline_model::{Change, Document, NodeId, Result, ShardId, Snapshot, Write};
-use tideline_replication::{Phase, Replication, Settings};
-use tideline_runtime::{Host, MemoryDisk};
-use tideline_state::{Collection, CollectionSpec, Command, NodeSpec, ShardKey};
+use tideline_replication::{ReplicaPhase, Replication, Settings};
+use tideline_runtime::{Env, MemoryDisk};
+use tideline_state::{Collection, CollectionSpec, Command, NodeSpec, ShardRef};
 use tideline_transport::{Network, NoReply, Service};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -27,12 +27,12 @@ pub struct Process {
     pub log: Arc<Log>,
     pub replication: Arc<Replication>,
     pub disk: MemoryDisk,
-    pub host: Host,
+    pub env: Env,
     is_dead: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
-struct Wires {
+struct NetworkState {
     processes: Mutex<BTreeMap<u32, Arc<Process>>>,
     /// Calls from, to and of these wait, and arrive once they are released.
     held: watch::Sender<BTreeSet<(u32, u32, Service)>>,
@@ -41,14 +41,14 @@ struct Wires {
     calls: Mutex<BTreeMap<(u32, Service), u64>>,
 }
 
-struct Port {
+struct TestNetwork {
     me: u32,
-    wires: Arc<Wires>,
+    network_state: Arc<NetworkState>,
     is_dead: Arc<AtomicBool>,
 }
 
 #[async_trait]
-impl Network for Port {
+impl Network for TestNetwork {
     fn me(&self) -> NodeId {
         NodeId(self.me)
     }
@@ -62,18 +62,22 @@ impl Network for Port {
         request: Bytes,
         limit: Duration,
     ) -> Result<Bytes, NoReply> {
-        let peer = self.wires.processes.lock().get(&to.0).cloned();
+        let peer = self.network_state.processes.lock().get(&to.0).cloned();
         let peer = peer.filter(|_| !self.is_dead.load(Relaxed)).ok_or(NoReply::NotSent)?;
-        *self.wires.calls.lock().entry((self.me, service)).or_default() += 1;
-        let (from, wires) = (self.me(), self.wires.clone());
+        *self.network_state.calls.lock().entry((self.me, service)).or_default() += 1;
+        let (from, network_state) = (self.me(), self.network_state.clone());
         let delivery = tokio::spawn(async move {
-            _ = wires.held.subscribe().wait_for(|held| !held.contains(&(from.0, to.0, service))).await;
+            _ = network_state
+                .held
+                .subscribe()
+                .wait_for(|held| !held.contains(&(from.0, to.0, service)))
+                .await;
             sleep(Duration::from_millis(1)).await;
             let reply = match service {
                 Service::Log => peer.log.handle(from, request).await?,
                 _ => peer.replication.handle(from, request).await?,
             };
-            wires
+            network_state
                 .copied_bytes
                 .fetch_add(if service == Service::Copy { reply.len() as u64 } else { 0 }, Relaxed);
             (!peer.is_dead.load(Relaxed)).then_some(reply)
@@ -85,7 +89,7 @@ impl Network for Port {
 }
 
 pub struct Cluster {
-    wires: Arc<Wires>,
+    network_state: Arc<NetworkState>,
     settings: Settings,
     starts: AtomicU64,
     /// For the nodes that start from now on.
@@ -102,7 +106,7 @@ impl Cluster {
 
     pub async fn with(settings: Settings, replicas: u32) -> Self {
         let cluster = Self {
-            wires: Arc::default(),
+            network_state: Arc::default(),
             settings,
             starts: 0.into(),
             memory_limit_bytes: u64::MAX,
@@ -118,21 +122,33 @@ impl Cluster {
     }
 
     pub fn start(&self, node: u32, disk: MemoryDisk) {
-        let host = Host::simulated(Arc::new(disk.clone()), self.starts.fetch_add(1, Relaxed));
-        host.memory.set_limit(self.memory_limit_bytes);
+        let env = Env::simulated(Arc::new(disk.clone()), self.starts.fetch_add(1, Relaxed));
+        env.memory.set_limit(self.memory_limit_bytes);
         let is_dead = Arc::<AtomicBool>::default();
-        let port = Arc::new(Port { me: node, wires: self.wires.clone(), is_dead: is_dead.clone() });
+        let network = Arc::new(TestNetwork {
+            me: node,
+            network_state: self.network_state.clone(),
+            is_dead: is_dead.clone(),
+        });
         let settings = tideline_consensus::Settings { concurrent_moves: 0, ..Default::default() };
         let me = NodeSpec { id: NodeId(node), name: node.to_string(), ..NodeSpec::default() };
-        let (seeds, marks) = ([(NodeId(VOTER), String::new())].into(), Arc::new(MemoryDisk::default()));
-        let log = Log::start(host.clone(), port.clone(), Config { me, seeds, voters: 1, marks, settings });
-        let replication = Replication::start(host.clone(), port, log.clone(), self.settings.clone());
-        self.wires.processes.lock().insert(node, Arc::new(Process { log, replication, disk, host, is_dead }));
+        let (seeds, bootstrap_disk) =
+            ([(NodeId(VOTER), String::new())].into(), Arc::new(MemoryDisk::default()));
+        let log = Log::start(
+            env.clone(),
+            network.clone(),
+            Config { me, seeds, voters: 1, bootstrap_disk, settings },
+        );
+        let replication = Replication::start(env.clone(), network, log.clone(), self.settings.clone());
+        self.network_state
+            .processes
+            .lock()
+            .insert(node, Arc::new(Process { log, replication, disk, env, is_dead }));
     }
 
     /// Cuts the node's power, and returns what is left on its disk. Its tasks run on, unheard.
     pub fn kill(&self, node: u32) -> MemoryDisk {
-        let process = self.wires.processes.lock().remove(&node).unwrap();
+        let process = self.network_state.processes.lock().remove(&node).unwrap();
         process.is_dead.store(true, Relaxed);
         process.disk.after_power_loss(self.starts.load(Relaxed))
     }
@@ -144,33 +160,33 @@ impl Cluster {
     }
 
     pub fn node(&self, node: u32) -> Arc<Process> {
-        self.wires.processes.lock()[&node].clone()
+        self.network_state.processes.lock()[&node].clone()
     }
 
     pub fn hold(&self, from: u32, to: impl IntoIterator<Item = u32>, service: Service) {
-        self.wires.held.send_modify(|held| held.extend(to.into_iter().map(|to| (from, to, service))));
+        self.network_state.held.send_modify(|held| held.extend(to.into_iter().map(|to| (from, to, service))));
     }
 
     pub fn release(&self, from: u32, to: impl IntoIterator<Item = u32>, service: Service) {
-        self.wires
+        self.network_state
             .held
             .send_modify(|held| to.into_iter().for_each(|to| _ = held.remove(&(from, to, service))));
     }
 
     pub fn copied_bytes(&self) -> u64 {
-        self.wires.copied_bytes.load(Relaxed)
+        self.network_state.copied_bytes.load(Relaxed)
     }
 
     pub fn calls(&self, from: u32, service: Service) -> u64 {
-        self.wires.calls.lock().get(&(from, service)).copied().unwrap_or_default()
+        self.network_state.calls.lock().get(&(from, service)).copied().unwrap_or_default()
     }
 
     pub async fn await_ready(&self) {
         let is_ready = |process: &Arc<Process>| process.log.is_ready() && process.replication.is_ready();
-        until("all are ready", || self.wires.processes.lock().values().all(is_ready)).await;
+        until("all are ready", || self.network_state.processes.lock().values().all(is_ready)).await;
     }
 
-    pub async fn await_phase(&self, node: u32, is_awaited: impl Fn(&Phase) -> bool) {
+    pub async fn await_phase(&self, node: u32, is_awaited: impl Fn(&ReplicaPhase) -> bool) {
         let replicas = || self.node(node).replication.status().replicas;
         until("a replica is in the phase", || replicas().iter().any(|replica| is_awaited(&replica.phase)))
             .await;
@@ -179,7 +195,7 @@ impl Cluster {
     /// Until every write is in checkpoints only.
     pub async fn await_collection_of_parts(&self) {
         let is_empty = |process: &Arc<Process>| process.replication.status().part_bytes == 0;
-        until("all parts are collected", || self.wires.processes.lock().values().all(is_empty)).await;
+        until("all parts are collected", || self.network_state.processes.lock().values().all(is_empty)).await;
     }
 
     pub async fn commit(&self, command: Command) -> Snapshot {
@@ -189,15 +205,19 @@ impl Cluster {
     pub async fn create(&self, name: &str, shards: u32, replicas: u32) {
         let (shards, replicas) = (Some(shards), Some(replicas));
         let spec = CollectionSpec { name: name.into(), shards, replicas, ..CollectionSpec::default() };
-        self.commit(Command::CreateCollection { spec, seen: self.node(VOTER).log.ledger().position() }).await;
+        self.commit(Command::CreateCollection {
+            spec,
+            seen: self.node(VOTER).log.cluster_state().position(),
+        })
+        .await;
     }
 
     pub fn collection(&self, name: &str) -> Arc<Collection> {
-        self.node(VOTER).log.ledger().collection(name).unwrap().clone()
+        self.node(VOTER).log.cluster_state().collection(name).unwrap().clone()
     }
 
-    pub fn shard(&self, shard: u32) -> ShardKey {
-        ShardKey { collection: self.collection("cases").id, shard: ShardId(shard) }
+    pub fn shard(&self, shard: u32) -> ShardRef {
+        ShardRef { collection: self.collection("cases").id, shard: ShardId(shard) }
     }
 
     pub async fn try_write(&mut self, write: Write, key: Option<&str>) -> Result<Snapshot> {
@@ -234,7 +254,7 @@ impl Cluster {
     /// Each live replica holds exactly the acknowledged writes.
     pub async fn check(&self) {
         self.await_ready().await;
-        for (key, shard) in self.collection("cases").keyed_shards() {
+        for (key, shard) in self.collection("cases").shards_with_refs() {
             let share = |(&number, write): (&Snapshot, &Write)| {
                 let mut changes = write.changes.clone();
                 changes.retain(|change| change.id().shard(2) == key.shard);
@@ -243,7 +263,7 @@ impl Cluster {
             };
             let expected: Vec<_> = self.history.iter().filter_map(share).collect();
             for node in shard.replicas.iter().map(|replica| replica.node.0) {
-                if self.wires.processes.lock().contains_key(&node) {
+                if self.network_state.processes.lock().contains_key(&node) {
                     let view = self.view(node, key.shard.0).await.unwrap();
                     let writes = view.history(Snapshot(0), usize::MAX).unwrap().writes.into_iter();
                     assert_eq!(

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use tideline_model::ErrorCode;
-use tideline_replication::{Phase, Settings};
-use tideline_runtime::{Disk, Fault, MemoryDisk};
+use tideline_replication::{ReplicaPhase, Settings};
+use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use tideline_transport::Service::{Copy, Log, Replication};
 use tokio::time::sleep;
 
@@ -128,7 +128,7 @@ async fn the_scrub_finds_damage_and_a_peer_repairs_it() {
     let cluster = with_checkpoints(Settings::small(), 3).await;
     cluster.hold(1, [2, 3], Copy);
     damage(&cluster, &cluster.node(1).disk);
-    cluster.await_phase(1, |phase| *phase == Phase::Rejoining).await;
+    cluster.await_phase(1, |phase| *phase == ReplicaPhase::Rejoining).await;
     cluster.release(1, [2, 3], Copy);
     cluster.check().await;
     cluster.kill(2);
@@ -174,7 +174,7 @@ async fn the_only_copy_is_kept_when_it_is_damaged() {
     let disk = cluster.node(1).disk.clone();
     let (path, files) = (damage(&cluster, &disk), disk.files());
     cluster.node(1).replication.report_damage(cluster.shard(0));
-    cluster.await_phase(1, |phase| matches!(phase, Phase::Lost(_))).await;
+    cluster.await_phase(1, |phase| matches!(phase, ReplicaPhase::Lost(_))).await;
     assert_eq!((refusal(&cluster, 1).await, disk.files()), (ErrorCode::CorruptData, files));
     assert_eq!(damage(&cluster, &disk), path, "the bit is flipped back");
     cluster.start(1, cluster.kill(1));
@@ -217,9 +217,9 @@ async fn a_write_that_every_replica_has_lost_is_named() {
 #[tokio::test(start_paused = true)]
 async fn a_shortage_of_descriptors_is_not_taken_for_damage() {
     let mut cluster = with_checkpoints(Settings::small(), 3).await;
-    (1..=3).for_each(|node| cluster.node(node).disk.set_fault(Fault::NoDescriptors));
+    (1..=3).for_each(|node| cluster.node(node).disk.set_fault(DiskFault::NoDescriptors));
     sleep(3 * Settings::small().scrub_interval).await;
-    (1..=3).for_each(|node| cluster.node(node).disk.set_fault(Fault::None));
+    (1..=3).for_each(|node| cluster.node(node).disk.set_fault(DiskFault::None));
     cluster.write(2).await;
     cluster.check().await;
     assert_eq!(cluster.copied_bytes(), 0);

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use tideline_model::{Digest, ErrorCode, NodeId, Result, Snapshot, Write};
 use tideline_replication::Settings;
-use tideline_runtime::{Fault, MemoryDisk};
+use tideline_runtime::{DiskFault, MemoryDisk};
 use tideline_state::{Backlog, Command};
 use tideline_transport::Service::{Copy, Log, Replication};
 use tokio::task::JoinHandle;
@@ -121,7 +121,7 @@ async fn lagging_replicas_refuse_writes_as_overloaded() {
 
 #[tokio::test(start_paused = true)]
 async fn a_failing_disk_refuses_writes_by_name_and_loses_nothing() {
-    for fault in [Fault::Full, Fault::FailingSync] {
+    for fault in [DiskFault::Full, DiskFault::FailingSync] {
         let mut cluster = Cluster::new().await;
         cluster.write(2).await;
         cluster.node(1).disk.set_fault(fault);
@@ -130,7 +130,7 @@ async fn a_failing_disk_refuses_writes_by_name_and_loses_nothing() {
         assert_eq!(cluster.try_write(sample(9), None).await.unwrap_err().code, ErrorCode::DiskFull);
         sleep(Duration::from_secs(5)).await;
         cluster.check().await;
-        (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::None));
+        (1..=2).for_each(|node| cluster.node(node).disk.set_fault(DiskFault::None));
         cluster.write(2).await;
         (1..=3).for_each(|node| cluster.start(node, cluster.kill(node)));
         cluster.check().await;
@@ -141,7 +141,7 @@ async fn a_failing_disk_refuses_writes_by_name_and_loses_nothing() {
 async fn a_replica_moves_under_writes_and_leaves_nothing_behind() {
     let mut cluster = Cluster::new().await;
     cluster.write(10).await;
-    for (shard, state) in cluster.collection("cases").keyed_shards() {
+    for (shard, state) in cluster.collection("cases").shards_with_refs() {
         let placed_at = state.placed_at;
         cluster.commit(Command::MoveReplica { shard, placed_at, from: NodeId(1), to: NodeId(SPARE) }).await;
         cluster.write(5).await;
@@ -171,9 +171,9 @@ async fn a_dropped_collection_leaves_nothing_even_on_a_node_that_was_down() {
 #[tokio::test(start_paused = true)]
 async fn a_shortage_of_descriptors_is_not_blamed_on_the_disk() {
     let mut cluster = Cluster::new().await;
-    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::NoDescriptors));
+    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(DiskFault::NoDescriptors));
     assert_eq!(cluster.try_write(sample(9), None).await.unwrap_err().code, ErrorCode::Overloaded);
-    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(Fault::None));
+    (1..=2).for_each(|node| cluster.node(node).disk.set_fault(DiskFault::None));
     cluster.write(2).await;
     cluster.check().await;
 }

@@ -1,5 +1,5 @@
 //! Every order of the steps of writing, collecting, trimming, moving and rejoining, for one shard
-//! with three replicas and a spare node. The ledger, the keys and the leases are the real ones.
+//! with three replicas and a spare node. The cluster state, the keys and the leases are the real ones.
 //!
 //! Each scenario must hold with all rules, and break with any one of its rules taken out.
 
@@ -113,6 +113,6 @@ checks! {
     a_move_must_wait_for_the_newcomer: breaks(MOVE, Rule::NewcomerCatchesUp, SURVIVES);
     a_move_must_add_before_it_removes: breaks(FAILING_MOVE, Rule::DeleteOnlyWhenTold, SURVIVES);
     a_rejoin_must_replay: breaks(REJOIN, Rule::ReplayBeforeServing, SURVIVES);
-    a_rejoin_must_replay_through_its_registration: breaks(REJOIN, Rule::LedgerHoldsRegistration, SURVIVES);
+    a_rejoin_must_replay_through_its_registration: breaks(REJOIN, Rule::StateHoldsRegistration, SURVIVES);
     a_rejoin_must_store_what_it_fetches: breaks(REJOIN, Rule::FetchedPartIsStored, SURVIVES);
 }

@@ -1,4 +1,4 @@
-//! The modelled cluster. A rule of the ledger is taken out by having commands lie their way past
+//! The modelled cluster. A rule of the cluster state is taken out by having commands lie their way past
 //! it, so that the production code needs no switches.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,15 +7,15 @@ use std::sync::Arc;
 use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
 use tideline_replication::Lease;
 use tideline_state::{
-    Backlog, CollectionSpec, Command, Commit, Incarnation, Key, Keys, Ledger, NodeSpec, PartCopies, Progress,
-    Shard, ShardKey,
+    Backlog, CheckpointProgress, ClusterState, CollectionSpec, Command, Commit, IdempotencyHash,
+    IdempotencyTable, Incarnation, NodeSpec, PartCopies, ShardRef, ShardState,
 };
 
 pub const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 const LEAVER: NodeId = NODES[0];
 const NEWCOMER: NodeId = NODES[3];
 /// Created after the nodes have been added and have registered.
-const SHARD: ShardKey = ShardKey { collection: CollectionId(6), shard: ShardId(0) };
+const SHARD: ShardRef = ShardRef { collection: CollectionId(6), shard: ShardId(0) };
 const NEVER: Snapshot = Snapshot(u64::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,7 +35,7 @@ pub enum Rule {
     NewcomerCatchesUp,
     DeleteOnlyWhenTold,
     ReplayBeforeServing,
-    LedgerHoldsRegistration,
+    StateHoldsRegistration,
     FetchedPartIsStored,
 }
 
@@ -65,14 +65,14 @@ pub enum Step {
     Tick,
     /// A holder gives up on a write, however soon.
     Expire(u8),
-    Collect(NodeId, Sight),
+    Collect(NodeId, StateSeen),
     Replay(NodeId),
     Copy {
         to: NodeId,
         from: NodeId,
     },
     Checkpoint(NodeId),
-    Serve(NodeId, Sight),
+    Serve(NodeId, StateSeen),
     Report(NodeId),
     SendLateReport(NodeId),
     DeliverLateReport,
@@ -84,9 +84,9 @@ pub enum Step {
     Delete(NodeId),
 }
 
-/// The ledger that a node acts on.
+/// The cluster state that a node acts on.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Sight {
+pub enum StateSeen {
     Fresh,
     /// From just before the last write.
     Stale,
@@ -94,14 +94,14 @@ pub enum Sight {
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct World {
-    ledger: Arc<Ledger>,
-    stale_ledger: Arc<Ledger>,
-    keys: Keys,
+    cluster_state: Arc<ClusterState>,
+    stale_cluster_state: Arc<ClusterState>,
+    keys: IdempotencyTable,
     nodes: BTreeMap<NodeId, Node>,
     /// For each write that has begun, its expiry and who has said that they stored it.
     attempts: BTreeMap<u8, (Snapshot, BTreeSet<(NodeId, Incarnation)>)>,
     committed: Vec<(Snapshot, u8)>,
-    late_report: Option<(NodeId, Incarnation, Progress)>,
+    late_report: Option<(NodeId, Incarnation, CheckpointProgress)>,
     failures: u8,
     moves: u8,
 }
@@ -136,7 +136,7 @@ impl World {
         if scenario.moves == 0 {
             world.nodes.remove(&NEWCOMER);
         }
-        World { stale_ledger: world.ledger.clone(), ..world }
+        World { stale_cluster_state: world.cluster_state.clone(), ..world }
     }
 
     /// Each write is on the disks of a majority of the replicas, counting one that has just failed.
@@ -174,7 +174,9 @@ impl World {
         for &node in self.nodes.keys() {
             steps.extend((0..scenario.writes).map(|write| Store(write, node)));
             steps.extend(
-                [Sight::Fresh, Sight::Stale].into_iter().flat_map(|it| [Collect(node, it), Serve(node, it)]),
+                [StateSeen::Fresh, StateSeen::Stale]
+                    .into_iter()
+                    .flat_map(|it| [Collect(node, it), Serve(node, it)]),
             );
             steps.extend(self.nodes.keys().map(|&from| Copy { to: node, from }));
             steps.extend([Replay, Checkpoint, Report, Register, Delete].map(|step| step(node)));
@@ -191,15 +193,14 @@ impl World {
         match step {
             Step::Store(write, node) => next.store(scenario, write, node)?,
             Step::Commit(write) => next.commit(scenario, write)?,
-            Step::Tick => {
-                next.log(Command::Tick(Some(self.ledger.ticks() + 1).filter(|&n| n <= scenario.ticks)?))
-            }
+            Step::Tick => next
+                .log(Command::Tick(Some(self.cluster_state.ticks() + 1).filter(|&n| n <= scenario.ticks)?)),
             Step::Expire(write) => next.log(Command::Expire(self.attempts.get(&write)?.0)),
-            Step::Collect(node, sight) => next.collect(scenario, node, sight)?,
+            Step::Collect(node, seen) => next.collect(scenario, node, seen)?,
             Step::Replay(node) => next.replay(scenario, node)?,
             Step::Copy { to, from } => next.copy(to, from)?,
             Step::Checkpoint(node) => next.node(node).durable = self.nodes[&node].applied,
-            Step::Serve(node, sight) => next.serve(scenario, node, sight)?,
+            Step::Serve(node, seen) => next.serve(scenario, node, seen)?,
             Step::Report(node) => next.deliver(scenario, self.report(scenario, node)?),
             Step::SendLateReport(node) => next.late_report = Some(self.report(scenario, node)?),
             Step::DeliverLateReport => next.deliver(scenario, self.late_report?),
@@ -216,7 +217,7 @@ impl World {
         }
         // Where parts never expire, collecting at once is the worst case, and saves many states.
         for &node in self.nodes.keys().filter(|_| scenario.ticks == 0) {
-            next.collect(scenario, node, Sight::Fresh);
+            next.collect(scenario, node, StateSeen::Fresh);
         }
         Some(next)
     }
@@ -227,7 +228,7 @@ impl World {
         if write > self.attempts.len() as u8 || self.committed.iter().any(|done| done.1 == write) {
             return None;
         }
-        let expires = if scenario.ticks > 0 { self.ledger.expiry_after(2) } else { NEVER };
+        let expires = if scenario.ticks > 0 { self.cluster_state.expiry_after(2) } else { NEVER };
         let (expires, holders) = self.attempts.entry(write).or_insert((expires, BTreeSet::new()));
         holders.insert((id, incarnation));
         let expires = if scenario.lacks(Rule::PartIsKeptUntilExpiry) { Snapshot(0) } else { *expires };
@@ -240,16 +241,17 @@ impl World {
     fn commit(&mut self, scenario: &Scenario, write: u8) -> Option<()> {
         let (mut expires, holders) = self.attempts.get(&write)?.clone();
         let mut holders: Vec<_> = holders.into_iter().collect();
-        let current = |node| (node, self.ledger.incarnation(node).expect("all have registered"));
+        let current = |node| (node, self.cluster_state.incarnation(node).expect("all have registered"));
         match scenario.without {
             Some(Rule::CommitNeedsMajority) => holders = NODES.map(current).into(),
             Some(Rule::CommitNeedsNewMajority) => holders.push(current(NEWCOMER)),
             Some(Rule::CopiesAreOfCurrentStart) => holders.iter_mut().for_each(|it| *it = current(it.0)),
             Some(Rule::ExpiredCommitIsRefused) => expires = NEVER,
-            Some(Rule::KeysAreRemembered) => self.keys = Keys::default(),
+            Some(Rule::KeysAreRemembered) => self.keys = IdempotencyTable::default(),
             _ => {}
         }
-        let (digest, key, before) = (name(write), Key::drawn(write.into()), self.ledger.clone());
+        let (digest, key, before) =
+            (name(write), IdempotencyHash::drawn(write.into()), self.cluster_state.clone());
         let parts = vec![PartCopies {
             shard: SHARD.shard,
             name: digest,
@@ -266,24 +268,25 @@ impl World {
             parts,
             ..Commit::default()
         }));
-        (self.ledger.position() > before.position()).then_some(())?;
-        self.committed.push((self.ledger.position(), write));
+        (self.cluster_state.position() > before.position()).then_some(())?;
+        self.committed.push((self.cluster_state.position(), write));
         // Forget what can't matter any more. A duplicate is best off if it names every node.
         self.attempts
             .insert(write, (expires, NODES.map(|node| (node, before.incarnation(node).unwrap())).into()));
         if scenario.failures > 0 {
-            self.stale_ledger = before;
+            self.stale_cluster_state = before;
         }
         Some(())
     }
 
-    fn collect(&mut self, scenario: &Scenario, id: NodeId, sight: Sight) -> Option<()> {
+    fn collect(&mut self, scenario: &Scenario, id: NodeId, seen: StateSeen) -> Option<()> {
         let is_hasty = scenario.lacks(Rule::CollectAfterRegistering);
-        let ledger = if is_hasty { self.ledger.clone() } else { self.seen_by(scenario, id, sight)? };
+        let cluster_state =
+            if is_hasty { self.cluster_state.clone() } else { self.seen_by(scenario, id, seen)? };
         let review = |(&write, lease): (&u8, &Lease)| {
             let looks_for =
                 if scenario.lacks(Rule::PartIsKeptUntilTrimmed) { Digest::default() } else { name(write) };
-            Some((write, lease.reviewed(SHARD, looks_for, &ledger)?))
+            Some((write, lease.reviewed(SHARD, looks_for, &cluster_state)?))
         };
         self.node(id).parts = self.nodes[&id].parts.iter().filter_map(review).collect();
         Some(())
@@ -317,16 +320,16 @@ impl World {
         Some(())
     }
 
-    fn serve(&mut self, scenario: &Scenario, id: NodeId, sight: Sight) -> Option<()> {
-        let ledger = self.seen_by(scenario, id, sight)?;
-        let shard = ledger.shard(SHARD).filter(|shard| shard.holder(id).is_some())?;
+    fn serve(&mut self, scenario: &Scenario, id: NodeId, seen: StateSeen) -> Option<()> {
+        let cluster_state = self.seen_by(scenario, id, seen)?;
+        let shard = cluster_state.shard(SHARD).filter(|shard| shard.holder(id).is_some())?;
         let node = self.node(id);
         (node.applied >= shard.last_write() || scenario.lacks(Rule::ReplayBeforeServing)).then_some(())?;
         (node.serves, node.has_failed) = (true, false);
         Some(())
     }
 
-    fn report(&self, scenario: &Scenario, id: NodeId) -> Option<(NodeId, Incarnation, Progress)> {
+    fn report(&self, scenario: &Scenario, id: NodeId) -> Option<(NodeId, Incarnation, CheckpointProgress)> {
         let is_hasty = id == NEWCOMER && scenario.lacks(Rule::NewcomerCatchesUp);
         let node = Some(&self.nodes[&id]).filter(|node| node.serves || is_hasty)?;
         let durable = match scenario.without {
@@ -337,18 +340,18 @@ impl World {
         // That a replica holds nothing matters only to a move that began before any write.
         let matters = durable > Snapshot(0)
             || self.shard().moving.is_some_and(|it| it.through == durable && id != LEAVER);
-        let progress = Progress { shard: SHARD, since: self.shard().holder(id)?.since, durable };
+        let progress = CheckpointProgress { shard: SHARD, since: self.shard().holder(id)?.since, durable };
         matters.then_some((id, node.incarnation?, progress))
     }
 
     fn deliver(
         &mut self,
         scenario: &Scenario,
-        (id, mut incarnation, mut progress): (NodeId, Incarnation, Progress),
+        (id, mut incarnation, mut progress): (NodeId, Incarnation, CheckpointProgress),
     ) {
         let writes = if scenario.trims_eagerly { 0 } else { u64::MAX };
         let keep = Backlog { writes, bytes: u64::MAX };
-        let current = |node| self.ledger.incarnation(node).expect("all have registered");
+        let current = |node| self.cluster_state.incarnation(node).expect("all have registered");
         let mut reporters = vec![];
         match scenario.without {
             Some(Rule::ReportIsOfCurrentStart) => incarnation = current(id),
@@ -373,11 +376,11 @@ impl World {
     fn register(&mut self, node: NodeId) {
         self.log(Command::Register {
             node,
-            replaces: self.ledger.incarnation(node),
+            replaces: self.cluster_state.incarnation(node),
             nonce: 0,
             supports: Default::default(),
         });
-        self.node(node).incarnation = self.ledger.incarnation(node);
+        self.node(node).incarnation = self.cluster_state.incarnation(node);
     }
 
     fn plan_move(&mut self, scenario: &Scenario, starts: bool) -> Option<()> {
@@ -401,11 +404,12 @@ impl World {
         Some(())
     }
 
-    /// A node acts only on a ledger that holds its registration.
-    fn seen_by(&self, scenario: &Scenario, id: NodeId, sight: Sight) -> Option<Arc<Ledger>> {
-        let ledger = if sight == Sight::Fresh { &self.ledger } else { &self.stale_ledger };
-        let is_new_enough = ledger.position() >= self.nodes[&id].incarnation?.0;
-        (is_new_enough || scenario.lacks(Rule::LedgerHoldsRegistration)).then(|| ledger.clone())
+    /// A node acts only on a cluster state that holds its registration.
+    fn seen_by(&self, scenario: &Scenario, id: NodeId, seen: StateSeen) -> Option<Arc<ClusterState>> {
+        let cluster_state =
+            if seen == StateSeen::Fresh { &self.cluster_state } else { &self.stale_cluster_state };
+        let is_new_enough = cluster_state.position() >= self.nodes[&id].incarnation?.0;
+        (is_new_enough || scenario.lacks(Rule::StateHoldsRegistration)).then(|| cluster_state.clone())
     }
 
     /// The incarnation of a node that has registered and holds the shard.
@@ -414,12 +418,12 @@ impl World {
     }
 
     fn log(&mut self, command: Command) {
-        let at = Snapshot(self.ledger.position().0 + 1);
-        let _ = self.keys.apply(Arc::make_mut(&mut self.ledger), at, &command);
+        let at = Snapshot(self.cluster_state.position().0 + 1);
+        let _ = self.keys.apply(Arc::make_mut(&mut self.cluster_state), at, &command);
     }
 
-    fn shard(&self) -> &Shard {
-        self.ledger.shard(SHARD).expect("the collection exists")
+    fn shard(&self) -> &ShardState {
+        self.cluster_state.shard(SHARD).expect("the collection exists")
     }
 
     fn node(&mut self, id: NodeId) -> &mut Node {

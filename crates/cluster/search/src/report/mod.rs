@@ -11,7 +11,7 @@ use tideline_model::{
     TermTable, Value,
 };
 use tideline_protocol::Task;
-use tideline_runtime::{Charge, Host, Purpose};
+use tideline_runtime::{Charge, Env, Purpose};
 use tideline_scheduler::Lane;
 use tideline_transport::decode;
 
@@ -100,10 +100,10 @@ impl Coordinator<'_> {
                 Some(pieces) if partition.can_be_divided() => partitions.extend(partition.divided(pieces)),
                 Some(_) => return Err(unreadable()),
                 None => {
-                    let host = &self.searcher.host;
+                    let env = &self.searcher.env;
                     let _memory =
-                        reserve(host, JOINING_FACTOR * shares.iter().map(Bytes::len).sum::<usize>())?;
-                    table = host.compute_in(Lane::Long, move || with_shares(table, &shares)).await?;
+                        reserve(env, JOINING_FACTOR * shares.iter().map(Bytes::len).sum::<usize>())?;
+                    table = env.compute_in(Lane::Long, move || with_shares(table, &shares)).await?;
                 }
             }
             asked.report.check_split_values(table.split.keys().flatten().count())?;
@@ -125,8 +125,8 @@ fn with_shares(mut table: TermTable, shares: &[Bytes]) -> Result<TermTable> {
 }
 
 /// Any number of reports may run at once, so each must find room. It will once others have ended.
-fn reserve(host: &Host, bytes: usize) -> Result<Charge> {
-    let reserved = host.memory.reserve(bytes as u64, Purpose::Report);
+fn reserve(env: &Env, bytes: usize) -> Result<Charge> {
+    let reserved = env.memory.reserve(bytes as u64, Purpose::Report);
     reserved.map_err(|error| Error::new(ErrorCode::Overloaded, format!("the term report must wait: {error}")))
 }
 

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tideline_index::{SegmentView, TermCounter, TermHits, View};
 use tideline_model::{Result, ShardTerms, TermReport, TermShare, TermTable};
 use tideline_postings::Pace;
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 use tideline_transport::encode;
 
 use super::{ShardAnswer, reserve};
@@ -18,13 +18,13 @@ const TURNS_AT_ONCE: usize = 8;
 /// Small segments and rare words take microseconds, so several terms share a change of threads.
 const TERMS_A_BATCH: usize = 8;
 
-pub(crate) async fn count_terms(host: &Host, view: View, asked: &ShardTerms) -> Result<ShardAnswer> {
+pub(crate) async fn count_terms(env: &Env, view: View, asked: &ShardTerms) -> Result<ShardAnswer> {
     let asked = Arc::new(asked.clone());
     let is_salvage = asked.is_salvage;
     let open = move || if is_salvage { view.remains().0 } else { view }.segments().map(<[_]>::to_vec);
-    let segments = host.compute(0, open).await?;
-    let _memory = reserve(host, bytes_to_count(&segments, &asked))?;
-    let counters = counters(host, segments, &asked).await?;
+    let segments = env.compute(0, open).await?;
+    let _memory = reserve(env, bytes_to_count(&segments, &asked))?;
+    let counters = counters(env, segments, &asked).await?;
     let mut bytes: usize = counters.iter().map(|counter| counter.families().bytes()).sum();
     // It is no use dividing one family.
     let most_pieces = counters.iter().map(|counter| counter.families().len()).max().unwrap_or(0);
@@ -41,7 +41,7 @@ pub(crate) async fn count_terms(host: &Host, view: View, asked: &ShardTerms) -> 
         (0..terms).step_by(TERMS_A_BATCH).flat_map(|first| (0..counters.len()).map(move |it| (it, first)));
     let count = |(segment, first): (usize, usize)| {
         let work = count_batch(counters[segment].clone(), asked.clone(), first);
-        async move { in_turns(host, work).await.map(|hits| (segment, first, hits)) }
+        async move { in_turns(env, work).await.map(|hits| (segment, first, hits)) }
     };
     let mut counted = stream::iter(Vec::from_iter(batches)).map(count).buffer_unordered(TURNS_AT_ONCE);
     let mut found: Vec<Vec<(usize, TermHits)>> = counters.iter().map(|_| Vec::new()).collect();
@@ -53,7 +53,7 @@ pub(crate) async fn count_terms(host: &Host, view: View, asked: &ShardTerms) -> 
         }
     }
     drop(counted);
-    in_turns(host, share(counters.into_iter().zip(found).collect(), asked.clone())).await
+    in_turns(env, share(counters.into_iter().zip(found).collect(), asked.clone())).await
 }
 
 /// About the most memory that counting takes, the answer included.
@@ -73,13 +73,13 @@ fn bytes_to_count(segments: &[SegmentView], ShardTerms { report, max_bytes, .. }
 }
 
 async fn counters(
-    host: &Host,
+    env: &Env,
     segments: Vec<SegmentView>,
     asked: &Arc<ShardTerms>,
 ) -> Result<Vec<Arc<TermCounter>>> {
     let counter = |segment| {
         let asked = asked.clone();
-        in_turns(host, async move {
+        in_turns(env, async move {
             let ShardTerms { report, within, partition, .. } = &*asked;
             TermCounter::new(segment, report, within.as_ref(), *partition, &mut Pace::default())
                 .await

@@ -47,7 +47,7 @@ fn an_old_key_goes_as_soon_as_a_duplicate_would_be_refused() {
     let commit = Commit { expires: Snapshot(500), ..story.commit_on(&[1, 2]) };
     let number = story.commit(&commit).unwrap();
     story.tick(commit.expires.0 - number.0);
-    assert_eq!((story.ledger.position(), story.commit(&commit)), (commit.expires, Err(Refusal::Expired)));
+    assert_eq!((story.state.position(), story.commit(&commit)), (commit.expires, Err(Refusal::Expired)));
 }
 
 #[test]
@@ -61,11 +61,11 @@ fn a_write_is_checked_against_the_queue_if_nothing_newer_has_left_it() {
 #[test]
 fn a_node_that_is_added_again_changes_only_what_is_said_of_it() {
     let mut story = Story::new();
-    let (known, position) = (story.ledger.node(NodeId(1)).unwrap().clone(), story.ledger.position());
+    let (known, position) = (story.state.node(NodeId(1)).unwrap().clone(), story.state.position());
     assert_eq!(story.log(&Command::AddNodes(vec![known.spec.clone()])), Ok(position));
     let moved = NodeSpec { address: "elsewhere".into(), ..known.spec };
     story.log(&Command::AddNodes(vec![moved.clone()])).unwrap();
-    let node = story.ledger.node(NodeId(1)).unwrap();
+    let node = story.state.node(NodeId(1)).unwrap();
     assert_eq!((&node.spec, node.incarnation), (&moved, known.incarnation));
 }
 
@@ -82,11 +82,11 @@ fn only_the_report_that_trims_a_purge_discards() {
     let mut story = Story::new();
     let purge = story.commit(&Commit { purges: true, ..story.commit_on(&[1, 2]) }).unwrap();
     story.report(1, purge);
-    assert_eq!(story.ledger.discarded_at(), Snapshot(0));
+    assert_eq!(story.state.discarded_at(), Snapshot(0));
     story.report(2, purge);
-    let discarded_at = story.ledger.position();
+    let discarded_at = story.state.position();
     story.report(3, purge);
-    assert_eq!(story.ledger.discarded_at(), discarded_at);
+    assert_eq!(story.state.discarded_at(), discarded_at);
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn a_replica_moves_from_a_node_that_has_it_to_one_that_has_not() {
 fn snapshots_go_up_to_the_position_and_back_to_the_last_creation_after_a_drop() {
     let mut story = Story::new();
     let find = |story: &Story, asked| {
-        story.ledger.snapshot_for(story.cases(), Some(Snapshot(asked))).map(drop).map_err(|error| error.code)
+        story.state.snapshot_for(story.cases(), Some(Snapshot(asked))).map(drop).map_err(|error| error.code)
     };
     assert_eq!(find(&story, 1), Ok(()));
     story.log(&Command::DropCollection(story.key().collection)).unwrap();
@@ -131,19 +131,19 @@ fn ids_that_share_a_bit_do_not_cancel_out() {
 }
 
 #[test]
-fn the_ledger_lists_what_it_has_and_knows_when_its_nodes_change() {
+fn the_state_lists_what_it_has_and_knows_when_its_nodes_change() {
     let mut story = Story::new();
-    assert_eq!(story.ledger.collections().count(), 1);
-    assert_eq!(story.ledger.replicas_by_node(), [1, 2, 3].map(|node| (NodeId(node), 1)).into());
-    let before = story.ledger.clone();
+    assert_eq!(story.state.collections().count(), 1);
+    assert_eq!(story.state.replicas_by_node(), [1, 2, 3].map(|node| (NodeId(node), 1)).into());
+    let before = story.state.clone();
     story.tick(1);
-    assert!(story.ledger.shares_nodes_with(&before));
+    assert!(story.state.shares_nodes_with(&before));
     story.restart(1);
-    assert!(!story.ledger.shares_nodes_with(&before));
+    assert!(!story.state.shares_nodes_with(&before));
 }
 
 #[test]
 fn a_chosen_key_names_one_write_to_one_collection() {
-    let key = |collection, text| Key::chosen(CollectionId(collection), text);
+    let key = |collection, text| IdempotencyHash::chosen(CollectionId(collection), text);
     assert_eq!(BTreeSet::from([key(1, "a"), key(1, "b"), key(2, "a"), key(1, "a")]).len(), 3);
 }

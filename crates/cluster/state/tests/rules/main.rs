@@ -1,8 +1,8 @@
-//! Each rule of the ledger, told as a short story.
+//! Each rule of the cluster state, told as a short story.
 
-mod custody;
 mod edges;
 mod replay;
+mod retention;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,9 +14,9 @@ const KEEP_ALL: Backlog = Backlog { writes: u64::MAX, bytes: u64::MAX };
 /// A voter, and a follower that is fed only the commands that take effect.
 #[derive(Default)]
 struct Story {
-    ledger: Ledger,
-    keys: Keys,
-    follower: Ledger,
+    state: ClusterState,
+    keys: IdempotencyTable,
+    follower: ClusterState,
     length: u64,
 }
 
@@ -42,18 +42,18 @@ impl Story {
 
     fn log(&mut self, command: &Command) -> Outcome {
         self.length += 1;
-        let at = self.ledger.position_of(self.length);
-        let outcome = self.keys.apply(&mut self.ledger, at, command);
-        if self.ledger.position() == at {
+        let at = self.state.position_of(self.length);
+        let outcome = self.keys.apply(&mut self.state, at, command);
+        if self.state.position() == at {
             assert_eq!(self.follower.apply(at, command), outcome);
         }
-        assert_eq!(self.follower, self.ledger);
+        assert_eq!(self.follower, self.state);
         outcome
     }
 
     fn creation(&self, shards: Option<u32>, replicas: Option<u32>) -> Command {
         let spec = CollectionSpec { name: "cases".into(), schema: Schema::default(), shards, replicas };
-        Command::CreateCollection { spec, seen: self.ledger.position() }
+        Command::CreateCollection { spec, seen: self.state.position() }
     }
 
     fn create(&mut self, shards: Option<u32>, replicas: Option<u32>) -> Outcome {
@@ -64,7 +64,7 @@ impl Story {
         let node = NodeId(node);
         Command::Register {
             node,
-            replaces: self.ledger.incarnation(node),
+            replaces: self.state.incarnation(node),
             nonce: self.length,
             supports: Default::default(),
         }
@@ -75,7 +75,7 @@ impl Story {
     }
 
     fn commit_on(&self, nodes: &[u32]) -> Commit {
-        let holders = nodes.iter().map(|&id| (NodeId(id), self.ledger.incarnation(NodeId(id)).unwrap()));
+        let holders = nodes.iter().map(|&id| (NodeId(id), self.state.incarnation(NodeId(id)).unwrap()));
         let (digest, holders) = (Digest::of(&self.length.to_le_bytes()), holders.collect());
         let parts = vec![PartCopies {
             shard: ShardId(0),
@@ -85,7 +85,8 @@ impl Story {
             ids: Default::default(),
             holders,
         }];
-        let (key, expires) = (Key::drawn(self.length.into()), Snapshot(self.ledger.position().0 + 3));
+        let (key, expires) =
+            (IdempotencyHash::drawn(self.length.into()), Snapshot(self.state.position().0 + 3));
         Commit { collection: self.key().collection, key, digest, expires, parts, ..Commit::default() }
     }
 
@@ -99,8 +100,9 @@ impl Story {
 
     fn report_of(&self, node: u32, durable: Snapshot, keep: Backlog) -> Command {
         let (node, shard) = (NodeId(node), self.key());
-        let progress = vec![Progress { shard, since: self.shard().holder(node).unwrap().since, durable }];
-        Command::Report { node, incarnation: self.ledger.incarnation(node).unwrap(), progress, keep }
+        let progress =
+            vec![CheckpointProgress { shard, since: self.shard().holder(node).unwrap().since, durable }];
+        Command::Report { node, incarnation: self.state.incarnation(node).unwrap(), progress, keep }
     }
 
     fn report(&mut self, node: u32, durable: Snapshot) {
@@ -114,19 +116,19 @@ impl Story {
 
     fn tick(&mut self, times: u64) {
         for _ in 0..times {
-            self.log(&Command::Tick(self.ledger.ticks() + 1)).unwrap();
+            self.log(&Command::Tick(self.state.ticks() + 1)).unwrap();
         }
     }
 
     fn cases(&self) -> &Collection {
-        self.ledger.collection("cases").unwrap()
+        self.state.collection("cases").unwrap()
     }
 
-    fn key(&self) -> ShardKey {
-        ShardKey { collection: self.cases().id, shard: ShardId(0) }
+    fn key(&self) -> ShardRef {
+        ShardRef { collection: self.cases().id, shard: ShardId(0) }
     }
 
-    fn shard(&self) -> &Shard {
+    fn shard(&self) -> &ShardState {
         &self.cases().shards[0]
     }
 
@@ -206,7 +208,7 @@ fn keys_last_a_day_and_as_long_as_a_duplicate_could_commit() {
     story.tick(2 * ticks_in_a_day);
     assert_eq!(story.commit(&brief), Err(Refusal::Expired));
     assert_eq!(story.commit(&lasting), Ok(number));
-    assert_eq!(story.log(&Command::Tick(story.ledger.ticks())), Err(Refusal::Outdated));
+    assert_eq!(story.log(&Command::Tick(story.state.ticks())), Err(Refusal::Outdated));
 }
 
 #[test]
@@ -255,11 +257,11 @@ fn a_move_needs_both_majorities_and_ends_when_the_new_one_has_the_past() {
     assert_eq!(story.replicas(), [1, 2, 3]);
     assert_eq!(code(story.log(&Command::RemoveNode(NodeId(1)))), ErrorCode::Conflict);
     story.report(2, old);
-    assert_eq!((story.replicas(), story.ledger.placed_at()), (vec![2, 3, 4], story.ledger.position()));
+    assert_eq!((story.replicas(), story.state.placed_at()), (vec![2, 3, 4], story.state.position()));
     assert_eq!(story.log(&start), Err(Refusal::Outdated));
     story.log(&Command::RemoveNode(NodeId(1))).unwrap();
     story.log(&Command::AddNodes(vec![NodeSpec { id: NodeId(1), ..NodeSpec::default() }])).unwrap();
-    assert!(story.ledger.node(NodeId(1)).is_none());
+    assert!(story.state.node(NodeId(1)).is_none());
 }
 
 #[test]
@@ -295,7 +297,7 @@ fn a_collection_made_again_is_another() {
     story.log(&drop).unwrap();
     assert_eq!(story.cases().id, CollectionId(created.0));
     assert_eq!(code(story.commit(&late_commit)), ErrorCode::NotFound);
-    let snapshot = |asked| story.ledger.snapshot_for(story.cases(), asked).map_err(|error| error.code);
+    let snapshot = |asked| story.state.snapshot_for(story.cases(), asked).map_err(|error| error.code);
     assert_eq!(snapshot(None), Ok(created));
     assert_eq!(snapshot(Some(number)), Err(ErrorCode::SnapshotPurged));
     assert_eq!(snapshot(Some(Snapshot(created.0 + 1))), Err(ErrorCode::InvalidRequest));
@@ -320,13 +322,13 @@ fn replicas_are_placed_apart_and_evenly() {
         story.create(Some(64), None).unwrap();
         let mut loads = BTreeMap::<NodeId, u32>::new();
         for shard in &story.cases().shards {
-            let nodes: Vec<_> = shard.holders().map(|it| &story.ledger.node(it.node).unwrap().spec).collect();
+            let nodes: Vec<_> = shard.holders().map(|it| &story.state.node(it.node).unwrap().spec).collect();
             assert_eq!(nodes.iter().map(|node| node.id).collect::<BTreeSet<_>>().len(), 3);
             assert_eq!(nodes.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len(), apart);
             assert_eq!(nodes.iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len(), apart);
             nodes.iter().for_each(|node| *loads.entry(node.id).or_default() += 1);
         }
-        assert_eq!(loads.len(), story.ledger.nodes().len());
+        assert_eq!(loads.len(), story.state.nodes().len());
         assert!(loads.values().max().unwrap() - loads.values().min().unwrap() <= 1, "{loads:?}");
     }
 }
@@ -339,7 +341,7 @@ fn a_checked_write_is_refused_once_its_ids_may_have_changed() {
         commit.parts[0].ids = IdBits::of([&id.into()]);
         story.commit(&commit)
     };
-    let checked_at = Some(story.ledger.position());
+    let checked_at = Some(story.state.position());
     let rival = write(&mut story, "a", None).unwrap();
     assert_eq!(write(&mut story, "a", checked_at), Err(Refusal::Overtaken(ShardId(0))));
     write(&mut story, "b", checked_at).unwrap();
@@ -374,8 +376,8 @@ fn nine_nodes_are_linked_in_a_ring_but_an_old_log_replays_into_groups() {
     let placed = |creation: fn(Command) -> Command| {
         let mut story = Story::with_nodes((0..9).map(|machine| (machine, machine % 3)));
         story.log(&creation(story.creation(Some(9), None))).unwrap();
-        let nodes = |shard: &Shard| shard.replicas.iter().fold(0, |digits, it| 10 * digits + it.node.0);
-        Vec::from_iter(story.ledger.shards().map(|(_, shard)| nodes(shard)))
+        let nodes = |shard: &ShardState| shard.replicas.iter().fold(0, |digits, it| 10 * digits + it.node.0);
+        Vec::from_iter(story.state.shards().map(|(_, shard)| nodes(shard)))
     };
     assert_eq!(placed(|command| command), [123, 456, 789, 234, 567, 891, 345, 678, 912]);
     let old = |command| match command {

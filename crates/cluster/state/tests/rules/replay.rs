@@ -6,14 +6,14 @@
 
 use tideline_codec::stored::convert_by_name;
 use tideline_codec::v1;
-use tideline_state::{Command, Keys, Ledger};
+use tideline_state::{ClusterState, Command, IdempotencyTable};
 
 /// Each command with the position that it gave, unless it was refused. Then the state after some numbers of them.
 type Fixture = (Vec<(v1::ledger::Command, Option<u64>)>, Vec<(u64, v1::ledger::Ledger, v1::ledger::Keys)>);
 
 const FIXTURE: &[u8] = include_bytes!("../fixtures/log-0.1");
 
-type Converted = (Vec<(Command, Option<u64>)>, Vec<(u64, Ledger, Keys)>);
+type Converted = (Vec<(Command, Option<u64>)>, Vec<(u64, ClusterState, IdempotencyTable)>);
 
 fn converted() -> Converted {
     convert_by_name(&postcard::from_bytes::<Fixture>(FIXTURE).unwrap()).unwrap()
@@ -22,14 +22,14 @@ fn converted() -> Converted {
 #[test]
 fn an_old_log_has_the_outcomes_and_states_that_it_had() {
     let (commands, states) = converted();
-    let mut ledger = Ledger::default();
-    let mut keys = Keys::default();
+    let mut state = ClusterState::default();
+    let mut keys = IdempotencyTable::default();
     for (index, (command, old_outcome)) in (1..).zip(commands) {
-        let at = ledger.position_of(index);
-        let outcome = keys.apply(&mut ledger, at, &command);
+        let at = state.position_of(index);
+        let outcome = keys.apply(&mut state, at, &command);
         assert_eq!(outcome.ok().map(|position| position.0), old_outcome, "entry {index}: {command:?}");
-        if let Some((_, old_ledger, old_keys)) = states.iter().find(|state| state.0 == index) {
-            assert_eq!((&ledger, &keys), (old_ledger, old_keys), "after entry {index}");
+        if let Some((_, old_state, old_keys)) = states.iter().find(|state| state.0 == index) {
+            assert_eq!((&state, &keys), (old_state, old_keys), "after entry {index}");
         }
     }
 }

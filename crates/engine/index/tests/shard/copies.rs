@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use tideline_index::{Export, Import, Listing, SegmentFile};
 use tideline_model::{Digest, ErrorCode};
-use tideline_runtime::{Fault, MemoryDisk};
+use tideline_runtime::{DiskFault, MemoryDisk};
 
 use crate::world::{FOLDER, World, assert_no_leftovers, copy, scrub};
 
@@ -39,9 +39,9 @@ fn an_import_resumes_after_a_restart_and_after_a_full_disk() {
     drop(world.open(&disk).unwrap());
     let mut import = begin(&export, &disk);
     assert_eq!(import.wanted(), Some((file, 100)));
-    disk.set_fault(Fault::Full);
+    disk.set_fault(DiskFault::Full);
     assert_eq!(import.append(&export.read(file, 100, 100).unwrap()).unwrap_err().code, ErrorCode::DiskFull);
-    disk.set_fault(Fault::None);
+    disk.set_fault(DiskFault::None);
     while let Some((file, offset)) = import.wanted() {
         import.append(&export.read(file, offset, 777).unwrap()).unwrap();
     }

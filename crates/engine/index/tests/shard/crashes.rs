@@ -1,6 +1,6 @@
 use tideline_index::{Shard, prepare};
 use tideline_model::{ErrorCode, Result};
-use tideline_runtime::{Fault, MemoryDisk};
+use tideline_runtime::{DiskFault, MemoryDisk};
 
 use crate::world::{World, assert_no_leftovers, copy, scrub};
 
@@ -15,7 +15,7 @@ fn crash_everywhere<T>(
 ) -> u64 {
     let is_last = |&steps: &u64| {
         let disk = start.copy();
-        disk.set_fault(Fault::StopAfter(steps));
+        disk.set_fault(DiskFault::StopAfter(steps));
         let (promised, outcome) = work(&disk);
         (0..POWER_LOSSES).for_each(|seed| recover(&promised, &disk.after_power_loss(steps * 100 + seed)));
         recover(&promised, &disk.copy());
@@ -90,7 +90,8 @@ fn a_crash_at_any_step_of_an_import_leaves_the_old_shard_or_the_new() {
 
 #[test]
 fn a_failed_write_or_sync_loses_nothing_and_can_be_tried_again() {
-    let faults = [Fault::Full, Fault::FailingSync].into_iter().chain((0..130).map(Fault::StopAfter));
+    let faults =
+        [DiskFault::Full, DiskFault::FailingSync].into_iter().chain((0..130).map(DiskFault::StopAfter));
     for (fault, seed) in faults.zip(0..) {
         let (mut world, disk) = (World::new(5), MemoryDisk::default());
         let shard = world.open(&disk).unwrap();
@@ -99,10 +100,10 @@ fn a_failed_write_or_sync_loses_nothing_and_can_be_tried_again() {
         disk.set_fault(fault);
         assert_eq!(work_through(&world, &shard).unwrap_err().code, ErrorCode::DiskFull);
         world.check(&shard.view(shard.applied())).unwrap();
-        if fault == Fault::Full {
+        if fault == DiskFault::Full {
             assert_no_leftovers(&disk, &shard);
         }
-        disk.set_fault(Fault::None);
+        disk.set_fault(DiskFault::None);
         scrub(&shard).unwrap();
         work_through(&world, &shard).unwrap();
         let reopened = world.open(&disk.after_power_loss(seed)).unwrap();

@@ -8,7 +8,7 @@ use tideline_model::{
     Change, DocId, Document, ErrorCode, Ranking, Schema, Search, Snapshot, TextQuery, Write,
 };
 use tideline_reference::History;
-use tideline_runtime::{Disk, Fault, MemoryDisk};
+use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 
 use crate::world::{FOLDER, World, assert_no_leftovers};
 
@@ -129,14 +129,14 @@ fn an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone() {
     for steps in 0.. {
         let disk = before.copy();
         let shard = world.open(&disk).unwrap();
-        disk.set_fault(Fault::StopAfter(steps));
+        disk.set_fault(DiskFault::StopAfter(steps));
         let has_ended = erase(&shard).is_ok();
 
         let disk = disk.copy();
-        disk.set_fault(Fault::FailingSync);
+        disk.set_fault(DiskFault::FailingSync);
         let shard = world.open(&disk).unwrap();
         if erase(&shard).is_err() {
-            disk.set_fault(Fault::None);
+            disk.set_fault(DiskFault::None);
             erase(&shard).unwrap();
         }
         assert_no_leftovers(&disk, &shard);

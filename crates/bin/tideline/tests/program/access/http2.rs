@@ -17,7 +17,7 @@ async fn tls_chooses_http2_and_a_key_may_use_more_streams_than_a_stranger() {
 
 #[tokio::test]
 async fn one_port_speaks_both_protocols_without_tls() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     let client = || reqwest::Client::builder().no_proxy();
     for (client, version) in
         [(client(), Version::HTTP_11), (client().http2_prior_knowledge(), Version::HTTP_2)]

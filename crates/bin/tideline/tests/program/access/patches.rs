@@ -55,7 +55,7 @@ async fn a_patch_neither_reaches_past_the_filter_nor_moves_a_document_out_of_it(
     assert_eq!(guarded.send(&key, WRITE, json!({"delete": ["a"]})).await.status, 403);
 }
 
-/// Each finds the document unclaimed, and only the ledger can keep the later ones from taking it too.
+/// Each finds the document unclaimed, and only the cluster state can keep the later ones from taking it too.
 #[tokio::test]
 async fn of_keys_that_race_to_claim_a_document_exactly_one_gets_it() {
     let guarded = Guarded::start(3).await;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::json;
-use tideline_consensus::message::Request;
-use tideline_consensus::recovery::Ask;
+use tideline_consensus::message::LogRequest;
+use tideline_consensus::recovery::RecoveryRequest;
 use tideline_launcher::NodeFile;
 use tideline_model::NodeId;
 use tideline_protocol::{AttemptId, Frame, Order};
@@ -47,7 +47,7 @@ async fn knock(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
         .send(n1.node.id, encode(&Frame::Order(AttemptId { number, ..AttemptId::default() }, Order::Probe)));
     // A recovering voter's survey, a request for a part, and a cancellation.
     let calls = [
-        (Service::Log, encode(&Request::Recover(Ask::Survey))),
+        (Service::Log, encode(&LogRequest::Recover(RecoveryRequest::Survey))),
         (Service::Replication, encode(&json!({"Part": vec![0u8; 32]}))),
         (Service::Search, encode(&json!({"Cancel": {"request_id": "r"}}))),
     ];

@@ -64,7 +64,7 @@ async fn a_write_that_touches_anything_outside_is_refused_whole() {
     assert_eq!(guarded.ok(&key, WRITE, write).await, first);
 }
 
-/// Each finds the id free, and only the ledger can keep the later ones from overwriting the first.
+/// Each finds the id free, and only the cluster state can keep the later ones from overwriting the first.
 #[tokio::test]
 async fn of_keys_that_race_for_an_id_exactly_one_gets_it() {
     let guarded = Guarded::start(3).await;

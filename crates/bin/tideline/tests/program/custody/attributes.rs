@@ -12,7 +12,7 @@ use crate::support::{Record, Serve, insist};
 
 #[tokio::test]
 async fn added_attributes_are_restored_and_a_collection_can_be_put_as_it_was_or_as_it_is() {
-    let (folder, serve) = Serve::fresh().await;
+    let (folder, serve) = Serve::read_index().await;
     let (client, mut adversary) = (&serve.client, Adversary::new(41));
     let created = adversary.schema().clone();
     let mut record = Record::create(client, "cases", &created, 3, 1).await;
@@ -40,7 +40,7 @@ async fn added_attributes_are_restored_and_a_collection_can_be_put_as_it_was_or_
     for reply in &replies {
         verify(folder.path(), reply, &archive).await.unwrap();
     }
-    let (_other_folder, restored) = Serve::fresh().await;
+    let (_other_folder, restored) = Serve::read_index().await;
     tideline(&format!("restore cases --archive {} --url {}", archive.display(), restored.url)).await.unwrap();
     require_reruns(std::slice::from_ref(&restored.client), &replies).await;
     assert_eq!(
@@ -51,7 +51,7 @@ async fn added_attributes_are_restored_and_a_collection_can_be_put_as_it_was_or_
 
 #[tokio::test]
 async fn a_reply_whose_sort_values_or_facets_were_altered_is_not_verified() {
-    let (folder, serve) = Serve::fresh().await;
+    let (folder, serve) = Serve::read_index().await;
     let mut adversary = Adversary::new(42);
     let mut record = Record::create(&serve.client, "cases", adversary.schema(), 3, 1).await;
     work(&mut record, &mut adversary, std::slice::from_ref(&serve.client), 4).await;

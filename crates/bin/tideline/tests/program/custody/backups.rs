@@ -56,7 +56,7 @@ async fn a_backup_under_load_is_restored_on_other_shards_and_its_receipts_hold()
 
 #[tokio::test]
 async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
-    let ((folder, old), (_folder, new)) = (Serve::fresh().await, Serve::fresh().await);
+    let ((folder, old), (_folder, new)) = (Serve::read_index().await, Serve::read_index().await);
     let (archive, mut adversary, mut replies) =
         (folder.path().join("archive"), Adversary::new(33), Vec::new());
     let operate = async |command, url| {
@@ -96,7 +96,7 @@ async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
 
 #[tokio::test]
 async fn a_backup_that_is_cut_short_leaves_the_last_one_and_the_next_mends_the_archive() {
-    let (folder, serve) = Serve::fresh().await;
+    let (folder, serve) = Serve::read_index().await;
     let (archive, clients) = (folder.path().join("archive"), std::slice::from_ref(&serve.client));
     let backup = format!("backup --archive {} --url {}", archive.display(), serve.url);
     let mut adversary = Adversary::new(36);
@@ -146,7 +146,7 @@ async fn an_archive_can_live_on_s3() {
             .unwrap()
     };
 
-    let ((folder, old), (_folder, new)) = (Serve::fresh().await, Serve::fresh().await);
+    let ((folder, old), (_folder, new)) = (Serve::read_index().await, Serve::read_index().await);
     let (mut adversary, mut replies) = (Adversary::new(34), Vec::new());
     let mut record = Record::create(&old.client, "cases", adversary.schema(), 3, 1).await;
     old.ok("POST /v1/collections/cases/write", serde_json::json!({"upsert": [{"id": "clawed-back"}]})).await;

@@ -77,7 +77,7 @@ async fn require_same_reply(serve: &Serve, line: &str) {
 #[tokio::test]
 async fn old_archives_verify_restore_and_rerun() {
     for fixture in fixtures() {
-        let (_folder, serve) = Serve::fresh().await;
+        let (_folder, serve) = Serve::read_index().await;
         let copy = tempfile::tempdir().unwrap();
         copy_folder(&fixture, copy.path());
         let (folder, url) = (copy.path().display(), &serve.url);

@@ -74,7 +74,7 @@ async fn patched_answers_are_exact_and_outlive_restarts_empty_disks_backups_and_
     std::fs::write(&file, replies.iter().map(|reply| format!("{}\n", json!(reply))).collect::<String>())
         .unwrap();
     tideline(&format!("verify {file} {archive} --ids-in-memory 1000")).await.unwrap();
-    let (_folder, restored) = Serve::fresh().await;
+    let (_folder, restored) = Serve::read_index().await;
     tideline(&format!("restore --shards 3 {archive} --url {}", restored.url)).await.unwrap();
     require_reruns(std::slice::from_ref(&restored.client), &replies).await;
 }
@@ -111,7 +111,7 @@ async fn a_patch_sees_every_upsert_and_delete_that_was_acknowledged_before_it() 
 
 #[tokio::test]
 async fn a_patch_by_filter_takes_more_documents_than_one_search_returns_but_not_any_number_of_values() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     create(&serve.client).await;
     let documents: Vec<Value> = (0..Search::MAX_K).map(|n| json!({"id": n.to_string()})).collect();
     write(&serve.client, json!({"upsert": documents})).await.unwrap();
@@ -124,7 +124,7 @@ async fn a_patch_by_filter_takes_more_documents_than_one_search_returns_but_not_
 
 #[tokio::test]
 async fn a_write_with_a_bad_patch_is_refused_whole() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     create(&serve.client).await;
     let fine = json!({"id": "a", "set": {"hot": true}});
     for wrong in [
@@ -151,7 +151,7 @@ async fn a_write_with_a_bad_patch_is_refused_whole() {
 
 #[tokio::test]
 async fn a_repeated_patch_gets_its_first_answer_whatever_has_become_of_its_documents() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     let client = &serve.client;
     create(client).await;
     let by_id = |hot| json!({"patch": [{"id": "a", "set": {"hot": hot}}], "idempotency_key": "by id"});
@@ -175,7 +175,7 @@ async fn a_repeated_patch_gets_its_first_answer_whatever_has_become_of_its_docum
 
 #[tokio::test]
 async fn a_purge_erases_patches_from_the_disk_and_the_archive() {
-    let (folder, serve) = Serve::fresh().await;
+    let (folder, serve) = Serve::read_index().await;
     let (client, archive) = (&serve.client, folder.path().join("archive"));
     create(client).await;
     let url = format!("--url {}", serve.url);
@@ -201,7 +201,7 @@ async fn a_purge_erases_patches_from_the_disk_and_the_archive() {
     tideline(&backup).await.unwrap();
     eventually("the tag to be gone", || async { (leaks() == 0).then_some(()) }).await;
     assert!(verify(folder.path(), &reply, &archive).await.unwrap().starts_with("VERIFIED, apart from"));
-    let (_folder, restored) = Serve::fresh().await;
+    let (_folder, restored) = Serve::read_index().await;
     tideline(&format!("restore --archive {} --url {}", archive.display(), restored.url)).await.unwrap();
     require_reruns(&[client.clone(), restored.client.clone()], &[reply]).await;
 }

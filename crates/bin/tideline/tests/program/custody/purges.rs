@@ -113,7 +113,7 @@ async fn a_purge_reaches_every_disk_and_the_archive_and_changes_no_rerun() {
     for reply in &changed {
         assert!(verify(folder.path(), reply, &archive).await.unwrap_err().contains("snapshot_purged"));
     }
-    let (_folder, restored) = Serve::fresh().await;
+    let (_folder, restored) = Serve::read_index().await;
     tideline(&format!("restore --shards 3 --archive {} --url {}", archive.display(), restored.url))
         .await
         .unwrap();
@@ -124,7 +124,7 @@ async fn a_purge_reaches_every_disk_and_the_archive_and_changes_no_rerun() {
 /// Without a count, facets, relatives or ranks to fuse, only a purged hit may stop a rerun.
 #[tokio::test]
 async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     let mut adversary =
         Adversary::with_limits(35, Limits { ids: 300, changes_per_write: 60, enormous_words: 50 });
     let mut record = Record::create(&serve.client, "cases", adversary.schema(), 4, 1).await;
@@ -160,7 +160,7 @@ async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
 
 #[tokio::test]
 async fn the_purge_command_needs_yes_and_names_the_snapshots_that_it_takes() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     let client = &serve.client;
     insist(|| async { client.create_collection("cases", &CollectionSettings::default()).await })
         .await
@@ -199,7 +199,7 @@ async fn the_purge_command_needs_yes_and_names_the_snapshots_that_it_takes() {
 
 #[tokio::test]
 async fn a_purge_leaves_other_scopes_searchable_also_in_archives_unless_its_scope_is_unknown() {
-    let (folder, serve) = Serve::fresh().await;
+    let (folder, serve) = Serve::read_index().await;
     let settings = json!({"attributes": {"matter": "keyword"}, "cluster_by": "matter"});
     let settings: CollectionSettings = serde_json::from_value(settings).unwrap();
     insist(|| serve.client.create_collection("cases", &settings)).await.unwrap();
@@ -221,7 +221,7 @@ async fn a_purge_leaves_other_scopes_searchable_also_in_archives_unless_its_scop
     let verdict = verify(folder.path(), &replies[0], &archive).await.unwrap();
     assert!(verdict.starts_with("VERIFIED: ") && verdict.contains("had 2 documents that were later purged"));
     assert!(verify(folder.path(), &replies[1], &archive).await.unwrap_err().contains("snapshot_purged"));
-    let (_folder, restored) = Serve::fresh().await;
+    let (_folder, restored) = Serve::read_index().await;
     tideline(&format!("restore --archive {} --url {}", archive.display(), restored.url)).await.unwrap();
     assert!(is_m1_searchable(&restored.client).await);
 
@@ -229,7 +229,7 @@ async fn a_purge_leaves_other_scopes_searchable_also_in_archives_unless_its_scop
     let seal = serve.client.seal("cases").await.unwrap();
     let mut writes = serve.client.history("cases", Snapshot(0), seal.last_write).await.unwrap().writes;
     writes.iter_mut().flat_map(|write| &mut write.erased).for_each(|erased| erased.scopes = None);
-    let (_folder, older) = Serve::fresh().await;
+    let (_folder, older) = Serve::read_index().await;
     let run = RestoreRequest { writes, chain: seal.chain.clone() };
     let begin = BeginRestore { seal, shards: None, replicas: None };
     insist(|| older.client.begin_restore(&begin)).await.unwrap();
@@ -239,7 +239,7 @@ async fn a_purge_leaves_other_scopes_searchable_also_in_archives_unless_its_scop
 
 #[tokio::test]
 async fn every_receipt_of_a_file_gets_a_verdict() {
-    let (folder, serve) = Serve::fresh().await;
+    let (folder, serve) = Serve::read_index().await;
     fill(&serve.client).await;
     let replies = ask_all(&serve.client, json!([{"text": "bid"}, {"text": "lunch"}])).await;
     serve.client.purge("cases", &["memo".into()]).await.unwrap();
@@ -260,7 +260,7 @@ async fn every_receipt_of_a_file_gets_a_verdict() {
 
 #[tokio::test]
 async fn a_hold_blocks_purging_and_dropping_also_after_a_restore() {
-    let ((folder, old), (_folder, new)) = (Serve::fresh().await, Serve::fresh().await);
+    let ((folder, old), (_folder, new)) = (Serve::read_index().await, Serve::read_index().await);
     let archive = format!("--archive {}/archive", folder.path().display());
     let operate =
         async |command: &str, serve: &Serve| tideline(&format!("{command} --url {}", serve.url)).await;

@@ -71,7 +71,7 @@ fn alterations(value: &Value) -> Vec<Value> {
 
 #[tokio::test]
 async fn an_altered_or_foreign_receipt_is_refused() {
-    let (_folder, serve) = Serve::fresh().await;
+    let (_folder, serve) = Serve::read_index().await;
     serve.ok("PUT /v1/collections/cases", json!({"dimensions": 3, "attributes": {"date": "integer"}})).await;
     let documents = json!([
         {"id": "a", "text": "bid rigging", "vector": [0.1, 0.7, 0.3], "attributes": {"date": i64::MAX - 1}},

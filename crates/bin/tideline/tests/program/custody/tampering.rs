@@ -93,7 +93,7 @@ async fn archived_search(folder: &Path, serve: &Serve) -> SearchResponse {
 
 #[tokio::test]
 async fn an_archive_with_anything_changed_added_or_missing_fails() {
-    let (folder, serve) = Serve::fresh().await;
+    let (folder, serve) = Serve::read_index().await;
     let (folder, reply) = (folder.path(), archived_search(folder.path(), &serve).await);
     let forged = |edit, care| {
         let copy = tempfile::tempdir().unwrap();
@@ -111,7 +111,7 @@ async fn an_archive_with_anything_changed_added_or_missing_fails() {
             );
         }
     }
-    let (_folder, other) = Serve::fresh().await;
+    let (_folder, other) = Serve::read_index().await;
     let unexplained = forged(|writes| erase_b(writes, "b"), Care::Checksums);
     let restore = format!("restore --archive {} --url {}", unexplained.path().display(), other.url);
     assert!(tideline(&restore).await.unwrap_err().contains("no purge explains it"));

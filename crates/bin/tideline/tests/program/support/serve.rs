@@ -27,7 +27,7 @@ pub struct Raw {
 
 impl Serve {
     /// The process comes last, so that `let (_folder, serve)` drops it first.
-    pub async fn fresh() -> (TempDir, Self) {
+    pub async fn read_index() -> (TempDir, Self) {
         let folder = tempfile::tempdir().unwrap();
         let serve = Self::spawn(folder.path(), &[]);
         insist(|| serve.client.ready()).await.unwrap();

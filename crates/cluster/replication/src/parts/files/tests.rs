@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use tideline_runtime::{Fault, MemoryDisk};
+use tideline_runtime::{DiskFault, MemoryDisk};
 
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 
@@ -8,10 +8,10 @@ use super::*;
 const PART_BYTES: usize = 100;
 const RECORD_BYTES: u64 = (HEADER_BYTES + PART_BYTES) as u64;
 
-/// The empty ledger has not heard of collection 1, so it keeps those parts; collection 0 is gone.
+/// The empty cluster state has not heard of collection 1, so it keeps those parts; collection 0 is gone.
 fn part(fill: u8, collection: u64) -> (Part, Lease) {
     let bytes = Bytes::from(vec![fill; PART_BYTES]);
-    let shard = ShardKey { collection: CollectionId(collection), shard: ShardId(0) };
+    let shard = ShardRef { collection: CollectionId(collection), shard: ShardId(0) };
     (Part { shard, name: Digest::of(&bytes), bytes }, Lease::Until(Snapshot(9)))
 }
 
@@ -36,13 +36,13 @@ fn a_flipped_bit_costs_one_record() {
 
 #[test]
 fn what_was_confirmed_survives_failures_before_and_after_it() {
-    for fault in [Fault::Full, Fault::FailingSync] {
+    for fault in [DiskFault::Full, DiskFault::FailingSync] {
         let disk = MemoryDisk::default();
         let files = open(&disk);
         files.append(&[part(0, 1)], Instant::now()).unwrap();
         disk.set_fault(fault);
         files.append(&[part(1, 1)], Instant::now()).unwrap_err();
-        disk.set_fault(Fault::None);
+        disk.set_fault(DiskFault::None);
         files.append(&[part(2, 1)], Instant::now()).unwrap();
         assert_eq!(readable(&files), [0, 2]);
         for seed in 0..20 {
@@ -60,8 +60,8 @@ fn one_needed_part_does_not_pin_a_file_nor_is_it_lost_on_the_way_out() {
         files
             .append(&(0..8).map(|fill| part(fill, u64::from(fill == 3))).collect::<Vec<_>>(), Instant::now())
             .unwrap();
-        disk.set_fault(Fault::StopAfter(steps));
-        if (0..2).all(|_| files.collect(&Ledger::default()).is_ok()) {
+        disk.set_fault(DiskFault::StopAfter(steps));
+        if (0..2).all(|_| files.collect(&ClusterState::default()).is_ok()) {
             assert_eq!((readable(&files), files.bytes()), (vec![3], RECORD_BYTES));
         }
         assert!(readable(&open(&disk.after_power_loss(steps))).contains(&3));
@@ -69,41 +69,41 @@ fn one_needed_part_does_not_pin_a_file_nor_is_it_lost_on_the_way_out() {
 }
 
 /// Collection 20 has been dropped, and 99 is yet to come.
-fn after_a_drop() -> Ledger {
-    let (mut ledger, spec) = (Ledger::default(), CollectionSpec::default());
+fn after_a_drop() -> ClusterState {
+    let (mut cluster_state, spec) = (ClusterState::default(), CollectionSpec::default());
     let commands = [
         Command::AddNodes(vec![NodeSpec::default()]),
         Command::CreateCollection { spec, seen: Snapshot(0) },
         Command::DropCollection(CollectionId(20)),
     ];
     for (at, command) in [10, 20, 30].into_iter().zip(&commands) {
-        ledger.apply(Snapshot(at), command).unwrap();
+        cluster_state.apply(Snapshot(at), command).unwrap();
     }
-    ledger
+    cluster_state
 }
 
 #[test]
 fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
-    let (disk, ledger) = (MemoryDisk::default(), after_a_drop());
+    let (disk, cluster_state) = (MemoryDisk::default(), after_a_drop());
     let files = open(&disk);
     files.append(&[part(0, 99)], Instant::now()).unwrap();
     for fill in [1, 2] {
         files.append(&[part(fill, 20)], Instant::now()).unwrap();
-        files.collect(&ledger).unwrap();
+        files.collect(&cluster_state).unwrap();
         assert_eq!(readable(&open(&disk.copy())), [0]);
     }
 }
 
 #[test]
 fn a_sweep_that_cannot_read_a_needed_part_keeps_its_file() {
-    let (disk, ledger) = (MemoryDisk::default(), after_a_drop());
+    let (disk, cluster_state) = (MemoryDisk::default(), after_a_drop());
     let files = open(&disk);
     files.append(&[part(0, 99), part(1, 20)], Instant::now()).unwrap();
-    disk.set_fault(Fault::NoDescriptors);
-    let outcome = files.collect(&ledger);
-    disk.set_fault(Fault::None);
+    disk.set_fault(DiskFault::NoDescriptors);
+    let outcome = files.collect(&cluster_state);
+    disk.set_fault(DiskFault::None);
     assert_eq!(readable(&files), [0]);
     outcome.unwrap_err();
-    files.collect(&ledger).unwrap();
+    files.collect(&cluster_state).unwrap();
     assert_eq!(readable(&open(&disk.copy())), [0]);
 }

@@ -16,24 +16,25 @@ fn api_key(name: &str, secret: &str) -> Command {
 
 fn beginning(story: &Story, origin: Origin) -> Command {
     let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
-    Command::BeginRestore { spec, seen: story.ledger.position(), origin }
+    Command::BeginRestore { spec, seen: story.state.position(), origin }
 }
 
 /// Of an archive whose writes are numbered 101 to 103, each with its number's digest for a chain.
 fn origin() -> Origin {
     let (signers, holds) = ([signing_key(9)].into(), BTreeSet::new());
-    let Link { number, chain } = link(103);
+    let ChainLink { number, chain } = link(103);
     Origin { created: Snapshot(100), last_write: number, through: number, chain, signers, holds }
 }
 
-fn link(number: u64) -> Link {
-    Link { number: Snapshot(number), chain: Digest::of(&number.to_le_bytes()) }
+fn link(number: u64) -> ChainLink {
+    ChainLink { number: Snapshot(number), chain: Digest::of(&number.to_le_bytes()) }
 }
 
 #[test]
 fn a_purge_in_an_old_log_outlives_no_older_part_and_waits_for_no_straggler() {
     let mut story = Story::new();
-    let abandoned = Commit { key: Key::drawn(0), expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
+    let abandoned =
+        Commit { key: IdempotencyHash::drawn(0), expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
     story.write_on(&[1, 2]).unwrap();
     assert_eq!(story.cases().erasing(), [].into());
     let purge = Commit { purges: true, expires: Snapshot(1_001), ..story.commit_on(&[1, 2]) };
@@ -42,14 +43,15 @@ fn a_purge_in_an_old_log_outlives_no_older_part_and_waits_for_no_straggler() {
     story.report(1, purge);
     assert_eq!((story.shard().pending.len(), story.commit(&abandoned)), (2, Err(Refusal::Expired)));
     story.report(2, purge);
-    assert_eq!((story.shard().pending.len(), story.ledger.discarded_at()), (0, story.ledger.position()));
+    assert_eq!((story.shard().pending.len(), story.state.discarded_at()), (0, story.state.position()));
     assert_eq!(story.cases().erasing(), [NodeId(3)].into());
 }
 
 #[test]
 fn a_purge_of_today_expires_nothing_and_takes_effect_once() {
     let mut story = Story::new();
-    let in_flight = Commit { key: Key::drawn(0), expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
+    let in_flight =
+        Commit { key: IdempotencyHash::drawn(0), expires: Snapshot(1_000), ..story.commit_on(&[1, 2]) };
     let purge =
         Command::commit(Commit { purges: true, expires: Snapshot(1_001), ..story.commit_on(&[1, 2]) });
     let number = story.log(&purge).unwrap();
@@ -64,7 +66,7 @@ fn expiring_refuses_older_commits_for_good_and_leaves_room_for_new_ones() {
     story.log(&Command::Expire(abandoned.expires)).unwrap();
     story.log(&Command::Expire(Snapshot(500))).unwrap();
     assert_eq!(story.commit(&abandoned), Err(Refusal::Expired));
-    let again = Commit { expires: story.ledger.expiry_after(3), ..abandoned };
+    let again = Commit { expires: story.state.expiry_after(3), ..abandoned };
     story.commit(&again).unwrap();
 }
 
@@ -84,12 +86,12 @@ fn a_late_release_does_not_lift_a_newer_hold() {
 #[test]
 fn a_restore_over_a_dropped_collection_knows_only_the_archives_snapshots() {
     let mut story = Story::new();
-    let origin = story.ledger.origin_for(story.cases());
+    let origin = story.state.origin_for(story.cases());
     let (archived, lost) = (origin.through, story.write_on(&[1, 2]).unwrap());
     let seen = story.log(&Command::DropCollection(story.key().collection)).unwrap();
     let spec = CollectionSpec { name: "cases".into(), ..CollectionSpec::default() };
     story.log(&Command::BeginRestore { spec, seen, origin }).unwrap();
-    let find = |asked| story.ledger.snapshot_for(story.cases(), Some(asked)).map_err(|error| error.code);
+    let find = |asked| story.state.snapshot_for(story.cases(), Some(asked)).map_err(|error| error.code);
     assert_eq!([archived, lost].map(find), [Ok(archived), Err(ErrorCode::SnapshotPurged)]);
 }
 
@@ -102,13 +104,18 @@ fn a_restore_takes_its_runs_once_and_in_turn_and_opens_with_the_last() {
     assert_eq!(code(story.log(&beginning(&story, other))), ErrorCode::Conflict);
     assert_eq!(code(story.write_on(&[1, 2])), ErrorCode::Conflict);
 
-    let run = |story: &mut Story, after: Link, head: Link| {
+    let run = |story: &mut Story, after: ChainLink, head: ChainLink| {
         let commit = story.commit_on(&[1, 2]);
-        story.log(&Command::Restore(Restore { commit, after: after.chain, head, shard_heads: vec![head] }))
+        story.log(&Command::Restore(RestoreBatch {
+            commit,
+            after: after.chain,
+            head,
+            shard_heads: vec![head],
+        }))
     };
     assert_eq!(run(&mut story, link(101), link(103)), Err(Refusal::Outdated));
-    let first = run(&mut story, Link::default(), link(101)).unwrap();
-    assert_eq!(run(&mut story, Link::default(), link(101)), Ok(first));
+    let first = run(&mut story, ChainLink::default(), link(101)).unwrap();
+    assert_eq!(run(&mut story, ChainLink::default(), link(101)), Ok(first));
     run(&mut story, link(101), link(103)).unwrap();
     assert_eq!(run(&mut story, link(103), link(104)), Err(Refusal::Outdated));
     assert_eq!((story.cases().last_write, story.shard().pending.len()), (Snapshot(103), 2));
@@ -123,32 +130,32 @@ fn a_rotation_retires_the_keys_before_it_and_a_late_one_no_others() {
     let rotate = Command::RotateSigners { seen: story.log(&add(1)).unwrap() };
     [&rotate, &add(2), &rotate].into_iter().for_each(|command| _ = story.log(command).unwrap());
 
-    let ledger = &story.ledger;
-    let is_retired = |seed| ledger.signer(&signing_key(seed)).map(|signer| ledger.is_retired(signer));
-    assert_eq!(([1, 2, 9].map(is_retired), ledger.signers().count()), ([Some(true), Some(false), None], 2));
-    let is_honoured = |seed| ledger.honours(story.cases(), &signing_key(seed));
+    let state = &story.state;
+    let is_retired = |seed| state.signer(&signing_key(seed)).map(|signer| state.is_retired(signer));
+    assert_eq!(([1, 2, 9].map(is_retired), state.signers().count()), ([Some(true), Some(false), None], 2));
+    let is_honoured = |seed| state.honours(story.cases(), &signing_key(seed));
     assert_eq!([1, 2, 9, 3].map(is_honoured), [true, true, true, false]);
 }
 
 #[test]
 fn a_late_duplicate_does_not_revive_a_revoked_key() {
     let (mut story, creation) = (Story::new(), api_key("k", "secret"));
-    let state = |ledger: &Ledger| {
-        let is_valid = ledger.api_key(Digest::of(b"secret")).is_some();
-        (is_valid, ledger.api_keys().count(), ledger.has_had_api_keys())
+    let state = |state: &ClusterState| {
+        let is_valid = state.api_key(Digest::of(b"secret")).is_some();
+        (is_valid, state.api_keys().count(), state.has_had_api_keys())
     };
-    assert_eq!(state(&story.ledger), (false, 0, false));
+    assert_eq!(state(&story.state), (false, 0, false));
     story.log(&creation).unwrap();
-    assert_eq!(state(&story.ledger), (true, 1, true));
+    assert_eq!(state(&story.state), (true, 1, true));
     story.log(&Command::RevokeKey("k".into())).unwrap();
     story.log(&creation).unwrap();
     assert_eq!(code(story.log(&api_key("k", "another"))), ErrorCode::Conflict);
-    assert_eq!(state(&story.ledger), (false, 0, true));
+    assert_eq!(state(&story.state), (false, 0, true));
 }
 
 #[test]
 fn a_cluster_makes_100_000_keys_and_no_more() {
-    let mut ledger = Ledger::default();
-    let is_made = |number: &u64| ledger.apply(Snapshot(*number), &api_key(&number.to_string(), "")).is_ok();
+    let mut state = ClusterState::default();
+    let is_made = |number: &u64| state.apply(Snapshot(*number), &api_key(&number.to_string(), "")).is_ok();
     assert_eq!((1..=100_001).filter(is_made).count(), 100_000);
 }

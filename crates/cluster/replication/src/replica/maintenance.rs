@@ -7,13 +7,13 @@ use std::time::Duration;
 use tideline_index::Shard as Index;
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::Purpose;
-use tideline_state::{Backlog, Shard};
+use tideline_state::{Backlog, ShardState};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Replica;
 use crate::Replication;
-use crate::room::require_room;
 use crate::settings::Settings;
+use crate::space::require_free_space;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_MERGE_AFTER: Duration = Duration::from_secs(5);
@@ -42,19 +42,22 @@ impl Replication {
 
     /// It is never refused for want of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
-        let (_memory, _alone) = match self.host.memory.reserve(index.unsaved_bytes(), Purpose::Upkeep) {
+        let (_memory, _alone) = match self.env.memory.reserve(index.unsaved_bytes(), Purpose::Maintenance) {
             Ok(memory) => (memory, None),
             Err(_) => {
-                let alone = self.turns.tight_checkpoints.acquire().await.expect("turns are never closed");
-                (self.host.memory.charge(index.unsaved_bytes()), Some(alone))
+                let alone =
+                    self.work_limits.tight_checkpoints.acquire().await.expect("turns are never closed");
+                (self.env.memory.charge(index.unsaved_bytes()), Some(alone))
             }
         };
-        let (disk, index, floor) =
-            (self.host.disk.clone(), index.clone(), self.settings.checkpoint_floor_bytes());
+        let (disk, index, min_free_bytes) =
+            (self.env.disk.clone(), index.clone(), self.settings.checkpoint_min_free_bytes());
         let bytes = index.unsaved_bytes();
-        let save =
-            move || require_room(&*disk, floor + index.unsaved_bytes()).and_then(|()| index.checkpoint());
-        self.in_turn(&self.turns.checkpoints, bytes, save).await?;
+        let save = move || {
+            require_free_space(&*disk, min_free_bytes + index.unsaved_bytes())
+                .and_then(|()| index.checkpoint())
+        };
+        self.run_limited(&self.work_limits.checkpoints, bytes, save).await?;
         self.progressed.notify_one();
         Ok(())
     }
@@ -78,9 +81,9 @@ impl Replication {
                 self.erase(replica, index).await;
                 continue;
             }
-            let (bytes, room) = (index.export().listing().bytes(), self.room.clone());
-            let merge = move || index.merge_once_within(|needs| room.reserve(needs));
-            if !self.in_turn(&self.turns.merges, bytes, merge).await? {
+            let (bytes, space) = (index.export().listing().bytes(), self.space.clone());
+            let merge = move || index.merge_once_within(|needs| space.reserve(needs));
+            if !self.run_limited(&self.work_limits.merges, bytes, merge).await? {
                 break;
             }
             self.merges.fetch_add(1, Relaxed);
@@ -90,9 +93,9 @@ impl Replication {
 
     /// It comes before any merge, and is tried until it succeeds.
     async fn erase(&self, replica: &Replica, index: Arc<Index>) {
-        let room = self.room.clone();
-        let erase = move || index.erase_once_within(|needs| room.reserve(needs));
-        match self.in_turn(&self.turns.merges, 0, erase).await {
+        let space = self.space.clone();
+        let erase = move || index.erase_once_within(|needs| space.reserve(needs));
+        match self.run_limited(&self.work_limits.merges, 0, erase).await {
             Ok(()) => self.progressed.notify_one(),
             Err(error) => self.recover_from(replica, "erase", error).await,
         }
@@ -102,7 +105,7 @@ impl Replication {
         if error.code == ErrorCode::CorruptData {
             replica.suspect();
         }
-        self.host.failures.report(task, &error.within(replica.key));
+        self.env.failures.report(task, &error.within(replica.shard_ref));
         sleep(RETRY_AFTER).await;
     }
 
@@ -122,7 +125,7 @@ impl Replication {
         let step_bytes = self.settings.chunk_bytes;
         let pause = Duration::from_secs_f64(step_bytes as f64 / self.settings.scrub_bytes_per_second as f64);
         while let Some(index) = replica.serving_index() {
-            if self.host.blocking(move || index.scrub(step_bytes)).await? {
+            if self.env.blocking(move || index.scrub(step_bytes)).await? {
                 break;
             }
             sleep(pause).await;
@@ -150,8 +153,8 @@ impl Replica {
     }
 }
 
-/// Whether much is unsaved, or a move or a purge waits for it, or the ledger no longer names it for a replay.
-fn is_checkpoint_due(shard: &Shard, durable: Snapshot, applied: Snapshot, limit: Backlog) -> bool {
+/// Whether much is unsaved, or a move or a purge waits for it, or the cluster state no longer names it for a replay.
+fn is_checkpoint_due(shard: &ShardState, durable: Snapshot, applied: Snapshot, limit: Backlog) -> bool {
     let (since_checkpoint, ahead) = (shard.backlog_after(durable), shard.backlog_after(applied));
     let unsaved = Backlog {
         writes: since_checkpoint.writes.saturating_sub(ahead.writes),

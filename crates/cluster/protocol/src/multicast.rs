@@ -1,36 +1,39 @@
 use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 
-use crate::{Ask, AttemptId, Order, Part, RoundId};
+use crate::{AttemptId, NodeRequest, Order, RoundId, ShardRequest};
 
 /// Orders of one round to several nodes that differ only in their parts. What they share, such as a
 /// query's vector, is in it once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Spread {
+pub struct Multicast {
     round: RoundId,
     /// Without parts.
     pub order: Order,
     /// Each node, the number of its attempt, and its parts.
-    recipients: Vec<(NodeId, u32, Vec<Part>)>,
+    recipients: Vec<(NodeId, u32, Vec<ShardRequest>)>,
 }
 
-impl Spread {
-    /// Adds the order to the last of `spreads`, or begins another if it is unlike that one's.
-    pub fn add(spreads: &mut Vec<Spread>, node: NodeId, attempt: AttemptId, mut order: Order) {
-        let parts =
-            if let Order::Ask(ask) = &mut order { std::mem::take(&mut ask.parts) } else { Vec::new() };
-        let recipient = (node, attempt.number, parts);
-        match spreads.last_mut().filter(|last| last.round == attempt.round && last.order == order) {
+impl Multicast {
+    /// Adds the order to the last of `multicasts`, or begins another if it is unlike that one's.
+    pub fn add(multicasts: &mut Vec<Multicast>, node: NodeId, attempt: AttemptId, mut order: Order) {
+        let shard_requests = if let Order::Ask(ask) = &mut order {
+            std::mem::take(&mut ask.shard_requests)
+        } else {
+            Vec::new()
+        };
+        let recipient = (node, attempt.number, shard_requests);
+        match multicasts.last_mut().filter(|last| last.round == attempt.round && last.order == order) {
             Some(last) => last.recipients.push(recipient),
-            None => spreads.push(Spread { round: attempt.round, order, recipients: vec![recipient] }),
+            None => multicasts.push(Multicast { round: attempt.round, order, recipients: vec![recipient] }),
         }
     }
 
     pub fn into_orders(self) -> impl Iterator<Item = (NodeId, AttemptId, Order)> {
         let Self { round, order, recipients } = self;
-        recipients.into_iter().map(move |(node, number, parts)| {
+        recipients.into_iter().map(move |(node, number, shard_requests)| {
             let order = match order.clone() {
-                Order::Ask(ask) => Order::Ask(Ask { parts, ..ask }),
+                Order::Ask(ask) => Order::Ask(NodeRequest { shard_requests, ..ask }),
                 other => other,
             };
             (node, AttemptId { round, number }, order)
@@ -50,8 +53,8 @@ mod tests {
         let ask = |shard| {
             let (lineage, collection, snapshot, task) = Default::default();
             let pruning = Pruning::Advised { cutoff: None, shards: 2 };
-            let parts = vec![Part { shard: ShardId(shard), ..Part::default() }];
-            Order::Ask(Ask {
+            let shard_requests = vec![ShardRequest { shard: ShardId(shard), ..ShardRequest::default() }];
+            Order::Ask(NodeRequest {
                 lineage,
                 collection,
                 snapshot,
@@ -59,22 +62,22 @@ mod tests {
                 task,
                 pruning,
                 is_watched: false,
-                parts,
+                shard_requests,
                 client: Default::default(),
             })
         };
-        let attempt = |round, number| AttemptId { round: RoundId { life: 0, number: round }, number };
+        let attempt = |round, number| AttemptId { round: RoundId { boot_id: 0, number: round }, number };
         let orders = [
             (NodeId(1), attempt(0, 1), ask(1)),
             (NodeId(2), attempt(0, 2), ask(2)),
             (NodeId(1), attempt(0, 1), Order::Cancel),
             (NodeId(2), attempt(1, 1), Order::Cancel),
         ];
-        let mut spreads = Vec::new();
+        let mut multicasts = Vec::new();
         for (node, attempt, order) in orders.clone() {
-            Spread::add(&mut spreads, node, attempt, order);
+            Multicast::add(&mut multicasts, node, attempt, order);
         }
-        assert_eq!(spreads.len(), 3);
-        assert_eq!(Vec::from_iter(spreads.into_iter().flat_map(Spread::into_orders)), orders);
+        assert_eq!(multicasts.len(), 3);
+        assert_eq!(Vec::from_iter(multicasts.into_iter().flat_map(Multicast::into_orders)), orders);
     }
 }

@@ -1,4 +1,4 @@
-//! The node's signing key. The secret never leaves the node; the public half is in the ledger for
+//! The node's signing key. The secret never leaves the node; the public half is in the cluster state for
 //! good before it signs anything.
 //!
 //! `signing-key`, beside the node's marks, is the 32 bytes of an Ed25519 seed. A node that has lost
@@ -10,16 +10,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_model::{NodeId, Result};
-use tideline_runtime::{Disk, Host};
+use tideline_runtime::{Disk, Env};
 use tideline_signature::SecretKey;
 use tideline_state::Command;
 
 const FILE: &str = "signing-key";
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-pub struct Notary {
-    host: Host,
-    marks: Arc<dyn Disk>,
+pub struct ReceiptSigner {
+    env: Env,
+    bootstrap_disk: Arc<dyn Disk>,
     log: Arc<Log>,
     me: NodeId,
     /// Every search reads it, so its lock must not be an async one: see `journal/the-door.md`.
@@ -27,12 +27,12 @@ pub struct Notary {
     replacing: tokio::sync::Mutex<()>,
 }
 
-impl Notary {
-    pub(crate) fn start(host: Host, marks: Arc<dyn Disk>, log: Arc<Log>, me: NodeId) -> Arc<Self> {
+impl ReceiptSigner {
+    pub(crate) fn start(env: Env, bootstrap_disk: Arc<dyn Disk>, log: Arc<Log>, me: NodeId) -> Arc<Self> {
         let (key, replacing) = Default::default();
-        let notary = Arc::new(Self { host, marks, log, me, key, replacing });
-        tokio::spawn(notary.clone().enrol());
-        notary
+        let signer = Arc::new(Self { env, bootstrap_disk, log, me, key, replacing });
+        tokio::spawn(signer.clone().register_key());
+        signer
     }
 
     /// The key to sign with. After a fresh read of the log, it is none that was retired before that.
@@ -41,7 +41,7 @@ impl Notary {
             Some(key) => key,
             None => self.replace().await,
         };
-        if self.log.ledger().signer(&key.public()).is_none() {
+        if self.log.cluster_state().signer(&key.public()).is_none() {
             self.log.commit(Command::AddSigner { key: key.public(), node: self.me }).await??;
         }
         Ok(key)
@@ -53,8 +53,8 @@ impl Notary {
     }
 
     fn is_retired(&self, key: &SecretKey) -> bool {
-        let ledger = self.log.ledger();
-        ledger.signer(&key.public()).is_some_and(|signer| ledger.is_retired(signer))
+        let cluster_state = self.log.cluster_state();
+        cluster_state.signer(&key.public()).is_some_and(|signer| cluster_state.is_retired(signer))
     }
 
     /// Takes the saved key, or a new one if that is lost or retired.
@@ -71,27 +71,28 @@ impl Notary {
     }
 
     /// Spares the first search a commit, and lets the list of keys be complete before any receipt.
-    async fn enrol(self: Arc<Self>) {
-        _ = self.log.changes().wait_for(|ledger| ledger.node(self.me).is_some()).await;
+    async fn register_key(self: Arc<Self>) {
+        _ = self.log.changes().wait_for(|cluster_state| cluster_state.node(self.me).is_some()).await;
         while let Err(error) = self.key().await {
-            self.host.failures.report("enrol_signing_key", &error);
+            self.env.failures.report("enrol_signing_key", &error);
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 
     async fn load(&self) -> Option<Arc<SecretKey>> {
-        let marks = self.marks.clone();
-        let read = self.host.blocking(move || marks.read(FILE)).await;
+        let bootstrap_disk = self.bootstrap_disk.clone();
+        let read = self.env.blocking(move || bootstrap_disk.read(FILE)).await;
         let saved = read.inspect_err(|error| tracing::warn!(%error, "can't read the signing key")).ok()??;
         let seed = saved[..].try_into().ok()?;
         Some(Arc::new(SecretKey::from_seed(&seed)))
     }
 
     async fn make(&self) -> Arc<SecretKey> {
-        let words: [[u8; 8]; 4] = std::array::from_fn(|_| self.host.random().to_le_bytes());
-        let (marks, seed) = (self.marks.clone(), words.as_flattened().try_into().expect("32 bytes"));
+        let words: [[u8; 8]; 4] = std::array::from_fn(|_| self.env.random().to_le_bytes());
+        let (bootstrap_disk, seed) =
+            (self.bootstrap_disk.clone(), words.as_flattened().try_into().expect("32 bytes"));
         let key = Arc::new(SecretKey::from_seed(&seed));
-        if let Err(error) = self.host.blocking(move || marks.replace(FILE, &seed)).await {
+        if let Err(error) = self.env.blocking(move || bootstrap_disk.replace(FILE, &seed)).await {
             tracing::warn!(%error, "can't save the signing key, so the next start will make another");
         }
         key

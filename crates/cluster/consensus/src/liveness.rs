@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::types::Membership;
 
 /// How often the leader issues advice.
-pub const BEAT: Duration = Duration::from_millis(500);
+pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(500);
 /// A sign of life climbs one level of the tree with each beat, and may have to go round a failure.
 pub const SILENT_AFTER: Duration = Duration::from_secs(4);
 /// With no news of a leader for this long, a node counts itself cut off.
@@ -35,7 +35,7 @@ pub type Edition = (Leader, u64);
 
 /// Issued only within about a heartbeat of a majority confirming the leader.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Advice {
+pub struct Announcement {
     pub edition: Edition,
     /// The last that was committed.
     pub membership: Arc<Membership>,
@@ -43,38 +43,41 @@ pub struct Advice {
     pub missing: BTreeMap<NodeId, Health>,
 }
 
-impl Advice {
+impl Announcement {
     pub fn health(&self, node: NodeId) -> Health {
         self.missing.get(&node).copied().unwrap_or(Health::Alive)
     }
 }
 
 #[derive(Default)]
-pub struct Hearsay {
+pub struct Liveness {
     pub leader: watch::Sender<Option<Leader>>,
-    pub advice: watch::Sender<Option<Arc<Advice>>>,
-    advised_at: Mutex<Option<Instant>>,
+    pub announcement: watch::Sender<Option<Arc<Announcement>>>,
+    announced_at: Mutex<Option<Instant>>,
     /// The leader before the latest, and when this node heard of its end.
     deposed: Mutex<Option<(NodeId, Instant)>>,
     heard_at: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
-impl Hearsay {
+impl Liveness {
     pub fn leader(&self) -> Option<Leader> {
         *self.leader.borrow()
     }
 
-    pub fn advice(&self) -> Option<Arc<Advice>> {
-        self.advice.borrow().clone()
+    pub fn announcement(&self) -> Option<Arc<Announcement>> {
+        self.announcement.borrow().clone()
     }
 
     /// The advice, if it came within `age`.
-    pub fn recent_advice(&self, age: Duration) -> Option<Arc<Advice>> {
-        self.advised_at.lock().filter(|at| at.elapsed() < age).and_then(|_| self.advice())
+    pub fn recent_announcement(&self, age: Duration) -> Option<Arc<Announcement>> {
+        self.announced_at.lock().filter(|at| at.elapsed() < age).and_then(|_| self.announcement())
     }
 
     pub fn seems_alive(&self, node: NodeId) -> bool {
-        self.advice.borrow().as_ref().is_none_or(|advice| advice.health(node) == Health::Alive)
+        self.announcement
+            .borrow()
+            .as_ref()
+            .is_none_or(|announcement| announcement.health(node) == Health::Alive)
     }
 
     pub fn hear_of_leader(&self, leader: Leader) {
@@ -95,12 +98,12 @@ impl Hearsay {
             || !self.seems_alive(node)
     }
 
-    pub fn take_advice(&self, advice: Arc<Advice>) {
-        let mut advised_at = self.advised_at.lock();
-        if self.advice().is_none_or(|known| known.edition < advice.edition) {
-            *advised_at = Some(Instant::now());
-            self.hear_of_leader(advice.edition.0);
-            self.advice.send_replace(Some(advice));
+    pub fn accept_announcement(&self, announcement: Arc<Announcement>) {
+        let mut announced_at = self.announced_at.lock();
+        if self.announcement().is_none_or(|known| known.edition < announcement.edition) {
+            *announced_at = Some(Instant::now());
+            self.hear_of_leader(announcement.edition.0);
+            self.announcement.send_replace(Some(announcement));
         }
     }
 
@@ -130,6 +133,6 @@ impl Hearsay {
             long if long > SILENT_AFTER => Health::Silent,
             _ => Health::Alive,
         };
-        self.advice().map_or(witnessed, |advice| witnessed.max(advice.health(node)))
+        self.announcement().map_or(witnessed, |announcement| witnessed.max(announcement.health(node)))
     }
 }

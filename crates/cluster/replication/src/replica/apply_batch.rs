@@ -3,25 +3,25 @@
 //! A segment for each write, and the merges that then keep their number down, cost several times as
 //! much as indexing the documents once. So a replica puts off applying committed writes for as long
 //! as nobody reads them. Most replicas are read rarely, since searches prefer one replica of a shard.
-//! The writes are safe meanwhile: their parts are on disk, and the ledger names them.
+//! The writes are safe meanwhile: their parts are on disk, and the cluster state names them.
 
 use tideline_index::{CommittedWrite, Shard as Index};
 use tideline_model::{Result, Schema};
 use tideline_runtime::Charge;
-use tideline_state::{Backlog, Link, Pending};
+use tideline_state::{Backlog, ChainLink, PendingWrite};
 use tokio::time::sleep;
 
-use super::{Phase, Replica};
+use super::{Replica, ReplicaPhase};
 use crate::Settings;
-use crate::indexing::{Ready, Shares};
+use crate::indexing::{ReadyChanges, ReadyPart};
 
 impl Replica {
-    /// Returns once the writes that the ledger names should be applied, which may be at once.
-    pub(super) async fn gather_writes(&self, settings: &Settings) {
+    /// Returns once the writes that the cluster state names should be applied, which may be at once.
+    pub(super) async fn wait_for_batch(&self, settings: &Settings) {
         let mut goals = self.goal.subscribe();
         let mut wanted = self.wanted.subscribe();
         let until_due = async {
-            while self.may_put_off_writes(settings.gather) {
+            while self.may_put_off_writes(settings.apply_batch) {
                 tokio::select! {
                     biased;
                     _ = wanted.changed() => {}
@@ -32,7 +32,7 @@ impl Replica {
         tokio::select! {
             biased;
             () = until_due => {}
-            () = sleep(settings.gather_age) => {}
+            () = sleep(settings.apply_delay) => {}
         }
     }
 
@@ -43,7 +43,7 @@ impl Replica {
         let state = self.state.borrow();
         let applied = state.applied();
         let backlog = goal.shard.backlog_after(applied);
-        let is_settled = state.phase == Phase::Serving && state.since == Some(goal.since);
+        let is_settled = state.phase == ReplicaPhase::Serving && state.since == Some(goal.since);
         let is_awaited = wanted.max(goal.shard.last_purge) > applied || goal.shard.moving.is_some();
         is_settled && !is_awaited && backlog.writes > 0 && !backlog.exceeds(limit)
     }
@@ -51,13 +51,13 @@ impl Replica {
 
 /// Consecutive writes that are applied in one step.
 #[derive(Default)]
-pub(super) struct Run {
-    parts: Vec<(Pending, Ready)>,
+pub(super) struct ApplyBatch {
+    parts: Vec<(PendingWrite, ReadyPart)>,
     bytes: u64,
 }
 
-impl Run {
-    pub fn add(&mut self, write: Pending, part: Ready) {
+impl ApplyBatch {
+    pub fn add(&mut self, write: PendingWrite, part: ReadyPart) {
         self.bytes += write.bytes;
         self.parts.push((write, part));
     }
@@ -66,10 +66,10 @@ impl Run {
     pub fn is_complete(&self, limit: Backlog) -> bool {
         let size = Backlog { writes: self.parts.len() as u64, bytes: self.bytes };
         size.exceeds(limit)
-            || self.parts.last().is_some_and(|(_, part)| matches!(part.shares, Shares::Indexed(_)))
+            || self.parts.last().is_some_and(|(_, part)| matches!(part.shares, ReadyChanges::Indexed(_)))
     }
 
-    pub fn writes(&self) -> Vec<Pending> {
+    pub fn writes(&self) -> Vec<PendingWrite> {
         self.parts.iter().map(|(write, _)| *write).collect()
     }
 
@@ -78,17 +78,17 @@ impl Run {
         let mut reserved = Vec::new();
         let mut small = Vec::new();
         for (write, part) in self.parts {
-            let logged = Link { number: write.link.number, chain: write.collection_chain };
+            let logged = ChainLink { number: write.link.number, chain: write.collection_chain };
             reserved.push(part.memory);
             match part.shares {
-                Shares::Small(shares) => small.extend(shares.into_iter().map(|share| {
-                    let Link { number, chain } = share.restores.unwrap_or(logged);
+                ReadyChanges::Small(shares) => small.extend(shares.into_iter().map(|share| {
+                    let ChainLink { number, chain } = share.restores.unwrap_or(logged);
                     CommittedWrite { number, chain, changes: share.changes }
                 })),
-                Shares::Indexed(shares) => {
+                ReadyChanges::Indexed(shares) => {
                     index.apply_run(schema, &std::mem::take(&mut small))?;
                     for (restores, prepared) in shares {
-                        let Link { number, chain } = restores.unwrap_or(logged);
+                        let ChainLink { number, chain } = restores.unwrap_or(logged);
                         index.apply(number, prepared.chained(chain))?;
                     }
                 }

@@ -33,16 +33,16 @@ impl Node {
 
     /// Every node makes a new key before it signs again.
     pub async fn rotate_signers(&self) -> Result<()> {
-        let seen = self.log.fresh().await?.position();
+        let seen = self.log.read_index().await?.position();
         self.commit(Command::RotateSigners { seen }).await.map(drop)
     }
 
     /// Makes the collection that an archive is restored into, or finds the one that was begun.
     pub async fn begin_restore(&self, spec: CollectionSpec, origin: Origin) -> Result<Arc<Collection>> {
         spec.schema.check()?;
-        let ledger = self.log.fresh().await?;
-        ledger.require_nodes_for(&spec)?;
-        let id = self.commit(Command::BeginRestore { spec, seen: ledger.position(), origin }).await?;
-        self.log.ledger().collection_by_id(CollectionId(id.0)).cloned()
+        let cluster_state = self.log.read_index().await?;
+        cluster_state.require_nodes_for(&spec)?;
+        let id = self.commit(Command::BeginRestore { spec, seen: cluster_state.position(), origin }).await?;
+        self.log.cluster_state().collection_by_id(CollectionId(id.0)).cloned()
     }
 }

@@ -10,17 +10,17 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
-use tideline_state::{Command, Ledger, Outcome};
+use tideline_state::{ClusterState, Command, Outcome};
 use tideline_transport::NoReply;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::advice::{CUT_OFF_AFTER, Leader};
-use crate::message::{Errand, Request, Served, Unserved};
+use crate::liveness::{CUT_OFF_AFTER, Leader};
+use crate::message::{LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use crate::{Log, catch_up};
 
 /// No attempt begins later than this, which is long enough for an election.
-const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_WINDOW: Duration = Duration::from_secs(3);
 /// A first attempt's timeout. It doubles each time that it runs out, for slow disks and links.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(2000);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
@@ -30,15 +30,15 @@ const READ_HEAD_START: Duration = Duration::from_millis(80);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// After a read that served this many, the next waits a moment, and so serves more. Fewer may be
 /// clients that take turns, who would only be slowed.
-const CROWD: usize = 3;
+const BUSY_BATCH: usize = 3;
 const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 pub const MAX_WAITING_READS: usize = 16_384;
 
-pub type Reader = oneshot::Sender<Result<Arc<Ledger>>>;
+pub type Reader = oneshot::Sender<Result<Arc<ClusterState>>>;
 
 /// One errand, on all of its ways.
-struct Trip {
-    errand: Errand,
+struct PendingRequest {
+    request: LeaderRequest,
     ends_at: Instant,
     /// The attempts of which it is not known that they put nothing in the log.
     unsure: AtomicUsize,
@@ -47,7 +47,7 @@ struct Trip {
 impl Log {
     /// Fails with `no_quorum`, `disk_full`, `overloaded` or `conflict` only if the command is surely not in the
     /// log, and otherwise with `outcome_unknown`. The command may be delivered more than once. On
-    /// `Ok`, this node's ledger is at least as new as the one that gave the outcome.
+    /// `Ok`, this node's cluster state is at least as new as the one that gave the outcome.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
         Ok(self.commit_all(vec![command]).await?.remove(0))
     }
@@ -59,17 +59,17 @@ impl Log {
             self.require_version_for(command).await?;
         }
         let count = commands.len();
-        let outcomes = self.run(Errand::Commit(commands.into_iter().map(Arc::new).collect())).await?;
+        let outcomes = self.run(LeaderRequest::Commit(commands.into_iter().map(Arc::new).collect())).await?;
         assert_eq!(outcomes.len(), count, "each command has an outcome");
         Ok(outcomes)
     }
 
-    /// A ledger with every command that was committed before this call.
-    pub async fn fresh(&self) -> Result<Arc<Ledger>> {
+    /// A cluster state with every command that was committed before this call.
+    pub async fn read_index(&self) -> Result<Arc<ClusterState>> {
         let overloaded = || Error::new(ErrorCode::Overloaded, "too many requests are waiting for the log");
-        let (reader, ledger) = oneshot::channel();
+        let (reader, cluster_state) = oneshot::channel();
         self.readers.try_send(reader).map_err(|_| overloaded())?;
-        ledger.await.map_err(|_| self.no_quorum())?
+        cluster_state.await.map_err(|_| self.no_quorum())?
     }
 
     /// One read serves all who were waiting before it began.
@@ -77,99 +77,104 @@ impl Log {
         let mut batch = Vec::new();
         while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
             let began = Instant::now();
-            let ledger = tokio::select! {
+            let cluster_state = tokio::select! {
                 biased;
-                read = self.run(Errand::Read) => read.map(|_| self.ledger()),
+                read = self.run(LeaderRequest::Read) => read.map(|_| self.cluster_state()),
                 never = self.keep_challenging() => match never {},
             };
-            let was_crowded = batch.len() >= CROWD;
-            batch.drain(..).for_each(|reader| _ = reader.send(ledger.clone()));
-            if was_crowded {
+            let was_busy = batch.len() >= BUSY_BATCH;
+            batch.drain(..).for_each(|reader| _ = reader.send(cluster_state.clone()));
+            if was_busy {
                 crate::pause_until(Instant::now() + LONGEST_PAUSE.min(began.elapsed() / 2)).await;
             }
         }
     }
 
     /// Runs another node's errand. Its read is one of this node's that begins after it was asked for.
-    pub(crate) async fn relay(&self, errand: Errand, position: Snapshot) -> Served {
-        let outcome = match errand {
-            Errand::Read => self.fresh().await.map(|_| Vec::new()).map_err(|_| Unserved::NotLeading)?,
-            Errand::Commit(_) => {
-                let leader = self.leader().ok_or(Unserved::NotLeading)?;
-                self.attempt(leader, leader, errand, PATIENCE).await?
+    pub(crate) async fn relay(&self, request: LeaderRequest, position: Snapshot) -> LeaderReply {
+        let outcome = match request {
+            LeaderRequest::Read => {
+                self.read_index().await.map(|_| Vec::new()).map_err(|_| LeaderError::NotLeading)?
+            }
+            LeaderRequest::Commit(_) => {
+                let leader = self.leader().ok_or(LeaderError::NotLeading)?;
+                self.attempt(leader, leader, request, RETRY_WINDOW).await?
             }
         };
-        Ok((outcome, self.context.feed.update_from(position)))
+        Ok((outcome, self.context.tail.update_from(position)))
     }
 
-    pub(crate) async fn run(&self, errand: Errand) -> Result<Vec<Outcome>> {
+    pub(crate) async fn run(&self, request: LeaderRequest) -> Result<Vec<Outcome>> {
         self.require_a_log()?;
-        let trip = Trip { errand, ends_at: Instant::now() + PATIENCE, unsure: AtomicUsize::new(0) };
-        let mut leaders = self.context.hearsay.leader.subscribe();
+        let pending =
+            PendingRequest { request, ends_at: Instant::now() + RETRY_WINDOW, unsure: AtomicUsize::new(0) };
+        let mut leaders = self.context.liveness.leader.subscribe();
         let error = loop {
             let leader = *leaders.borrow_and_update();
             let ending = tokio::select! {
                 biased;
-                ending = self.race(leader, &trip) => ending,
+                ending = self.race(leader, &pending) => ending,
                 _ = leaders.changed() => None,
             };
             match ending {
                 Some(Ok(outcome)) => return Ok(outcome),
                 Some(Err(refusal)) => break refusal,
-                None if Instant::now() >= trip.ends_at => break self.no_quorum(),
+                None if Instant::now() >= pending.ends_at => break self.no_quorum(),
                 None => {}
             }
         };
-        if trip.is_read() || trip.unsure.into_inner() == 0 {
+        if pending.is_read() || pending.unsure.into_inner() == 0 {
             return Err(error);
         }
         Err(Error::new(ErrorCode::OutcomeUnknown, format!("the change may yet take effect: {error}")))
     }
 
     /// The first outcome or refusal that any way brings. `None` once the trip's time is up.
-    async fn race(&self, leader: Option<Leader>, trip: &Trip) -> Option<Result<Vec<Outcome>>> {
+    async fn race(&self, leader: Option<Leader>, pending: &PendingRequest) -> Option<Result<Vec<Outcome>>> {
         if let Some(leader) = leader {
-            let head_start = if trip.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START };
-            let try_way = async |(place, way): (u32, NodeId)| {
+            let head_start = if pending.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START };
+            let try_route = async |(place, route): (u32, NodeId)| {
                 if place > 0 {
-                    timeout_at(trip.ends_at, sleep(head_start * place)).await.ok()?;
+                    timeout_at(pending.ends_at, sleep(head_start * place)).await.ok()?;
                 }
-                let ending = self.keep_attempting(way, leader.node, trip).await?;
+                let ending = self.keep_attempting(route, leader.node, pending).await?;
                 if place > 0 {
-                    self.ways.prefer(way, leader, &trip.errand);
+                    self.routes.prefer(route, leader, &pending.request);
                 }
                 Some(ending)
             };
-            let ways = self.ways.in_order(&self.context, leader, &trip.errand);
-            let mut endings: FuturesUnordered<_> = (0..).zip(ways).map(try_way).collect();
+            let routes = self.routes.in_order(&self.context, leader, &pending.request);
+            let mut endings: FuturesUnordered<_> = (0..).zip(routes).map(try_route).collect();
             while let Some(ending) = endings.next().await {
                 if ending.is_some() {
                     return ending;
                 }
             }
         }
-        sleep_until(trip.ends_at).await;
+        sleep_until(pending.ends_at).await;
         None
     }
 
     async fn keep_attempting(
         &self,
-        way: NodeId,
+        route: NodeId,
         leader: NodeId,
-        trip: &Trip,
+        pending: &PendingRequest,
     ) -> Option<Result<Vec<Outcome>>> {
-        let mut limit = if trip.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT };
-        while Instant::now() < trip.ends_at {
+        let mut limit = if pending.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT };
+        while Instant::now() < pending.ends_at {
             // Sending a command into the void would only make its outcome unknown.
-            if trip.is_read() || self.context.hearsay.recent_advice(CUT_OFF_AFTER).is_some() {
+            if pending.is_read() || self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some() {
                 let tried = Instant::now();
-                trip.unsure.fetch_add(1, Relaxed);
-                let served = self.attempt(way, leader, trip.errand.clone(), limit).await;
-                trip.unsure.fetch_sub(usize::from(!matches!(served, Err(Unserved::Unsure))), Relaxed);
-                match served {
+                pending.unsure.fetch_add(1, Relaxed);
+                let reply = self.attempt(route, leader, pending.request.clone(), limit).await;
+                pending.unsure.fetch_sub(usize::from(!matches!(reply, Err(LeaderError::Unsure))), Relaxed);
+                match reply {
                     Ok(outcome) => return Some(Ok(outcome)),
-                    Err(Unserved::Refused(refusal)) => return Some(Err(refusal)),
-                    Err(Unserved::NotLeading | Unserved::Unsure) => limit = limit.max(tried.elapsed() * 2),
+                    Err(LeaderError::Refused(refusal)) => return Some(Err(refusal)),
+                    Err(LeaderError::NotLeading | LeaderError::Unsure) => {
+                        limit = limit.max(tried.elapsed() * 2)
+                    }
                 }
             }
             sleep(RETRY_PAUSE).await;
@@ -179,33 +184,33 @@ impl Log {
 
     async fn attempt(
         &self,
-        way: NodeId,
+        route: NodeId,
         leader: NodeId,
-        errand: Errand,
+        request: LeaderRequest,
         limit: Duration,
-    ) -> Result<Vec<Outcome>, Unserved> {
-        let position = self.context.feed.position();
-        let (outcome, update) = match way {
-            _ if way == self.context.me => {
-                timeout(limit, self.serve(errand, position)).await.unwrap_or(Err(Unserved::Unsure))?
+    ) -> Result<Vec<Outcome>, LeaderError> {
+        let position = self.context.tail.position();
+        let (outcome, update) = match route {
+            _ if route == self.context.me => {
+                timeout(limit, self.serve(request, position)).await.unwrap_or(Err(LeaderError::Unsure))?
             }
-            _ if way == leader => self.send(way, Request::Lead { errand, position }, limit).await?,
-            _ => self.send(way, Request::Relay { errand, position }, limit).await?,
+            _ if route == leader => self.send(route, LogRequest::Lead { request, position }, limit).await?,
+            _ => self.send(route, LogRequest::Relay { request, position }, limit).await?,
         };
-        let has_caught_up = catch_up::accept(&self.context, way, update, limit).await;
-        if has_caught_up { Ok(outcome) } else { Err(Unserved::Unsure) }
+        let has_caught_up = catch_up::accept(&self.context, route, update, limit).await;
+        if has_caught_up { Ok(outcome) } else { Err(LeaderError::Unsure) }
     }
 
-    async fn send(&self, to: NodeId, request: Request, limit: Duration) -> Served {
-        let reply = self.context.ask::<(Served, Option<Leader>)>(to, request, limit).await;
+    async fn send(&self, to: NodeId, request: LogRequest, limit: Duration) -> LeaderReply {
+        let reply = self.context.ask::<(LeaderReply, Option<Leader>)>(to, request, limit).await;
         if let Ok((_, Some(latest))) = reply {
-            self.context.hearsay.hear_of_leader(latest);
+            self.context.liveness.hear_of_leader(latest);
         }
-        match reply.map(|(served, _)| served) {
+        match reply.map(|(reply, _)| reply) {
             // The network may deliver a request twice, so one refusal says nothing of the other copy.
-            Ok(Err(Unserved::NotLeading)) | Err(NoReply::Lost) => Err(Unserved::Unsure),
-            Ok(served) => served,
-            Err(NoReply::NotSent) => Err(Unserved::NotLeading),
+            Ok(Err(LeaderError::NotLeading)) | Err(NoReply::Lost) => Err(LeaderError::Unsure),
+            Ok(reply) => reply,
+            Err(NoReply::NotSent) => Err(LeaderError::NotLeading),
         }
     }
 
@@ -234,8 +239,8 @@ impl Log {
     }
 }
 
-impl Trip {
+impl PendingRequest {
     fn is_read(&self) -> bool {
-        matches!(self.errand, Errand::Read)
+        matches!(self.request, LeaderRequest::Read)
     }
 }

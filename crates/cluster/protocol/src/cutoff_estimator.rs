@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use tideline_model::{RankKey, Score, ShardId};
 
-use crate::Progress;
+use crate::ScanProgress;
 
 /// A cutoff costs a frame for each node, so each waits until this many times more has been scanned.
 const GROWTH: u64 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Leaders {
+pub(crate) struct CutoffEstimator {
     /// The latest of each node, by its first shard. One that is repeated counts once.
-    reports: BTreeMap<ShardId, Progress>,
+    reports: BTreeMap<ShardId, ScanProgress>,
     /// In all reports: scores, and steps of one shard.
     scores: usize,
     steps: u64,
@@ -21,14 +21,14 @@ pub(crate) struct Leaders {
     cutoff: Option<Score>,
 }
 
-impl Leaders {
+impl CutoffEstimator {
     /// The first cutoff waits for the first report on most of the `shards`.
     pub fn new(shards: u32) -> Self {
         Self { due_steps: u64::from(shards) * 2 / 3, ..Self::default() }
     }
 
-    pub fn hear(&mut self, shard: ShardId, report: Progress) {
-        let steps = |report: &Progress| u64::from(report.shards) * u64::from(report.steps);
+    pub fn hear(&mut self, shard: ShardId, report: ScanProgress) {
+        let steps = |report: &ScanProgress| u64::from(report.shards) * u64::from(report.steps);
         let latest = self.reports.entry(shard).or_default();
         if report.steps > latest.steps {
             self.scores = self.scores + report.scores.len() - latest.scores.len();

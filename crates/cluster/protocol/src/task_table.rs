@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use tideline_model::{Error, ErrorCode, NodeId, RankKey, ShardId};
 
 use crate::dispatch::RENEWAL_TICKS;
-use crate::{Ask, AttemptId, Order, Reply};
+use crate::{AttemptId, NodeRequest, Order, Reply};
 
 /// An attempt whose coordinator says nothing for this long is dropped. That stops the work of a
-/// coordinator that died, or whose `Cancel` was lost or overtook its `Ask`.
+/// coordinator that died, or whose `Cancel` was lost or overtook its `NodeRequest`.
 const LEASE_TICKS: u32 = 3 * RENEWAL_TICKS;
 
 /// The work of one attempt. Dropping it must stop the work.
-pub trait Job {
+pub trait RunningTask {
     fn advise(&mut self, cutoff: &RankKey);
 }
 
@@ -26,23 +26,23 @@ struct Lease<J> {
 /// Nothing is kept of an attempt that is over. A request that is repeated after that runs again,
 /// which the proof allows for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Desk<J> {
+pub struct TaskTable<J> {
     leases: BTreeMap<(NodeId, AttemptId), Lease<J>>,
     max_attempts: usize,
 }
 
-impl<J: Job> Desk<J> {
+impl<J: RunningTask> TaskTable<J> {
     pub fn new(max_attempts: usize) -> Self {
         Self { leases: BTreeMap::new(), max_attempts }
     }
 
     /// Carries out an order and returns the replies. `start` begins the job of a new request.
-    pub fn obey(
+    pub fn handle_order(
         &mut self,
         from: NodeId,
         attempt: AttemptId,
         order: Order,
-        start: impl FnOnce(Ask) -> Option<J>,
+        start: impl FnOnce(NodeRequest) -> Option<J>,
     ) -> Vec<Reply> {
         let is_full = self.leases.len() >= self.max_attempts;
         let mut lease = self.leases.get_mut(&(from, attempt));
@@ -50,10 +50,14 @@ impl<J: Job> Desk<J> {
         match (order, lease) {
             (Order::Ask(ask), None) if is_full => {
                 let error = Error::new(ErrorCode::Overloaded, "too many searches are running on the node");
-                return ask.parts.iter().map(|part| Reply::Refused(part.shard, error.clone())).collect();
+                return ask
+                    .shard_requests
+                    .iter()
+                    .map(|request| Reply::Refused(request.shard, error.clone()))
+                    .collect();
             }
             (Order::Ask(ask), None) => {
-                let shards = ask.parts.iter().map(|part| part.shard).collect();
+                let shards = ask.shard_requests.iter().map(|request| request.shard).collect();
                 self.leases
                     .extend(start(ask).map(|job| ((from, attempt), Lease { job, shards, quiet_ticks: 0 })));
             }

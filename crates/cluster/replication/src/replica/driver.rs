@@ -1,4 +1,4 @@
-//! A replica's life. One task compares it with the ledger again and again, and closes the gap:
+//! A replica's life. One task compares it with the cluster state again and again, and closes the gap:
 //!
 //! ```text
 //! open and check files --> replay parts --> compare with the chain --> serve and replay
@@ -14,10 +14,10 @@ use std::time::Duration;
 
 use tideline_index::Shard as Index;
 use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
-use tideline_state::{Ledger, Link, ShardKey};
+use tideline_state::{ChainLink, ClusterState, ShardRef};
 use tokio::time::sleep;
 
-use super::{Goal, Phase, Replica};
+use super::{Goal, Replica, ReplicaPhase};
 use crate::Replication;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -25,7 +25,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a part is sought, while some peer is silent, before a whole copy is tried instead.
 const FAILURES_BEFORE_COPY: u32 = 5;
 
-pub(super) struct Follower {
+pub(super) struct ReplicaDriver {
     pub node: Arc<Replication>,
     pub replica: Arc<Replica>,
     /// The peer that last had a part. It is asked first.
@@ -47,8 +47,8 @@ pub(super) enum Files {
 }
 
 pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
-    let rotation = first_rotation(&node.log.ledger(), replica.key, node.me());
-    let follower = Follower {
+    let rotation = first_rotation(&node.log.cluster_state(), replica.shard_ref, node.me());
+    let driver = ReplicaDriver {
         node: node.clone(),
         replica: replica.clone(),
         supplier: None,
@@ -56,22 +56,22 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
         holds_copy: false,
         failures: 0,
     };
-    let upkeep = [
+    let maintenance = [
         tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
         tokio::spawn(node.clone().keep_merging(replica.clone())),
     ];
-    follower.follow().await;
-    upkeep.iter().for_each(|task| task.abort());
-    node.roster.send_modify(|roster| drop(roster.replicas.remove(&replica.key)));
-    node.retired.lock().insert(replica.key.collection);
+    driver.follow().await;
+    maintenance.iter().for_each(|task| task.abort());
+    node.replica_table.send_modify(|replica_table| drop(replica_table.replicas.remove(&replica.shard_ref)));
+    node.retired.lock().insert(replica.shard_ref.collection);
     node.has_retired.notify_one();
 }
 
 /// Deals a node's shards of one collection out to their other holders, so that its copies burden each alike.
-fn first_rotation(ledger: &Ledger, key: ShardKey, me: NodeId) -> usize {
+fn first_rotation(cluster_state: &ClusterState, shard_ref: ShardRef, me: NodeId) -> usize {
     let (mut dealt, mut rotation) = (BTreeMap::<NodeId, usize>::new(), 0);
-    let shards =
-        (0..=key.shard.0).filter_map(|shard| ledger.shard(ShardKey { shard: ShardId(shard), ..key }));
+    let shards = (0..=shard_ref.shard.0)
+        .filter_map(|shard| cluster_state.shard(ShardRef { shard: ShardId(shard), ..shard_ref }));
     for shard in shards.filter(|shard| shard.holder(me).is_some()) {
         let peers = shard.holders().map(|holder| holder.node).filter(|&node| node != me);
         if let Some((place, peer)) = peers.enumerate().min_by_key(|(_, peer)| dealt.get(peer).copied()) {
@@ -82,7 +82,7 @@ fn first_rotation(ledger: &Ledger, key: ShardKey, me: NodeId) -> usize {
     rotation
 }
 
-impl Follower {
+impl ReplicaDriver {
     /// Returns once the replica is deleted.
     async fn follow(mut self) {
         let mut goals = self.replica.goal.subscribe();
@@ -97,7 +97,7 @@ impl Follower {
                 Ok(()) => {
                     self.failures = 0;
                     let _ = goals.changed().await;
-                    self.replica.gather_writes(&self.node.settings).await;
+                    self.replica.wait_for_batch(&self.node.settings).await;
                 }
                 Err(error) => self.pause_after(error).await,
             }
@@ -127,8 +127,8 @@ impl Follower {
             // A peer that was itself copied has the write in its checkpoint, and never saw the part.
             index = self.copy(goal, missing.number).await.map_err(|error| missing.qualify(error))?;
         }
-        // A copy may be ahead of this node's ledger. The goal will move.
-        if index.applied() > goal.shard.last_write() && self.replica.phase() != Phase::Serving {
+        // A copy may be ahead of this node's cluster state. The goal will move.
+        if index.applied() > goal.shard.last_write() && self.replica.phase() != ReplicaPhase::Serving {
             return self.rule_out_fork(&index).await;
         }
         self.serve(goal, index).await
@@ -139,43 +139,45 @@ impl Follower {
         if self.replica.index().is_some() || self.replica.state.borrow().is_damaged {
             return Ok(self.replica.index());
         }
-        let (disk, folder) = (self.node.host.disk.clone(), self.replica.folder());
+        let (disk, folder) = (self.node.env.disk.clone(), self.replica.folder());
         let (schema, settings) = ((*goal.schema).clone(), self.node.settings.index);
-        let bases = self.node.bases_of(self.replica.key.collection);
+        let bases = self.node.bases_of(self.replica.shard_ref.collection);
         let open = move || {
             let index = Index::open(disk, &folder, schema, settings)?.sharing(bases);
             while files == Files::Unchecked && !index.scrub(u64::MAX)? {}
             Ok::<_, Error>(Arc::new(index))
         };
-        match self.node.in_turn(&self.node.turns.checking, 0, open).await {
+        match self.node.run_limited(&self.node.work_limits.checking, 0, open).await {
             Ok(index) => self.replica.state.send_modify(|state| state.index = Some(index)),
-            Err(error) if error.code == ErrorCode::CorruptData => self.condemn(&error).await,
+            Err(error) if error.code == ErrorCode::CorruptData => self.mark_damaged(&error).await,
             Err(error) => return Err(error),
         }
         self.replica.update_memory();
         Ok(self.replica.index())
     }
 
-    /// Starts serving, if the content equals the ledger's chain, and so that of every serving peer.
+    /// Starts serving, if the content equals the cluster state's chain, and so that of every serving peer.
     async fn serve(&self, goal: &Goal, index: Arc<Index>) -> Result<()> {
-        let is_serving = self.replica.phase() == Phase::Serving;
+        let is_serving = self.replica.phase() == ReplicaPhase::Serving;
         if is_serving && self.replica.state.borrow().since == Some(goal.since) {
             return Ok(());
         }
         if !is_serving {
-            let Link { number, chain } = goal.shard.head();
-            let digest =
-                self.node.in_turn(&self.node.turns.checking, 0, move || index.view(number).digest()).await;
+            let ChainLink { number, chain } = goal.shard.head();
+            let digest = self
+                .node
+                .run_limited(&self.node.work_limits.checking, 0, move || index.view(number).digest())
+                .await;
             if digest != chain {
                 let error = Error::corrupt(format!("its content at write {number} is not what the log says"));
-                self.condemn(&error).await;
+                self.mark_damaged(&error).await;
                 return Err(Error { code: ErrorCode::ShardRejoining, ..error });
             }
-            tracing::debug!(shard = %self.replica.key, write = %number, "serving");
+            tracing::debug!(shard = %self.replica.shard_ref, write = %number, "serving");
         }
         self.replica.state.send_modify(|state| {
             if !state.is_suspect {
-                (state.phase, state.since) = (Phase::Serving, Some(goal.since));
+                (state.phase, state.since) = (ReplicaPhase::Serving, Some(goal.since));
             }
         });
         self.node.progressed.notify_one();
@@ -183,27 +185,28 @@ impl Follower {
         Ok(())
     }
 
-    /// Content that is ahead even of a fresh ledger came from some other history.
+    /// Content that is ahead even of a fresh cluster state came from some other history.
     async fn rule_out_fork(&self, index: &Index) -> Result<()> {
-        let ledger = self.node.log.fresh().await?;
-        let last_write =
-            ledger.shard(self.replica.key).map_or(Snapshot(u64::MAX), |shard| shard.last_write());
+        let cluster_state = self.node.log.read_index().await?;
+        let last_write = cluster_state
+            .shard(self.replica.shard_ref)
+            .map_or(Snapshot(u64::MAX), |shard| shard.last_write());
         if index.applied() <= last_write {
             return Ok(());
         }
         let error = Error::corrupt(format!("it holds write {}, which the log does not", index.applied()));
-        self.condemn(&error).await;
+        self.mark_damaged(&error).await;
         Err(Error { code: ErrorCode::ShardRejoining, ..error })
     }
 
     async fn retire(&self) -> Result<()> {
-        let (ledger, key) = (self.node.log.fresh().await?, self.replica.key);
-        if ledger.shard(key).is_some_and(|shard| shard.holder(self.replica.me).is_some()) {
+        let (cluster_state, shard_ref) = (self.node.log.read_index().await?, self.replica.shard_ref);
+        if cluster_state.shard(shard_ref).is_some_and(|shard| shard.holder(self.replica.me).is_some()) {
             return Err(Error::new(ErrorCode::Conflict, "the replica is wanted again"));
         }
         self.close().await;
-        let (disk, folder) = (self.node.host.disk.clone(), self.replica.folder());
-        let removed = self.node.host.blocking(move || disk.remove(&folder)).await;
+        let (disk, folder) = (self.node.env.disk.clone(), self.replica.folder());
+        let removed = self.node.env.blocking(move || disk.remove(&folder)).await;
         removed.map_err(|error| Error::disk("deleting the replica", &error))
     }
 
@@ -212,39 +215,39 @@ impl Follower {
         let mut index = None;
         self.replica.state.send_modify(|state| {
             (index, state.is_suspect, state.since) = (state.index.take(), false, None);
-            state.phase = Phase::Rejoining;
+            state.phase = ReplicaPhase::Rejoining;
         });
         if let Some(index) = index {
-            self.node.host.blocking(move || index.close()).await;
+            self.node.env.blocking(move || index.close()).await;
         }
         self.replica.update_memory();
     }
 
-    async fn condemn(&self, cause: &Error) {
-        tracing::error!(shard = %self.replica.key, %cause, "the replica is damaged, and needs a peer's copy");
+    async fn mark_damaged(&self, cause: &Error) {
+        tracing::error!(shard = %self.replica.shard_ref, %cause, "the replica is damaged, and needs a peer's copy");
         self.close().await;
         self.replica.state.send_modify(|state| state.is_damaged = true);
     }
 
     async fn pause_after(&mut self, error: Error) {
-        let (shard, is_lost) = (self.replica.key, error.code == ErrorCode::CorruptData);
+        let (shard, is_lost) = (self.replica.shard_ref, error.code == ErrorCode::CorruptData);
         match self.replica.phase() {
-            Phase::Lost(_) if is_lost => {}
+            ReplicaPhase::Lost(_) if is_lost => {}
             _ if is_lost => {
                 tracing::error!(%shard, %error, "no replica can supply this one");
-                self.replica.set_phase(Phase::Lost(error.clone()));
+                self.replica.set_phase(ReplicaPhase::Lost(error.clone()));
             }
-            Phase::Starting | Phase::Lost(_) | Phase::Copying { .. } => {
-                self.replica.set_phase(Phase::Rejoining)
+            ReplicaPhase::Starting | ReplicaPhase::Lost(_) | ReplicaPhase::Copying { .. } => {
+                self.replica.set_phase(ReplicaPhase::Rejoining)
             }
-            Phase::Rejoining | Phase::Serving => {}
+            ReplicaPhase::Rejoining | ReplicaPhase::Serving => {}
         }
         // A part is often a moment late on its way to a peer, so the first few misses are no news.
         let is_routine = error.code == ErrorCode::ShardUnavailable && self.failures < FAILURES_BEFORE_COPY;
         if is_routine {
             tracing::debug!(%shard, %error, "the replica is held up");
         } else {
-            self.node.host.failures.report("catch_up", &error.within(shard));
+            self.node.env.failures.report("catch_up", &error.within(shard));
         }
         sleep(FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_PAUSE)).await;
         self.failures = self.failures.saturating_add(1);

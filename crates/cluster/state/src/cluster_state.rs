@@ -6,17 +6,17 @@ use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, V
 use tideline_signature::PublicKey;
 
 use crate::access::ApiKeys;
-use crate::{Collection, Incarnation, Node, Shard, ShardKey, Signer};
+use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
 /// The cluster's state at one position of the log. A clone shares all that doesn't change later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct ClusterState {
     pub(crate) position: Snapshot,
     #[serde(default)]
     pub(crate) version: Version,
     pub(crate) placed_at: Snapshot,
     pub(crate) ticks: u64,
-    pub(crate) nodes: Arc<BTreeMap<NodeId, Arc<Node>>>,
+    pub(crate) nodes: Arc<BTreeMap<NodeId, Arc<NodeState>>>,
     pub(crate) removed_nodes: Arc<BTreeSet<NodeId>>,
     pub(crate) collections: BTreeMap<CollectionId, Arc<Collection>>,
     pub(crate) names: Arc<BTreeMap<String, CollectionId>>,
@@ -26,7 +26,7 @@ pub struct Ledger {
     pub(crate) skipped: u64,
     pub(crate) discarded_at: Snapshot,
     /// Every key that has signed receipts here.
-    pub(crate) signers: Arc<BTreeMap<PublicKey, Signer>>,
+    pub(crate) signers: Arc<BTreeMap<PublicKey, SignerRecord>>,
     pub(crate) rotated_at: Snapshot,
     pub(crate) api_keys: Arc<ApiKeys>,
     /// Expiries up to this one count as reached, even if the position is still short of them.
@@ -34,7 +34,7 @@ pub struct Ledger {
     pub(crate) expired_through: Snapshot,
 }
 
-impl Ledger {
+impl ClusterState {
     /// The position of the last command that took effect.
     pub fn position(&self) -> Snapshot {
         self.position
@@ -65,16 +65,16 @@ impl Ledger {
     }
 
     /// In the order of their ids.
-    pub fn nodes(&self) -> impl ExactSizeIterator<Item = &Node> {
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = &NodeState> {
         self.nodes.values().map(Arc::as_ref)
     }
 
     /// Whether `other` surely has the same nodes. It is cheap, and may say no when they are equal.
-    pub fn shares_nodes_with(&self, other: &Ledger) -> bool {
+    pub fn shares_nodes_with(&self, other: &ClusterState) -> bool {
         Arc::ptr_eq(&self.nodes, &other.nodes)
     }
 
-    pub fn node(&self, id: NodeId) -> Option<&Node> {
+    pub fn node(&self, id: NodeId) -> Option<&NodeState> {
         self.nodes.get(&id).map(Arc::as_ref)
     }
 
@@ -99,7 +99,7 @@ impl Ledger {
     }
 
     /// Those that have been created, dropped or changed. It may also name some that are equal.
-    pub fn collections_changed_since(&self, before: &Ledger) -> Vec<CollectionId> {
+    pub fn collections_changed_since(&self, before: &ClusterState) -> Vec<CollectionId> {
         let mut changed = Vec::new();
         let mut old = before.collections.iter().peekable();
         for (id, collection) in &self.collections {
@@ -114,17 +114,17 @@ impl Ledger {
         changed
     }
 
-    pub fn shard(&self, key: ShardKey) -> Option<&Arc<Shard>> {
-        self.collections.get(&key.collection)?.shard(key.shard)
+    pub fn shard(&self, shard_ref: ShardRef) -> Option<&Arc<ShardState>> {
+        self.collections.get(&shard_ref.collection)?.shard(shard_ref.shard)
     }
 
     /// Every shard of every collection.
-    pub fn shards(&self) -> impl Iterator<Item = (ShardKey, &Arc<Shard>)> {
-        self.collections.values().flat_map(|collection| collection.keyed_shards())
+    pub fn shards(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
+        self.collections.values().flat_map(|collection| collection.shards_with_refs())
     }
 
     /// The shards that `node` holds or is being given.
-    pub fn shards_on(&self, node: NodeId) -> impl Iterator<Item = (ShardKey, &Arc<Shard>)> {
+    pub fn shards_on(&self, node: NodeId) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
         self.shards().filter(move |(_, shard)| shard.holder(node).is_some())
     }
 
@@ -138,7 +138,7 @@ impl Ledger {
     }
 
     /// The snapshot that a request reads: the one it `asked` for, or else the newest. Only a fresh
-    /// ledger can tell that a snapshot doesn't exist yet, or which is the newest.
+    /// cluster state can tell that a snapshot doesn't exist yet, or which is the newest.
     pub fn snapshot_for(&self, collection: &Collection, asked: Option<Snapshot>) -> Result<Snapshot> {
         collection.require_whole()?;
         let Some(asked) = asked else { return Ok(collection.last_write) };

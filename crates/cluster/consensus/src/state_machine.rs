@@ -1,4 +1,4 @@
-//! Raft's state machine: the ledger and the idempotency keys. Only its snapshots are durable.
+//! Raft's state machine: the cluster state and the idempotency keys. Only its snapshots are durable.
 
 use std::io;
 use std::sync::Arc;
@@ -7,11 +7,11 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
-use tideline_runtime::Host;
+use tideline_runtime::Env;
 
-use crate::feed::Feed;
 use crate::store::Store;
 use crate::store::snapshot::{self, Contents};
+use crate::tail::LogTail;
 use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Types};
 
 /// A day's keys make a snapshot large, so the next is put off until it costs no more than this
@@ -19,10 +19,10 @@ use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Type
 const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
 
 #[derive(Clone)]
-pub struct Machine {
-    host: Host,
+pub struct StateMachine {
+    env: Env,
     store: Store,
-    feed: Arc<Feed>,
+    tail: Arc<LogTail>,
     state: State,
 }
 
@@ -32,10 +32,10 @@ struct State {
     contents: Contents,
 }
 
-impl Machine {
+impl StateMachine {
     /// Empty, until Raft installs the store's snapshot.
-    pub fn new(host: Host, store: Store, feed: Arc<Feed>) -> Self {
-        Self { host, store, feed, state: State::default() }
+    pub fn new(env: Env, store: Store, tail: Arc<LogTail>) -> Self {
+        Self { env, store, tail, state: State::default() }
     }
 
     fn is_snapshot_due(&self) -> bool {
@@ -48,9 +48,9 @@ impl Machine {
     }
 }
 
-impl RaftStateMachine<Types> for Machine {
+impl RaftStateMachine<Types> for StateMachine {
     type SnapshotData = Bytes;
-    type SnapshotBuilder = Machine;
+    type SnapshotBuilder = StateMachine;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
         Ok((self.state.meta.last_log_id, self.state.meta.last_membership.clone()))
@@ -60,10 +60,10 @@ impl RaftStateMachine<Types> for Machine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let State { meta, contents: Contents { ledger, keys } } = &mut self.state;
-        let (after, mut effective, mut replies) = (ledger.position(), Vec::new(), Vec::new());
+        let State { meta, contents: Contents { cluster_state, keys } } = &mut self.state;
+        let (after, mut effective, mut replies) = (cluster_state.position(), Vec::new(), Vec::new());
         while let Some((entry, responder)) = entries.try_next().await? {
-            let (at, mut outcome) = (ledger.position_of(entry.log_id.index), None);
+            let (at, mut outcome) = (cluster_state.position_of(entry.log_id.index), None);
             meta.last_log_id = Some(entry.log_id);
             match entry.payload {
                 EntryPayload::Blank => {}
@@ -71,32 +71,32 @@ impl RaftStateMachine<Types> for Machine {
                     meta.last_membership = Membership::new(meta.last_log_id, nodes)
                 }
                 EntryPayload::Normal(Proposal(command)) => {
-                    outcome = Some(keys.apply(ledger, at, &command));
-                    effective.extend((ledger.position() == at).then_some((at, command)));
+                    outcome = Some(keys.apply(cluster_state, at, &command));
+                    effective.extend((cluster_state.position() == at).then_some((at, command)));
                 }
             }
             replies.extend(responder.map(|responder| (responder, outcome)));
         }
-        self.feed.publish(self.store.lineage(), ledger, after, effective);
+        self.tail.publish(self.store.lineage(), cluster_state, after, effective);
         replies.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
         Ok(())
     }
 
-    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Machine> {
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<StateMachine> {
         (force || self.is_snapshot_due()).then(|| self.clone())
     }
 
-    async fn get_snapshot_builder(&mut self) -> Machine {
+    async fn get_snapshot_builder(&mut self) -> StateMachine {
         self.clone()
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
         let snapshot = RaftSnapshot { meta: meta.clone(), snapshot: file.clone() };
-        let contents = self.host.blocking(move || snapshot::read_contents(&file)).await?;
+        let contents = self.env.blocking(move || snapshot::read_contents(&file)).await?;
         self.state = State { meta: meta.clone(), contents };
         self.store.save_snapshot(&snapshot).await;
-        let ledger = &self.state.contents.ledger;
-        self.feed.publish(self.store.lineage(), ledger, ledger.position(), Vec::new());
+        let cluster_state = &self.state.contents.cluster_state;
+        self.tail.publish(self.store.lineage(), cluster_state, cluster_state.position(), Vec::new());
         Ok(())
     }
 
@@ -105,12 +105,12 @@ impl RaftStateMachine<Types> for Machine {
     }
 }
 
-impl RaftSnapshotBuilder<Types> for Machine {
+impl RaftSnapshotBuilder<Types> for StateMachine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
         let state = self.state.clone();
-        let file = self.host.blocking(move || snapshot::seal(&state.meta, &state.contents)).await;
+        let file = self.env.blocking(move || snapshot::seal(&state.meta, &state.contents)).await;
         let snapshot = RaftSnapshot { meta: self.state.meta.clone(), snapshot: file.into() };
         self.store.save_snapshot(&snapshot).await;
         Ok(snapshot)
@@ -128,19 +128,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_snapshot_is_put_off_until_it_replaces_enough_entries_unless_raft_insists() {
-        let host = Host::simulated(Arc::new(MemoryDisk::default()), 0);
-        let store = Store::open(&host, host.disk.clone()).await.unwrap();
-        let feed = Feed::new(LocalHub::default().join(NOBODY), &Settings::small());
-        let mut machine = Machine::new(host, store.clone(), Arc::new(feed));
-        assert!(machine.try_create_snapshot_builder(false).await.is_some());
+        let env = Env::simulated(Arc::new(MemoryDisk::default()), 0);
+        let store = Store::open(&env, env.disk.clone()).await.unwrap();
+        let tail = LogTail::new(LocalHub::default().join(NOBODY), &Settings::small());
+        let mut state_machine = StateMachine::new(env, store.clone(), Arc::new(tail));
+        assert!(state_machine.try_create_snapshot_builder(false).await.is_some());
 
         let at = |index| Some(LogId::new(Vote::new(1, NOBODY).leader_id, index));
         let (meta, bytes) =
             (SnapshotMeta { last_log_id: at(10), ..SnapshotMeta::default() }, 4 * SNAPSHOT_BYTES_PER_ENTRY);
         store.save_snapshot(&RaftSnapshot { meta, snapshot: vec![0; bytes as usize].into() }).await;
         for (index, force, is_built) in [(13, false, false), (13, true, true), (14, false, true)] {
-            machine.state.meta.last_log_id = at(index);
-            assert_eq!(machine.try_create_snapshot_builder(force).await.is_some(), is_built);
+            state_machine.state.meta.last_log_id = at(index);
+            assert_eq!(state_machine.try_create_snapshot_builder(force).await.is_some(), is_built);
         }
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId};
-use tideline_state::{Collection, Incarnation, Shard};
+use tideline_state::{Collection, Incarnation, ShardState};
 
-pub(crate) struct Tally<'a> {
+pub(crate) struct QuorumTracker<'a> {
     collection: &'a Collection,
     /// The shards whose parts each node is sent.
     shares: BTreeMap<NodeId, Vec<ShardId>>,
@@ -14,7 +14,7 @@ pub(crate) struct Tally<'a> {
     lacking: BTreeSet<ShardId>,
 }
 
-impl<'a> Tally<'a> {
+impl<'a> QuorumTracker<'a> {
     pub fn new(collection: &'a Collection, touched: impl IntoIterator<Item = ShardId>) -> Self {
         let lacking: BTreeSet<ShardId> = touched.into_iter().collect();
         let mut shares = BTreeMap::<NodeId, Vec<ShardId>>::new();
@@ -33,16 +33,16 @@ impl<'a> Tally<'a> {
     /// Fails as soon as some shard can no longer reach a majority.
     pub fn record(&mut self, node: NodeId, reply: Result<Incarnation>) -> Result<()> {
         self.replies.insert(node, reply);
-        let mut hopeless = Vec::new();
+        let mut failed_shards = Vec::new();
         for &id in &self.shares[&node] {
             let reply = |node| self.replies.get(&node);
             if self.shard(id).has_quorum(|replica| matches!(reply(replica.node), Some(Ok(_)))) {
                 self.lacking.remove(&id);
             } else if !self.shard(id).has_quorum(|replica| !matches!(reply(replica.node), Some(Err(_)))) {
-                hopeless.push(id);
+                failed_shards.push(id);
             }
         }
-        hopeless.first().copied().map_or(Ok(()), |first| Err(self.blame(first).at(hopeless)))
+        failed_shards.first().copied().map_or(Ok(()), |first| Err(self.quorum_error(first).at(failed_shards)))
     }
 
     pub fn is_complete(&self) -> bool {
@@ -55,7 +55,7 @@ impl<'a> Tally<'a> {
     }
 
     /// Names the cause that a client or an operator can do most about.
-    fn blame(&self, shard: ShardId) -> Error {
+    fn quorum_error(&self, shard: ShardId) -> Error {
         let refusal = |node| Some((node, self.replies.get(&node)?.as_ref().err()?));
         let refusals = self.shard(shard).holders().filter_map(|replica| refusal(replica.node));
         let rank =
@@ -67,7 +67,7 @@ impl<'a> Tally<'a> {
         Error::new(cause.code, message)
     }
 
-    fn shard(&self, id: ShardId) -> &'a Shard {
+    fn shard(&self, id: ShardId) -> &'a ShardState {
         &self.collection.shards[id.0 as usize]
     }
 }

@@ -7,31 +7,31 @@ use std::sync::Arc;
 
 use tideline_index::Needs;
 use tideline_model::{Error, ErrorCode, Result};
-use tideline_runtime::{Account, Charge, Disk, Host, Memory, Purpose};
+use tideline_runtime::{ByteAccount, Charge, Disk, Env, Memory, Purpose};
 
 /// Clones share the reservations. Its methods may block on the disk.
 #[derive(Clone)]
-pub(crate) struct Room {
+pub(crate) struct SpaceReservations {
     disk: Arc<dyn Disk>,
     memory: Memory,
     /// The disk's reserve, and a quarter more, so that small writes go on beside a job that only just fits.
     margin_bytes: u64,
-    reserved: Account,
+    reserved: ByteAccount,
 }
 
-impl Room {
-    pub fn new(host: &Host, reserve_bytes: u64) -> Self {
+impl SpaceReservations {
+    pub fn new(env: &Env, reserve_bytes: u64) -> Self {
         Self {
-            disk: host.disk.clone(),
-            memory: host.memory.clone(),
+            disk: env.disk.clone(),
+            memory: env.memory.clone(),
             margin_bytes: reserve_bytes + reserve_bytes / 4,
-            reserved: Account::default(),
+            reserved: ByteAccount::default(),
         }
     }
 
     /// Fails with `disk_full` or `memory_full`.
     pub fn reserve(&self, needs: Needs) -> Result<[Charge; 2]> {
-        let memory = self.memory.reserve(needs.memory_bytes, Purpose::Upkeep)?;
+        let memory = self.memory.reserve(needs.memory_bytes, Purpose::Maintenance)?;
         Ok([self.reserve_disk(needs.disk_bytes)?, memory])
     }
 
@@ -60,7 +60,7 @@ pub(crate) fn free_bytes(disk: &dyn Disk) -> Result<u64> {
 }
 
 /// Fails with `disk_full` unless `bytes` are free.
-pub(crate) fn require_room(disk: &dyn Disk, bytes: u64) -> Result<()> {
+pub(crate) fn require_free_space(disk: &dyn Disk, bytes: u64) -> Result<()> {
     match free_bytes(disk)? {
         free if free >= bytes => Ok(()),
         free => {

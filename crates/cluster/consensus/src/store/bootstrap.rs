@@ -9,32 +9,32 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tideline_codec::stored::{Stored, decode, encode};
 use tideline_codec::v1;
-use tideline_runtime::{Disk, Host};
+use tideline_runtime::{Disk, Env};
 
 use super::frame;
 use crate::recovery::Tip;
 
-const MARK: &str = "founded";
+const FILE: &str = "founded";
 
 impl Stored for Tip {
     type V1 = v1::log::Tip;
 }
 
-pub struct Mark {
-    host: Host,
+pub struct BootstrapState {
+    env: Env,
     disk: Arc<dyn Disk>,
     saved: Arc<Mutex<Option<Tip>>>,
     writing: Arc<tokio::sync::Mutex<()>>,
 }
 
-impl Mark {
+impl BootstrapState {
     /// A damaged mark still says that there was a founding.
-    pub async fn open(host: &Host, disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub async fn open(env: &Env, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let source = disk.clone();
-        let file = host.blocking(move || source.read(MARK)).await?;
+        let file = env.blocking(move || source.read(FILE)).await?;
         let tip = file
             .map(|file| frame::open(0, &file).and_then(|(tip, _)| decode(tip).ok()).unwrap_or(Tip::FIRST));
-        Ok(Self { host: host.clone(), disk, saved: Arc::new(Mutex::new(tip)), writing: Arc::default() })
+        Ok(Self { env: env.clone(), disk, saved: Arc::new(Mutex::new(tip)), writing: Arc::default() })
     }
 
     pub fn get(&self) -> Option<Tip> {
@@ -52,10 +52,10 @@ impl Mark {
         let write = move || {
             let _turn = turn;
             let tip = saved.lock().map_or(tip, |saved| saved.max(tip));
-            disk.replace(MARK, &frame::seal(0, &encode(&tip)))?;
+            disk.replace(FILE, &frame::seal(0, &encode(&tip)))?;
             *saved.lock() = Some(tip);
             Ok(())
         };
-        self.host.blocking(write).await
+        self.env.blocking(write).await
     }
 }

@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot};
 use tideline_signature::PublicKey;
 
-use crate::placement::Deal;
-use crate::{Collection, CollectionSpec, Commit, Ledger, Link, Outcome, Refusal};
+use crate::placement::PlacementOrder;
+use crate::{ChainLink, ClusterState, Collection, CollectionSpec, Commit, Outcome, Refusal};
 
 const MAX_HOLDS: usize = 1024;
 
 /// The owner of a signing key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Signer {
+pub struct SignerRecord {
     pub node: String,
     pub since: Snapshot,
 }
@@ -35,14 +35,14 @@ pub struct Origin {
 
 /// A run of an archive's writes, under their old numbers. Each part holds its share of all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Restore {
+pub struct RestoreBatch {
     pub commit: Commit,
     /// The collection's chain before the run, so that it takes effect once and in its turn.
     pub after: Digest,
     /// The collection's chain after the run.
-    pub head: Link,
+    pub head: ChainLink,
     /// The same for the shard of each part.
-    pub shard_heads: Vec<Link>,
+    pub shard_heads: Vec<ChainLink>,
 }
 
 impl Collection {
@@ -70,22 +70,22 @@ impl Collection {
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// The last position by which parts that may hold purged or dropped content stopped being needed.
     pub fn discarded_at(&self) -> Snapshot {
         self.discarded_at
     }
 
-    pub fn signers(&self) -> impl Iterator<Item = (&PublicKey, &Signer)> {
+    pub fn signers(&self) -> impl Iterator<Item = (&PublicKey, &SignerRecord)> {
         self.signers.iter()
     }
 
-    pub fn signer(&self, key: &PublicKey) -> Option<&Signer> {
+    pub fn signer(&self, key: &PublicKey) -> Option<&SignerRecord> {
         self.signers.get(key)
     }
 
     /// A retired key signs no more, but what it has signed stays good.
-    pub fn is_retired(&self, signer: &Signer) -> bool {
+    pub fn is_retired(&self, signer: &SignerRecord) -> bool {
         signer.since < self.rotated_at
     }
 
@@ -119,15 +119,15 @@ impl Ledger {
         spec: &CollectionSpec,
         seen: Snapshot,
         origin: &Origin,
-        deal: Deal,
+        order: PlacementOrder,
     ) -> Outcome {
         if let Ok(existing) = self.collection(&spec.name) {
             let message = format!("collection {} exists, and is not a restore of this archive", spec.name);
             let is_same = existing.origin.as_deref() == Some(origin);
             is_same.then_some(()).ok_or(Error::new(ErrorCode::Conflict, message))?;
-            return self.create_collection(at, spec, seen, deal);
+            return self.create_collection(at, spec, seen, order);
         }
-        self.create_collection(at, spec, seen, deal)?;
+        self.create_collection(at, spec, seen, order)?;
         self.skip_past(at, origin.through);
         let collection = self.collection_mut(CollectionId(at.0));
         collection.holds = Arc::new(origin.holds.iter().map(|label| (label.clone(), at)).collect());
@@ -137,8 +137,8 @@ impl Ledger {
         Ok(at)
     }
 
-    pub(crate) fn restore(&mut self, at: Snapshot, restore: &Restore) -> Outcome {
-        let Restore { commit, after, head, shard_heads } = restore;
+    pub(crate) fn restore(&mut self, at: Snapshot, restore: &RestoreBatch) -> Outcome {
+        let RestoreBatch { commit, after, head, shard_heads } = restore;
         let collection = self.collection_by_id(commit.collection)?;
         if collection.chain == head.chain {
             return Ok(self.position);
@@ -187,7 +187,7 @@ impl Ledger {
         if self.signers.contains_key(&key) {
             return Ok(self.position);
         }
-        let signer = Signer { node: self.known_node(node)?.spec.name.clone(), since: at };
+        let signer = SignerRecord { node: self.known_node(node)?.spec.name.clone(), since: at };
         Arc::make_mut(&mut self.signers).insert(key, signer);
         Ok(at)
     }

@@ -1,0 +1,59 @@
+//! Which nodes to send an errand through, and in what order.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tideline_model::NodeId;
+use tokio::time::Instant;
+
+use crate::context::Context;
+use crate::liveness::Leader;
+use crate::message::LeaderRequest;
+
+/// How long a node keeps to another way before it tries the usual one again.
+pub const DETOUR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct LeaderRoutes {
+    for_reads: Mutex<Option<Detour>>,
+    for_commits: Mutex<Option<Detour>>,
+}
+
+#[derive(Clone, Copy)]
+struct Detour {
+    route: NodeId,
+    leader: Leader,
+    since: Instant,
+}
+
+impl LeaderRoutes {
+    /// The leader and the other voters.
+    pub fn in_order(&self, context: &Context, leader: Leader, request: &LeaderRequest) -> Vec<NodeId> {
+        let Context { me, liveness, .. } = context;
+        let announcement = liveness.announcement();
+        let mut routes =
+            Vec::from_iter(announcement.iter().flat_map(|announcement| announcement.membership.voter_ids()));
+        let is_direct =
+            routes.contains(me) || leader.node == *me || matches!(request, LeaderRequest::Commit(_));
+        routes.retain(|route| route != me && *route != leader.node);
+        let turn = me.0 as usize % routes.len().max(1);
+        routes.rotate_left(turn);
+        routes.insert(if is_direct { 0 } else { routes.len() }, leader.node);
+        let detour =
+            self.detour(request).lock().filter(|it| it.leader == leader && it.since.elapsed() < DETOUR);
+        let is_usual = |route| detour.is_none_or(|detour| detour.route != route);
+        routes.sort_by_key(|&route| (is_usual(route), route != leader.node && liveness.is_suspect(route)));
+        routes
+    }
+
+    pub fn prefer(&self, route: NodeId, leader: Leader, request: &LeaderRequest) {
+        *self.detour(request).lock() = Some(Detour { route, leader, since: Instant::now() });
+    }
+
+    fn detour(&self, request: &LeaderRequest) -> &Mutex<Option<Detour>> {
+        match request {
+            LeaderRequest::Read => &self.for_reads,
+            LeaderRequest::Commit(_) => &self.for_commits,
+        }
+    }
+}

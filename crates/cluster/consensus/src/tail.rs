@@ -1,0 +1,303 @@
+//! This node's newest cluster state, and the last commands that led to it, for nodes that are behind.
+//!
+//! Only committed commands ever get here, so it doesn't matter who brings them first: Raft, the
+//! node that this one follows, or the leader's reply to a request.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tideline_model::{Lineage, Snapshot};
+use tideline_state::{ClusterState, Command};
+use tideline_transport::Network;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::{Grid, Settings};
+
+/// A command that took effect, and its position.
+pub type AppliedCommand = (Snapshot, Arc<Command>);
+
+/// The first of the commands after some position. See `catch_up` for the rest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LogUpdate {
+    lineage: Lineage,
+    #[serde(rename = "effects")]
+    commands: Vec<AppliedCommand>,
+    /// The position of the sender's cluster state.
+    head: Snapshot,
+}
+
+impl LogUpdate {
+    pub fn is_empty(&self) -> bool {
+        self.commands.is_empty()
+    }
+}
+
+pub struct LogTail {
+    network: Arc<dyn Network>,
+    settings: Settings,
+    /// Of the cluster state's nodes. It is replaced only when it changes.
+    grid: watch::Sender<Arc<Grid>>,
+    /// Changed only while `recent` is locked.
+    cluster_state: watch::Sender<Arc<ClusterState>>,
+    recent: Mutex<Recent>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// That of the first cluster state that this process took.
+    lineage: Option<Lineage>,
+    after: Snapshot,
+    commands: VecDeque<AppliedCommand>,
+    bytes: usize,
+    /// Until then some node is catching up, and only the bytes of the commands are limited.
+    kept_until: Option<Instant>,
+    grown_at: Option<Instant>,
+}
+
+impl Recent {
+    /// Whether news of this lineage can go on from what the node has.
+    fn accepts(&self, lineage: Lineage) -> bool {
+        let Some(own) = self.lineage else { return true };
+        // Its replicas may have applied writes that the log has lost. Only a rejoin finds those.
+        assert!(lineage <= own, "the log was recovered by force while this node ran: start it again");
+        lineage == own
+    }
+
+    /// As many of those after `position` as fit in `max_bytes`. `None` if some are no longer here.
+    fn commands_after(&self, position: Snapshot, mut max_bytes: usize) -> Option<Vec<AppliedCommand>> {
+        let known = self.commands.partition_point(|(at, _)| *at <= position);
+        let fits = |(_, command): &&AppliedCommand| {
+            max_bytes.checked_sub(command.rough_bytes()).map(|left| max_bytes = left).is_some()
+        };
+        (position >= self.after).then(|| self.commands.range(known..).take_while(fits).cloned().collect())
+    }
+
+    fn forget_oldest(&mut self, settings: &Settings) {
+        let is_awaited = self.kept_until.is_some_and(|until| Instant::now() < until);
+        while self.bytes > settings.tail_bytes || !is_awaited && self.commands.len() > settings.tail_commands
+        {
+            let (at, command) = self.commands.pop_front().expect("the queue is not empty");
+            self.after = at;
+            self.bytes -= command.rough_bytes();
+        }
+    }
+}
+
+impl LogTail {
+    pub fn new(network: Arc<dyn Network>, settings: &Settings) -> Self {
+        let (grid, cluster_state, recent) = Default::default();
+        Self { network, settings: settings.clone(), grid, cluster_state, recent }
+    }
+
+    pub fn grid(&self) -> Arc<Grid> {
+        self.grid.borrow().clone()
+    }
+
+    pub fn grids(&self) -> watch::Receiver<Arc<Grid>> {
+        self.grid.subscribe()
+    }
+
+    pub fn cluster_state(&self) -> Arc<ClusterState> {
+        self.cluster_state.borrow().clone()
+    }
+
+    pub fn position(&self) -> Snapshot {
+        self.cluster_state.borrow().position()
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.recent.lock().lineage.unwrap_or_default()
+    }
+
+    /// Whether the cluster state has taken a command that lately.
+    pub fn has_grown_within(&self, time: Duration) -> bool {
+        self.recent.lock().grown_at.is_some_and(|at| at.elapsed() < time)
+    }
+
+    pub fn changes(&self) -> watch::Receiver<Arc<ClusterState>> {
+        self.cluster_state.subscribe()
+    }
+
+    /// Small enough to ride on any reply. It has no commands if the next is large, or is no longer here.
+    pub fn update_from(&self, position: Snapshot) -> LogUpdate {
+        let recent = self.recent.lock();
+        let commands = recent.commands_after(position, self.settings.tail_page_bytes).unwrap_or_default();
+        LogUpdate { lineage: recent.lineage.unwrap_or_default(), commands, head: self.position() }
+    }
+
+    /// Larger, and with the next command whatever its size. `None` if only the whole cluster state will do.
+    pub fn page_from(&self, position: Snapshot) -> Option<LogUpdate> {
+        let recent = self.recent.lock();
+        let next = recent.commands.get(recent.commands.partition_point(|(at, _)| *at <= position));
+        let max_bytes = self.settings.chunk_bytes.max(next.map_or(0, |next| next.1.rough_bytes()));
+        let commands = recent.commands_after(position, max_bytes)?;
+        Some(LogUpdate { lineage: recent.lineage.unwrap_or_default(), commands, head: self.position() })
+    }
+
+    pub fn whole(&self) -> (Lineage, Arc<ClusterState>) {
+        let recent = self.recent.lock();
+        (recent.lineage.unwrap_or_default(), self.cluster_state())
+    }
+
+    pub fn has_commands_after(&self, position: Snapshot) -> bool {
+        position >= self.recent.lock().after
+    }
+
+    pub fn keep_commands_until(&self, until: Instant) {
+        self.recent.lock().kept_until = Some(until);
+    }
+
+    /// `update` must have been asked for from a position that this feed has had. Returns the sender's
+    /// position, if this feed is still behind it.
+    pub fn accept(&self, LogUpdate { lineage, mut commands, head }: LogUpdate) -> Option<Snapshot> {
+        let before = self.cluster_state();
+        if !self.recent.lock().accepts(lineage) {
+            return None;
+        }
+        commands.retain(|(at, _)| *at > before.position());
+        if !commands.is_empty() {
+            let mut cluster_state = ClusterState::clone(&before);
+            for (at, command) in &commands {
+                assert_eq!(
+                    cluster_state.apply(*at, command),
+                    Ok(*at),
+                    "this cluster state has forked from the log"
+                );
+            }
+            self.publish(lineage, &cluster_state, before.position(), commands);
+        }
+        Some(head).filter(|&head| self.position() < head)
+    }
+
+    /// Takes `cluster_state` if it is newer. `commands` lead to it from the position `after`.
+    pub fn publish(
+        &self,
+        lineage: Lineage,
+        cluster_state: &ClusterState,
+        after: Snapshot,
+        commands: Vec<AppliedCommand>,
+    ) {
+        // The decoder skips fields that it doesn't know, so this node would go on with a part of the truth.
+        assert!(
+            cluster_state.version() <= self.settings.versions.newest,
+            "the cluster is at version {}, but this program supports only up to {}: start a later one",
+            cluster_state.version(),
+            self.settings.versions.newest
+        );
+        let mut recent = self.recent.lock();
+        let before = self.cluster_state();
+        if !recent.accepts(lineage) || cluster_state.position() <= before.position() {
+            return;
+        }
+        (recent.lineage, recent.grown_at) = (Some(lineage), Some(Instant::now()));
+        if after > before.position() {
+            recent.after = after;
+            recent.commands.clear();
+            recent.bytes = 0;
+        }
+        for (at, command) in commands.into_iter().filter(|(at, _)| *at > before.position()) {
+            recent.bytes += command.rough_bytes();
+            recent.commands.push_back((at, command));
+        }
+        recent.forget_oldest(&self.settings);
+        self.introduce_nodes(&before, cluster_state);
+        self.cluster_state.send_replace(Arc::new(cluster_state.clone()));
+    }
+
+    fn introduce_nodes(&self, before: &ClusterState, cluster_state: &ClusterState) {
+        if cluster_state.shares_nodes_with(before) {
+            return;
+        }
+        for spec in cluster_state.nodes().map(|node| &node.spec) {
+            if before.node(spec.id).is_none_or(|known| known.spec.address != spec.address) {
+                self.network.introduce(spec.id, &spec.address);
+            }
+        }
+        let nodes = cluster_state.nodes().map(|node| node.spec.id).collect();
+        let grid = Grid::new(self.network.me(), nodes, self.settings.direct_nodes);
+        if *self.grid() != grid {
+            self.grid.send_replace(Arc::new(grid));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+
+    use tideline_model::Version;
+    use tideline_transport::LocalHub;
+
+    use super::*;
+
+    fn tail() -> LogTail {
+        let settings = Settings { chunk_bytes: usize::MAX, ..Settings::small() };
+        LogTail::new(LocalHub::default().join(Default::default()), &settings)
+    }
+
+    fn ticks(lineage: u32, positions: RangeInclusive<u64>) -> LogUpdate {
+        let head = Snapshot(*positions.end());
+        let commands = positions.map(|at| (Snapshot(at), Arc::new(Command::Tick(at))));
+        LogUpdate { lineage: Lineage(lineage), commands: commands.collect(), head }
+    }
+
+    fn take_whole(tail: &LogTail, (lineage, cluster_state): (Lineage, Arc<ClusterState>)) {
+        tail.publish(lineage, &cluster_state, cluster_state.position(), Vec::new());
+    }
+
+    /// The positions of what a follower is sent. `None` for the whole cluster state.
+    fn sent_after(tail: &LogTail, position: u64) -> Option<Vec<u64>> {
+        Some(tail.page_from(Snapshot(position))?.commands.iter().map(|(at, _)| at.0).collect())
+    }
+
+    #[tokio::test]
+    async fn a_follower_gets_each_command_once_or_else_the_whole_cluster_state() {
+        let (tail, ahead) = (tail(), tail());
+        [1..=3, 2..=10, 4..=5].into_iter().for_each(|positions| _ = tail.accept(ticks(0, positions)));
+        assert_eq!(sent_after(&tail, 1), None);
+        assert_eq!(sent_after(&tail, 2), Some(Vec::from_iter(3..=10)));
+
+        ahead.accept(ticks(0, 1..=11));
+        tail.publish(Lineage(0), &ahead.cluster_state(), Snapshot(9), ticks(0, 10..=11).commands);
+        assert_eq!(sent_after(&tail, 8), Some(vec![9, 10, 11]));
+
+        let old = tail.whole();
+        ahead.accept(ticks(0, 12..=20));
+        assert_eq!(tail.accept(ahead.update_from(Snapshot(11))), Some(Snapshot(20)));
+        [ahead.whole(), old].into_iter().for_each(|whole| take_whole(&tail, whole));
+        assert_eq!((sent_after(&tail, 19), sent_after(&tail, 20)), (None, Some(Vec::new())));
+    }
+
+    #[tokio::test]
+    async fn an_ordinary_reply_has_one_page_and_says_what_is_left() {
+        let (tail, ahead) = (tail(), tail());
+        ahead.accept(ticks(0, 1..=8));
+        assert_eq!(tail.accept(ahead.update_from(Snapshot(0))), Some(Snapshot(8)));
+        assert!(tail.position() > Snapshot(0));
+        assert_eq!(tail.accept(ahead.page_from(tail.position()).unwrap()), None);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the cluster is at version 99")]
+    async fn a_program_that_is_older_than_its_cluster_stops() {
+        let commands = vec![(Snapshot(1), Arc::new(Command::RaiseVersion(Version(99))))];
+        tail().accept(LogUpdate { lineage: Lineage(0), commands, head: Snapshot(1) });
+    }
+
+    #[tokio::test]
+    async fn news_from_before_a_forced_recovery_is_ignored() {
+        let (tail, stale) = (tail(), tail());
+        tail.accept(ticks(1, 1..=2));
+        stale.accept(ticks(0, 1..=20));
+        assert_eq!(
+            [ticks(0, 7..=8), stale.update_from(Snapshot(2))].map(|update| tail.accept(update)),
+            [None; 2]
+        );
+        take_whole(&tail, stale.whole());
+        assert_eq!((tail.lineage(), tail.position()), (Lineage(1), Snapshot(2)));
+    }
+}
