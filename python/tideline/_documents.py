@@ -1,4 +1,4 @@
-"""From what Python programs hold to what a write takes."""
+"""Converts mappings, DataFrames and Arrow tables into the documents of a write."""
 
 import base64
 import sys
@@ -23,7 +23,7 @@ def packed(vector: ArrayLike) -> str:
 
 def document_body(record: Mapping[str, Any]) -> dict[str, Any]:
     """Fields other than `id`, `text` and `vector` are attributes, as are those within `attributes`."""
-    fields = _present(record)
+    fields = _without_missing(record)
     if "id" not in fields:
         raise ValueError(f"a document has no `id`, only {list(fields)}")
     body = {name: fields.pop(name) for name in ("id", "text", "vector") if name in fields}
@@ -31,10 +31,12 @@ def document_body(record: Mapping[str, Any]) -> dict[str, Any]:
         body["id"] = str(body["id"])
     if "vector" in body:
         body["vector"] = packed(body["vector"])
-    nested = _present(fields.pop("attributes")) if isinstance(fields.get("attributes"), Mapping) else {}
+    nested = (
+        _without_missing(fields.pop("attributes")) if isinstance(fields.get("attributes"), Mapping) else {}
+    )
     if twice := fields.keys() & nested.keys():
         raise ValueError(f"document {body['id']!r} gives {sorted(twice)} twice")
-    return body | {"attributes": {name: _whole(value) for name, value in (fields | nested).items()}}
+    return body | {"attributes": {name: _restore_integer(value) for name, value in (fields | nested).items()}}
 
 
 def records(documents: Any, vectors: ArrayLike | None) -> Iterator[Mapping[str, Any]]:
@@ -57,7 +59,8 @@ def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[
         size += len(body.get("text", "")) + len(body.get("vector", "")) + len(str(body["attributes"]))
         if len(batch) >= most or size >= BATCH_BYTES:
             yield list(batch.values())
-            batch, size = {}, 0
+            batch = {}
+            size = 0
     if batch:
         yield list(batch.values())
 
@@ -75,20 +78,20 @@ def _rows(documents: Any) -> Iterator[Mapping[str, Any]]:
         yield from documents
 
 
-def _present(record: Mapping[str, Any]) -> dict[str, Any]:
-    gaps = [getattr(sys.modules.get("pandas"), name, None) for name in ("NA", "NaT")]
+def _without_missing(record: Mapping[str, Any]) -> dict[str, Any]:
+    missing_values = [getattr(sys.modules.get("pandas"), name, None) for name in ("NA", "NaT")]
     return {
         name: value
         for name, value in record.items()
         if not (
             value is None
-            or any(value is gap for gap in gaps)
+            or any(value is missing for missing in missing_values)
             or (isinstance(value, float) and value != value)
         )
     }
 
 
-def _whole(value: Any) -> Any:
-    """pandas turns a column of integers into floats if it has a gap."""
+def _restore_integer(value: Any) -> Any:
+    """pandas turns a column of integers into floats if a value is missing, and this turns them back."""
     is_whole = isinstance(value, float) and value.is_integer() and abs(value) < LARGEST_EXACT_FLOAT
     return int(value) if is_whole else value

@@ -19,7 +19,7 @@ CONNECT_TIMEOUT_S = 3.0
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
 #: After these, a change may or may not have been made.
-IN_DOUBT = (NoAnswer, OutcomeUnknown)
+UNKNOWN_OUTCOMES = (NoAnswer, OutcomeUnknown)
 
 
 class Transport:
@@ -55,23 +55,25 @@ class Transport:
         self._http.close()
 
     def read(self, method: str, path: str, body: Mapping[str, Any] | None = None) -> Any:
-        """A search that its caller can cancel, or has given a deadline, is meant to end when it does."""
+        """Doesn't retry an `Incomplete` search that has a deadline or may have been cancelled."""
         may_be_stopped = body is not None and ("request_id" in body or "timeout_ms" in body)
-        return self._insist(method, path, body, (Incomplete,) if may_be_stopped else (), [])
+        return self._send_with_retries(method, path, body, (Incomplete,) if may_be_stopped else (), [])
 
     def change(self, method: str, path: str, body: Mapping[str, Any] | None, *, repeatable: bool) -> Any:
-        """If any try is in doubt, so is the whole, whatever the last one said."""
+        """Raises `OutcomeUnknown` if all attempts fail and any of them may have taken effect."""
         failures: list[Error] = []
         try:
-            return self._insist(method, path, body, () if repeatable else IN_DOUBT, failures)
+            return self._send_with_retries(
+                method, path, body, () if repeatable else UNKNOWN_OUTCOMES, failures
+            )
         except Error as last:
-            if not any(isinstance(failure, IN_DOUBT) for failure in failures):
+            if not any(isinstance(failure, UNKNOWN_OUTCOMES) for failure in failures):
                 raise
-            doubt = OutcomeUnknown(f"it may have taken effect; the last try said: {last}", last.shards)
-            doubt.idempotency_key = (body or {}).get("idempotency_key")
-            raise doubt from last
+            unknown = OutcomeUnknown(f"it may have taken effect; the last try said: {last}", last.shards)
+            unknown.idempotency_key = (body or {}).get("idempotency_key")
+            raise unknown from last
 
-    def _insist(
+    def _send_with_retries(
         self,
         method: str,
         path: str,
@@ -79,9 +81,10 @@ class Transport:
         final: tuple[type[Error], ...],
         failures: list[Error],
     ) -> Any:
-        content = None if body is None else json.dumps(body, default=_plain, allow_nan=False).encode()
+        content = None if body is None else json.dumps(body, default=_to_json, allow_nan=False).encode()
         timeout_s = self._timeout_s + (body or {}).get("timeout_ms", 0) / 1000
-        deadline, pause_s = time.monotonic() + self._retry_for_s, FIRST_PAUSE_S
+        deadline = time.monotonic() + self._retry_for_s
+        pause_s = FIRST_PAUSE_S
         while True:
             node = self._current
             try:
@@ -93,9 +96,9 @@ class Transport:
                 self._current = (node + 1) % len(self._urls)
                 if len(failures) % len(self._urls) != 0:
                     continue
-                # Nodes that were never there are more likely a wrong address than an outage.
+                # If no node has ever answered, a wrong address is more likely than an outage.
                 if not self._has_connected or time.monotonic() >= deadline:
-                    # A live node's reason says more than a dead one's closed port.
+                    # Prefer an error that a node sent to a refused connection, which says less.
                     reasons = (it for it in reversed(failures) if not isinstance(it, NotSent))
                     raise next(reasons, failure) from None
             time.sleep(random.uniform(pause_s / 2, pause_s))
@@ -127,10 +130,11 @@ def path_of(*segments: str) -> str:
 
 
 def given(**fields: Any) -> dict[str, Any]:
+    """The fields that are not None."""
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def _plain(value: object) -> object:
+def _to_json(value: object) -> object:
     if isinstance(value, np.generic | np.ndarray):
         return value.tolist()
     if isinstance(value, date):

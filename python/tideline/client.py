@@ -1,4 +1,4 @@
-"""The way in: a cluster, and its collections."""
+"""The client of a cluster, which creates and opens its collections."""
 
 import os
 from collections.abc import Mapping, Sequence
@@ -56,14 +56,14 @@ class Client:
         cluster_by: str | None = None,
         model: str | None = None,
     ) -> Collection:
-        """Fine if it was created with these settings or has them now; `Conflict` if with others."""
+        """Also succeeds if the collection exists with these settings. Other settings raise `Conflict`."""
         schema = given(dimensions=dimensions, metric=metric, attributes=attributes, cluster_by=cluster_by)
         body = schema | given(model=model, shards=shards, replicas=replicas)
         self._transport.change("PUT", path_of("collections", name), body, repeatable=True)
         return self.collection(name)
 
     def collection(self, name: str) -> Collection:
-        """Asks nothing of the cluster."""
+        """Opens a collection. This sends no request, so it doesn't check that the collection exists."""
         return Collection(self._transport, name)
 
     def collections(self) -> list[dict[str, Any]]:

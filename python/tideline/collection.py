@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     import pyarrow
 
 DEFAULT_RRF_WINDOW = 1000
-TEXTS_A_CALL = 32
+TEXTS_PER_CALL = 32
 
 AttributeKind = Literal["keyword", "keywords", "integer", "date", "boolean", "text"]
 
@@ -133,8 +133,8 @@ class Collection:
         if isinstance(texts, str):
             raise TypeError("`embed` takes a list of texts, not one")
         rows: list[str] = []
-        for start in range(0, len(texts), TEXTS_A_CALL):
-            body = {"texts": list(texts[start : start + TEXTS_A_CALL]), "as": role}
+        for start in range(0, len(texts), TEXTS_PER_CALL):
+            body = {"texts": list(texts[start : start + TEXTS_PER_CALL]), "as": role}
             rows += self._transport.read("POST", self._path("embed"), body)["vectors"]
         return np.array([np.frombuffer(base64.b64decode(row), "<f4") for row in rows], np.float32)
 
@@ -214,6 +214,6 @@ class Collection:
         return batch
 
     def _change(self, route: str, body: dict[str, Any], key: str | None) -> Any:
-        """There is always a key, so that it is safe to send again."""
+        """Every change gets an idempotency key, so that it is safe to send again."""
         keyed = body | {"idempotency_key": uuid.uuid4().hex if key is None else key}
         return self._transport.change("POST", self._path(route), keyed, repeatable=True)

@@ -95,7 +95,7 @@ class TermReport:
             return pandas.DataFrame([row(term, term.counts) for term in self.terms])
         pairs = [(group, *pair) for group in self.split for pair in zip(self.terms, group.terms, strict=True)]
         table = pandas.DataFrame([row(term, counts) for _, term, counts in pairs])
-        # Left to itself, pandas would round integers to floats in a column with a gap.
+        # Left to itself, pandas would round integers to floats in a column with a missing value.
         table.insert(0, "value", pandas.Series([group.value for group, _, _ in pairs], dtype=object))
         return table
 

@@ -1,4 +1,4 @@
-"""What comes back: documents, hits, one answer, and a whole ranking."""
+"""The results of reads and searches: documents, hits, one answer, and a whole ranking."""
 
 from __future__ import annotations
 
@@ -93,7 +93,7 @@ class _Hits(Iterable[Hit]):
                 return pandas.Series(values).dt.tz_localize("UTC")
             if name in ("vector", "highlights") or any(isinstance(value, list) for value in values):
                 return pandas.Series(values, dtype=object)
-            # Left to itself, pandas would round integers to floats in a column with a gap.
+            # Left to itself, pandas would round integers to floats in a column with a missing value.
             return np.array(values, np.float32) if name == "score" else pandas.array(values)
 
         return pandas.DataFrame({name: series(name, values) for name, values in self._columns().items()})
@@ -110,7 +110,7 @@ class _Hits(Iterable[Hit]):
         return pyarrow.table({name: pyarrow.array(it, types.get(name)) for name, it in columns.items()})
 
     def _columns(self) -> dict[str, Any]:
-        """Each is a list, except that one of dates is an array."""
+        """Each column is a list, except that a column of dates is a NumPy array."""
         hits = list(self)
         describe = cache(self._describe)
         columns: dict[str, Any] = {"id": [hit.id for hit in hits], "score": [hit.score for hit in hits]}
@@ -182,8 +182,9 @@ class Ranking(_Hits):
         return (hit for page in self.pages() for hit in page)
 
     def pages(self) -> Iterator[Answer]:
-        """Each has a receipt of its own."""
-        page, seen = self._first, len(self._first.hits)
+        """The pages in order, each with a receipt of its own."""
+        page = self._first
+        seen = len(page.hits)
         yield page
         while page.hits and seen < self.count:
             page = self._page(snapshot=self.snapshot, after=page.hits[-1])
