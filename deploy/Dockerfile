@@ -1,4 +1,4 @@
-# NOT TRIED: this was written without a Docker engine. docs/guides/operations.md says how to use it.
+# This image has never been built. docs/guides/operations.md says how to use it.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

@@ -1,4 +1,4 @@
-# NOT TRIED: this was written without a Docker engine.
+# This file has never been run.
 # Three nodes to try things on, without keys, on ports 7700, 7710 and 7720 of this machine alone.
 name: tideline
 
