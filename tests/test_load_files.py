@@ -148,7 +148,7 @@ def test_an_exported_load_file_imports_as_the_same_documents(cluster, name):
     cluster.run("export", name, "-o", "out/p.dat")
     assert "p_TEXT is in the way" in cluster.refuse("export", name, "-o", "out/p.dat")
     assert sorted(path.name for path in Path("out").iterdir()) == ["p.dat", "p.dat.receipts.jsonl", "p_TEXT"]
-    cluster.run("import", f"{name}-again", "out/p.dat", "--create", "--ignore=rank,score")
+    cluster.run("import", f"{name}-again", "out/p.dat", "--create")
     expected = documents(cluster, name)
     expected["A-2"]["subject"] = "a real\nbreak"
     assert documents(cluster, f"{name}-again") == expected

@@ -116,3 +116,69 @@ def test_pandas_times_are_read_from_a_frame_and_from_parquet(cluster, unit):
     for mail in (uploaded, imported):
         attributes = [hit.attributes for hit in mail.search(**EVERYTHING)]
         assert attributes == [{"sent": "1969-12-31T23:59:59.999Z"}, {}]
+
+
+@pytest.fixture
+def coded(cluster):
+    """Two families that mention a bid. The attachment of the first is privileged."""
+    kinds = {"family": "keyword", "privileged": "boolean", "tags": "keywords"}
+    coded = cluster.client().create_collection(uuid.uuid4().hex, attributes=kinds)
+    texts = {"a": "the rigged bid", "b": "advice", "c": "a bid", "d": "price list", "e": "lunch"}
+    families = dict(zip("abcde", "aacce", strict=True))
+    coded.write({"id": id, "text": texts[id], "family": families[id], "tags": ["secret"]} for id in texts)
+    coded.write(patch=[{"id": "b", "set": {"privileged": True}}])
+    return coded
+
+
+def exported(cluster, collection, *flags):
+    cluster.run("export", collection.name, *flags, "-o", "out.jsonl")
+    return "".join(json.loads(line)["id"] for line in Path("out.jsonl").read_text().splitlines())
+
+
+def test_a_privileged_relative_is_exported_only_on_purpose(cluster, coded):
+    flags = ["--match=bid", "--families=family"]
+    refusal = cluster.refuse("export", coded.name, *flags, "-o", "out.dat")
+    assert "1 of the 2 relatives that --families adds have privileged=true" in refusal
+    assert not list(Path().glob("out*"))
+    assert exported(cluster, coded, *flags, "--withhold=privileged=true") == "acd"
+    assert exported(cluster, coded, *flags, "--withhold-families=privileged=true") == "cd"
+    assert exported(cluster, coded, *flags, "--all-relatives") == "abcd"
+
+
+def test_a_relative_that_a_condition_excludes_stops_the_export(cluster, coded):
+    coded.write(patch=[{"id": "d", "add": {"tags": ["clawback"]}}])
+    flags = ["--match=bid", "--families=family", "--withhold=privileged=true", "--where=tags!=clawback"]
+    assert "have tags=clawback" in cluster.refuse("export", coded.name, *flags, "-o", "out.csv")
+    assert exported(cluster, coded, *flags, "--withhold=tags=clawback") == "ac"
+
+
+@pytest.mark.parametrize("name", ["out.jsonl", "out.csv", "out.dat", "out.parquet"])
+@pytest.mark.parametrize("flag", ["--omit=tags,privileged", "--attributes=family"])
+def test_an_export_can_leave_attributes_out(cluster, coded, name, flag):
+    cluster.run("export", coded.name, flag, "-o", name)
+    content = str(pq.read_table(name)) if name.endswith(".parquet") else Path(name).read_text()
+    assert "family" in content
+    assert not any(word in content for word in ("secret", "tags", "privileged"))
+
+
+def test_a_misspelt_attribute_is_not_exported_by_mistake(cluster, coded):
+    assert "did you mean `tags`" in cluster.refuse("export", coded.name, "--omit=tag", "-o", "out.csv")
+
+
+def test_dtsearch_and_term_lists_choose_what_is_exported_and_patched(cluster, coded):
+    assert exported(cluster, coded, "--syntax=dtsearch", "bid and not rigged bid") == "c"
+    assert exported(cluster, coded, "--syntax=dtsearch", "--match=bid and rig* or lunch") == "a"
+    Path("terms.txt").write_text("# agreed\nrigged bid\nlunch or dinner\n")
+    flags = ["--syntax=dtsearch", "--term-list=terms.txt", "--families=family"]
+    cluster.run("patch", coded.name, *flags, "--add=tags=hit")
+    assert ids(coded.search(filter={"eq": {"tags": "hit"}})) == "abe"
+
+
+def test_families_go_with_a_boolean_search_and_not_with_a_ranking(cluster, coded):
+    assert exported(cluster, coded, "pric*", "--families=family", "--sort=family") == "cd"
+    assert "--match" in cluster.refuse("search", coded.name, "price", "--families=family")
+
+
+def test_a_lowercase_operator_among_words_gets_a_hint(cluster, coded):
+    _, notes = cluster.spawn("search", coded.name, "bid and not rigged").communicate()
+    assert "write AND or add --syntax dtsearch" in notes

@@ -1,4 +1,5 @@
-//! The files that people bring and take away, as `docs/guides/import-and-export.md` describes them.
+//! Reads documents from load files, mail, JSONL and Parquet, and writes search results to files.
+//! `docs/guides/import-and-export.md` describes the formats.
 //! Both directions stream, so a file may be larger than memory.
 
 mod load_file;

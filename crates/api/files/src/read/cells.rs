@@ -67,7 +67,7 @@ fn date(cell: &str, order: Option<DateOrder>) -> Result<Date> {
         .map_err(|_| anyhow!("there is no such day or time"))
 }
 
-/// As RFC 3339 has it. Only the hour is checked here.
+/// Rewrites a time of day in the form of RFC 3339. Only the hour is checked here.
 fn clock_time(time: &str) -> Option<String> {
     let time = time.trim().to_ascii_uppercase();
     let (digits, half) = time.split_at(time.find(['A', 'P']).unwrap_or(time.len()));

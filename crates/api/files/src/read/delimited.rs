@@ -1,4 +1,4 @@
-//! Tables of characters: Concordance DAT, and CSV. An empty cell is no value.
+//! Reads Concordance DAT and CSV files. An empty cell means that the attribute has no value.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -17,7 +17,7 @@ use super::{Fields, Options, Record, Records};
 use crate::Format;
 use crate::load_file::{NEWLINE, QUOTE, SEPARATOR, TEXT_PATH};
 
-/// What review tools call the columns, as [`plain`] spells them. The first that a file has is taken.
+/// What review tools call the columns, as [`normalized`] spells them. The first that a file has is taken.
 const ID_COLUMNS: [&str; 8] =
     ["id", "control_number", "docid", "doc_id", "begbates", "beg_bates", "bates_begin", "begdoc"];
 const TEXT_COLUMNS: [&str; 8] =
@@ -38,7 +38,7 @@ pub struct Rows {
     columns: Vec<String>,
     text_column: String,
     text_files: TextFiles,
-    /// Shares its position with the one that is being read.
+    /// A second handle to the file that is being read. It shares the position, which shows the progress.
     file: File,
     total_bytes: u64,
 }
@@ -68,7 +68,7 @@ impl Rows {
         if rows.columns.is_empty() {
             rows.columns = rows.next_row()?.context("it is empty")?.context("its header")?;
         }
-        let fields = fitted(&options.fields, &rows.columns, schema)?;
+        let fields = resolve_columns(&options.fields, &rows.columns, schema)?;
         rows.text_column = fields.text.clone();
         Ok((rows, fields))
     }
@@ -79,7 +79,7 @@ impl Rows {
                 let mut row = csv::ByteRecord::new();
                 let is_read = csv.read_byte_record(&mut row)?;
                 self.line = row.position().map_or(self.line, csv::Position::line);
-                Ok(is_read.then(|| row.iter().map(|cell| Ok(characters(cell)?.to_owned())).collect()))
+                Ok(is_read.then(|| row.iter().map(|cell| Ok(utf8(cell)?.to_owned())).collect()))
             }
             Table::Dat { lines, lines_read } => {
                 let mut row = Vec::new();
@@ -94,7 +94,7 @@ impl Rows {
                     }
                     ensure!(row.len() < MAX_BODY_BYTES, "it is longer than a write may be");
                 }
-                Ok(Some(characters(row.trim_ascii_end()).and_then(dat_cells)))
+                Ok(Some(utf8(row.trim_ascii_end()).and_then(dat_cells)))
             }
         }
     }
@@ -104,7 +104,7 @@ impl Rows {
         ensure!(cells.len() == expected, "it has {} fields, but there are {expected} columns", cells.len());
         let mut record = Record::new();
         for (column, mut cell) in self.columns.iter().zip(cells).filter(|(_, cell)| !cell.is_empty()) {
-            let is_path_column = || ["path", "link"].iter().any(|end| plain(column).ends_with(end));
+            let is_path_column = || ["path", "link"].iter().any(|end| normalized(column).ends_with(end));
             if *column == self.text_column && (is_path_column() || TextFiles::is_named_by(&cell)) {
                 cell = self.text_files.read(&cell).with_context(|| format!("{column}: {cell}"))?;
             }
@@ -123,7 +123,7 @@ impl Records for Rows {
         format!("line {}", self.line)
     }
 
-    fn share_read(&self) -> f64 {
+    fn fraction_read(&self) -> f64 {
         (&self.file).stream_position().unwrap_or(0) as f64 / self.total_bytes.max(1) as f64
     }
 }
@@ -142,7 +142,7 @@ fn decode(mut file: File, encoding: Option<&'static Encoding>) -> Result<Decoded
     Ok(Box::new(decoder.build(file)))
 }
 
-fn characters(bytes: &[u8]) -> Result<&str> {
+fn utf8(bytes: &[u8]) -> Result<&str> {
     str::from_utf8(bytes).ok().context("it is not UTF-8; if the whole file isn't, name its --encoding")
 }
 
@@ -165,21 +165,21 @@ fn dat_cells(row: &str) -> Result<Vec<String>> {
 }
 
 /// A column's name in lower case, with `_` for all that is neither a letter nor a digit.
-fn plain(name: &str) -> String {
+fn normalized(name: &str) -> String {
     let words = name.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
     words.collect::<Vec<_>>().join("_").to_lowercase()
 }
 
-/// The fields in the spelling of these columns. Names match if their [`plain`] forms do.
-fn fitted(fields: &Fields, columns: &[String], schema: &Schema) -> Result<Fields> {
+/// Finds the column for each field. Two names match if their [`normalized`] forms are equal.
+fn resolve_columns(fields: &Fields, columns: &[String], schema: &Schema) -> Result<Fields> {
     let mut seen = BTreeSet::new();
     for column in columns {
         ensure!(
-            seen.insert(plain(column)),
+            seen.insert(normalized(column)),
             "two columns are named {column:?}; if it has no header, give --columns"
         );
     }
-    let find = |name: &str| columns.iter().find(|column| plain(column) == plain(name)).cloned();
+    let find = |name: &str| columns.iter().find(|column| normalized(column) == normalized(name)).cloned();
     let ignored: Vec<String> = fields.ignored.iter().filter_map(|name| find(name)).collect();
     let choose = |given: &str, usual: &[&str]| {
         let names = if usual.first() == Some(&given) { usual } else { &[given] };
@@ -194,9 +194,13 @@ fn fitted(fields: &Fields, columns: &[String], schema: &Schema) -> Result<Fields
         find(name).with_context(|| missing(name))?;
     }
     let attribute_of = |column: &String| {
-        let given = fields.renamed.iter().find(|(name, _)| plain(name) == plain(column)).map(|(_, new)| new);
-        let known = || schema.attributes.keys().find(|name| plain(name) == plain(column));
-        (column.clone(), given.or_else(known).cloned().unwrap_or_else(|| plain(column)))
+        let given = fields
+            .renamed
+            .iter()
+            .find(|(name, _)| normalized(name) == normalized(column))
+            .map(|(_, new)| new);
+        let known = || schema.attributes.keys().find(|name| normalized(name) == normalized(column));
+        (column.clone(), given.or_else(known).cloned().unwrap_or_else(|| normalized(column)))
     };
     Ok(Fields {
         id,

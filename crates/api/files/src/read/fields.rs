@@ -35,12 +35,13 @@ pub(super) struct Untyped {
 pub(super) enum Raw {
     /// From a format that has types of its own.
     Json(Value),
-    /// Characters that the attribute's kind gives a meaning.
+    /// A cell of a DAT or CSV file, which is parsed according to the kind of its attribute.
     Cell(String),
 }
 
 impl Fields {
-    pub(super) fn sort_out(&self, mut record: Record, has_cells: bool) -> Result<Untyped> {
+    /// Separates the id, the text and the vector from the attributes.
+    pub(super) fn split_record(&self, mut record: Record, has_cells: bool) -> Result<Untyped> {
         record.retain(|name, value| !value.is_null() && !self.ignored.contains(name));
         let id = match record.remove(&self.id) {
             Some(Value::String(id)) => id,
@@ -124,8 +125,8 @@ impl Raw {
     }
 }
 
-/// A float counts if it surely stands for one integer, since pandas makes floats of a column of
-/// integers that has a null.
+/// Also accepts a float that stands for exactly one integer, because pandas stores a column of
+/// integers as floats if it has a null.
 pub(super) fn whole_number(value: &Value) -> Option<i64> {
     let is_whole = |number: &f64| number.fract() == 0.0 && number.abs() < MAX_EXACT_FLOAT;
     value.as_i64().or_else(|| value.as_f64().filter(is_whole).map(|number| number as i64))

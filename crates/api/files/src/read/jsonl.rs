@@ -69,7 +69,7 @@ impl Records for Lines {
         format!("line {}", self.number)
     }
 
-    fn share_read(&self) -> f64 {
+    fn fraction_read(&self) -> f64 {
         (self.read_bytes as f64 / self.total_bytes.max(1) as f64).min(1.0)
     }
 }

@@ -16,11 +16,12 @@ use super::{Record, Records, family};
 
 /// Attachments make a message far larger than the text that is taken from it.
 const MAX_MESSAGE_BYTES: u64 = 1 << 30;
-/// Of the hash in an id. Among a billion messages, two share 96 bits once in 10^11 collections.
+/// How many hex digits of the hash an id has. With these 96 bits, the chance that any two of a billion
+/// messages get the same id is below 10^-11.
 const ID_DIGITS: usize = 24;
 
 pub struct Messages {
-    /// The folder that sources are named from.
+    /// The `source` attribute is a path relative to this folder.
     base: PathBuf,
     files: Vec<PathBuf>,
     files_begun: usize,
@@ -77,7 +78,8 @@ impl Messages {
         let mut file = BufReader::new(File::open(path)?);
         let begins_as_mailbox = file.fill_buf()?.starts_with(b"From ");
         let has_extension = |wanted| path.extension().is_some_and(|it| it.eq_ignore_ascii_case(wanted));
-        // A single message may begin like a mailbox too, and its body's own "From " lines are then not escaped.
+        // A single message may also begin with "From ". It must not be read as a mailbox, because any
+        // line of its body that begins with "From " would then split it in two.
         let is_in_maildir =
             path.parent().is_some_and(|folder| folder.ends_with("cur") || folder.ends_with("new"));
         let is_unnamed_mailbox = begins_as_mailbox && path.extension().is_none() && !is_in_maildir;
@@ -125,7 +127,7 @@ impl Records for Messages {
         format!("message {}", self.source)
     }
 
-    fn share_read(&self) -> f64 {
+    fn fraction_read(&self) -> f64 {
         self.files_begun.saturating_sub(1) as f64 / self.files.len().max(1) as f64
     }
 }

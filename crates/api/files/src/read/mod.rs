@@ -34,14 +34,14 @@ const MAX_DOCUMENT_BYTES: usize = MAX_BODY_BYTES / 2;
 type Record = BTreeMap<String, serde_json::Value>;
 
 trait Records: Send {
-    /// After an inner error, which is of one record, the next can still be read. After an outer one it can't.
+    /// The inner error is about one record, and the next can still be read. The outer error ends the source.
     fn next_record(&mut self) -> Result<Option<Result<Record>>>;
-    /// Of the record that was read last, such as `line 12`.
+    /// Where the last record was, such as `line 12`.
     fn place(&self) -> String;
-    /// From 0 to 1.
-    fn share_read(&self) -> f64;
+    /// How much of the source has been read, from 0 to 1.
+    fn fraction_read(&self) -> f64;
 
-    /// How many are left.
+    /// Counts the records that are left. That may use them up.
     fn count(&mut self) -> Result<u64> {
         let mut records = 0;
         while self.next_record()?.is_some() {
@@ -124,19 +124,19 @@ impl Reader {
         }))
     }
 
-    /// From 0 to 1.
-    pub fn share_read(&self) -> f64 {
-        self.records.share_read()
+    /// How much of the source has been read, from 0 to 1.
+    pub fn fraction_read(&self) -> f64 {
+        self.records.fraction_read()
     }
 
     fn next_untyped(&mut self) -> Result<Option<Result<Untyped>>> {
         let record = self.records.next_record();
         let located = || format!("{}, {}", self.path.display(), self.records.place());
         let Some(record) = record.with_context(located)? else { return Ok(None) };
-        // A bad record takes its row too, or every later document would get its neighbour's vector.
+        // A bad record must use up its row of the .npy file too, or every later document would get its neighbour's vector.
         let row = self.vectors.as_mut().map(npy::Vectors::next_row).transpose().with_context(located)?;
         let has_cells = matches!(self.format, Format::Csv | Format::Dat);
-        Ok(Some(record.and_then(|record| self.fields.sort_out(record, has_cells)?.with_vector(row))))
+        Ok(Some(record.and_then(|record| self.fields.split_record(record, has_cells)?.with_vector(row))))
     }
 
     fn admit(&self, untyped: Untyped) -> Result<Document> {
@@ -153,7 +153,7 @@ impl Reader {
     }
 }
 
-/// The records, and the fields as this source spells them.
+/// Returns the records, and the fields with the names that this source uses for them.
 fn open_records(
     source: &Source,
     format: Format,

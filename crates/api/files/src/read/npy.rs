@@ -33,8 +33,8 @@ pub struct Vectors {
 }
 
 impl Vectors {
-    /// One row too few would give every later document its neighbour's vector, and nothing would
-    /// show it. So the number of `records` is compared before the first is used.
+    /// The file must have exactly one row for each of the `records`. With a row missing, every later
+    /// document would silently get its neighbour's vector.
     pub fn open(path: &Path, records: u64) -> Result<Self> {
         let mut file = BufReader::new(File::open(path)?);
         let Header { descr, fortran_order, shape } = header(&mut file).context("it is not a .npy file")?;
@@ -60,7 +60,8 @@ impl Vectors {
 }
 
 fn header(file: &mut impl Read) -> Result<Header> {
-    let (mut start, mut length) = ([0; 8], [0; 4]);
+    let mut start = [0; 8];
+    let mut length = [0; 4];
     file.read_exact(&mut start)?;
     ensure!(start.starts_with(MAGIC), "it starts with other bytes");
     file.read_exact(&mut length[..if start[MAGIC.len()] == 1 { 2 } else { 4 }])?;

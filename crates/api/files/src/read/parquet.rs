@@ -1,4 +1,4 @@
-//! Rows of Parquet, as the JSON that says the same. Ignored columns are never read.
+//! Reads the rows of a Parquet file as JSON values. Ignored columns are never read.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -31,10 +31,9 @@ impl Rows {
     /// An unnamed index is only a row's old number, and is left out unless it is named in `fields`.
     pub fn open(path: &Path, mut fields: Fields) -> Result<(Self, Fields)> {
         let file = SerializedFileReader::new(File::open(path)?)?;
-        let (schema, total) = {
-            let about = file.metadata().file_metadata();
-            (about.schema(), about.num_rows().try_into()?)
-        };
+        let metadata = file.metadata().file_metadata();
+        let schema = metadata.schema();
+        let total = metadata.num_rows().try_into()?;
         let names = schema.get_fields().iter().map(|column| column.name().to_owned());
         let is_unused_index = |name: &String| {
             name.starts_with(UNNAMED_INDEX) && *name != fields.id && !fields.renamed.contains_key(name)
@@ -45,7 +44,7 @@ impl Rows {
             schema.get_fields().iter().filter(|column| !fields.ignored.iter().any(|it| it == column.name()));
         let timestamps = wanted
             .clone()
-            .filter_map(|column| Some((column.name().to_owned(), ticks_a_millisecond(column)?)))
+            .filter_map(|column| Some((column.name().to_owned(), ticks_per_millisecond(column)?)))
             .collect();
         let wanted =
             Type::group_type_builder(schema.name()).with_fields(wanted.cloned().collect()).build()?;
@@ -56,8 +55,8 @@ impl Rows {
     fn record(&self, row: &Row) -> Result<Record> {
         let column = |(name, field): (&String, &Field)| {
             let value = match (field, self.timestamps.get(name)) {
-                (Field::Long(ticks), Some(&ticks_a_millisecond)) => {
-                    date(ticks.div_euclid(ticks_a_millisecond))
+                (Field::Long(ticks), Some(&ticks_per_millisecond)) => {
+                    date(ticks.div_euclid(ticks_per_millisecond))
                 }
                 // To pandas, NaN is how a column of numbers lacks a value.
                 (Field::Double(number), _) if number.is_nan() => Ok(Value::Null),
@@ -70,7 +69,7 @@ impl Rows {
 }
 
 /// A timestamp without a zone is taken for UTC.
-fn ticks_a_millisecond(column: &Type) -> Option<i64> {
+fn ticks_per_millisecond(column: &Type) -> Option<i64> {
     let Some(LogicalType::Timestamp(timestamp)) = column.get_basic_info().logical_type_ref() else {
         return None;
     };
@@ -95,7 +94,7 @@ impl Records for Rows {
         format!("row {}", self.number)
     }
 
-    fn share_read(&self) -> f64 {
+    fn fraction_read(&self) -> f64 {
         (self.number as f64 / self.total.max(1) as f64).min(1.0)
     }
 }
@@ -126,7 +125,8 @@ fn value(field: &Field) -> Result<Value> {
         Field::Str(text) => text.clone().into(),
         Field::Group(row) => Value::Object(columns(row)?),
         Field::ListInternal(list) => Value::Array(list.elements().iter().map(value).collect::<Result<_>>()?),
-        // These become strings, which an integer attribute refuses: it could want days, seconds or YYYYMMDD.
+        // Dates become strings, so an integer attribute refuses them. We can't know whether it counts days
+        // or seconds, or is written as YYYYMMDD.
         Field::Date(days) => date(i64::from(*days) * DAY_MS)?,
         Field::TimestampMillis(milliseconds) => date(*milliseconds)?,
         Field::TimestampMicros(microseconds) => date(microseconds.div_euclid(1000))?,

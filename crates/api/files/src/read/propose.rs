@@ -10,9 +10,9 @@ use super::fields::{Raw, whole_number};
 use super::{DateOrder, Options, Reader, Source, cells, family};
 use crate::Format;
 
-/// A string that is longer is prose, to be searched by its words.
+/// A column with a longer string is proposed as `text`, so that it can be searched by its words.
 const MAX_KEYWORD_BYTES: usize = 1024;
-/// These are lists or prose even where no value happens to show it.
+/// Columns with these names are proposed as lists or as `text`, whatever their values look like.
 const LIST_NAMES: [&str; 5] = ["to", "cc", "bcc", "tags", "recipients"];
 const TEXT_NAMES: [&str; 2] = ["subject", "title"];
 
@@ -122,7 +122,8 @@ fn fits_json(kind: AttributeKind, value: &Value) -> bool {
     }
 }
 
-/// Stricter than reading is: 0 and 1 may be counts, 007 is a code, and 20011207 is a date only by its column's name.
+/// This is stricter than parsing a cell of a known kind. 0 and 1 may be counts rather than booleans, 007
+/// is a code rather than an integer, and 20011207 is a date only if its column's name says so.
 fn fits_cell(kind: AttributeKind, name: &str, cell: &str) -> bool {
     let integer = cell.parse::<i64>().ok();
     let is_date = |order| cells::parse(cell, kind, Some(order)).is_ok();

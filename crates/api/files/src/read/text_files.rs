@@ -11,7 +11,7 @@ use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 
 use super::MAX_DOCUMENT_BYTES;
 
-/// How much of a load file its encoding is told from.
+/// The encoding of a load file is detected from this many of its first bytes.
 pub const SAMPLE_BYTES: u64 = 1 << 20;
 
 pub struct TextFiles {
@@ -75,7 +75,7 @@ fn is_text_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("txt"))
 }
 
-/// By a byte order mark, or else by the zero bytes of UTF-16, or else by whether most of what is beyond
+/// Decides by a byte order mark, or else by the zero bytes of UTF-16, or else by whether most of what is beyond
 /// ASCII is well-formed UTF-8.
 pub fn detect_encoding(sample: &[u8]) -> &'static Encoding {
     if let Some((encoding, _)) = Encoding::for_bom(sample) {

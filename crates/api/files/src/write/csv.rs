@@ -8,9 +8,10 @@ use csv::{QuoteStyle, Terminator, WriterBuilder};
 
 use super::Cell;
 
-/// The fullwidth ones start a formula in East Asian editions. The apostrophe is here so that
-/// taking one leading apostrophe off any cell always gives back the original.
-const DEFUSED: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
+/// A cell that begins with one of these gets an apostrophe before it, which makes it text. The fullwidth
+/// characters start a formula in East Asian editions of spreadsheets. The apostrophe itself is listed so
+/// that removing one leading apostrophe from any cell always gives back the original.
+const ESCAPED_STARTS: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
 
 pub struct SafeCsv<W: Write>(csv::Writer<W>);
 
@@ -33,8 +34,8 @@ impl<W: Write> SafeCsv<W> {
     pub(super) fn cells(&mut self, cells: &[Cell]) -> Result<()> {
         for cell in cells {
             let text = match *cell {
-                Cell::Text(text) => defused(text),
-                Cell::List(_) => defused(&cell.to_string()).into_owned().into(),
+                Cell::Text(text) => escape_formula(text),
+                Cell::List(_) => escape_formula(&cell.to_string()).into_owned().into(),
                 _ => cell.to_string().into(),
             };
             self.0.write_field(text.as_bytes())?;
@@ -48,9 +49,9 @@ impl<W: Write> SafeCsv<W> {
 }
 
 /// Some spreadsheets skip blanks and control characters before they look for a formula.
-fn defused(text: &str) -> Cow<'_, str> {
+fn escape_formula(text: &str) -> Cow<'_, str> {
     let is_skipped = |c: char| c.is_whitespace() || c.is_control() || c == '\u{feff}';
-    match text.trim_start_matches(is_skipped).starts_with(DEFUSED) {
+    match text.trim_start_matches(is_skipped).starts_with(ESCAPED_STARTS) {
         true => format!("'{text}").into(),
         false => text.into(),
     }

@@ -10,14 +10,17 @@ use tempfile::TempDir;
 use super::{Cell, Columns};
 use crate::load_file::{NEWLINE, QUOTE, SEPARATOR, TEXT_PATH};
 
-const TEXTS_A_FOLDER: u64 = 1000;
+const TEXTS_PER_FOLDER: u64 = 1000;
+const RANK_COLUMN: usize = 0;
+const SCORE_COLUMN: usize = 2;
 
 pub struct Table {
     file: BufWriter<File>,
     texts: Option<Texts>,
+    is_ranked: bool,
 }
 
-/// The folder of text files. It gets its name only when all are in it.
+/// The folder of text files. It has a temporary name until all of them have been written.
 struct Texts {
     draft: TempDir,
     path: PathBuf,
@@ -31,7 +34,7 @@ impl Table {
         if let Some(last) = names.last_mut().filter(|_| columns.text) {
             *last = TEXT_PATH.to_owned();
         }
-        let mut table = Self { file: BufWriter::new(file), texts };
+        let mut table = Self { file: BufWriter::new(file), texts, is_ranked: columns.is_ranked };
         table.file.write_all("\u{feff}".as_bytes())?;
         table.write_line(names)?;
         Ok(table)
@@ -52,7 +55,12 @@ impl Table {
     }
 
     /// The format has no escapes, so a separator within a value becomes a blank.
-    fn write_line(&mut self, fields: Vec<String>) -> Result<()> {
+    fn write_line(&mut self, mut fields: Vec<String>) -> Result<()> {
+        if !self.is_ranked {
+            // Review tools expect the id in the first column, and the other side has no use for these.
+            fields.remove(SCORE_COLUMN);
+            fields.remove(RANK_COLUMN);
+        }
         let quote = |field: String| {
             let field = field.replace("\r\n", "\n").replace(['\r', '\n'], &NEWLINE.to_string());
             format!("{QUOTE}{}{QUOTE}", field.replace(SEPARATOR, " "))
@@ -73,11 +81,11 @@ impl Texts {
 
     /// Returns the file's path as the load file gives it. Files are named by rank, since an id may be any string.
     fn add(&mut self, text: &str) -> Result<String> {
-        let folder = format!("{:04}", self.count / TEXTS_A_FOLDER + 1);
+        let folder = format!("{:04}", self.count / TEXTS_PER_FOLDER + 1);
         self.count += 1;
         let name = format!("{:08}.txt", self.count);
         std::fs::create_dir_all(self.draft.path().join(&folder))?;
-        // The mark tells every reader the encoding, even of a text that is all zero bytes.
+        // The byte order mark tells every reader the encoding, even of a text that is all zero bytes.
         std::fs::write(self.draft.path().join(&folder).join(&name), format!("\u{feff}{text}"))?;
         Ok(format!(r"{}\{folder}\{name}", self.path.file_name().unwrap_or_default().display()))
     }

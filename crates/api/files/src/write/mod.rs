@@ -22,9 +22,11 @@ const FIXED_COLUMNS: [&str; 4] = ["rank", "id", "score", "text"];
 pub struct Columns {
     pub attributes: Vec<(String, AttributeKind)>,
     pub text: bool,
+    /// Whether the hits have scores. If not, a load file has no `rank` and no `score`.
+    pub is_ranked: bool,
 }
 
-/// A ranking on its way into a file, page by page.
+/// Writes the hits of a search to a file, page by page.
 pub struct Writer {
     table: Table,
     columns: Columns,
@@ -84,7 +86,7 @@ impl Writer {
             Table::Dat(table) => rows.try_for_each(|row| table.append(&row))?,
             Table::Parquet(table) => table.append(&rows.collect::<Vec<_>>())?,
             Table::Jsonl(file) => hits.iter().try_for_each(|hit| {
-                serde_json::to_writer(&mut *file, hit)?;
+                serde_json::to_writer(&mut *file, &self.columns.narrowed(hit))?;
                 file.write_all(b"\n")
             })?,
         }
@@ -114,6 +116,15 @@ impl Columns {
             if clashes { format!("attributes.{name}") } else { name.clone() }
         });
         [rank, id, score].into_iter().chain(attributes).chain(self.text.then_some(text)).collect()
+    }
+
+    /// The hit with only the attributes that are columns.
+    fn narrowed(&self, hit: &HitBody) -> HitBody {
+        let mut hit = hit.clone();
+        if let Some(attributes) = &mut hit.attributes {
+            attributes.retain(|name, _| self.attributes.iter().any(|(column, _)| column == name));
+        }
+        hit
     }
 
     fn cells<'a>(&self, rank: u64, hit: &'a HitBody) -> Vec<Cell<'a>> {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tideline_api::{ExplainRequest, Receipt, SyntaxBody};
+use tideline_api::{ExplainRequest, Receipt};
 
 use super::Remote;
 use super::query::Scope;
@@ -30,9 +30,6 @@ pub struct Arguments {
 /// The flags that `explain` and `terms` share.
 #[derive(clap::Args)]
 pub struct ReportOptions {
-    /// How the expressions are written
-    #[arg(long, value_parser = ["tideline", "dtsearch"], default_value = "tideline")]
-    syntax: String,
     /// Save the receipt, for `tideline rerun` and `tideline verify`
     #[arg(long, alias = "receipts", value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -45,10 +42,6 @@ impl ReportOptions {
     /// A long list of terms on a large matter takes minutes.
     pub const TIMEOUT_MS: u32 = 600_000;
 
-    pub fn syntax(&self) -> SyntaxBody {
-        if self.syntax == "dtsearch" { SyntaxBody::DtSearch } else { SyntaxBody::Tideline }
-    }
-
     pub fn save(&self, receipt: &Receipt) -> Result<()> {
         let save = |path: &Path| {
             let saved = std::fs::write(path, serde_json::to_string(receipt)? + "\n");
@@ -60,10 +53,11 @@ impl ReportOptions {
 
 pub async fn run(Arguments { collection, explained, options, scope, k, via }: Arguments) -> Result<()> {
     let remote = Remote::open(&via, &collection).await?;
+    let syntax = scope.syntax();
     let narrowed = scope.request(&remote.schema)?;
     let request = &ExplainRequest {
         expression: explained,
-        syntax: Some(options.syntax()),
+        syntax: Some(syntax),
         within: narrowed.filter,
         scope: narrowed.scope,
         snapshot: narrowed.snapshot,

@@ -3,10 +3,12 @@
 mod collection;
 mod explain;
 mod export;
+mod families;
 mod import;
 mod patch;
 mod query;
 mod search;
+mod term_list;
 mod terms;
 
 use anyhow::{Context, Result};

@@ -7,18 +7,21 @@ use tideline_client::{PatchRequest, Secret};
 use tideline_model::{AttributeKind, Change, Edit, Operation, Patch, Schema, Value, Write};
 
 use super::Remote;
+use super::families::Families;
 use super::query::{Scope, attribute};
 use crate::via::Via;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     collection: String,
-    /// The documents to patch. Leave them out to patch those that --where, --match and --filter choose
+    /// The documents to patch. Leave them out to patch those that --where, --match, --term-list and --filter choose
     ids: Vec<String>,
     #[command(flatten)]
     edit: EditArguments,
     #[command(flatten)]
     scope: Scope,
+    #[command(flatten)]
+    families: Families,
     #[command(flatten)]
     via: Via,
 }
@@ -40,7 +43,7 @@ struct EditArguments {
     remove: Vec<String>,
 }
 
-pub async fn run(Arguments { collection, ids, edit, scope, via }: Arguments) -> Result<()> {
+pub async fn run(Arguments { collection, ids, edit, scope, families, via }: Arguments) -> Result<()> {
     let remote = Remote::open(&via, &collection).await?;
     let edit = edit.into_edit(&remote.schema)?;
     let listing = scope.request(&remote.schema)?;
@@ -49,6 +52,7 @@ pub async fn run(Arguments { collection, ids, edit, scope, via }: Arguments) -> 
     let name = &remote.name;
     let (count, snapshot) = match listing.filter {
         Some(filter) if ids.is_empty() => {
+            let filter = families.apply(Some(filter), &remote.schema)?.context("the filter is empty")?;
             let mut request = PatchRequest::new(filter, &edit);
             request.scope = listing.scope;
             request.snapshot = listing.snapshot;
@@ -58,12 +62,18 @@ pub async fn run(Arguments { collection, ids, edit, scope, via }: Arguments) -> 
             (reply.count, reply.snapshot)
         }
         None if !ids.is_empty() && listing.snapshot.is_none() && listing.scope.is_none() => {
+            ensure!(
+                !families.is_used(),
+                "--families and --withhold go with a filter, such as --where _id=ID"
+            );
             let patches = ids.iter().map(|id| Change::Patch(Patch::new(id.as_str().into(), edit.clone())));
             let write = &Write { changes: patches.collect() };
             let number = remote.nodes.insist(|node| async move { node.write(name, write, Some(key)).await });
             (ids.len() as u64, number.await?)
         }
-        _ => bail!("choose the documents either by their ids, or with --where, --match or --filter"),
+        _ => bail!(
+            "choose the documents either by their ids, or with --where, --match, --term-list or --filter"
+        ),
     };
     println!("patched {count} documents by write {snapshot}");
     Ok(())

@@ -3,21 +3,19 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    Attribute, Bounds, FilterBody, Fusion, RelatedBody, SearchRequest, SortBody, TextRole, UniqueMap, Vector,
+    Attribute, Bounds, FilterBody, Fusion, SearchRequest, SortBody, SyntaxBody, TextRole, UniqueMap, Vector,
     nearest,
 };
-use tideline_model::{AttributeKind, DocId, Filter, Match, Schema, Snapshot, looks_like_expression};
+use tideline_model::{AttributeKind, DocId, Filter, Match, Schema, Snapshot, Syntax, looks_like_expression};
 
-use super::Remote;
+use super::families::Families;
+use super::{Remote, term_list};
 
 /// Longer ones first, so that `>=` is not read as `>`.
 const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
-
-/// The flags that rank by a score. A relative need not have one, and a sort leaves no room for it.
-const RANKINGS: [&str; 4] = ["text", "vector", "like", "meaning"];
 
 /// A document must meet all of these.
 #[derive(clap::Args)]
@@ -25,9 +23,15 @@ pub struct Scope {
     /// A Boolean search, such as '"price fixing" AND (bid W/5 rig*)'
     #[arg(long = "match", value_name = "EXPRESSION")]
     expression: Option<String>,
+    /// A file of Boolean searches, one a line, of which any will do
+    #[arg(long, value_name = "FILE")]
+    term_list: Option<PathBuf>,
+    /// How all Boolean searches are written
+    #[arg(long, value_parser = ["tideline", "dtsearch"], default_value = "tideline")]
+    syntax: String,
     /// Such as custodian=lay, 'sent>=2001-12-01' or 'to~*@firm.com'. The operators are = != < <= > >= ~
     #[arg(long = "where", value_name = "CONDITION")]
-    conditions: Vec<String>,
+    pub conditions: Vec<String>,
     /// Any filter, as the API takes it
     #[arg(long, value_name = "JSON", value_parser = json::<FilterBody>)]
     filter: Option<FilterBody>,
@@ -41,7 +45,7 @@ pub struct Scope {
 
 #[derive(clap::Args)]
 pub struct Query {
-    /// Rank by any of these words. With quotes, operators or wildcards, it is read as --match is
+    /// Rank by any of these words. With quotes, operators, wildcards or --syntax dtsearch, it is read as --match is
     text: Option<String>,
     /// Rank by the vector in this file, a JSON array
     #[arg(long, value_name = "FILE")]
@@ -56,28 +60,48 @@ pub struct Query {
     #[arg(long, value_name = "JSON", value_parser = json::<Fusion>)]
     fusion: Option<Fusion>,
     /// Order by this keyword, integer, date or boolean
-    #[arg(long, value_name = "ATTRIBUTE", conflicts_with_all = RANKINGS)]
+    #[arg(long, value_name = "ATTRIBUTE")]
     sort: Option<String>,
     /// With --sort: the greatest value first
     #[arg(long, requires = "sort")]
     descending: bool,
     /// Order at random, in a way that anyone who has this seed can repeat
-    #[arg(long, value_name = "SEED", conflicts_with_all = RANKINGS, conflicts_with = "sort")]
+    #[arg(long, value_name = "SEED", conflicts_with = "sort")]
     sample: Option<String>,
-    /// Add every document that has the same value of this keyword as one that is found
-    #[arg(long, value_name = "ATTRIBUTE", conflicts_with_all = RANKINGS)]
-    families: Option<String>,
     #[command(flatten)]
-    scope: Scope,
+    pub scope: Scope,
+    #[command(flatten)]
+    families: Families,
+}
+
+/// The search that the flags ask for.
+pub struct Plan {
+    pub request: SearchRequest,
+    /// With `--families`: the filter that finds the documents whose relatives are added.
+    pub before_families: Option<FilterBody>,
 }
 
 impl Scope {
+    pub fn syntax(&self) -> SyntaxBody {
+        if self.syntax == "dtsearch" { SyntaxBody::DtSearch } else { SyntaxBody::Tideline }
+    }
+
     /// A listing of what is in scope, with its count.
     pub fn request(self, schema: &Schema) -> Result<SearchRequest> {
+        let syntax = self.syntax().into();
         let parse = |text: &String| condition(text, schema).with_context(|| format!("--where {text}"));
         let mut parts = self.conditions.iter().map(parse).collect::<Result<Vec<_>>>()?;
-        parts.extend(self.filter.into_iter().chain(self.expression.map(FilterBody::Match)));
-        let filter = if parts.len() > 1 { Some(FilterBody::And(parts)) } else { parts.pop() };
+        parts.extend(self.filter);
+        match self.expression {
+            Some(text) if syntax == Syntax::DtSearch => parts.push(translated(&text).context("--match")?),
+            text => parts.extend(text.map(FilterBody::Match)),
+        }
+        if let Some(path) = &self.term_list {
+            let terms = term_list::read(path, syntax, schema)?.into_iter();
+            let terms = terms.map(|term| FilterBody::Match(term.expression.to_string()));
+            parts.push(FilterBody::Or(terms.collect()));
+        }
+        let filter = all_of(parts);
         let scope = |value: String| {
             let name = schema.cluster_by.as_deref().context("the collection has no cluster_by")?;
             attribute(name, &value, schema)
@@ -94,19 +118,13 @@ impl Scope {
 }
 
 impl Query {
-    pub(super) async fn request(mut self, remote: &Remote) -> Result<SearchRequest> {
+    pub(super) async fn plan(mut self, remote: &Remote) -> Result<Plan> {
+        let expression = self.take_expression()?;
+        self.check_ranking()?;
         let mut request = self.scope.request(&remote.schema)?;
-        if let Some(text) = self.text.take_if(|text| looks_like_expression(text)) {
-            let expression = Match::parse(&text).context(
-                "the text has quotes, operators or wildcards, so it is read as a Boolean search. \
-                 To rank by its words, leave those out",
-            )?;
-            eprintln!(
-                "read as the Boolean search {expression}, which selects documents and doesn't rank them"
-            );
-            let parts = request.filter.into_iter().chain([FilterBody::Match(text)]);
-            request.filter = Some(FilterBody::And(parts.collect()));
-        }
+        let found = all_of(request.filter.take().into_iter().chain(expression).collect());
+        let before_families = found.clone().filter(|_| self.families.by.is_some());
+        request.filter = self.families.apply(found, &remote.schema)?;
         if let Some(path) = &self.vector {
             let read = || json(&std::fs::read_to_string(path)?);
             request.vector =
@@ -122,26 +140,80 @@ impl Query {
         if let Some(sentence) = self.meaning {
             request.vector = remote.embed(vec![sentence], TextRole::Query).await?.pop();
         }
-        if let Some(by) = self.families {
-            let to = Box::new(request.filter.take().unwrap_or(FilterBody::And(Vec::new())));
-            request.filter = Some(FilterBody::Related(RelatedBody { by, to }));
-        }
         let sort =
             SortBody { by: self.sort, descending: self.descending.then_some(true), sample: self.sample };
         request.sort = (sort.by.is_some() || sort.sample.is_some()).then_some(sort);
-        Ok(SearchRequest { text: self.text, fusion: self.fusion, ..request })
+        let request = SearchRequest { text: self.text, fusion: self.fusion, ..request };
+        Ok(Plan { request, before_families })
     }
+
+    /// Takes the text as a Boolean search if it is meant as one, and says how it was read.
+    fn take_expression(&mut self) -> Result<Option<FilterBody>> {
+        if Syntax::from(self.scope.syntax()) == Syntax::DtSearch {
+            return self.text.take().map(|text| translated(&text)).transpose();
+        }
+        let Some(text) = self.text.take_if(|text| looks_like_expression(text)) else {
+            if let Some(word) = self.text.as_deref().and_then(lowercase_operator) {
+                eprintln!(
+                    "note: `{word}` was read as a word to rank by, and a document with any of the words \
+                     matches. For the operator, write {} or add --syntax dtsearch",
+                    word.to_uppercase()
+                );
+            }
+            return Ok(None);
+        };
+        let expression = Match::parse(&text).context(
+            "the text has quotes, operators or wildcards, so it is read as a Boolean search. \
+             To rank by its words, leave those out",
+        )?;
+        eprintln!("read as the Boolean search {expression}, which selects documents and doesn't rank them");
+        Ok(Some(FilterBody::Match(text)))
+    }
+
+    /// A relative may have no score, and a sort or a sample replaces the order by score.
+    fn check_ranking(&self) -> Result<()> {
+        let is_ranked =
+            self.text.is_some() || self.vector.is_some() || self.like.is_some() || self.meaning.is_some();
+        let flags = [("--families", &self.families.by), ("--sort", &self.sort), ("--sample", &self.sample)];
+        for (flag, value) in flags {
+            ensure!(
+                !is_ranked || value.is_none(),
+                "{flag} can't be used with a ranking by words or by meaning; \
+                 choose the documents with --match or --where instead"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// A dtSearch expression as a filter. The translation is printed, because the two syntaxes bind differently.
+fn translated(text: &str) -> Result<FilterBody> {
+    let expression = Match::parse_as(text, Syntax::DtSearch)?;
+    eprintln!("read as dtSearch, and run as {expression}");
+    Ok(FilterBody::Match(expression.to_string()))
+}
+
+/// People who know dtSearch write operators in lower case.
+fn lowercase_operator(text: &str) -> Option<&str> {
+    let is_operator = |word: &&str| ["and", "or", "not"].iter().any(|it| word.eq_ignore_ascii_case(it));
+    text.split_whitespace().find(is_operator)
+}
+
+/// `None` if there is no condition.
+pub(super) fn all_of(mut parts: Vec<FilterBody>) -> Option<FilterBody> {
+    if parts.len() > 1 { Some(FilterBody::And(parts)) } else { parts.pop() }
 }
 
 fn json<T: DeserializeOwned>(text: &str) -> Result<T> {
     Ok(tideline_api::parse(text.as_bytes())?)
 }
 
-fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
+pub(super) fn condition(text: &str, schema: &Schema) -> Result<FilterBody> {
     let (name, rest) = text.split_at(text.find(['!', '=', '<', '>', '~']).unwrap_or(text.len()));
     let operator = OPERATORS.into_iter().find(|operator| rest.starts_with(operator));
     let operator = operator.context("expected NAME=VALUE, or one of != < <= > >= ~")?;
-    let (name, value) = (name.trim(), rest[operator.len()..].trim());
+    let name = name.trim();
+    let value = rest[operator.len()..].trim();
     if operator == "~" {
         return Ok(FilterBody::Like(entry(name, value.to_owned())));
     }
@@ -164,11 +236,15 @@ pub(super) fn attribute(name: &str, value: &str, schema: &Schema) -> Result<Attr
         Some(AttributeKind::Boolean) => Attribute::Boolean(value.parse()?),
         Some(_) => Attribute::Keyword(value.to_owned()),
         None if name == Filter::ID_SPELLING => Attribute::Keyword(value.to_owned()),
-        None => match nearest(name, schema.attributes.keys().map(String::as_str)) {
-            Some(guess) => bail!("there is no attribute `{name}`; did you mean `{guess}`?"),
-            None => bail!("there is no attribute `{name}`"),
-        },
+        None => return Err(unknown_attribute(name, schema)),
     })
+}
+
+pub(super) fn unknown_attribute(name: &str, schema: &Schema) -> anyhow::Error {
+    match nearest(name, schema.attributes.keys().map(String::as_str)) {
+        Some(guess) => anyhow!("there is no attribute `{name}`; did you mean `{guess}`?"),
+        None => anyhow!("there is no attribute `{name}`"),
+    }
 }
 
 fn entry<V>(name: &str, value: V) -> UniqueMap<V> {

@@ -40,7 +40,7 @@ pub async fn run(Arguments { collection, query, k, facets, receipt, json, via }:
     let include = vec![Included::Text, Included::Attributes, Included::Highlights];
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
     let answer = remote
-        .search(&SearchRequest { k: Some(k), include, facets, ..query.request(&remote).await? })
+        .search(&SearchRequest { k: Some(k), include, facets, ..query.plan(&remote).await?.request })
         .await?;
     if let Some(path) = receipt {
         let saved = std::fs::write(&path, serde_json::to_vec(&answer.receipt)?);

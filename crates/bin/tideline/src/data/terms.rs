@@ -1,18 +1,17 @@
 //! The search-term report that parties exchange.
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use tideline_api::{
     Attribute, CountsBody, SplitBody, SyntaxBody, TermBody, TermsRequest, TermsResponse, parse,
 };
 use tideline_files::SafeCsv;
-use tideline_model::{Match, Schema, Syntax};
 
-use super::Remote;
 use super::explain::ReportOptions;
 use super::query::Scope;
+use super::{Remote, term_list};
 use crate::table::{print_json, print_rows};
 use crate::via::Via;
 
@@ -43,14 +42,14 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { collection, terms: path, families, split, per, options, csv, scope, via } = arguments;
-    let terms = read_terms(&path).with_context(|| path.display().to_string())?;
     let remote = Remote::open(&via, &collection).await?;
-    check_terms(&terms, options.syntax().into(), &path, &remote.schema)?;
+    let syntax = scope.syntax();
+    let terms = term_list::read(&path, syntax.into(), &remote.schema)?;
     let narrowed = scope.request(&remote.schema)?;
     let per = per.map(|period| parse(format!("{period:?}").as_bytes())).transpose()?;
     let request = &TermsRequest {
-        terms: terms.into_iter().map(|(term, _)| term).collect(),
-        syntax: Some(options.syntax()),
+        terms: terms.into_iter().map(|term| term.written).collect(),
+        syntax: Some(syntax),
         filter: narrowed.filter,
         families,
         split: split.map(|by| SplitBody { by, per }),
@@ -73,29 +72,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let heading = table.heading().iter().map(|name| name.to_uppercase().replace('_', " ")).collect();
     Ok(print_rows(std::iter::once(heading).chain(table.rows()))?)
-}
-
-/// The terms, each with the number of its line.
-fn read_terms(path: &Path) -> Result<Vec<(String, usize)>> {
-    let text = std::fs::read_to_string(path)?;
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
-    // `#smith` is a term in dtSearch, so only a `#` that stands alone begins a comment.
-    let is_term = |line: &str| line.split_whitespace().next().is_some_and(|first| first != "#");
-    let terms: Vec<_> =
-        lines.filter(|(line, _)| is_term(line)).map(|(line, at)| (line.to_owned(), at)).collect();
-    ensure!(!terms.is_empty(), "it has no terms");
-    Ok(terms)
-}
-
-/// Names every bad line, so that a list can be mended in one go.
-fn check_terms(terms: &[(String, usize)], syntax: Syntax, path: &Path, schema: &Schema) -> Result<()> {
-    let fault = |(term, line): &(String, usize)| {
-        let error = Match::parse_as(term, syntax).and_then(|expression| expression.admit(schema)).err()?;
-        Some(format!("{}: line {line}: {error}", path.display()))
-    };
-    let faults: Vec<_> = terms.iter().filter_map(fault).collect();
-    ensure!(faults.is_empty(), "{} of the terms can't be searched:\n{}", faults.len(), faults.join("\n"));
-    Ok(())
 }
 
 /// A report as rows: first the whole, and then the same rows for each value of a split.

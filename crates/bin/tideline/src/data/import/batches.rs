@@ -104,8 +104,8 @@ impl Batches {
                 }
                 Some(Err(bad_record)) => self.totals.reject(&bad_record)?,
                 Some(Ok(document)) => {
-                    let share_read = reader.share_read();
-                    self.advance_past(&document, share_read);
+                    let fraction_read = reader.fraction_read();
+                    self.advance_past(&document, fraction_read);
                     return Ok(Some(document));
                 }
             }

@@ -1,5 +1,7 @@
 //! A ranking, page by page. The file gets its name only once it holds as many hits as were counted.
 
+mod relatives;
+
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -8,10 +10,10 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 use tideline_api::{Fusion, Included, RrfBody, SearchRequest, SearchResponse};
 use tideline_files::{Columns, Writer};
-use tideline_model::ErrorCode;
+use tideline_model::{AttributeKind, ErrorCode, Schema};
 
 use super::Remote;
-use super::query::Query;
+use super::query::{Plan, Query, unknown_attribute};
 use crate::table::{print_json, progress_bar};
 use crate::via::Via;
 
@@ -23,9 +25,11 @@ pub struct Arguments {
     /// Ends in .dat, .csv, .jsonl or .parquet. The receipts go to FILE.receipts.jsonl
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
-    /// Leave out the documents' text
-    #[arg(long)]
-    no_text: bool,
+    #[command(flatten)]
+    content: Content,
+    /// With --families: also export relatives that are marked as privileged, or that a --where excludes
+    #[arg(long, requires = "by")]
+    all_relatives: bool,
     /// Only the best N
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     limit: Option<u64>,
@@ -39,17 +43,63 @@ pub struct Arguments {
     via: Via,
 }
 
+/// What the file says about each document.
+#[derive(clap::Args)]
+struct Content {
+    /// Export only these attributes, in this order
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    attributes: Option<Vec<String>>,
+    /// Export all attributes but these, such as the reviewers' tags
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "attributes")]
+    omit: Vec<String>,
+    /// Leave out the documents' text
+    #[arg(long)]
+    no_text: bool,
+}
+
+impl Content {
+    /// A misspelt name is an error, because the attribute that was meant would be exported.
+    fn attributes(&self, schema: &Schema) -> Result<Vec<(String, AttributeKind)>> {
+        let with_kind = |name: &String| match schema.attributes.get(name) {
+            Some(&kind) => Ok((name.clone(), kind)),
+            None => Err(unknown_attribute(name, schema)),
+        };
+        self.omit.iter().try_for_each(|name| with_kind(name).map(drop)).context("--omit")?;
+        let Some(names) = &self.attributes else {
+            return schema
+                .attributes
+                .keys()
+                .filter(|name| !self.omit.contains(name))
+                .map(with_kind)
+                .collect();
+        };
+        let is_repeated = names.iter().enumerate().any(|(at, name)| names[..at].contains(name));
+        ensure!(!is_repeated, "--attributes names an attribute twice");
+        names.iter().map(with_kind).collect::<Result<_>>().context("--attributes")
+    }
+}
+
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { collection, query, output, no_text, limit, page_size, json, via } = arguments;
+    let Arguments { collection, query, output, content, all_relatives, limit, page_size, json, via } =
+        arguments;
     let remote = Remote::open(&via, &collection).await?;
-    let columns =
-        Columns { attributes: remote.schema.attributes.clone().into_iter().collect(), text: !no_text };
-    let include = [Included::Attributes].into_iter().chain((!no_text).then_some(Included::Text)).collect();
-    let request = SearchRequest { include, ..query.request(&remote).await? };
+    let attributes = content.attributes(&remote.schema)?;
+    let unwanted =
+        if all_relatives { Vec::new() } else { relatives::unwanted(&query.scope.conditions, &remote.schema) };
+    let Plan { mut request, before_families } = query.plan(&remote).await?;
+    let relatives = match before_families {
+        Some(found) => relatives::check(&remote, &mut request, found, &unwanted).await?,
+        None => 0,
+    };
+    let is_ranked = request.text.is_some() || request.vector.is_some();
+    let columns = Columns { attributes, text: !content.no_text, is_ranked };
+    request.include =
+        [Included::Attributes].into_iter().chain(columns.text.then_some(Included::Text)).collect();
     let pages = Pages { page_size: page_size.min(largest_k(&request)), remote, request };
 
     let receipts_path = output.with_added_extension("receipts.jsonl");
-    let (draft, mut receipts) = (draft_of(&output)?, draft_of(&receipts_path)?);
+    let draft = draft_of(&output)?;
+    let mut receipts = draft_of(&receipts_path)?;
     let mut writer = Writer::new(draft.reopen()?, &output, columns)?;
     let keep = |page: &SearchResponse| {
         writer.append(&page.hits)?;
@@ -65,10 +115,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     draft.persist(&output)?;
 
     if json {
-        let summary = json!({"snapshot": snapshot, "count": count, "hits": hits, "receipts": receipts_path});
+        let summary = json!({"snapshot": snapshot, "count": count, "hits": hits, "relatives": relatives, "receipts": receipts_path});
         return Ok(print_json(&summary)?);
     }
     println!("Exported {hits} of {count} matches at snapshot {snapshot} to {}", output.display());
+    if relatives > 0 {
+        println!("Matches that only --families brought in: {relatives}");
+    }
     println!("The receipts are in {}", receipts_path.display());
     Ok(())
 }
@@ -107,9 +160,12 @@ impl Pages {
         mut keep: impl FnMut(&SearchResponse) -> Result<()>,
     ) -> Result<Summary> {
         let mut page = self.next(limit).await?;
-        let (snapshot, count) = (page.snapshot, page.count.context("the answer has no count")?);
-        (self.request.snapshot, self.request.count) = (Some(snapshot), false);
-        let (wanted, mut hits) = (count.min(limit), 0);
+        let snapshot = page.snapshot;
+        let count = page.count.context("the answer has no count")?;
+        self.request.snapshot = Some(snapshot);
+        self.request.count = false;
+        let wanted = count.min(limit);
+        let mut hits = 0;
         let bar = progress_bar(wanted);
         loop {
             keep(&page)?;

@@ -1,0 +1,52 @@
+//! The flags that add the relatives of what a search finds, and that keep documents out of the result.
+//!
+//! A relative comes along whether or not it meets the search's conditions. That is what a production
+//! needs, but it is also an easy way to hand over a privileged attachment. So withholding is a step
+//! of its own, after the families have been added.
+
+use anyhow::{Context, Result};
+use tideline_api::{FilterBody, RelatedBody};
+use tideline_model::Schema;
+
+use super::query::{all_of, condition};
+
+#[derive(clap::Args)]
+pub struct Families {
+    /// Add every document that has the same value of this keyword as one that is found, whether or not it
+    /// meets the other conditions
+    #[arg(long = "families", value_name = "ATTRIBUTE")]
+    pub by: Option<String>,
+    /// Leave out the documents that meet this condition, relatives too. Such as privileged=true
+    #[arg(long, value_name = "CONDITION")]
+    withhold: Vec<String>,
+    /// With --families: leave out each whole family in which any document meets this condition
+    #[arg(long, value_name = "CONDITION", requires = "by")]
+    withhold_families: Vec<String>,
+}
+
+impl Families {
+    /// The filter for what `found` passes, with its relatives, less what is withheld.
+    pub fn apply(&self, found: Option<FilterBody>, schema: &Schema) -> Result<Option<FilterBody>> {
+        let mut parts = Vec::from_iter(found.map(|found| self.with_relatives(found)));
+        for text in &self.withhold {
+            let withheld = condition(text, schema).with_context(|| format!("--withhold {text}"))?;
+            parts.push(FilterBody::Not(Box::new(withheld)));
+        }
+        for text in &self.withhold_families {
+            let member = condition(text, schema).with_context(|| format!("--withhold-families {text}"))?;
+            parts.push(FilterBody::Not(Box::new(self.with_relatives(member))));
+        }
+        Ok(all_of(parts))
+    }
+
+    pub fn is_used(&self) -> bool {
+        self.by.is_some() || !self.withhold.is_empty()
+    }
+
+    fn with_relatives(&self, filter: FilterBody) -> FilterBody {
+        match self.by.clone() {
+            Some(by) => FilterBody::Related(RelatedBody { by, to: Box::new(filter) }),
+            None => filter,
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! A file of search terms, one Boolean expression a line.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tideline_model::{Match, Schema, Syntax};
+
+pub struct Term {
+    /// As the file has it.
+    pub written: String,
+    pub expression: Match,
+}
+
+/// Names every bad line, so that a list can be mended in one go.
+pub fn read(path: &Path, syntax: Syntax, schema: &Schema) -> Result<Vec<Term>> {
+    let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
+    let mut terms = Vec::new();
+    let mut faults = Vec::new();
+    for (line, number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {
+        // `#smith` is a term in dtSearch, so only a `#` that stands alone begins a comment.
+        if line.split_whitespace().next().is_none_or(|first| first == "#") {
+            continue;
+        }
+        let parsed = Match::parse_as(line, syntax);
+        match parsed.and_then(|expression| expression.admit(schema).map(|_| expression)) {
+            Ok(expression) => terms.push(Term { written: line.to_owned(), expression }),
+            Err(error) => faults.push(format!("{}: line {number}: {error}", path.display())),
+        }
+    }
+    ensure!(faults.is_empty(), "{} of the terms can't be searched:\n{}", faults.len(), faults.join("\n"));
+    ensure!(!terms.is_empty(), "{}: it has no terms", path.display());
+    Ok(terms)
+}
