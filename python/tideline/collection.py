@@ -75,6 +75,10 @@ class Collection:
         """Earlier documents have no value for them. Another kind for a known name is a `Conflict`."""
         self._transport.change("PATCH", self._path(), {"attributes": attributes}, repeatable=True)
 
+    def raise_replicas(self, replicas: int) -> None:
+        """Gives each shard this many, which are copied in the background. Fewer than now is a `Conflict`."""
+        self._transport.change("PUT", self._path("replicas"), {"replicas": replicas}, repeatable=True)
+
     def write(
         self,
         upsert: Iterable[Mapping[str, Any]] = (),

@@ -57,7 +57,8 @@ pub struct ReplicaBody {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MoveBody {
-    pub from: String,
+    /// Null if no replica leaves, because the shard is gaining one.
+    pub from: Option<String>,
     pub to: String,
 }
 

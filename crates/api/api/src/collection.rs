@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::json::{UniqueMap, object};
 
-/// What a collection is made with. Attributes can be added later, and nothing else can change.
+/// What a collection is made with. Attributes and replicas can be added later, and nothing else can change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct CollectionSettings {
@@ -39,6 +39,15 @@ pub struct AddAttributes {
     pub attributes: UniqueMap<AttributeKind>,
 }
 object!(AddAttributes);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct RaiseReplicas {
+    /// How many each shard should have: at least as many as now, and at most one for each node.
+    #[schema(minimum = 1)]
+    pub replicas: u32,
+}
+object!(RaiseReplicas);
 
 impl CollectionSettings {
     pub fn new(schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Self {

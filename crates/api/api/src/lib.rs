@@ -29,7 +29,7 @@ pub use answer::{Highlight, HitBody, ScoreBits, SearchResponse};
 pub use cluster::{
     ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
 };
-pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings};
+pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, RaiseReplicas};
 pub use document::{Attribute, DocumentBody, WriteRequest, WriteResponse};
 pub use embed::{EmbedRequest, EmbedResponse, TextRole};
 pub use error::{ErrorBody, ErrorDetail};

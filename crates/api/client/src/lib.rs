@@ -16,8 +16,8 @@ use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tideline_api::{
     AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, ExplainRequest, ExplainResponse, KeyList,
-    NewKey, ReplicasBody, SearchRequest, SearchResponse, TermsRequest, TermsResponse, USER_HEADER, UniqueMap,
-    WriteRequest, WriteResponse,
+    NewKey, RaiseReplicas, ReplicasBody, SearchRequest, SearchResponse, TermsRequest, TermsResponse,
+    USER_HEADER, UniqueMap, WriteRequest, WriteResponse,
 };
 pub use tideline_api::{
     ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings, PatchRequest, PatchResponse,
@@ -143,6 +143,12 @@ impl Client {
     ) -> Result<CollectionBody> {
         let body = AddAttributes { attributes: UniqueMap(attributes) };
         read(self.request(Method::PATCH, &["v1", "collections", name]).json(&body)).await
+    }
+
+    /// Returns before the new replicas are copied. Safe to send again.
+    pub async fn raise_replicas(&self, name: &str, replicas: u32) -> Result<CollectionBody> {
+        let request = self.request(Method::PUT, &["v1", "collections", name, "replicas"]);
+        read(request.json(&RaiseReplicas { replicas })).await
     }
 
     pub async fn collection(&self, name: &str) -> Result<CollectionBody> {

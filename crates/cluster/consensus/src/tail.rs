@@ -193,6 +193,10 @@ impl LogTail {
         if !recent.accepts(lineage) || cluster_state.position() <= before.position() {
             return;
         }
+        // This comes first, so that no older peer is sent a command that it can't decode.
+        if cluster_state.version() > before.version() {
+            self.network.refuse_peers_older_than(cluster_state.version());
+        }
         (recent.lineage, recent.grown_at) = (Some(lineage), Some(Instant::now()));
         if after > before.position() {
             recent.after = after;

@@ -18,7 +18,7 @@ use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
-use tideline_state::{ApiKey, Collection, CollectionSpec, Command, NodeSpec};
+use tideline_state::{ApiKey, ClusterState, Collection, CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Handler, Network, Service};
 pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
 
@@ -100,9 +100,39 @@ impl Node {
             let shards = u64::from(spec.shards.unwrap_or(1).min(Collection::MAX_SHARDS));
             drop(self.env.memory.reserve(shards * EMPTY_REPLICA_BYTES, Purpose::Growth)?);
         }
-        cluster_state.require_nodes_for(&spec)?;
-        let id = self.commit(Command::CreateCollection { spec, seen: cluster_state.position() }).await?;
-        self.log.cluster_state().collection_by_id(CollectionId(id.0)).cloned()
+        let seen = cluster_state.position();
+        self.commit_creation(&cluster_state, spec, |spec| Command::CreateCollection { spec, seen }).await
+    }
+
+    /// Commits the `creation` of a collection, with the number of replicas that `cluster_state` gives it. If
+    /// the cluster changes meanwhile, as when a drain begins, the command is refused and planned once more.
+    async fn commit_creation(
+        &self,
+        cluster_state: &ClusterState,
+        spec: CollectionSpec,
+        creation: impl Fn(CollectionSpec) -> Command,
+    ) -> Result<Arc<Collection>> {
+        let commit_with = |replicas| self.log.commit(creation(CollectionSpec { replicas, ..spec.clone() }));
+        let planned = cluster_state.replicas_for(&spec)?;
+        let mut outcome = commit_with(planned).await?;
+        if outcome.is_err() {
+            let replanned = self.log.cluster_state().replicas_for(&spec)?;
+            if replanned != planned {
+                outcome = commit_with(replanned).await?;
+            }
+        }
+        self.log.cluster_state().collection_by_id(CollectionId(outcome?.0)).cloned()
+    }
+
+    /// Returns once the number is recorded. The leader then adds the replicas in the background.
+    pub async fn raise_replicas(&self, name: &str, replicas: u32) -> Result<Arc<Collection>> {
+        let cluster_state = self.log.read_index().await?;
+        let collection = cluster_state.collection(name)?.id;
+        // A request that changes nothing must not raise the cluster's version, since that ends the way back.
+        if cluster_state.would_raise_replicas(collection, replicas)? {
+            self.commit(Command::RaiseReplicas { collection, replicas }).await?;
+        }
+        self.log.cluster_state().collection_by_id(collection).cloned()
     }
 
     /// Fine for those that the collection has already with the same types.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_model::{Change, CollectionId, DocId, Error, Result, Snapshot, Write};
+use tideline_model::{Change, DocId, Error, Result, Snapshot, Write};
 use tideline_state::{Collection, CollectionSpec, Command, Origin};
 
 use crate::Node;
@@ -41,8 +41,12 @@ impl Node {
     pub async fn begin_restore(&self, spec: CollectionSpec, origin: Origin) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         let cluster_state = self.log.read_index().await?;
-        cluster_state.require_nodes_for(&spec)?;
-        let id = self.commit(Command::BeginRestore { spec, seen: cluster_state.position(), origin }).await?;
-        self.log.cluster_state().collection_by_id(CollectionId(id.0)).cloned()
+        let seen = cluster_state.position();
+        self.commit_creation(&cluster_state, spec, |spec| Command::BeginRestore {
+            spec,
+            seen,
+            origin: origin.clone(),
+        })
+        .await
     }
 }

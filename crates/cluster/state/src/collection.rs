@@ -25,7 +25,11 @@ pub struct Collection {
     /// The schema's attributes that it was not created with.
     #[serde(default)]
     pub added_attributes: Arc<BTreeSet<String>>,
+    /// How many replicas each shard should have. Shards have fewer for a while after it has been raised.
     pub replicas: u32,
+    /// What `replicas` was at first, if it has been raised since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicas_at_creation: Option<u32>,
     /// The newest write's number, or the position that created the collection.
     pub last_write: Snapshot,
     /// [`Digest::then`] over the number and digest of every write that has a change. It doesn't
@@ -63,6 +67,8 @@ impl Collection {
         created.attributes.retain(|name, _| !self.added_attributes.contains(name));
         (*self.schema == spec.schema || created == spec.schema)
             && spec.shards.is_none_or(|shards| shards == self.shard_count())
-            && spec.replicas.is_none_or(|replicas| replicas == self.replicas)
+            && spec
+                .replicas
+                .is_none_or(|asked| asked == self.replicas || Some(asked) == self.replicas_at_creation)
     }
 }

@@ -44,6 +44,12 @@ pub enum Command {
         collection: CollectionId,
         attributes: BTreeMap<String, AttributeKind>,
     },
+    /// Sets how many replicas each shard should have, which can't be lowered. The leader then adds the
+    /// missing ones with `AddReplica`.
+    RaiseReplicas {
+        collection: CollectionId,
+        replicas: u32,
+    },
     Commit(Commit),
     Report {
         node: NodeId,
@@ -59,6 +65,13 @@ pub enum Command {
         /// The shard's `placed_at` when the move was planned.
         placed_at: Snapshot,
         from: NodeId,
+        to: NodeId,
+    },
+    /// Starts a move in which no replica leaves. Refused if the shard has as many as its collection should have.
+    AddReplica {
+        shard: ShardRef,
+        /// The shard's `placed_at` when the move was planned.
+        placed_at: Snapshot,
         to: NodeId,
     },
     CancelMove {

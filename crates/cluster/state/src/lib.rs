@@ -15,6 +15,7 @@ mod idempotency;
 mod node;
 mod placement;
 mod repair;
+mod replica_count;
 mod retention;
 mod rules;
 mod shard;

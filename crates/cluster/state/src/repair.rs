@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 
 use crate::placement::crowding;
-use crate::{ClusterState, Command, Placer, ShardRef, ShardState};
+use crate::{ClusterState, Command, Move, Placer, ReplicaAssignment, ShardRef, ShardState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
@@ -43,20 +43,20 @@ pub fn plan_voters(
 }
 
 /// Commands that leave at most `limit` moves under way: off dead nodes first, then off draining
-/// ones, and then from full nodes to empty ones.
+/// ones, then to shards that have too few replicas, and last from full nodes to empty ones.
 pub fn plan_moves(state: &ClusterState, health: impl Fn(NodeId) -> Health, limit: usize) -> Vec<Command> {
     let mut planner = Planner::new(state, health);
     let (mut commands, mut under_way) = (Vec::new(), 0);
     for (shard_ref, shard) in state.shards() {
         let Some(moving) = shard.moving else { continue };
-        if planner.health(moving.to.node) == Health::Dead || is_leaving(state, moving.to.node) {
+        if planner.should_cancel(shard, moving) {
             commands.push(Command::CancelMove { shard: shard_ref, placed_at: shard.placed_at });
         } else if planner.has_source(shard) {
             under_way += 1;
         }
     }
     let mut planned = BTreeSet::new();
-    for reason in [Reason::Dead, Reason::Draining, Reason::Full] {
+    for reason in [Reason::Dead, Reason::Draining, Reason::TooFew, Reason::Full] {
         for (shard_ref, shard) in state.shards() {
             let is_free = shard.moving.is_none() && !planned.contains(&shard_ref);
             if is_free
@@ -75,6 +75,7 @@ pub fn plan_moves(state: &ClusterState, health: impl Fn(NodeId) -> Health, limit
 enum Reason {
     Dead,
     Draining,
+    TooFew,
     Full,
 }
 
@@ -94,7 +95,7 @@ impl<'a> Planner<'a> {
         let health: BTreeMap<_, _> = ids().map(|id| (id, health(id))).collect();
         let mut load: BTreeMap<_, _> = ids().map(|id| (id, 0)).collect();
         for (_, shard) in state.shards() {
-            let is_staying = |node: &NodeId| shard.moving.is_none_or(|moving| moving.from != *node);
+            let is_staying = |node: &NodeId| shard.moving.is_none_or(|moving| moving.from != Some(*node));
             shard
                 .holders()
                 .map(|replica| replica.node)
@@ -115,13 +116,38 @@ impl<'a> Planner<'a> {
         shard.replicas.iter().any(|replica| self.health(replica.node) == Health::Alive)
     }
 
+    fn is_healthy(&self, shard: &ShardState) -> bool {
+        shard.replicas.iter().all(|replica| self.health(replica.node) == Health::Alive)
+    }
+
+    /// Adding a replica gives way to replacing a dead one, since the larger majority may be out of reach.
+    fn should_cancel(&self, shard: &ShardState, moving: Move) -> bool {
+        let is_dead = |replica: &ReplicaAssignment| self.health(replica.node) == Health::Dead;
+        is_dead(&moving.to)
+            || is_leaving(self.state, moving.to.node)
+            || moving.from.is_none() && shard.replicas.iter().any(is_dead)
+    }
+
     fn plan(&mut self, shard_ref: ShardRef, shard: &ShardState, reason: Reason) -> Option<Command> {
+        if reason == Reason::TooFew {
+            return self.plan_addition(shard_ref, shard);
+        }
         let nodes = shard.replicas.iter().map(|replica| replica.node);
         let mut leavers: Vec<_> = nodes.filter(|&id| self.should_leave(id, shard, reason)).collect();
         leavers.sort_by_key(|id| Reverse(self.load[id]));
         let (from, to) =
             leavers.into_iter().find_map(|from| Some((from, self.place(shard, from, reason)?)))?;
         Some(Command::MoveReplica { shard: shard_ref, placed_at: shard.placed_at, from, to })
+    }
+
+    fn plan_addition(&mut self, shard_ref: ShardRef, shard: &ShardState) -> Option<Command> {
+        if !self.state.lacks_replicas(shard_ref) || !self.is_healthy(shard) {
+            return None;
+        }
+        let nodes: Vec<_> = shard.replicas.iter().map(|replica| replica.node).collect();
+        let to = self.placer.place(&nodes, |node| self.health[&node] == Health::Alive)?;
+        *self.load.entry(to).or_default() += 1;
+        Some(Command::AddReplica { shard: shard_ref, placed_at: shard.placed_at, to })
     }
 
     fn place(&mut self, shard: &ShardState, from: NodeId, reason: Reason) -> Option<NodeId> {
@@ -144,11 +170,8 @@ impl<'a> Planner<'a> {
         match reason {
             Reason::Dead => self.health(node) == Health::Dead && self.has_source(shard),
             Reason::Draining => is_leaving(self.state, node) && self.has_source(shard),
-            Reason::Full => {
-                let is_healthy =
-                    shard.replicas.iter().all(|replica| self.health(replica.node) == Health::Alive);
-                is_healthy && self.load[&node].saturating_sub(self.lightest) > 1
-            }
+            Reason::TooFew => false,
+            Reason::Full => self.is_healthy(shard) && self.load[&node].saturating_sub(self.lightest) > 1,
         }
     }
 }
@@ -168,7 +191,7 @@ mod tests {
         state.apply(Snapshot(state.position().0 + 1), &command).unwrap();
     }
 
-    /// Node `n` is on machine `n % 3`.
+    /// NodeState `n` is on machine `n % 3`.
     fn add_nodes(state: &mut ClusterState, ids: impl Iterator<Item = u32>) {
         for id in ids {
             let spec = NodeSpec { id: NodeId(id), machine: (id % 3).to_string(), ..NodeSpec::default() };
@@ -262,6 +285,39 @@ mod tests {
         let command = plan_moves(&state, |_| Health::Alive, 1).remove(0);
         apply(&mut state, command);
         assert!(matches!(plan_moves(&state, with(Health::Dead, &[4]), 1)[..], [Command::CancelMove { .. }]));
+    }
+
+    fn raise_replicas(state: &mut ClusterState, replicas: u32) {
+        let collection = state.collection("cases").unwrap().id;
+        apply(state, Command::RaiseReplicas { collection, replicas });
+    }
+
+    #[test]
+    fn shards_gain_replicas_one_at_a_time_as_live_nodes_are_found() {
+        let mut state = cluster(1);
+        add_nodes(&mut state, 2..=3);
+        raise_replicas(&mut state, 3);
+        assert_eq!(plan_moves(&state, with(Health::Silent, &[1]), 2), []);
+        assert_eq!(settle(&mut state, with(Health::Silent, &[3])), [12, 12, 0]);
+        assert_eq!(settle(&mut state, |_| Health::Alive), [12; 3]);
+        add_nodes(&mut state, 4..=6);
+        raise_replicas(&mut state, 5);
+        assert_eq!(settle(&mut state, |_| Health::Alive).iter().sum::<usize>(), 5 * 12);
+    }
+
+    #[test]
+    fn adding_a_replica_gives_way_to_replacing_a_dead_one() {
+        let mut state = cluster(3);
+        add_nodes(&mut state, 4..=6);
+        raise_replicas(&mut state, 4);
+        let addition = plan_moves(&state, |_| Health::Alive, 1).remove(0);
+        assert!(matches!(addition, Command::AddReplica { .. }));
+        apply(&mut state, addition);
+        assert_eq!(plan_moves(&state, with(Health::Silent, &[1]), 1), []);
+        let cancellation = plan_moves(&state, with(Health::Dead, &[1, 2]), 0).remove(0);
+        assert!(matches!(cancellation, Command::CancelMove { .. }));
+        apply(&mut state, cancellation);
+        assert_eq!(settle(&mut state, with(Health::Dead, &[1, 2])), [0, 0, 12, 12, 12, 12]);
     }
 
     #[test]

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use tideline_model::{AttributeKind, CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot, Version};
 
 use crate::placement::PlacementOrder;
+use crate::replica_count::DEFAULT_REPLICAS;
 use crate::{
     Backlog, ChainLink, CheckpointProgress, ClusterState, Collection, CollectionSpec, Command, Commit,
     Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Placer, Refusal, ReplicaAssignment,
     ShardRef, ShardState,
 };
 
-const DEFAULT_REPLICAS: u32 = 3;
 /// A few shards let one node index in parallel and the cluster grow; many make small collections dear.
 const DEFAULT_SHARDS: std::ops::RangeInclusive<u32> = 4..=32;
 
@@ -42,12 +42,16 @@ impl ClusterState {
             Command::AddAttributes { collection, attributes } => {
                 self.add_attributes(at, *collection, attributes)
             }
+            Command::RaiseReplicas { collection, replicas } => {
+                self.raise_replicas(at, *collection, *replicas)
+            }
             Command::Report { node, incarnation, progress, keep } => {
                 self.report(at, *node, *incarnation, progress, *keep)
             }
             Command::MoveReplica { shard, placed_at, from, to } => {
                 self.start_move(at, *shard, *placed_at, *from, *to)
             }
+            Command::AddReplica { shard, placed_at, to } => self.add_replica(at, *shard, *placed_at, *to),
             Command::CancelMove { shard, placed_at } => {
                 self.placed_shard(*shard, *placed_at)?;
                 Ok(self.set_move(at, *shard, None))
@@ -165,6 +169,7 @@ impl ClusterState {
             schema: Arc::new(spec.schema.clone()),
             added_attributes: Arc::default(),
             replicas,
+            replicas_at_creation: None,
             last_write: at,
             chain: Digest::default(),
             shards: (0..shards)
@@ -199,27 +204,9 @@ impl ClusterState {
         Ok(at)
     }
 
-    /// Fails, for now, if a new collection would be refused or get fewer replicas only because nodes are missing
-    /// or draining. It is asked before the command is sent, since the rules that replay old logs can't change.
-    pub fn require_nodes_for(&self, spec: &CollectionSpec) -> Result<(), Error> {
-        let count =
-            |is_counted: fn(&NodeState) -> bool| self.nodes().filter(|node| is_counted(node)).count() as u32;
-        let (all, free) = (count(NodeState::may_hold_replicas), count(NodeState::takes_replicas));
-        let wanted = spec.replicas.unwrap_or(all.min(DEFAULT_REPLICAS));
-        let message = if self.nodes().next().is_none() {
-            // The log works a moment before its first node is in it.
-            "the cluster is starting, and has no nodes yet".to_owned()
-        } else if free < wanted && wanted <= all && !self.names.contains_key(&spec.name) {
-            format!("{wanted} replicas need as many nodes, but {} of {all} are draining", all - free)
-        } else {
-            return Ok(());
-        };
-        Err(Error::new(ErrorCode::NoQuorum, message))
-    }
-
     /// The numbers of shards and of replicas.
     fn layout_for(&self, spec: &CollectionSpec) -> Result<(u32, u32), Error> {
-        let nodes = self.nodes().filter(|node| node.takes_replicas()).count() as u32;
+        let nodes = self.count_nodes(NodeState::takes_replicas);
         let shards = spec.shards.unwrap_or(nodes.clamp(*DEFAULT_SHARDS.start(), *DEFAULT_SHARDS.end()));
         let replicas = spec.replicas.unwrap_or(nodes.min(DEFAULT_REPLICAS));
         if !(1..=Collection::MAX_SHARDS).contains(&shards) {
@@ -355,10 +342,10 @@ impl ClusterState {
             return Err(Error::invalid(format!("{key} can't move from node {from} to node {to}")).into());
         }
         let to = ReplicaAssignment { node: to, since: at, durable: None };
-        Ok(self.set_move(at, key, Some(Move { from, to, through: shard.last_write() })))
+        Ok(self.set_move(at, key, Some(Move { from: Some(from), to, through: shard.last_write() })))
     }
 
-    fn set_move(&mut self, at: Snapshot, key: ShardRef, moving: Option<Move>) -> Snapshot {
+    pub(crate) fn set_move(&mut self, at: Snapshot, key: ShardRef, moving: Option<Move>) -> Snapshot {
         let shard = self.shard_mut(key);
         (shard.moving, shard.placed_at) = (moving, at);
         self.placed_at = at;
@@ -373,7 +360,11 @@ impl ClusterState {
         Ok(at)
     }
 
-    fn placed_shard(&self, key: ShardRef, placed_at: Snapshot) -> Result<&Arc<ShardState>, Refusal> {
+    pub(crate) fn placed_shard(
+        &self,
+        key: ShardRef,
+        placed_at: Snapshot,
+    ) -> Result<&Arc<ShardState>, Refusal> {
         self.shard(key).filter(|shard| shard.placed_at == placed_at).ok_or(Refusal::Outdated)
     }
 

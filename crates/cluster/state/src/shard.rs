@@ -43,10 +43,11 @@ pub struct ReplicaAssignment {
     pub durable: Option<Snapshot>,
 }
 
-/// While a replica moves, a write needs a majority both with `from` and with `to` in its place.
+/// While a replica moves, a write needs a majority both of the old set of replicas and of the new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Move {
-    pub from: NodeId,
+    /// The replica that leaves. If there is none, the shard gains one.
+    pub from: Option<NodeId>,
     pub to: ReplicaAssignment,
     /// The shard's last write before the move: up to here, only the old majority was asked.
     pub through: Snapshot,
@@ -148,16 +149,11 @@ impl ShardState {
     /// Whether those that `count` are a majority of the replicas, before a move and after it.
     pub fn has_quorum(&self, counts: impl Fn(&ReplicaAssignment) -> bool) -> bool {
         let after_move = self.moving.is_none_or(|moving| self.has_majority_after(&moving, &counts));
-        after_move && self.is_majority(self.replicas.iter().filter(|replica| counts(replica)).count())
+        after_move && is_majority(self.replicas.iter(), counts)
     }
 
     fn has_majority_after(&self, moving: &Move, counts: impl Fn(&ReplicaAssignment) -> bool) -> bool {
-        let staying = self.holders().filter(|replica| replica.node != moving.from);
-        self.is_majority(staying.filter(|replica| counts(replica)).count())
-    }
-
-    fn is_majority(&self, count: usize) -> bool {
-        count > self.replicas.len() / 2
+        is_majority(self.holders().filter(|replica| Some(replica.node) != moving.from), counts)
     }
 
     pub(crate) fn holder_mut(&mut self, node: NodeId) -> Option<&mut ReplicaAssignment> {
@@ -190,7 +186,7 @@ impl ShardState {
         let Some(moving) = self.moving else { return };
         let caught_up = |replica: &ReplicaAssignment| replica.durable >= Some(moving.through);
         if caught_up(&moving.to) && self.has_majority_after(&moving, caught_up) {
-            self.replicas.retain(|replica| replica.node != moving.from);
+            self.replicas.retain(|replica| Some(replica.node) != moving.from);
             self.replicas.push(moving.to);
             (self.moving, self.placed_at) = (None, at);
         }
@@ -212,4 +208,12 @@ impl ShardState {
             backlog = Backlog { writes: backlog.writes - 1, bytes: backlog.bytes - bytes };
         }
     }
+}
+
+/// Whether more than half of `replicas` count.
+fn is_majority<'a>(
+    replicas: impl Iterator<Item = &'a ReplicaAssignment>,
+    counts: impl Fn(&ReplicaAssignment) -> bool,
+) -> bool {
+    replicas.map(|replica| if counts(replica) { 1 } else { -1 }).sum::<i32>() > 0
 }

@@ -50,6 +50,7 @@ impl Command {
             // It is newer, but is the way out of version 1, and every node that can be reached knows it.
             Command::RaiseVersion(_) => Version::V1,
             Command::AddAttributes { .. } | Command::Purge(_) | Command::Expire(_) => Version::V2,
+            Command::RaiseReplicas { .. } | Command::AddReplica { .. } => Version::V3,
         }
     }
 

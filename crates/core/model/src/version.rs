@@ -14,7 +14,10 @@ pub struct Version(pub u32);
 impl Version {
     /// Tideline 0.1, whose messages had no tags. No later program can talk to it.
     pub const V1: Self = Self(1);
+    /// Fields and variants are tagged by name, so that later versions can add to them.
     pub const V2: Self = Self(2);
+    /// A collection can be given more replicas.
+    pub const V3: Self = Self(3);
 }
 
 /// The version of a log that has never been told another.
@@ -40,7 +43,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
     /// that nodes can be upgraded one at a time.
-    pub const SUPPORTED: Self = Self { oldest: Version::V2, newest: Version::V2 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V2, newest: Version::V3 };
 
     pub fn overlaps(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

@@ -1,33 +1,58 @@
-//! Every call and stream begins by naming the versions that its sender supports. The receiver refuses it
+//! Every call and stream begins by naming the versions in which its sender can work. The receiver refuses it
 //! unless they have one in common, since the two could otherwise misread each other.
+//!
+//! A node stops offering a version once its cluster has passed it. Otherwise a program that is too old for the
+//! cluster would be let in, fail to decode the newer commands, and wait for ever without saying why.
 
-use std::sync::LazyLock;
-
-use tideline_model::VersionRange;
+use parking_lot::RwLock;
+use tideline_model::{Version, VersionRange};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::{Code, Request, Status};
 
 const HEADER: &str = "tideline-versions";
 
-static OUR_VERSIONS: LazyLock<AsciiMetadataValue> =
-    LazyLock::new(|| VersionRange::SUPPORTED.to_string().parse().expect("a range is ASCII"));
+/// The versions that this node offers to its peers.
+pub(crate) struct Handshake(RwLock<Offer>);
 
-pub(crate) fn add_versions_header<T>(request: &mut Request<T>) {
-    request.metadata_mut().insert(HEADER, OUR_VERSIONS.clone());
+struct Offer {
+    versions: VersionRange,
+    header: AsciiMetadataValue,
 }
 
-pub(crate) fn check_versions<T>(request: &Request<T>, ours: VersionRange) -> Result<(), Status> {
-    // Version 1 had no such header.
-    let theirs = request.metadata().get(HEADER).and_then(|range| range.to_str().ok()).unwrap_or("1-1");
-    if theirs.parse().is_ok_and(|theirs| ours.overlaps(theirs)) {
-        return Ok(());
+impl Offer {
+    fn new(versions: VersionRange) -> Self {
+        Self { versions, header: versions.to_string().parse().expect("a range is ASCII") }
     }
-    Err(Status::failed_precondition(format!(
-        "the caller supports versions {theirs}, and the node it called {ours}"
-    )))
 }
 
-/// Whether a peer has answered with the refusal of [`check_versions`].
+impl Handshake {
+    pub fn new(supported: VersionRange) -> Self {
+        Self(RwLock::new(Offer::new(supported)))
+    }
+
+    pub fn withdraw_versions_before(&self, version: Version) {
+        let mut offer = self.0.write();
+        *offer = Offer::new(VersionRange { oldest: version.max(offer.versions.oldest), ..offer.versions });
+    }
+
+    pub fn add_versions_header<T>(&self, request: &mut Request<T>) {
+        request.metadata_mut().insert(HEADER, self.0.read().header.clone());
+    }
+
+    pub fn check_versions<T>(&self, request: &Request<T>) -> Result<(), Status> {
+        let ours = self.0.read().versions;
+        // Version 1 had no such header.
+        let theirs = request.metadata().get(HEADER).and_then(|range| range.to_str().ok()).unwrap_or("1-1");
+        if theirs.parse().is_ok_and(|theirs| ours.overlaps(theirs)) {
+            return Ok(());
+        }
+        Err(Status::failed_precondition(format!(
+            "the caller supports versions {theirs}, and the node it called {ours}"
+        )))
+    }
+}
+
+/// Whether a peer has answered with the refusal of [`Handshake::check_versions`].
 pub(crate) fn is_refusal(status: &Status) -> bool {
     status.code() == Code::FailedPrecondition
 }
@@ -43,7 +68,7 @@ mod tests {
             if let Some(theirs) = theirs {
                 request.metadata_mut().insert(HEADER, theirs.parse().unwrap());
             }
-            check_versions(&request, "3-4".parse().unwrap())
+            Handshake::new("3-4".parse().unwrap()).check_versions(&request)
         };
         for theirs in ["2-3", "3-4", "4-5", "1-9"] {
             assert!(check(Some(theirs)).is_ok(), "{theirs}");
@@ -53,5 +78,24 @@ mod tests {
         }
         let refusal = check(Some("5-6")).unwrap_err();
         assert_eq!(refusal.message(), "the caller supports versions 5-6, and the node it called 3-4");
+    }
+
+    #[test]
+    fn an_older_program_is_refused_both_ways_once_the_cluster_has_passed_it() {
+        let older = Handshake::new("2-2".parse().unwrap());
+        let newer = Handshake::new("2-3".parse().unwrap());
+        let can_call = |caller: &Handshake, called: &Handshake| {
+            let mut request = Request::new(());
+            caller.add_versions_header(&mut request);
+            called.check_versions(&request).is_ok()
+        };
+        newer.withdraw_versions_before(Version(2));
+        assert!(can_call(&older, &newer) && can_call(&newer, &older));
+        newer.withdraw_versions_before(Version(3));
+        assert!(!can_call(&older, &newer) && !can_call(&newer, &older));
+        assert!(
+            can_call(&newer, &Handshake::new("2-3".parse().unwrap())),
+            "a peer that has yet to hear of it"
+        );
     }
 }

@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::{BoxStream, StreamExt};
-use tideline_model::{NodeId, VersionRange};
+use tideline_model::NodeId;
 use tokio::net::TcpListener;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::handshake::check_versions;
 use crate::outbound::{
     CONNECTION_WINDOW_BYTES, HTTP2_FRAME_BYTES, Links, SENDER_HEADER, STREAM_WINDOW_BYTES,
 };
@@ -57,8 +56,8 @@ pub(crate) struct Inbound {
     pub links: Arc<Links>,
 }
 
-fn sender<T>(request: &Request<T>) -> Result<NodeId, Status> {
-    check_versions(request, VersionRange::SUPPORTED)?;
+fn sender<T>(links: &Links, request: &Request<T>) -> Result<NodeId, Status> {
+    links.handshake.check_versions(request)?;
     let proven = || {
         let claimed = NodeId(request.metadata().get(SENDER_HEADER)?.to_str().ok()?.parse().ok()?);
         tls::belongs_to(request.peer_certs()?.first()?, claimed).then_some(claimed)
@@ -71,7 +70,7 @@ impl Peer for Inbound {
     type FramesStream = BoxStream<'static, Result<Batch, Status>>;
 
     async fn call(&self, request: Request<CallRequest>) -> Result<Response<Reply>, Status> {
-        let from = sender(&request)?;
+        let from = sender(&self.links, &request)?;
         let CallRequest { service, payload } = request.into_inner();
         let service = Service::ALL.into_iter().find(|known| *known as u32 == service);
         let service = service.ok_or_else(|| Status::unimplemented("unknown service"))?;
@@ -85,7 +84,7 @@ impl Peer for Inbound {
         &self,
         request: Request<Streaming<Batch>>,
     ) -> Result<Response<Self::FramesStream>, Status> {
-        let (from, handler) = (sender(&request)?, self.handler.clone());
+        let (from, handler) = (sender(&self.links, &request)?, self.handler.clone());
         let (end, batches) = self.links.accept(from);
         tokio::spawn(async move { end.listen(from, async { Ok(request.into_inner()) }, &*handler).await });
         Ok(Response::new(batches.map(Ok).boxed()))

@@ -20,7 +20,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Version};
 
 pub use local::{LocalHub, LocalNetwork};
 pub use outbound::TlsNetwork;
@@ -58,6 +58,10 @@ pub trait Network: Send + Sync {
 
     /// Says where a node listens. Until then it can't be reached.
     fn introduce(&self, node: NodeId, address: &str);
+
+    /// Says that the cluster is at `version`, so that a peer whose program is older is refused from now on.
+    /// A network whose nodes all run in one process has no such peers.
+    fn refuse_peers_older_than(&self, _version: Version) {}
 
     /// The request may be lost, late, or handled twice.
     async fn call(

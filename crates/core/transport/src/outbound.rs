@@ -11,13 +11,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Version, VersionRange};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Response, Status};
 
+use crate::handshake::Handshake;
 use crate::inbound::{self, Inbound};
 use crate::proto::peer_client::PeerClient;
 use crate::proto::{Batch, CallRequest};
@@ -56,6 +57,7 @@ pub struct TlsNetwork {
 pub(crate) struct Links {
     peers: Mutex<HashMap<NodeId, Peer>>,
     queued_bytes: Arc<AtomicUsize>,
+    pub handshake: Handshake,
 }
 
 #[derive(Default)]
@@ -130,7 +132,8 @@ impl TlsNetwork {
 
     pub fn on(me: NodeId, listener: TcpListener, credentials: Credentials) -> Arc<Self> {
         let (listener, runtime) = (Mutex::new(Some(listener)), Handle::current());
-        let links = Arc::new(Links { peers: Mutex::default(), queued_bytes: Arc::default() });
+        let handshake = Handshake::new(VersionRange::SUPPORTED);
+        let links = Arc::new(Links { peers: Mutex::default(), queued_bytes: Arc::default(), handshake });
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
@@ -165,7 +168,7 @@ impl TlsNetwork {
 
     fn with_headers<T>(&self, message: T) -> Request<T> {
         let mut request = Request::new(message);
-        handshake::add_versions_header(&mut request);
+        self.links.handshake.add_versions_header(&mut request);
         request.metadata_mut().insert(SENDER_HEADER, self.me.0.into());
         request
     }
@@ -228,6 +231,10 @@ impl Network for TlsNetwork {
         if peer.address != address {
             *peer = Peer { address: address.to_owned(), ..Peer::default() };
         }
+    }
+
+    fn refuse_peers_older_than(&self, version: Version) {
+        self.links.handshake.withdraw_versions_before(version);
     }
 
     async fn call(

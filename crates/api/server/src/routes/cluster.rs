@@ -124,7 +124,7 @@ fn shards(cluster_state: &ClusterState) -> Vec<ShardBody> {
             last_write: shard.last_write().0,
             replicas: shard.replicas.iter().map(replica).collect(),
             moving: shard.moving.map(|moving| MoveBody {
-                from: name_of(cluster_state, moving.from),
+                from: moving.from.map(|node| name_of(cluster_state, node)),
                 to: name_of(cluster_state, moving.to.node),
             }),
         })

@@ -2,7 +2,8 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
-    AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, Secret, TextRole, parse,
+    AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, RaiseReplicas, Secret, TextRole,
+    parse,
 };
 use tideline_model::{Error, Result};
 use tideline_state::{Collection, CollectionSpec};
@@ -64,6 +65,23 @@ pub async fn add_attributes(
     let (AddAttributes { attributes }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     Ok(json(&described(&app, &*app.node.add_attributes(&name, attributes.0).await?)))
+}
+
+/// Give a collection more replicas
+///
+/// They are copied in the background, and `GET /v1/cluster` shows how far that is. The present number is fine,
+/// and a lower one is a conflict. So is a higher one, until every node supports cluster version 3.
+#[utoipa::path(put, path = "/v1/collections/{name}/replicas", params(("name" = String, Path)),
+    request_body = RaiseReplicas, responses((status = 200, body = CollectionBody)))]
+pub async fn raise_replicas(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Reply {
+    let (RaiseReplicas { replicas }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
+    Ok(json(&described(&app, &*app.node.raise_replicas(&name, replicas).await?)))
 }
 
 /// Describe a collection

@@ -49,6 +49,7 @@ pub fn router(app: Arc<App>) -> Router {
             collections::describe,
             collections::remove
         ))
+        .routes(routes!(collections::raise_replicas))
         .routes(routes!(documents::write))
         .routes(routes!(documents::patch))
         .routes(routes!(documents::read))

@@ -20,7 +20,10 @@ pub async fn run(Arguments { json, via }: Arguments) -> Result<()> {
         return Ok(print_json(&cluster)?);
     }
     let replicas = nodes.insist(|node| async move { node.replicas().await }).await?;
-    println!("As {} knows it, at log position {}", cluster.node, cluster.position);
+    println!(
+        "As {} knows it, at log position {} and cluster version {}",
+        cluster.node, cluster.position, cluster.version
+    );
     print_upgrade(&cluster);
     if let Some(reason) = &cluster.waiting_for {
         println!("{} is not ready. It waits for: {reason}", cluster.node);
@@ -69,7 +72,10 @@ fn node_rows(cluster: &ClusterBody, replicas: &ReplicasBody) -> impl Iterator<It
 fn shard_rows(cluster: &ClusterBody) -> impl Iterator<Item = [String; 5]> {
     cluster.shards.iter().map(|shard| {
         let replicas = shard.replicas.iter().map(|replica| &*replica.node).collect::<Vec<_>>().join(" ");
-        let moving = shard.moving.as_ref().map(|moving| format!("{} to {}", moving.from, moving.to));
+        let moving = shard.moving.as_ref().map(|moving| match &moving.from {
+            Some(from) => format!("{from} to {}", moving.to),
+            None => format!("adding {}", moving.to),
+        });
         let (number, last_write) = (shard.shard.to_string(), shard.last_write.to_string());
         [shard.collection.clone(), number, last_write, replicas, moving.unwrap_or_default()]
     })

@@ -10,7 +10,7 @@ use crate::via::Via;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make one. Attributes can be added later, and nothing else can change
+    /// Make one. Attributes and replicas can be added later, and nothing else can change
     Create(Create),
     /// Add attributes to one. Earlier documents have no value for them
     AddAttributes {
@@ -18,6 +18,14 @@ pub enum Command {
         /// KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or `text`
         #[arg(required = true, value_name = "NAME:KIND", value_delimiter = ',', value_parser = attribute)]
         attributes: Vec<(String, AttributeKind)>,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Give each of its shards more replicas. They are copied in the background, as `status` shows
+    RaiseReplicas {
+        name: String,
+        /// How many each shard should have in all. It can't be lowered again
+        replicas: u32,
         #[command(flatten)]
         output: Output,
     },
@@ -84,6 +92,11 @@ pub async fn run(command: Command) -> Result<()> {
             let (name, attributes) = (&name, &each_once(attributes)?);
             let add = |node: Client| async move { node.add_attributes(name, attributes.clone()).await };
             output.print(output.via.failover()?.insist(add).await?)
+        }
+        Command::RaiseReplicas { name, replicas, output } => {
+            let name = &name;
+            let raise = |node: Client| async move { node.raise_replicas(name, replicas).await };
+            output.print(output.via.failover()?.insist(raise).await?)
         }
         Command::List(Output { json, via }) => {
             let all = via.failover()?.insist(|node| async move { node.collections().await }).await?;

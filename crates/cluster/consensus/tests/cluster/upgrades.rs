@@ -45,5 +45,5 @@ async fn a_node_may_go_back_until_something_new_has_been_used() {
     }
     install(&mut cluster, 2, TODAY).await;
     assert!(cluster.log(1).commit(Command::RaiseVersion(NEXT)).await.unwrap().is_err());
-    assert_eq!(cluster.log(2).read_index().await.unwrap().version(), TODAY);
+    assert_eq!(cluster.log(2).read_index().await.unwrap().version(), VersionRange::SUPPORTED.oldest);
 }

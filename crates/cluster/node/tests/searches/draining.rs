@@ -1,7 +1,7 @@
 //! New collections while nodes are being drained.
 
 use tideline_model::ErrorCode;
-use tideline_state::{CollectionSpec, Origin};
+use tideline_state::{CollectionSpec, Command, Origin};
 
 use crate::cluster::{CASES, Cluster, SHARDS};
 
@@ -27,4 +27,17 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
     assert_eq!(restore.await.err().map(|error| error.code), Some(ErrorCode::NoQuorum));
     node.drain_node(&name, false).await.unwrap();
     assert_eq!(create("a", None).await, Ok(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_that_overtakes_a_creation_costs_it_no_replica() {
+    let cluster = Cluster::start(1, 3).await;
+    let node = &cluster.nodes[0];
+    let cluster_state = node.log.read_index().await.unwrap();
+    let drain = Command::DrainNode { node: cluster_state.nodes().last().unwrap().spec.id, draining: true };
+    let spec = CollectionSpec { name: "a".into(), ..CollectionSpec::default() };
+    // The creation reads the cluster's state before the drain is committed, and is itself committed after it.
+    let (created, drained) = tokio::join!(biased; node.create_collection(spec), node.log.commit(drain));
+    drained.unwrap().unwrap();
+    assert_eq!(created.map(|it| it.replicas).map_err(|error| error.code), Err(ErrorCode::NoQuorum));
 }

@@ -396,7 +396,7 @@ impl World {
     }
 
     fn delete(&mut self, scenario: &Scenario, id: NodeId) -> Option<()> {
-        let is_leaving = self.shard().moving.is_some_and(|moving| moving.from == id);
+        let is_leaving = self.shard().moving.is_some_and(|moving| moving.from == Some(id));
         let is_hasty = is_leaving && scenario.lacks(Rule::DeleteOnlyWhenTold);
         (self.shard().holder(id).is_none() || is_hasty).then_some(())?;
         let node = self.node(id);

@@ -2,6 +2,7 @@
 
 mod edges;
 mod replay;
+mod replica_count;
 mod retention;
 
 use std::collections::{BTreeMap, BTreeSet};

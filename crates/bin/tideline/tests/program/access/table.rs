@@ -47,6 +47,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}"),
     ("111 3y 33y 33y 33 3 3", "PUT /v1/collections/{name}"),
     ("111 3y 33y 33y 33 3 3", "PATCH /v1/collections/{name}"),
+    ("111 3y 33y 333 33 3 3", "PUT /v1/collections/{name}/replicas"),
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents"),
     ("111 3y yyy yyy yy 3 3", "GET /v1/collections/{name}/documents/{id}"),
     ("111 3y yyy yyy yy 3 3", "POST /v1/collections/{name}/search"),

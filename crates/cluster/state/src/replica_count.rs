@@ -1,0 +1,92 @@
+//! How many replicas a collection has: the number that it is created with, and how that is raised later.
+
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Snapshot};
+
+use crate::{ClusterState, CollectionSpec, Move, NodeState, Outcome, Refusal, ReplicaAssignment, ShardRef};
+
+pub(crate) const DEFAULT_REPLICAS: u32 = 3;
+
+impl ClusterState {
+    /// The number of replicas to put in the command that creates this collection. It is spelled out, because
+    /// the rule's own default counts only the nodes that are not draining when the command is applied.
+    ///
+    /// Fails with `no_quorum` if the creation would be refused only because nodes are starting or draining.
+    pub fn replicas_for(&self, spec: &CollectionSpec) -> Result<Option<u32>, Error> {
+        if self.names.contains_key(&spec.name) {
+            return Ok(spec.replicas);
+        }
+        if self.nodes.is_empty() {
+            // The log works a moment before its first node is in it.
+            return Err(Error::new(ErrorCode::NoQuorum, "the cluster is starting, and has no nodes yet"));
+        }
+        let all = self.count_nodes(NodeState::may_hold_replicas);
+        let free = self.count_nodes(NodeState::takes_replicas);
+        let wanted = spec.replicas.unwrap_or(all.min(DEFAULT_REPLICAS));
+        if free < wanted && wanted <= all {
+            let message =
+                format!("{wanted} replicas need as many nodes, but {} of {all} are draining", all - free);
+            return Err(Error::new(ErrorCode::NoQuorum, message));
+        }
+        Ok(Some(wanted))
+    }
+
+    /// Whether [`crate::Command::RaiseReplicas`] would change anything, or why it would be refused.
+    pub fn would_raise_replicas(&self, id: CollectionId, replicas: u32) -> Result<bool, Error> {
+        let collection = self.collection_by_id(id)?;
+        collection.require_whole()?;
+        if replicas == collection.replicas {
+            return Ok(false);
+        }
+        if replicas < collection.replicas {
+            let message = format!(
+                "{} has {} replicas, and the number can't be lowered",
+                collection.name, collection.replicas
+            );
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        let nodes = self.count_nodes(NodeState::may_hold_replicas);
+        if replicas > nodes {
+            return Err(Error::invalid(format!("replicas: must be at most {nodes}, the number of nodes")));
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn raise_replicas(&mut self, at: Snapshot, id: CollectionId, replicas: u32) -> Outcome {
+        if !self.would_raise_replicas(id, replicas)? {
+            return Ok(self.position);
+        }
+        let collection = self.collection_mut(id);
+        collection.replicas_at_creation.get_or_insert(collection.replicas);
+        collection.replicas = replicas;
+        Ok(at)
+    }
+
+    /// Whether the shard has fewer replicas than its collection should have. One that is being added doesn't count.
+    pub(crate) fn lacks_replicas(&self, key: ShardRef) -> bool {
+        let wanted = self.collections.get(&key.collection).map(|collection| collection.replicas as usize);
+        self.shard(key).map(|shard| shard.replicas.len()) < wanted
+    }
+
+    pub(crate) fn add_replica(
+        &mut self,
+        at: Snapshot,
+        key: ShardRef,
+        placed_at: Snapshot,
+        to: NodeId,
+    ) -> Outcome {
+        let shard = self.placed_shard(key, placed_at)?;
+        self.known_node(to)?;
+        if !self.lacks_replicas(key) {
+            return Err(Refusal::Outdated);
+        }
+        if shard.replicas.iter().any(|replica| replica.node == to) {
+            return Err(Error::invalid(format!("{key} is on node {to} already")).into());
+        }
+        let to = ReplicaAssignment { node: to, since: at, durable: None };
+        Ok(self.set_move(at, key, Some(Move { from: None, to, through: shard.last_write() })))
+    }
+
+    pub(crate) fn count_nodes(&self, counts: fn(&NodeState) -> bool) -> u32 {
+        self.nodes().filter(|node| counts(node)).count() as u32
+    }
+}

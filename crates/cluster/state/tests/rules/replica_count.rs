@@ -1,0 +1,86 @@
+//! Giving a collection more replicas.
+
+use super::*;
+
+impl Story {
+    fn raise_replicas(&mut self, replicas: u32) -> Outcome {
+        self.log(&Command::RaiseReplicas { collection: self.cases().id, replicas })
+    }
+
+    fn addition_of(&self, node: u32) -> Command {
+        Command::AddReplica { shard: self.key(), placed_at: self.shard().placed_at, to: NodeId(node) }
+    }
+}
+
+/// Five nodes, and one shard on the first `replicas` of them.
+fn story_with(replicas: u32) -> Story {
+    let mut story = Story::with_nodes([(0, 0); 5]);
+    story.create(Some(1), Some(replicas)).unwrap();
+    story
+}
+
+#[test]
+fn the_number_of_replicas_rises_up_to_the_number_of_nodes_and_never_falls() {
+    let mut story = story_with(2);
+    assert_eq!(code(story.raise_replicas(6)), ErrorCode::InvalidRequest);
+    let raised = story.raise_replicas(3);
+    assert_eq!(story.raise_replicas(3), raised, "a repeat changes nothing");
+    story.raise_replicas(5).unwrap();
+    assert_eq!(code(story.raise_replicas(3)), ErrorCode::Conflict);
+    assert_eq!(story.cases().replicas, 5);
+    for (asked, is_fine) in [(1, false), (2, true), (3, false), (5, true)] {
+        assert_eq!(story.create(Some(1), Some(asked)).is_ok(), is_fine, "creating it again with {asked}");
+    }
+}
+
+#[test]
+fn a_replica_is_added_only_to_a_shard_that_lacks_one() {
+    let mut story = story_with(1);
+    assert_eq!(story.log(&story.addition_of(2)), Err(Refusal::Outdated));
+    story.raise_replicas(2).unwrap();
+    assert_eq!(code(story.log(&story.addition_of(1))), ErrorCode::InvalidRequest);
+    assert_eq!(code(story.log(&story.addition_of(9))), ErrorCode::NotFound);
+    let addition = story.addition_of(2);
+    story.log(&addition).unwrap();
+    assert_eq!(story.log(&addition), Err(Refusal::Outdated));
+    story.report(1, Snapshot(0));
+    story.report(2, Snapshot(0));
+    assert_eq!(story.replicas(), [1, 2]);
+    assert_eq!(story.log(&story.addition_of(3)), Err(Refusal::Outdated));
+}
+
+#[test]
+fn while_a_replica_is_added_a_write_needs_a_majority_of_the_old_set_and_of_the_new() {
+    for old in 1..=4 {
+        let mut story = story_with(old);
+        story.raise_replicas(old + 1).unwrap();
+        story.log(&story.addition_of(old + 1)).unwrap();
+        for subset in 0..1u32 << (old + 1) {
+            let holders: Vec<u32> = (1..=old + 1).filter(|node| subset >> (node - 1) & 1 == 1).collect();
+            let of_old = holders.iter().filter(|&&node| node <= old).count() as u32;
+            let is_enough = 2 * of_old > old && 2 * holders.len() as u32 > old + 1;
+            assert_eq!(story.write_on(&holders).is_ok(), is_enough, "{holders:?} of {old} and one more");
+        }
+    }
+}
+
+#[test]
+fn a_replica_counts_as_added_once_it_and_a_majority_of_the_larger_set_have_the_earlier_writes() {
+    let mut story = story_with(3);
+    let written = story.write_on(&[1, 2]).unwrap();
+    story.raise_replicas(4).unwrap();
+    story.log(&story.addition_of(4)).unwrap();
+    story.report(4, written);
+    story.report(1, written);
+    assert_eq!(story.replicas(), [1, 2, 3], "two of four are no majority");
+    story.report(2, written);
+    assert_eq!(story.replicas(), [1, 2, 3, 4]);
+    assert_eq!(story.write_on(&[1, 2]), Err(Refusal::TooFewCopies(ShardId(0))));
+}
+
+#[test]
+fn both_commands_wait_for_version_3() {
+    let story = story_with(1);
+    let raise = Command::RaiseReplicas { collection: story.cases().id, replicas: 2 };
+    assert_eq!([raise.since(), story.addition_of(2).since()], [tideline_model::Version::V3; 2]);
+}
