@@ -8,7 +8,7 @@ FROM debian:bookworm-slim
 RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates curl \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --uid 10001 tideline && install --directory --owner tideline /data
-COPY --from=build /source/target/release/tideline /usr/local/bin/
+COPY --from=build /source/target/release/tideline /source/target/release/tideline-lab /usr/local/bin/
 USER 10001
 WORKDIR /data
 VOLUME /data

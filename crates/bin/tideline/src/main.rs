@@ -1,7 +1,5 @@
 //! The command line. Each subcommand has a module; `docs/reference/commands.md` describes them.
 
-mod bench;
-mod chaos;
 mod cluster;
 mod custody;
 mod data;
@@ -16,13 +14,14 @@ mod table;
 mod tuning;
 mod via;
 
+use std::ffi::OsString;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use tideline_client::Failure;
+use tideline_cli::{LogArguments, exit_code, prepare_process, run_in_lab};
 
-use crate::process::{LogFormat, block_on};
+use crate::process::block_on;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,9 +32,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Arguments {
     #[command(subcommand)]
     command: Command,
-    /// How to write the log. TIDELINE_LOG sets its level, such as `debug`
-    #[arg(long, global = true, env = "TIDELINE_LOG_FORMAT", default_value = "text")]
-    log_format: LogFormat,
+    #[command(flatten)]
+    log: LogArguments,
 }
 
 #[derive(Subcommand)]
@@ -59,17 +57,25 @@ enum Command {
     #[command(flatten)]
     Custody(custody::Command),
     /// Measure searches a second per core, and check the answers
-    Bench(Box<bench::Arguments>),
+    Bench(LabArguments),
     /// Check the promises while nodes fail
-    #[command(subcommand)]
-    Chaos(chaos::Command),
+    Chaos(LabArguments),
     /// Print a script that completes these commands in your shell
     Completions { shell: clap_complete::Shell },
 }
 
+// Anything is accepted here, even `--help`, because `tideline-lab` parses the command line again.
+#[derive(clap::Args)]
+#[command(disable_help_flag = true)]
+struct LabArguments {
+    /// Passed on to tideline-lab. Use --help to list them
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
+}
+
 fn main() -> ExitCode {
-    let Arguments { command, log_format } = Arguments::parse();
-    process::prepare(log_format);
+    let Arguments { command, log } = Arguments::parse();
+    prepare_process(log);
     let outcome = match command {
         Command::Demo(arguments) => block_on(None, demo::run(arguments)),
         Command::Serve(arguments) => serve::run(arguments),
@@ -79,24 +85,10 @@ fn main() -> ExitCode {
         Command::Cluster(command) => block_on(None, cluster::run(command)),
         Command::Key(command) => block_on(None, key::run(command)),
         Command::Custody(command) => block_on(None, custody::run(command)),
-        Command::Bench(arguments) => block_on(None, bench::run(*arguments)),
-        Command::Chaos(command) => block_on(None, chaos::run(command)),
+        Command::Bench(_) | Command::Chaos(_) => run_in_lab(),
         Command::Completions { shell } => print_completions(shell),
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        // The reader of the output has seen enough, as `head` does.
-        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
-            ExitCode::FAILURE
-        }
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            if let Some(Failure::NotSent(_)) = error.downcast_ref() {
-                eprintln!("{}", via::HOW_TO_REACH);
-            }
-            ExitCode::FAILURE
-        }
-    }
+    exit_code(outcome)
 }
 
 fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {

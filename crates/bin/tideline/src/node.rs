@@ -2,6 +2,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use tideline_cli::stop_signal;
 use tideline_launcher::{Access, Member, NodeFile};
 use tideline_node::{Config, Node};
 use tideline_runtime::RealDisk;
@@ -11,7 +12,7 @@ use tideline_transport::TlsNetwork;
 
 use crate::door;
 use crate::models::ModelFlags;
-use crate::process::{block_on, stop_signal};
+use crate::process::block_on;
 use crate::tuning::Tuning;
 
 #[derive(clap::Args)]

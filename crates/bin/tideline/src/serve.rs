@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use tideline_cli::stop_signal;
 use tideline_launcher::Access;
 use tideline_model::NodeId;
 use tideline_node::{Config, Node};
@@ -12,7 +13,7 @@ use tideline_transport::LocalHub;
 
 use crate::door;
 use crate::models::ModelFlags;
-use crate::process::{block_on, stop_signal};
+use crate::process::block_on;
 use crate::tuning::Tuning;
 
 #[derive(clap::Args)]

@@ -1,4 +1,5 @@
 //! Runs both commands as a user would. Nothing here depends on how fast the machine is.
+//! `bench` needs `tideline-lab`, which `cargo build` and `cargo test` make, but `-p tideline` does not.
 
 use std::path::Path;
 

@@ -1,4 +1,5 @@
 //! Short runs of `tideline chaos` on real processes.
+//! They need `tideline-lab`, which `cargo build` and `cargo test` make, but `-p tideline` does not.
 
 use std::process::Command;
 

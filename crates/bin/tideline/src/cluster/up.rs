@@ -3,10 +3,9 @@ use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::{Result, ensure};
+use tideline_cli::stop_signal;
 use tideline_launcher::{LocalCluster, Security};
 use tokio::signal::unix::{SignalKind, signal};
-
-use crate::process::stop_signal;
 
 #[derive(clap::Args)]
 pub struct Arguments {

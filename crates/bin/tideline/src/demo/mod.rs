@@ -1,13 +1,15 @@
 //! The first thing that a newcomer runs: a cluster, a sample case, and answers shown to be exact.
 
+mod load;
 mod stand_in;
 
 use std::path::PathBuf;
 use std::pin::pin;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use tideline_bench::Target;
-use tideline_client::{Client, SearchOptions};
+use tideline_cli::stop_signal;
+use tideline_client::{Client, CollectionSettings, SearchOptions};
 use tideline_corpus::litigation;
 use tideline_launcher::LocalCluster;
 use tideline_model::{
@@ -16,7 +18,6 @@ use tideline_model::{
 use tideline_reference::History;
 
 use crate::cluster::up::supervise;
-use crate::process::stop_signal;
 use crate::via::DEFAULT_PORT;
 
 const NODES: usize = 3;
@@ -72,16 +73,19 @@ async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
         println!("  {}  {}  pid {}", node.name, node.url, node.pid);
     }
     let reference = tokio::task::spawn_blocking(move || reference(documents));
-    let target = Target::new(cluster.clients(), COLLECTION).await?;
-    target.create(litigation::schema(), Some(SHARDS), Some(NODES as u32)).await?;
-    let took = tideline_bench::load(&target, 0..documents, litigation::document).await?;
+    let clients = cluster.clients();
+    let settings = CollectionSettings::new(litigation::schema(), Some(SHARDS), Some(NODES as u32));
+    clients[0].create_collection(COLLECTION, &settings).await?;
+    let started = Instant::now();
+    load::load(&clients, COLLECTION, documents).await?;
+    let took = started.elapsed();
     println!("Loaded {documents} emails and memos of an invented company into {SHARDS} shards in {took:.1?}");
     println!(
         "Its embeddings come from a stand-in, not from a language model: a short list of words that mean \
          much the same.\nThat is enough for this case. For your own documents, see docs/guides/search-by-meaning.md."
     );
     let reference = reference.await??;
-    for ((title, search), client) in searches()?.into_iter().zip(cluster.clients()) {
+    for ((title, search), client) in searches()?.into_iter().zip(clients) {
         println!("\n{title}");
         show_search(&client, search, &reference).await?;
     }

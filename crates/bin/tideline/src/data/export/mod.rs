@@ -107,7 +107,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let Summary { snapshot, count, hits } = tokio::select! {
         summary = pages.read(limit.unwrap_or(u64::MAX), keep) => summary?,
-        () = crate::process::stop_signal()? => anyhow::bail!("interrupted; nothing was exported"),
+        () = tideline_cli::stop_signal()? => anyhow::bail!("interrupted; nothing was exported"),
     };
     writer.finish()?;
     receipts.as_file().sync_all()?;

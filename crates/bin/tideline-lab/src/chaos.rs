@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tideline_chaos::{Load, strike};
+use tideline_cli::{server_program, stop_signal};
 use tideline_launcher::LocalCluster;
 use tokio::sync::oneshot;
-
-use crate::process::stop_signal;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -68,7 +67,7 @@ pub async fn run(command: Command) -> Result<()> {
 
 async fn run_locally(nodes: u16, folder: &Path, load: LoadArguments) -> Result<()> {
     let (LoadArguments { seed, seconds, rate }, stop) = (load, stop_signal()?);
-    let mut cluster = LocalCluster::start(&std::env::current_exe()?, folder, nodes.into()).await?;
+    let mut cluster = LocalCluster::start(&server_program()?, folder, nodes.into()).await?;
     let urls: Vec<_> = cluster.nodes().iter().map(|node| node.url.clone()).collect();
     let record = folder.join("record.zst");
     let (heal, healed) = oneshot::channel::<()>();

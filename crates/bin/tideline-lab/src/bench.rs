@@ -1,3 +1,5 @@
+//! `tideline bench`: its options, and the cluster and corpus that they describe. See `docs/bench.md`.
+
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -6,13 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_bench::{Bench, Greed, Target, check_records, load};
+use tideline_cli::{Login, server_program, stop_signal};
 use tideline_client::{Client, Protocol};
 use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
 use tideline_launcher::LocalCluster;
-
-use crate::process::stop_signal;
-
-use crate::via::Login;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -153,7 +152,7 @@ async fn connect_and_measure(arguments: Arguments) -> Result<()> {
     }
     let scratch = tempfile::tempdir()?;
     let folder = data.as_deref().unwrap_or(scratch.path());
-    let mut cluster = LocalCluster::start(&std::env::current_exe()?, folder, nodes.get()).await?;
+    let mut cluster = LocalCluster::start(&server_program()?, folder, nodes.get()).await?;
     let clients = cluster.clients().into_iter().map(with_protocol).collect::<Result<_>>()?;
     let outcome = measure(clients, arguments).await;
     for (node, status) in cluster.reap() {
