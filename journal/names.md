@@ -42,3 +42,26 @@ different things in different crates. Each word now has one meaning.
 | | `Client`, `Fault`, `Leaders`, life | `Requester`, `AttemptFault`, `CutoffEstimator`, boot id |
 | | patience, a patient round | timeout, a round with long timeouts |
 | `node` | notary, custody, `Writer` | `ReceiptSigner`, retention, `WriteTarget` |
+
+## The engine, the API and the programs
+
+| crate | old | new |
+|---|---|---|
+| `model` | admit, `admit_search` and the like | validate, `validate_search`. Only the scheduler admits now |
+| | wall, `Wall`, binds | access filter, `AccessFilter`, is enforced in |
+| | `Selection`, `Rise`, `Side`, `Reported`, `Members`, `Role` | `TallySelection`, `CutoffChange`, `RankingKind`, `ReportResult`, `FamilySet`, `AccessRole` |
+| `reference` | `Census`, `Contest`, `Relatives`, `Counter` | `StatisticsCollector`, `HitCollector`, `RelatedCollector`, `ReportCounter` |
+| `index` | `Shard`, `Listing`, `Export`, `Import` | `ShardStore`, `FileListing`, `CheckpointExport`, `CheckpointImport` |
+| | `Needs`, `Prepared`, `Sieve`, `Claim` | `RewriteCost`, `PreparedWrite`, `AttributeFilter`, `RewriteGuard` |
+| | mark, strays, foreign | `Tombstone`, orphans, untrusted |
+| `postings` | `Marks`, `Pace`, `Draft`, `Formula` | `DocSetBuilder`, `Pacer`, `UnpackedPostings`, `TermScorer` |
+| | `Entry`, `Block`, `Batch`, a dictionary's mark | `TermEntry`, `DecodedBlock`, `ScoreBuffers` or `CandidateBatch`, sample |
+| `server` | door, port, gate, need | `HttpOptions`, `Listener`, `auth`, `Permission` |
+| | `Budget`, `Answers`, `Refusal`, `Visit` | `BodyMemory`, `ResponseMemory`, `ErrorResponse`, `AuthenticatedRequest` |
+| `client` | patience, insist, custody | timeout, `with_retries`, retention |
+| `archive` | `Head`, `Tally`, `Corpus`, `Packer`, `Copied` | `ChainHead`, `DocumentCounts`, `SnapshotReader`, `RunWriter`, `BackupSummary` |
+| `tideline` | via, door, custody, stand-in | connection, `http`, `records`, toy model |
+| `bench` | door, `Greed`, `Step`, hold | entry node, `GreedyWorkload`, `RateStep`, `run_step` |
+| `chaos` | errand, strike, sighting, witness | `Action`, inject a fault, `NodeObservation`, marker document |
+| | `Caller`, `Client`, `Request`, `Reply`, `Truth` | `RecordingClient`, `VirtualUser`, `ApiCall`, `ApiReply`, `ExpectedCollections` |
+| `corpus` | `Dice` | `SeededRng` |

@@ -150,8 +150,8 @@ def test_completions_know_the_commands(cluster, shell):
 
 
 def test_a_key_with_a_forced_filter_exports_its_part_and_can_rerun_it(cluster, cases):
-    wall = json.dumps({"eq": {"custodian": "c1"}})
-    key = cluster.run("key", "create", "outside-counsel", "--role=read", "--filter", wall).strip()
+    access_filter = json.dumps({"eq": {"custodian": "c1"}})
+    key = cluster.run("key", "create", "outside-counsel", "--role=read", "--filter", access_filter).strip()
     cluster.run("export", "cases", "-o", "out.jsonl", "--page-size=400", "--key", key)
     assert [row["attributes"]["custodian"] for row in rows("out.jsonl")] == ["c1"] * 1000
     cluster.run("rerun", "out.jsonl.receipts.jsonl", "--key", key)

@@ -17,7 +17,7 @@ mod x86 {
 
     use anyhow::{Result, ensure};
     use serde_json::{Value, json};
-    use tideline_corpus::Dice;
+    use tideline_corpus::SeededRng;
 
     /// A lane holds four dimensions of one row, so no sum crosses lanes.
     const STEPS: usize = 768 / 4;
@@ -46,8 +46,8 @@ mod x86 {
         rows: usize,
         any_above: impl Fn(&Panel<ROWS>, &[Query; AT_ONCE]) -> bool,
     ) -> f64 {
-        let mut dice = Dice::new(&[0]);
-        let mut word = |_| dice.below(1 << 32) as i32;
+        let mut rng = SeededRng::new(&[0]);
+        let mut word = |_| rng.below(1 << 32) as i32;
         let queries: Vec<Query> = (0..QUERIES).map(|_| std::array::from_fn(&mut word)).collect();
         let panel = |_| Panel(std::array::from_fn(|_| std::array::from_fn(&mut word)));
         let panels: Vec<_> = (0..rows / ROWS).map(panel).collect();

@@ -16,7 +16,7 @@ use tantivy::schema::{Field, IndexRecordOption, Schema, TextFieldIndexing, TextO
 use tantivy::{Index, IndexWriter, Searcher, Term, doc};
 use tideline_corpus::Corpus;
 use tideline_runtime::RealDisk;
-use tideline_index::{Settings, Shard};
+use tideline_index::{Settings, ShardStore};
 use tideline_model::{NoAdvice, Ranking, ShardQuery, TextQuery, analyzer};
 use tideline_scan::Engine;
 
@@ -45,7 +45,7 @@ pub fn index_with_tantivy(corpus: &Corpus, folder: &Path) -> Result<Value> {
 /// Milliseconds a search: the mean over the queries of the best of a few turns, taken alternately.
 pub async fn compare(corpus: &Corpus, shard: PathBuf, tantivy: &Path) -> Result<Value> {
     let (parent, name) = (shard.with_file_name(""), shard.file_name().unwrap_or_default().to_string_lossy());
-    let shard = Shard::open(Arc::new(RealDisk::open(parent)?), &name, corpus.schema(), Settings::default())?;
+    let shard = ShardStore::open(Arc::new(RealDisk::open(parent)?), &name, corpus.schema(), Settings::default())?;
     let (engine, rival) = (Engine::new(1), Index::open_in_dir(tantivy)?.reader()?.searcher());
     let mut figures = Map::new();
     for (words, with_stop_words) in [false, true].into_iter().flat_map(|with| [2, 5, 12].map(|n| (n, with))) {
@@ -74,7 +74,7 @@ async fn timed(search: impl Future<Output = Result<usize>>) -> Result<(usize, f6
     Ok((search.await?, start.elapsed().as_secs_f64() * 1e3))
 }
 
-async fn ask_tideline(shard: &Shard, engine: &Engine, text: &TextQuery, limit: u32) -> Result<usize> {
+async fn ask_tideline(shard: &ShardStore, engine: &Engine, text: &TextQuery, limit: u32) -> Result<usize> {
     let view = shard.view(shard.applied());
     let (statistics, ranking) = (view.statistics(text)?, Ranking::Text(text.clone()));
     let query = ShardQuery { ranking, statistics, filter: None, after: None, limit, count: false };

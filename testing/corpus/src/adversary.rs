@@ -14,7 +14,7 @@ use tideline_model::{
 };
 
 use self::attributes::{ADDED, ATTRIBUTES};
-use crate::dice::{Dice, Zipf};
+use crate::rng::{SeededRng, Zipf};
 
 /// Commonest first. Several are prefixes of others, and some differ only before analysis.
 const WORDS: [&str; 28] = [
@@ -73,7 +73,7 @@ impl Limits {
 /// Its writes and searches are already admitted by its schema.
 #[derive(Clone, Debug)]
 pub struct Adversary {
-    dice: Dice,
+    rng: SeededRng,
     schema: Schema,
     limits: Limits,
     words: Zipf,
@@ -88,17 +88,17 @@ impl Adversary {
     }
 
     pub fn with_limits(seed: u64, limits: Limits) -> Self {
-        let mut dice = Dice::new(&[seed]);
+        let mut rng = SeededRng::new(&[seed]);
         let schema = Schema {
             model: None,
-            dimensions: Some(*dice.pick(&[1, 2, 3, 8, 16, 17, 33, 64, 70])),
-            metric: *dice.pick(&[Metric::Dot, Metric::Cosine]),
+            dimensions: Some(*rng.pick(&[1, 2, 3, 8, 16, 17, 33, 64, 70])),
+            metric: *rng.pick(&[Metric::Dot, Metric::Cosine]),
             attributes: ATTRIBUTES.map(|(name, kind)| (name.to_owned(), kind)).into(),
-            cluster_by: dice
+            cluster_by: rng
                 .pick(&[None, Some("matter"), Some("matter"), Some("date"), Some("privileged")])
                 .map(str::to_owned),
         };
-        Self { favourites: dice.roll(), dice, schema, limits, words: Zipf::new(WORDS.len() as u64, 2.0) }
+        Self { favourites: rng.next_u64(), rng, schema, limits, words: Zipf::new(WORDS.len() as u64, 2.0) }
     }
 
     pub fn schema(&self) -> &Schema {
@@ -106,60 +106,60 @@ impl Adversary {
     }
 
     /// For the caller's own choices, such as when to merge.
-    pub fn dice(&mut self) -> &mut Dice {
-        &mut self.dice
+    pub fn rng(&mut self) -> &mut SeededRng {
+        &mut self.rng
     }
 
     /// At least one change. A fifth are deletes, of absent ids too.
     pub fn write(&mut self) -> Write {
-        let size = 1 + self.dice.below(self.limits.changes_per_write);
+        let size = 1 + self.rng.below(self.limits.changes_per_write);
         let mut seen = BTreeSet::new();
         let mut changes = Vec::new();
         for _ in 0..size {
             let id = self.id();
             if seen.insert(id.clone()) {
-                changes.push(if self.dice.percent(20) {
+                changes.push(if self.rng.percent(20) {
                     Change::Delete(id)
                 } else {
                     Change::Upsert(self.document(id))
                 });
             }
         }
-        self.schema.admit_write(Write { changes }).expect("the adversary keeps to the limits")
+        self.schema.validate_write(Write { changes }).expect("the adversary keeps to the limits")
     }
 
     /// A search with any ranking and filter that a shard can answer by itself, and with no snapshot.
     pub fn search(&mut self) -> Search {
-        let mut k = *self.dice.pick(&[1, 1, 2, 3, 3, 5, 10, 10, 30, 200, Search::MAX_K]);
+        let mut k = *self.rng.pick(&[1, 1, 2, 3, 3, 5, 10, 10, 30, 200, Search::MAX_K]);
         let query = self.query();
         if let Query::Rrf(rrf) = &query {
             k = k.min(rrf.window);
         }
-        let mut flag = || self.dice.percent(10);
+        let mut flag = || self.rng.percent(10);
         let include = Include { text: flag(), attributes: flag(), vector: flag(), highlights: flag() };
-        let filter = self.dice.percent(50).then(|| self.filter());
-        let after = self.dice.percent(15).then(|| self.key_among(&[]));
+        let filter = self.rng.percent(50).then(|| self.filter());
+        let after = self.rng.percent(15).then(|| self.key_among(&[]));
         let scope = self.scope();
         let search =
-            Search { filter, scope, after, count: self.dice.percent(30), include, ..Search::top(k, query) };
-        self.schema.admit_search(search).expect("the adversary keeps to the limits")
+            Search { filter, scope, after, count: self.rng.percent(30), include, ..Search::top(k, query) };
+        self.schema.validate_search(search).expect("the adversary keeps to the limits")
     }
 
     /// Now and then, if the schema has scopes.
     pub fn scope(&mut self) -> Option<Scope> {
         let attribute = self.schema.scoped_by()?.0.to_owned();
-        let value = self.dice.percent(30).then(|| self.value(&attribute))??;
+        let value = self.rng.percent(30).then(|| self.value(&attribute))??;
         Some(Scope { attribute, value })
     }
 
     /// A key for `after` or a cutoff: one of `hits`, one tied with it, or one a bit away from it.
     pub fn key_among(&mut self, hits: &[RankKey]) -> RankKey {
         if hits.is_empty() {
-            let score = *self.dice.pick(&[0.0, 0.0, 1.0, 0.5, 0.02, -1.0, 3.0, f32::MAX, f32::MIN]);
+            let score = *self.rng.pick(&[0.0, 0.0, 1.0, 0.5, 0.02, -1.0, 3.0, f32::MAX, f32::MIN]);
             return RankKey { score: Score::new(score), id: self.id() };
         }
-        let hit = self.dice.pick(hits).clone();
-        match self.dice.below(6) {
+        let hit = self.rng.pick(hits).clone();
+        match self.rng.below(6) {
             0 => RankKey { id: self.id(), ..hit },
             1 => RankKey { score: Score::new(hit.score.value().next_up()), ..hit },
             2 => RankKey { score: Score::new(hit.score.value().next_down()), ..hit },
@@ -169,7 +169,7 @@ impl Adversary {
 
     /// Byte order differs from the order of numbers, of letters and of UTF-16 among these.
     pub fn id(&mut self) -> DocId {
-        let number = self.dice.below(self.limits.ids);
+        let number = self.rng.below(self.limits.ids);
         let id = match number % 13 {
             3 => format!("D{number}"),
             5 => format!("\u{ff5e}{number}"),
@@ -182,32 +182,32 @@ impl Adversary {
     }
 
     pub fn text(&mut self) -> String {
-        let (mut dice, length) = match self.dice.below(100) {
-            0..8 => return (*self.dice.pick(&["", " ... "])).to_owned(),
+        let (mut rng, length) = match self.rng.below(100) {
+            0..8 => return (*self.rng.pick(&["", " ... "])).to_owned(),
             8..35 => (self.favourite(), 4),
             35 => (self.fresh(), self.limits.enormous_words),
-            36..45 => (self.fresh(), self.dice.below(80)),
-            _ => (self.fresh(), 1 + self.dice.below(12)),
+            36..45 => (self.fresh(), self.rng.below(80)),
+            _ => (self.fresh(), 1 + self.rng.below(12)),
         };
         // A narrow vocabulary gives high term frequencies.
-        let words = if dice.percent(15) { Zipf::new(3, 1.0) } else { self.words };
-        (0..length).flat_map(|_| [WORDS[words.draw(&mut dice) as usize], *dice.pick(&SEPARATORS)]).collect()
+        let words = if rng.percent(15) { Zipf::new(3, 1.0) } else { self.words };
+        (0..length).flat_map(|_| [WORDS[words.draw(&mut rng) as usize], *rng.pick(&SEPARATORS)]).collect()
     }
 
     /// Not yet scaled. It is the zero vector only under `dot`.
     pub fn vector(&mut self) -> Vec<f32> {
-        let mut dice = if self.dice.percent(35) { self.favourite() } else { self.fresh() };
-        let size = dice.weighted(&[(1.0, 30), (0.0, 1), (1e-44, 1), (1e-22, 1), (1e-3, 2), (2.8e11, 1)]);
-        let style = dice.below(6);
+        let mut rng = if self.rng.percent(35) { self.favourite() } else { self.fresh() };
+        let size = rng.weighted(&[(1.0, 30), (0.0, 1), (1e-44, 1), (1e-22, 1), (1e-3, 2), (2.8e11, 1)]);
+        let style = rng.below(6);
         let component = |_| match style {
-            0 => *dice.pick(&[-1.0, -0.0, 0.0, 1.0]),
-            1 => 3.0 + dice.normal() * 1e-6,
-            2 => dice.normal() * dice.pick(&[1.0, 1e-3, 1e-3, 1e-9]),
-            _ => dice.normal(),
+            0 => *rng.pick(&[-1.0, -0.0, 0.0, 1.0]),
+            1 => 3.0 + rng.normal() * 1e-6,
+            2 => rng.normal() * rng.pick(&[1.0, 1e-3, 1e-3, 1e-9]),
+            _ => rng.normal(),
         };
         let mut vector: Vec<f32> =
             (0..self.schema.dimensions.unwrap_or(0)).map(component).map(|x| x * size).collect();
-        if self.dice.percent(10) {
+        if self.rng.percent(10) {
             vector[0] = vector[0].next_up();
         }
         if self.schema.metric == Metric::Cosine && vector.iter().all(|&x| x == 0.0) {
@@ -228,68 +228,67 @@ impl Adversary {
     fn document(&mut self, id: DocId) -> Document {
         let mut attributes = BTreeMap::new();
         for (name, _) in ATTRIBUTES.into_iter().chain(ADDED) {
-            if self.schema.attributes.contains_key(name) && self.dice.percent(80) {
+            if self.schema.attributes.contains_key(name) && self.rng.percent(80) {
                 attributes.extend(self.value(name).map(|value| (name.to_owned(), value)));
             }
         }
-        Document { id, text: self.text(), vector: self.dice.percent(85).then(|| self.vector()), attributes }
+        Document { id, text: self.text(), vector: self.rng.percent(85).then(|| self.vector()), attributes }
     }
 
     fn query(&mut self) -> Query {
-        match self.dice.below(10) {
+        match self.rng.below(10) {
             0 => Ranking::Listing.into(),
             1..4 => Ranking::Text(self.text_query()).into(),
             4..6 => Ranking::Vector(self.vector()).into(),
             6..8 => {
-                let mut weight = || *self.dice.pick(&[1.0, 1.0, 0.3, 7.5, 1e-30, Weights::MAX]);
+                let mut weight = || *self.rng.pick(&[1.0, 1.0, 0.3, 7.5, 1e-30, Weights::MAX]);
                 let weights = Weights { text: weight(), vector: weight() };
                 Ranking::Sum { text: self.text_query(), vector: self.vector(), weights }.into()
             }
             _ => Query::Rrf(Rrf {
                 text: self.text_query(),
                 vector: self.vector(),
-                window: *self.dice.pick(&[1, 2, 5, 10, 50, Rrf::DEFAULT_WINDOW, Rrf::MAX_WINDOW]),
-                constant: *self.dice.pick(&[0, 1, Rrf::DEFAULT_CONSTANT, Rrf::MAX_CONSTANT]),
+                window: *self.rng.pick(&[1, 2, 5, 10, 50, Rrf::DEFAULT_WINDOW, Rrf::MAX_WINDOW]),
+                constant: *self.rng.pick(&[0, 1, Rrf::DEFAULT_CONSTANT, Rrf::MAX_CONSTANT]),
             }),
         }
     }
 
     fn text_query(&mut self) -> TextQuery {
-        let length = *self.dice.pick(&[0, 1, 1, 1, 2, 2, 2, 3, 3, 5, 12, 40]);
+        let length = *self.rng.pick(&[0, 1, 1, 1, 2, 2, 2, 3, 3, 5, 12, 40]);
         let words: Vec<&str> = (0..length).map(|_| self.query_word()).collect();
         TextQuery::new(&words.join(" "))
     }
 
     fn query_word(&mut self) -> &'static str {
-        if self.dice.percent(5) { "absent" } else { WORDS[self.words.draw(&mut self.dice) as usize] }
+        if self.rng.percent(5) { "absent" } else { WORDS[self.words.draw(&mut self.rng) as usize] }
     }
 
     fn filter_within(&mut self, depth: u32) -> Filter {
-        match self.dice.below(if depth == 0 { 7 } else { 11 }) {
+        match self.rng.below(if depth == 0 { 7 } else { 11 }) {
             0..5 => self.comparison(),
             5..7 => Filter::Match(self.expression()),
             7 => Filter::Not(Box::new(self.filter_within(depth - 1))),
             choice => {
-                let parts = (0..*self.dice.pick(&[0, 1, 2, 2, 2, 3]))
-                    .map(|_| self.filter_within(depth - 1))
-                    .collect();
+                let parts =
+                    (0..*self.rng.pick(&[0, 1, 2, 2, 2, 3])).map(|_| self.filter_within(depth - 1)).collect();
                 if choice == 8 { Filter::And(parts) } else { Filter::Or(parts) }
             }
         }
     }
 
     fn expression_within(&mut self, depth: u32, is_in_attribute: bool) -> Match {
-        match self.dice.below(if depth == 0 { 1 } else { 9 }) {
+        match self.rng.below(if depth == 0 { 1 } else { 9 }) {
             4 => Match::Not(Box::new(self.expression_within(depth - 1, is_in_attribute))),
             choice @ (5 | 6) => {
-                let count = 2 + self.dice.below(2);
+                let count = 2 + self.rng.below(2);
                 let parts = (0..count).map(|_| self.expression_within(depth - 1, is_in_attribute)).collect();
                 if choice == 5 { Match::And(parts) } else { Match::Or(parts) }
             }
             7 => {
                 let left = Box::new(self.located(1));
-                let right = if self.dice.percent(20) { left.clone() } else { Box::new(self.located(1)) };
-                Match::NotNear { left, right, distance: *self.dice.pick(&[1, 2, 5]) }
+                let right = if self.rng.percent(20) { left.clone() } else { Box::new(self.located(1)) };
+                Match::NotNear { left, right, distance: *self.rng.pick(&[1, 2, 5]) }
             }
             8 if !is_in_attribute => Match::Field {
                 attribute: "subject".to_owned(),
@@ -302,23 +301,23 @@ impl Adversary {
 
     /// An expression that may be a side of W/n.
     fn located(&mut self, depth: u32) -> Match {
-        match self.dice.below(if depth == 0 { 1 } else { 7 }) {
-            0..3 if self.dice.percent(15) => {
-                Match::parse(self.dice.pick::<&str>(&BARE_PATTERNS)).expect("well formed")
+        match self.rng.below(if depth == 0 { 1 } else { 7 }) {
+            0..3 if self.rng.percent(15) => {
+                Match::parse(self.rng.pick::<&str>(&BARE_PATTERNS)).expect("well formed")
             }
-            0..3 if self.dice.percent(10) => {
+            0..3 if self.rng.percent(10) => {
                 let mut patterns = self.patterns();
-                patterns.insert(self.dice.below(patterns.len() as u64 + 1) as usize, Pattern::Any);
+                patterns.insert(self.rng.below(patterns.len() as u64 + 1) as usize, Pattern::Any);
                 Match::Phrase(patterns)
             }
             0..3 => Match::Phrase(
-                (0..*self.dice.pick(&[1, 1, 1, 2, 2, 3])).flat_map(|_| self.patterns()).collect(),
+                (0..*self.rng.pick(&[1, 1, 1, 2, 2, 3])).flat_map(|_| self.patterns()).collect(),
             ),
             3 => Match::Or(vec![self.located(depth - 1), self.located(depth - 1)]),
             choice => {
                 let left = Box::new(self.located(depth - 1));
                 let right = Box::new(self.located(depth - 1));
-                let distance = *self.dice.pick(&[1, 1, 2, 3, 5, 12]);
+                let distance = *self.rng.pick(&[1, 1, 2, 3, 5, 12]);
                 if choice == 4 {
                     Match::Before { left, right, distance }
                 } else {
@@ -329,17 +328,17 @@ impl Adversary {
     }
 
     fn patterns(&mut self) -> Vec<Pattern> {
-        if self.dice.percent(25) {
-            return vec![Pattern::Wildcard((*self.dice.pick(&WILDCARDS)).to_owned())];
+        if self.rng.percent(25) {
+            return vec![Pattern::Wildcard((*self.rng.pick(&WILDCARDS)).to_owned())];
         }
         analyzer::tokens(self.query_word()).into_iter().map(Pattern::Term).collect()
     }
 
-    fn favourite(&mut self) -> Dice {
-        Dice::new(&[self.favourites, self.dice.below(4)])
+    fn favourite(&mut self) -> SeededRng {
+        SeededRng::new(&[self.favourites, self.rng.below(4)])
     }
 
-    fn fresh(&mut self) -> Dice {
-        Dice::new(&[self.dice.roll()])
+    fn fresh(&mut self) -> SeededRng {
+        SeededRng::new(&[self.rng.next_u64()])
     }
 }

@@ -4,7 +4,7 @@
 //! stand out from the rest. The first is copied from all-mpnet-base-v2. The second comes from topics and
 //! subtopics, whose shares were chosen to match. `benchmarks/embeddings/` compares the two sets.
 
-use crate::dice::Dice;
+use crate::rng::SeededRng;
 
 /// Up to this many of 768 principal axes, the real documents and the real queries have this share of their
 /// squared length, beside the mean.
@@ -51,23 +51,23 @@ pub struct Embeddings {
 }
 
 impl Embeddings {
-    pub fn new(dimensions: u32, mut dice: Dice) -> Self {
+    pub fn new(dimensions: u32, mut rng: SeededRng) -> Self {
         let rounds = 2 + dimensions.next_power_of_two().ilog2();
-        let mut round = |_| (0..dimensions).map(|_| *dice.pick(&[-1.0, 1.0])).collect();
+        let mut round = |_| (0..dimensions).map(|_| *rng.pick(&[-1.0, 1.0])).collect();
         let signs = (0..rounds).map(&mut round).collect();
         let deviations = [Role::Document, Role::Query].map(|role| deviations(dimensions, role));
-        Self { deviations, signs, seed: dice.roll() }
+        Self { deviations, signs, seed: rng.next_u64() }
     }
 
     /// Its length is about 1. `centre` is the topic's, and is standard normal.
-    pub fn vector(&self, role: Role, topic: u64, centre: &[f32], dice: &mut Dice) -> Vec<f32> {
-        let mut subtopic = Dice::new(&[self.seed, topic, dice.below(SUBTOPICS)]);
-        let typical = LEAST_TYPICAL + (1.0 - LEAST_TYPICAL) * dice.fraction() as f32;
+    pub fn vector(&self, role: Role, topic: u64, centre: &[f32], rng: &mut SeededRng) -> Vec<f32> {
+        let mut subtopic = SeededRng::new(&[self.seed, topic, rng.below(SUBTOPICS)]);
+        let typical = LEAST_TYPICAL + (1.0 - LEAST_TYPICAL) * rng.fraction() as f32;
         let shares =
             [typical * TOPIC_SHARE, typical * SUBTOPIC_SHARE, 1.0 - typical * (TOPIC_SHARE + SUBTOPIC_SHARE)];
         let [of_topic, of_subtopic, own] = shares.map(f32::sqrt);
         let component = |(deviation, centre): (&f32, &f32)| {
-            deviation * (of_topic * centre + of_subtopic * subtopic.normal() + own * dice.normal())
+            deviation * (of_topic * centre + of_subtopic * subtopic.normal() + own * rng.normal())
         };
         let mut vector: Vec<f32> = self.deviations[role as usize].iter().zip(centre).map(component).collect();
         if let Some(mean) = vector.last_mut() {

@@ -5,13 +5,13 @@
 //! - [`litigation`] is readable, for the demo.
 
 mod adversary;
-mod dice;
 mod embedding;
 pub mod litigation;
 mod mix;
+mod rng;
 mod synthetic;
 
 pub use adversary::{Adversary, Limits};
-pub use dice::Dice;
 pub use mix::{Class, Kind, Mix};
+pub use rng::SeededRng;
 pub use synthetic::{Corpus, Settings, Shape};

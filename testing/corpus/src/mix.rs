@@ -6,7 +6,7 @@ use tideline_model::{Filter, Query, Ranking, Rrf, Search, TextQuery, Weights};
 
 use crate::embedding::Role;
 use crate::synthetic::{Purpose, STOP_WORDS, WINNING_TOPIC, matter_name, spell};
-use crate::{Corpus, Dice, Shape};
+use crate::{Corpus, SeededRng, Shape};
 
 /// How many words a query has, and the weight of that.
 const QUERY_WORDS: [(u32, u32); 5] = [(1, 10), (2, 35), (3, 25), (5, 20), (12, 10)];
@@ -49,25 +49,25 @@ impl Corpus {
     /// The `number`-th search of a mix. Big matters and common topics are also the most searched.
     /// A corpus without vectors gets text searches only.
     pub fn search(&self, mix: &Mix, number: u64) -> (Class, Search) {
-        let mut dice = self.dice(Purpose::Search, number);
-        let kind = if self.settings.dimensions == 0 { Kind::Text } else { dice.weighted(&mix.kinds) };
-        let k = dice.weighted(&mix.depths);
-        let class = Class { kind, k, in_one_matter: dice.percent(mix.in_one_matter_percent.into()) };
-        let mut search = Search::top(k, self.query(class, &mut dice));
+        let mut rng = self.rng(Purpose::Search, number);
+        let kind = if self.settings.dimensions == 0 { Kind::Text } else { rng.weighted(&mix.kinds) };
+        let k = rng.weighted(&mix.depths);
+        let class = Class { kind, k, in_one_matter: rng.percent(mix.in_one_matter_percent.into()) };
+        let mut search = Search::top(k, self.query(class, &mut rng));
         search.filter = class.in_one_matter.then(|| Filter::In {
             attribute: "matter".to_owned(),
-            values: vec![matter_name(self.matters.draw(&mut dice))],
+            values: vec![matter_name(self.matters.draw(&mut rng))],
         });
         (class, search)
     }
 
-    fn query(&self, class: Class, dice: &mut Dice) -> Query {
+    fn query(&self, class: Class, rng: &mut SeededRng) -> Query {
         let topic = match self.settings.shape {
-            Shape::Plain | Shape::Hard | Shape::Embedding => self.topics.draw(dice),
+            Shape::Plain | Shape::Hard | Shape::Embedding => self.topics.draw(rng),
             Shape::WinnersLast | Shape::WinnersInOneMatter => WINNING_TOPIC,
         };
-        let text = self.query_text(topic, dice);
-        let mut vector = || self.vector(Role::Query, topic, dice).expect("the corpus has vectors");
+        let text = self.query_text(topic, rng);
+        let mut vector = || self.vector(Role::Query, topic, rng).expect("the corpus has vectors");
         match class.kind {
             Kind::Text => Ranking::Text(text).into(),
             Kind::Vector => Ranking::Vector(vector()).into(),
@@ -83,14 +83,14 @@ impl Corpus {
     }
 
     /// The first word is of the topic. Of the others half are, and a fifth are stop words.
-    fn query_text(&self, topic: u64, dice: &mut Dice) -> TextQuery {
+    fn query_text(&self, topic: u64, rng: &mut SeededRng) -> TextQuery {
         let mut text = String::new();
-        spell(self.topic_word(topic, dice), &mut text);
-        for _ in 1..dice.weighted(&QUERY_WORDS) {
-            let word = match dice.below(10) {
-                0..5 => self.topic_word(topic, dice),
-                5..8 => STOP_WORDS + self.words.draw(dice),
-                _ => self.words.draw(dice) % STOP_WORDS,
+        spell(self.topic_word(topic, rng), &mut text);
+        for _ in 1..rng.weighted(&QUERY_WORDS) {
+            let word = match rng.below(10) {
+                0..5 => self.topic_word(topic, rng),
+                5..8 => STOP_WORDS + self.words.draw(rng),
+                _ => self.words.draw(rng) % STOP_WORDS,
             };
             spell(word, &mut text);
         }

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use tideline_model::{AttributeKind, Change, DocId, Document, Metric, Schema, Value, Write, score};
 
-use crate::dice::{Dice, Zipf};
 use crate::embedding::{Embeddings, Role};
+use crate::rng::{SeededRng, Zipf};
 
 const VOCABULARY: u64 = 500_000;
 const TOPICS: u64 = 512;
@@ -121,7 +121,7 @@ impl Corpus {
         };
         if settings.shape == Shape::Embedding {
             corpus.embeddings =
-                Some(Embeddings::new(settings.dimensions, corpus.dice(Purpose::Embeddings, 0)));
+                Some(Embeddings::new(settings.dimensions, corpus.rng(Purpose::Embeddings, 0)));
         }
         corpus.centres = (0..=TOPICS).map(|topic| corpus.centre(topic)).collect();
         corpus
@@ -155,7 +155,7 @@ impl Corpus {
     }
 
     pub fn document(&self, number: u64) -> Document {
-        self.compose(number, self.dice(Purpose::Document, number))
+        self.compose(number, self.rng(Purpose::Document, number))
     }
 
     pub fn write(&self, numbers: Range<u64>) -> Write {
@@ -164,10 +164,10 @@ impl Corpus {
 
     /// New content for one of the [revisable](Self::is_revisable) documents. `revision` is below 2^63.
     pub fn revision(&self, revision: u64) -> Document {
-        let mut dice = self.dice(Purpose::Revision, revision);
+        let mut rng = self.rng(Purpose::Revision, revision);
         let stride = self.revisable_stride();
-        let number = dice.below(self.settings.documents.div_ceil(stride)) * stride;
-        let mut document = self.compose(number, dice);
+        let number = rng.below(self.settings.documents.div_ceil(stride)) * stride;
+        let mut document = self.compose(number, rng);
         document.attributes.insert(Self::REVISION.to_owned(), Value::Integer(revision as i64));
         document
     }
@@ -181,71 +181,71 @@ impl Corpus {
         self.settings.documents.div_ceil(Self::MAX_REVISABLE).max(1)
     }
 
-    pub(crate) fn dice(&self, purpose: Purpose, number: u64) -> Dice {
-        Dice::new(&[self.settings.seed, purpose as u64, number])
+    pub(crate) fn rng(&self, purpose: Purpose, number: u64) -> SeededRng {
+        SeededRng::new(&[self.settings.seed, purpose as u64, number])
     }
 
-    fn compose(&self, number: u64, mut dice: Dice) -> Document {
+    fn compose(&self, number: u64, mut rng: SeededRng) -> Document {
         let Settings { shape, documents, .. } = self.settings;
-        let matter = self.matters.draw(&mut dice);
-        let attributes = self.attributes(matter, &mut dice);
+        let matter = self.matters.draw(&mut rng);
+        let attributes = self.attributes(matter, &mut rng);
         let is_winner = match shape {
             Shape::Plain | Shape::Hard | Shape::Embedding => false,
             Shape::WinnersLast => number >= documents - documents / 50,
             Shape::WinnersInOneMatter => matter == WINNING_MATTER,
         };
-        if dice.percent(if shape == Shape::Hard { 50 } else { 10 }) {
-            dice = self.dice(Purpose::Family, self.families.draw(&mut dice));
+        if rng.percent(if shape == Shape::Hard { 50 } else { 10 }) {
+            rng = self.rng(Purpose::Family, self.families.draw(&mut rng));
         }
-        let topic = if is_winner { WINNING_TOPIC } else { self.topics.draw(&mut dice) };
-        let text = self.text(topic, &mut dice);
+        let topic = if is_winner { WINNING_TOPIC } else { self.topics.draw(&mut rng) };
+        let text = self.text(topic, &mut rng);
         Document {
             id: Self::id(number),
             text,
-            vector: self.vector(Role::Document, topic, &mut dice),
+            vector: self.vector(Role::Document, topic, &mut rng),
             attributes,
         }
     }
 
-    fn attributes(&self, matter: u64, dice: &mut Dice) -> BTreeMap<String, Value> {
+    fn attributes(&self, matter: u64, rng: &mut SeededRng) -> BTreeMap<String, Value> {
         let attributes = [
             ("matter", matter_name(matter)),
-            ("custodian", Value::Keyword(format!("c{:03}", self.custodians.draw(dice)))),
-            ("date", Value::Integer((DATES.start + dice.below(DATES.end - DATES.start)) as i64)),
-            ("privileged", Value::Boolean(dice.percent(3))),
+            ("custodian", Value::Keyword(format!("c{:03}", self.custodians.draw(rng)))),
+            ("date", Value::Integer((DATES.start + rng.below(DATES.end - DATES.start)) as i64)),
+            ("privileged", Value::Boolean(rng.percent(3))),
         ];
         attributes.map(|(name, value)| (name.to_owned(), value)).into()
     }
 
-    fn text(&self, topic: u64, dice: &mut Dice) -> String {
-        let length = (self.settings.words as f32 * dice.log_normal(1.0)).round() as usize;
+    fn text(&self, topic: u64, rng: &mut SeededRng) -> String {
+        let length = (self.settings.words as f32 * rng.log_normal(1.0)).round() as usize;
         let mut text = String::with_capacity(length * 6);
         for _ in 0..length {
-            let is_topical = dice.percent(TOPICAL_WORDS_PERCENT);
-            spell(if is_topical { self.topic_word(topic, dice) } else { self.words.draw(dice) }, &mut text);
+            let is_topical = rng.percent(TOPICAL_WORDS_PERCENT);
+            spell(if is_topical { self.topic_word(topic, rng) } else { self.words.draw(rng) }, &mut text);
         }
         text
     }
 
     /// Topics take their words from the middle of the vocabulary, and so share some.
-    pub(crate) fn topic_word(&self, topic: u64, dice: &mut Dice) -> u64 {
-        let place = topic * WORDS_PER_TOPIC + self.topic_words.draw(dice);
-        10 * STOP_WORDS + self.dice(Purpose::TopicWord, place).below(VOCABULARY / 10)
+    pub(crate) fn topic_word(&self, topic: u64, rng: &mut SeededRng) -> u64 {
+        let place = topic * WORDS_PER_TOPIC + self.topic_words.draw(rng);
+        10 * STOP_WORDS + self.rng(Purpose::TopicWord, place).below(VOCABULARY / 10)
     }
 
-    pub(crate) fn vector(&self, role: Role, topic: u64, dice: &mut Dice) -> Option<Vec<f32>> {
+    pub(crate) fn vector(&self, role: Role, topic: u64, rng: &mut SeededRng) -> Option<Vec<f32>> {
         if let Some(embeddings) = &self.embeddings {
             return score::to_unit_length(&embeddings.vector(
                 role,
                 topic,
                 &self.centres[topic as usize],
-                dice,
+                rng,
             ));
         }
         let vector: Vec<f32> =
-            self.centres[topic as usize].iter().map(|centre| centre + dice.normal()).collect();
+            self.centres[topic as usize].iter().map(|centre| centre + rng.normal()).collect();
         if self.settings.shape == Shape::Hard && !vector.is_empty() {
-            let length = dice.log_normal(0.3);
+            let length = rng.log_normal(0.3);
             return Some(vector.into_iter().map(|x| x * length).collect());
         }
         score::to_unit_length(&vector)
@@ -253,7 +253,7 @@ impl Corpus {
 
     /// Beside noise of size 1, plain vectors have a cosine of 0.2 across topics and 0.5 within one.
     fn centre(&self, topic: u64) -> Vec<f32> {
-        let (mut common, mut own) = (self.dice(Purpose::Mean, 0), self.dice(Purpose::Centre, topic));
+        let (mut common, mut own) = (self.rng(Purpose::Mean, 0), self.rng(Purpose::Centre, topic));
         let component = |dimension| {
             let (mean, spread) = match self.settings.shape {
                 Shape::Hard if dimension % 128 == 5 => (30.0, 4.0),

@@ -10,7 +10,7 @@ fn corpus(shape: Shape) -> Corpus {
 
 fn loaded(corpus: &Corpus) -> History {
     let mut history = History::default();
-    let write = corpus.schema().admit_write(corpus.write(0..corpus.settings().documents)).unwrap();
+    let write = corpus.schema().validate_write(corpus.write(0..corpus.settings().documents)).unwrap();
     history.apply(Snapshot(1), &write);
     history
 }
@@ -40,7 +40,7 @@ fn documents_repeat_and_matters_are_uneven() {
 fn lopsided_corpora_put_their_winners_together() {
     let mix = Mix { kinds: vec![(Kind::Vector, 1)], depths: vec![(10, 1)], in_one_matter_percent: 0 };
     let winners = |corpus: Corpus| {
-        let search = corpus.schema().admit_search(corpus.search(&mix, 0).1).unwrap();
+        let search = corpus.schema().validate_search(corpus.search(&mix, 0).1).unwrap();
         let history = loaded(&corpus);
         let hits = history.search(&search, Snapshot(1)).hits;
         hits.iter().map(|hit| history.document(&hit.id, Snapshot(1)).unwrap().clone()).collect::<Vec<_>>()
@@ -89,9 +89,9 @@ fn written_expressions_parse_back() {
 fn the_sample_case_is_searchable_by_meaning() {
     let (schema, mut history) = (litigation::schema(), History::default());
     let changes = (0..3_000).map(|number| Change::Upsert(litigation::document(number))).collect();
-    history.apply(Snapshot(1), &schema.admit_write(Write { changes }).unwrap());
+    history.apply(Snapshot(1), &schema.validate_write(Write { changes }).unwrap());
     let search = Search::top(5, Ranking::Vector(litigation::embed("dumping toxic waste")));
-    for hit in history.search(&schema.admit_search(search).unwrap(), Snapshot(1)).hits {
+    for hit in history.search(&schema.validate_search(search).unwrap(), Snapshot(1)).hits {
         let document = history.document(&hit.id, Snapshot(1)).unwrap();
         assert_eq!(document.attributes["matter"], Value::Keyword("river-pollution".into()));
         assert!(!document.text.contains("toxic") && !document.text.contains('{'));

@@ -31,7 +31,7 @@ fn evaluate(expression: Match) {
         assert_eq!(again, expression);
     }
     let attributes = [(ATTRIBUTE.to_owned(), AttributeKind::Text)].into();
-    if expression.admit(&Schema { attributes, ..Schema::default() }).is_err() {
+    if expression.validate(&Schema { attributes, ..Schema::default() }).is_err() {
         return;
     }
     POSTINGS

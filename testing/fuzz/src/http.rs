@@ -3,7 +3,7 @@ use tideline_api::{
     ReceiptKind, ReportRequest, RerunRequest, RestoreRequest, SearchRequest, SearchResponse, WriteRequest,
     parse,
 };
-use tideline_model::{Report, Reported, Result};
+use tideline_model::{Report, ReportResult, Result};
 use tideline_node::{Node, WriteTarget};
 use tideline_search::Options;
 
@@ -38,12 +38,12 @@ pub fn http(body: &[u8]) {
 }
 
 fn writer(idempotency_key: Option<&str>) -> WriteTarget<'_> {
-    WriteTarget { collection: COLLECTION, idempotency_key, wall: None }
+    WriteTarget { collection: COLLECTION, idempotency_key, access_filter: None }
 }
 
 async fn report(node: &Node, request: ReportRequest) -> Result<()> {
     let report = request.report()?;
-    let Reported { snapshot, chain, figures } =
+    let ReportResult { snapshot, chain, figures } =
         node.searcher.report(COLLECTION, report.clone(), Options::default()).await?;
     let receipt = Receipt::for_report(COLLECTION, &request, snapshot, chain, std::time::UNIX_EPOCH);
     let (_, again) = receipt.report().expect("a receipt's request can be read");

@@ -8,12 +8,12 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Buf;
-use tideline_index::{Import, Listing, SegmentFile, Settings, Shard, View, prepare};
+use tideline_index::{CheckpointImport, FileListing, SegmentFile, Settings, ShardStore, View, prepare};
 use tideline_model::{
-    Counts, Digest, Filter, NoAdvice, Period, Query, Result, Search, Selection, ShardQuery, Snapshot,
-    Statistics, TallyColumn, TallyQuery, TallySource,
+    Counts, Digest, Filter, NoAdvice, Period, Query, Result, Search, ShardQuery, Snapshot, Statistics,
+    TallyColumn, TallyQuery, TallySelection, TallySource,
 };
-use tideline_postings::{Pace, run_steps};
+use tideline_postings::{Pacer, run_steps};
 use tideline_runtime::MemoryDisk;
 use tideline_scan::Engine;
 
@@ -26,7 +26,8 @@ const ALIGNMENT: usize = 64;
 const LAST_WRITE: Snapshot = Snapshot(4);
 
 static TRUE_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let shard = Shard::open(Arc::new(MemoryDisk::default()), "shard", sample::schema(), Settings::default());
+    let shard =
+        ShardStore::open(Arc::new(MemoryDisk::default()), "shard", sample::schema(), Settings::default());
     let export = shard.and_then(|shard| {
         for (number, write) in (1..).zip(sample::writes()) {
             shard.apply(Snapshot(number), prepare(&sample::schema(), &write.changes))?;
@@ -100,20 +101,21 @@ fn edit(section: &mut Vec<u8>, kind: u8, offset: usize, bytes: &[u8]) {
     }
 }
 
-fn import(file: &[u8]) -> Result<Shard> {
+fn import(file: &[u8]) -> Result<ShardStore> {
     let disk = Arc::new(MemoryDisk::default());
     let files = vec![SegmentFile { digest: Digest::of(file), length: file.len() as u64 }];
-    let mut import = Import::begin(disk.clone(), "shard", Listing { durable: LAST_WRITE, files })?;
+    let mut import =
+        CheckpointImport::begin(disk.clone(), "shard", FileListing { durable: LAST_WRITE, files })?;
     import.append(file)?;
     import.install()?;
-    Shard::open(disk, "shard", sample::schema(), Settings::small())
+    ShardStore::open(disk, "shard", sample::schema(), Settings::small())
 }
 
 async fn read(view: View) -> Result<()> {
     _ = (view.digest(), view.chain(), view.history(Snapshot(0), usize::MAX), view.document(&"1".into()));
     let (view, _) = view.remains();
     for search in SEARCHES.iter().cloned() {
-        let Search { query, mut filter, k, count, facets, .. } = view.schema().admit_search(search)?;
+        let Search { query, mut filter, k, count, facets, .. } = view.schema().validate_search(search)?;
         let Query::Ranked(ranking) = query else { continue };
         while let Some(related) = filter.as_mut().and_then(Filter::next_uncollected) {
             related.values = Some(Arc::new(tally(&view, Some(&related.to), &related.by, None)?));
@@ -130,7 +132,7 @@ async fn read(view: View) -> Result<()> {
 
 fn tally(view: &View, filter: Option<&Filter>, attribute: &str, period: Option<Period>) -> Result<Counts> {
     let source = TallySource::Attribute(attribute.to_owned());
-    let columns = vec![TallyColumn { source, period, selection: Selection::Commonest(3) }];
+    let columns = vec![TallyColumn { source, period, selection: TallySelection::Commonest(3) }];
     let query = TallyQuery { filter: filter.cloned(), columns, ..TallyQuery::default() };
-    Ok(run_steps(view.tally(&query, &mut Pace::default(), &|| false), &|| false)?.swap_remove(0).counts)
+    Ok(run_steps(view.tally(&query, &mut Pacer::default(), &|| false), &|| false)?.swap_remove(0).counts)
 }

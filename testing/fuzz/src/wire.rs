@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use tideline_consensus::message::{Appended, Followed, LeaderReply, LogRequest, RecoveryReply};
-use tideline_index::Listing;
-use tideline_model::{Answer, Digest, HistoryPage, Include, Report, Reported, Result, Search};
+use tideline_index::FileListing;
+use tideline_model::{Answer, Digest, HistoryPage, Include, Report, ReportResult, Result, Search};
 use tideline_protocol::{Frame, Order};
 use tideline_search::Options;
 use tideline_transport::{Handler, Service, decode, encode};
@@ -59,7 +59,7 @@ async fn search(live: &Live, search: Search) -> Result<Answer> {
     live.node.searcher.search(COLLECTION, search, Options::default()).await
 }
 
-async fn report(live: &Live, report: Report) -> Result<Reported> {
+async fn report(live: &Live, report: Report) -> Result<ReportResult> {
     live.node.searcher.report(COLLECTION, report, Options::default()).await
 }
 
@@ -69,7 +69,7 @@ fn decode_only(message: &[u8]) {
     decode::<LeaderReply>(message);
     decode::<RecoveryReply>(message);
     decode::<Appended>(message);
-    decode::<Listing>(message);
+    decode::<FileListing>(message);
     decode::<Result<HistoryPage>>(message);
     decode::<Result<Bytes>>(message);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{Answer, Digest, PatchByFilter, Report, Reported, Schema, Search, Snapshot, Write};
+use tideline_model::{Answer, Digest, PatchByFilter, Report, ReportResult, Schema, Search, Snapshot, Write};
 use tideline_reference::History;
 
 use crate::Summary;
@@ -27,7 +27,7 @@ pub struct Served {
 
 pub struct Counted {
     pub report: Report,
-    pub reported: Reported,
+    pub reported: ReportResult,
     pub began_ms: u64,
 }
 
@@ -54,7 +54,7 @@ impl Record {
     pub fn check(&self) -> Result<(), String> {
         let (history, chains) = (self.history()?, self.chains());
         for Counted { report, reported, began_ms } in &self.reports {
-            let Reported { snapshot, chain, figures } = reported;
+            let ReportResult { snapshot, chain, figures } = reported;
             let context = |why| format!("the report at {began_ms} ms, at snapshot {snapshot}, {why}");
             self.check_snapshot(report.snapshot, *began_ms, (*snapshot, *chain), &chains).map_err(context)?;
             let expected = history.report(report, *snapshot);
@@ -83,7 +83,7 @@ impl Record {
             if number <= self.newest_before(began_ms) {
                 return Err(format!("write {number} sorts before one that ended before it began"));
             }
-            history.apply(number, &self.schema.admit_write(write.clone()).expect("it was acknowledged"));
+            history.apply(number, &self.schema.validate_write(write.clone()).expect("it was acknowledged"));
         }
         Ok(history)
     }
@@ -93,7 +93,7 @@ impl Record {
         let Acknowledged { write, patch: Some(patch), number, began_ms, .. } = acknowledged else {
             return Ok(());
         };
-        let listing = self.schema.admit_search(patch.listing.clone()).expect("it was acknowledged");
+        let listing = self.schema.validate_search(patch.listing.clone()).expect("it was acknowledged");
         let snapshots: Vec<Snapshot> = match listing.snapshot {
             Some(named) => vec![named],
             None => {
@@ -117,7 +117,7 @@ impl Record {
     /// The hash chain after each write that changed anything.
     fn chains(&self) -> BTreeMap<Snapshot, Digest> {
         let digest =
-            |write: &Write| self.schema.admit_write(write.clone()).expect("it was acknowledged").digest();
+            |write: &Write| self.schema.validate_write(write.clone()).expect("it was acknowledged").digest();
         let mut chains: BTreeMap<_, _> = self
             .writes
             .iter()
@@ -162,7 +162,7 @@ impl Record {
         chains: &BTreeMap<Snapshot, Digest>,
     ) -> Result<(), String> {
         self.check_snapshot(search.snapshot, *began_ms, (answer.snapshot, answer.chain), chains)?;
-        let search = self.schema.admit_search(search.clone()).expect("it was served");
+        let search = self.schema.validate_search(search.clone()).expect("it was served");
         let expected = history.search(&search, answer.snapshot);
         if !answer.hits.iter().map(|hit| &hit.key).eq(&expected.hits) {
             return Err(format!("gave {:?}, not {:?}, for {search:?}", answer.hits, expected.hits));

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_corpus::{Adversary, Dice};
+use tideline_corpus::{Adversary, SeededRng};
 use tideline_model::{
     Answer, AttributeKind, Digest, Error, ErrorCode, Include, NodeId, PatchByFilter, Ranking, Report,
-    Reported, Result, Search, Snapshot, Write,
+    ReportResult, Result, Search, Snapshot, Write,
 };
 use tideline_node::{Node, WriteTarget};
 use tideline_search::Options;
@@ -58,7 +58,7 @@ enum Reply {
     Written(Snapshot),
     Patched { number: Snapshot, count: u64, write: Write },
     Found(Answer),
-    Counted(Reported),
+    Counted(ReportResult),
 }
 
 #[derive(Default)]
@@ -78,7 +78,7 @@ struct Call {
 pub struct Clients {
     clients: Vec<Client>,
     adversary: Adversary,
-    dice: Dice,
+    rng: SeededRng,
     record: Record,
     pub created: bool,
     keys_used: u64,
@@ -90,12 +90,12 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(seed: u64, cluster: &Cluster) -> Self {
-        let (adversary, mut dice) = (Adversary::new(seed), Dice::new(&[seed, 2]));
+        let (adversary, mut rng) = (Adversary::new(seed), SeededRng::new(&[seed, 2]));
         let schema = adversary.schema().clone();
         let spec = CollectionSpec {
             name: COLLECTION.to_owned(),
             schema: schema.clone(),
-            shards: Some(*dice.pick(&[1, 2, 3, 5])),
+            shards: Some(*rng.pick(&[1, 2, 3, 5])),
             replicas: Some(cluster.machines.len().min(3) as u32),
         };
         let mut clients: Vec<Client> = (0..WRITERS + SEARCHERS).map(|_| Client::default()).collect();
@@ -105,7 +105,7 @@ impl Clients {
         Self {
             clients,
             adversary,
-            dice,
+            rng,
             record,
             created: false,
             keys_used: 0,
@@ -154,11 +154,11 @@ impl Clients {
     fn send(&mut self, index: usize, cluster: &Cluster) {
         let request = self.clients[index].request.take().or_else(|| self.think_of(index, cluster.now_ms));
         self.clients[index].request = request.clone();
-        let any = *self.dice.pick(&cluster.ids());
+        let any = *self.rng.pick(&cluster.ids());
         let to = self.unaudited.filter(|_| index >= WRITERS && self.audited.is_some()).unwrap_or(any);
         let (Some(request), Some(process)) = (request, &cluster.machines[&to].process) else { return };
         let (node, (sender, reply)) = (process.node.clone(), oneshot::channel());
-        let timeout = Duration::from_millis(self.dice.weighted(&[(2_000, 9), (30, 1)]));
+        let timeout = Duration::from_millis(self.rng.weighted(&[(2_000, 9), (30, 1)]));
         let task =
             process.runtime.spawn(async move { _ = sender.send(perform(node, request, timeout).await) });
         self.clients[index].call = Some(Call { to, reply, task: task.abort_handle() });
@@ -173,8 +173,8 @@ impl Clients {
             return Some(Request::Search { search: everything(), began_ms });
         }
         let writes = &self.record.writes;
-        let earlier = (!writes.is_empty() && self.dice.percent(15)).then(|| self.dice.pick(writes));
-        if index >= WRITERS && self.dice.percent(12) {
+        let earlier = (!writes.is_empty() && self.rng.percent(15)).then(|| self.rng.pick(writes));
+        if index >= WRITERS && self.rng.percent(12) {
             let report = Report { snapshot: earlier.map(|write| write.number), ..self.adversary.report() };
             return Some(Request::Report { report, began_ms });
         }
@@ -189,12 +189,12 @@ impl Clients {
                 None => Request::Write { key, write, began_ms },
             });
         }
-        if self.dice.percent(3) {
+        if self.rng.percent(3) {
             return Some(Request::AddAttributes(self.adversary.attributes_to_add()));
         }
         self.keys_used += 1;
         let key = self.keys_used;
-        Some(match self.dice.below(10) {
+        Some(match self.rng.below(10) {
             0 => Request::Patch { key, patch: self.patch_by_filter(), began_ms },
             1..4 => Request::Write { key, write: self.adversary.write_with_patches(), began_ms },
             _ => Request::Write { key, write: self.adversary.write(), began_ms },
@@ -203,7 +203,7 @@ impl Clients {
 
     fn patch_by_filter(&mut self) -> PatchByFilter {
         let writes = &self.record.writes;
-        let snapshot = (!writes.is_empty() && self.dice.percent(30)).then(|| self.dice.pick(writes).number);
+        let snapshot = (!writes.is_empty() && self.rng.percent(30)).then(|| self.rng.pick(writes).number);
         let (filter, scope) = (Some(self.adversary.filter()), self.adversary.scope());
         let listing = Search { filter, scope, snapshot, ..Search::top(Search::MAX_K, Ranking::Listing) };
         PatchByFilter { listing, edit: self.adversary.edit().into(), request: Digest::default() }
@@ -216,7 +216,7 @@ impl Clients {
             reply => reply.and_then(Result::ok),
         };
         let (Some(call), Some(request)) = (client.call.take(), client.request.take()) else { return Ok(()) };
-        client.wakes_ms = now_ms + self.dice.below(LONGEST_THOUGHT_MS);
+        client.wakes_ms = now_ms + self.rng.below(LONGEST_THOUGHT_MS);
         match (request, reply) {
             (Request::Create(_), Some(Ok(Reply::Created))) => self.created = true,
             (Request::AddAttributes(attributes), Some(Ok(Reply::Added))) => {
@@ -298,8 +298,11 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
             node.searcher.report(COLLECTION, report, Options { timeout, ..Options::default() }).await?,
         ),
         Request::Patch { key, patch, .. } => {
-            let writer =
-                WriteTarget { collection: COLLECTION, idempotency_key: Some(&key.to_string()), wall: None };
+            let writer = WriteTarget {
+                collection: COLLECTION,
+                idempotency_key: Some(&key.to_string()),
+                access_filter: None,
+            };
             let (number, count) = node.patch_by_filter(writer, patch).await?;
             let mut page = node.replication.history(COLLECTION, Snapshot(number.0 - 1), number).await?;
             Reply::Patched { number, count, write: page.writes.pop().unwrap_or_default().1 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
 use tideline_node::Settings;
 use tideline_scan::Engine;
@@ -21,21 +21,21 @@ pub struct Cluster {
     seeds: BTreeMap<NodeId, String>,
     settings: Settings,
     engine: fn() -> Engine,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 impl Cluster {
-    pub fn new(mut dice: Dice, resources: Resources) -> Self {
+    pub fn new(mut rng: SeededRng, resources: Resources) -> Self {
         let shapes = [((1, 1), 1), ((3, 3), 6), ((4, 3), 6), ((5, 3), 2), ((5, 5), 4), ((6, 5), 3)];
-        let (nodes, voters) = dice.weighted(&shapes);
+        let (nodes, voters) = rng.weighted(&shapes);
         tracing::info!(nodes, voters, "cluster");
-        let mut network = SimulatedNetwork::new(Dice::new(&[dice.roll()]));
+        let mut network = SimulatedNetwork::new(SeededRng::new(&[rng.next_u64()]));
         let mut settings = Settings::small();
         if resources == Resources::Scarce {
             network.max_log_reply_bytes = shortages::MAX_LOG_REPLY_BYTES;
             settings = shortages::settings();
         }
-        Self::of(nodes, voters, network, settings, Engine::inline, dice)
+        Self::of(nodes, voters, network, settings, Engine::inline, rng)
     }
 
     pub fn of(
@@ -44,11 +44,11 @@ impl Cluster {
         network: SimulatedNetwork,
         settings: Settings,
         engine: fn() -> Engine,
-        dice: Dice,
+        rng: SeededRng,
     ) -> Self {
         let seeds = (1..=voters).map(|id| (NodeId(id), format!("n{id}"))).collect();
         let mut cluster =
-            Self { now_ms: 0, machines: BTreeMap::new(), network, seeds, settings, engine, dice };
+            Self { now_ms: 0, machines: BTreeMap::new(), network, seeds, settings, engine, rng };
         (0..nodes).for_each(|_| cluster.add_machine());
         cluster
     }
@@ -70,7 +70,7 @@ impl Cluster {
     /// Does nothing if the node is running.
     pub fn start(&mut self, id: NodeId) {
         if self.machines[&id].process.is_none() {
-            let (port, seeds, seed) = (self.network.port(id), self.seeds.clone(), self.dice.roll());
+            let (port, seeds, seed) = (self.network.port(id), self.seeds.clone(), self.rng.next_u64());
             self.machine(id).start(port, seeds, seed);
         }
     }

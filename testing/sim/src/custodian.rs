@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::{
     Answer, AttributeKind, Change, Digest, DocId, Document, Edit, ErrorCode, HistoryPage, Operation, Patch,
     Ranking, Result, Schema, Search, Snapshot, TextQuery, Value, Write,
@@ -74,7 +74,7 @@ enum Reply {
 }
 
 pub struct Custodian {
-    dice: Dice,
+    rng: SeededRng,
     plan: VecDeque<Step>,
     /// The first is sent until it is answered.
     requests: VecDeque<Request>,
@@ -90,14 +90,13 @@ pub struct Custodian {
 }
 
 impl Custodian {
-    pub fn new(mut dice: Dice, cluster: &Cluster) -> Self {
-        let (step, shards) = (*dice.pick(&[1, 3, 1_000]), Some(*dice.pick(&[1, 2, 3])));
+    pub fn new(mut rng: SeededRng, cluster: &Cluster) -> Self {
+        let (step, shards) = (*rng.pick(&[1, 3, 1_000]), Some(*rng.pick(&[1, 2, 3])));
         let through = Snapshot((2 * RESTORED_RUNS as u64 + 2) * step);
         let (plan, requests, call, wakes_ms, is_winding_down, writes, purged) = Default::default();
-        let mut this =
-            Self { dice, plan, requests, call, wakes_ms, is_winding_down, writes, through, purged };
+        let mut this = Self { rng, plan, requests, call, wakes_ms, is_winding_down, writes, through, purged };
         for _ in 0..RESTORED_RUNS {
-            for is_patch in [false, this.dice.percent(50)] {
+            for is_patch in [false, this.rng.percent(50)] {
                 let write = if is_patch { this.patch() } else { this.upserts() };
                 this.writes.push((Snapshot((this.writes.len() as u64 + 2) * step), write));
             }
@@ -158,7 +157,7 @@ impl Custodian {
         // A write that went on could store its notes anew after their purge.
         task.abort();
         let thought_ms = if self.plan.is_empty() || !matches!(reply, Some(Ok(_))) {
-            self.dice.below(LONGEST_THOUGHT_MS)
+            self.rng.below(LONGEST_THOUGHT_MS)
         } else {
             0
         };
@@ -168,13 +167,13 @@ impl Custodian {
 
     fn send(&mut self, cluster: &Cluster) {
         if self.plan.is_empty() && !self.is_winding_down {
-            self.plan.extend(*self.dice.pick(&PLANS));
+            self.plan.extend(*self.rng.pick(&PLANS));
         }
         if let Some(step) = self.plan.pop_front_if(|_| self.requests.is_empty()) {
             let request = self.think(step);
             self.requests.push_back(request);
         }
-        let process = &cluster.machines[self.dice.pick(&cluster.ids())].process;
+        let process = &cluster.machines[self.rng.pick(&cluster.ids())].process;
         let (Some(request), Some(process)) = (self.requests.front().cloned(), process) else { return };
         let (node, (sender, reply)) = (process.node.clone(), oneshot::channel());
         let task = process.runtime.spawn(async move { _ = sender.send(perform(&node, request).await) });
@@ -182,7 +181,7 @@ impl Custodian {
     }
 
     fn think(&mut self, step: Step) -> Request {
-        let (at, count) = (self.dice.pick(&self.writes).0, self.writes.len());
+        let (at, count) = (self.rng.pick(&self.writes).0, self.writes.len());
         match step {
             Step::Upsert => Request::Write(self.upserts(), count),
             Step::Patch => Request::Write(self.patch(), count),
@@ -200,10 +199,9 @@ impl Custodian {
 
     /// One of them is the next to be purged.
     fn upserts(&mut self) -> Write {
-        let numbers = BTreeSet::from([self.purged, self.purged + self.dice.below(6)]);
+        let numbers = BTreeSet::from([self.purged, self.purged + self.rng.below(6)]);
         let upsert = |number| {
-            let text =
-                "bid ".repeat(self.dice.below(3) as usize) + &"rig ".repeat(self.dice.below(3) as usize);
+            let text = "bid ".repeat(self.rng.below(3) as usize) + &"rig ".repeat(self.rng.below(3) as usize);
             let attributes = [("note".to_owned(), Value::Keyword(note(number)))].into();
             Change::Upsert(Document { id: memo(number), text, vector: None, attributes })
         };
@@ -213,7 +211,7 @@ impl Custodian {
     fn patch(&mut self) -> Write {
         let edit = Edit::new([("note".to_owned(), Operation::Set(Value::Keyword(note(self.purged))))].into());
         let mut write = Write { changes: vec![Change::Patch(Patch::new(memo(self.purged), edit))] };
-        write.salt(self.dice.roll().into());
+        write.salt(self.rng.next_u64().into());
         write
     }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, MemoryDisk};
 
@@ -73,7 +73,7 @@ enum Amnesia {
 
 pub struct Faults {
     pub struck: u64,
-    dice: Dice,
+    rng: SeededRng,
     /// Each run has only some kinds, so that those strike often enough to meet.
     kinds: Vec<(Fault, u32)>,
     mean_gap_ms: u64,
@@ -84,15 +84,15 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn new(mut dice: Dice) -> Self {
-        let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| dice.percent(55)).collect();
+    pub fn new(mut rng: SeededRng) -> Self {
+        let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| rng.percent(55)).collect();
         kinds.push((Fault::PowerLoss, 1));
         // Some runs strike while the cluster is being founded.
-        let next_ms = *dice.pick(&[0, 2_000, 2_000, 2_000]);
-        let (mean_gap_ms, amnesia) = (*dice.pick(&[500, 1_200, 1_200, 2_500]), Amnesia::None);
+        let next_ms = *rng.pick(&[0, 2_000, 2_000, 2_000]);
+        let (mean_gap_ms, amnesia) = (*rng.pick(&[500, 1_200, 1_200, 2_500]), Amnesia::None);
         Self {
             struck: 0,
-            dice,
+            rng,
             kinds,
             mean_gap_ms,
             next_ms,
@@ -113,12 +113,12 @@ impl Faults {
         if now_ms < self.next_ms {
             return;
         }
-        self.next_ms = now_ms + self.dice.below(2 * self.mean_gap_ms);
-        let kept = *self.dice.pick(&cluster.ids());
+        self.next_ms = now_ms + self.rng.below(2 * self.mean_gap_ms);
+        let kept = *self.rng.pick(&cluster.ids());
         if cluster.machines[&kept].is_ready() {
             self.old_disks.insert(kept, cluster.machines[&kept].disk.copy());
         }
-        let (fault, id) = (self.dice.weighted(&self.kinds), self.victim(cluster));
+        let (fault, id) = (self.rng.weighted(&self.kinds), self.victim(cluster));
         if self.strike(fault, id, cluster).is_some() {
             tracing::warn!(?fault, node = id.0, "fault");
             self.struck += 1;
@@ -135,16 +135,16 @@ impl Faults {
 
     /// The leader, more often than the others.
     fn victim(&mut self, cluster: &Cluster) -> NodeId {
-        let id = *self.dice.pick(&cluster.ids());
+        let id = *self.rng.pick(&cluster.ids());
         let leader =
             cluster.machines[&id].process.as_ref().and_then(|process| process.node.log.status().leader);
-        leader.filter(|_| self.dice.percent(25)).unwrap_or(id)
+        leader.filter(|_| self.rng.percent(25)).unwrap_or(id)
     }
 
     /// `None` if this fault can't strike now.
     fn strike(&mut self, fault: Fault, id: NodeId, cluster: &mut Cluster) -> Option<()> {
-        let lasting_ms = self.dice.weighted(&[(50, 4), (600, 8), (3_000, 6), (16_000, 2)]);
-        let lasting_ms = lasting_ms / 2 + self.dice.below(lasting_ms);
+        let lasting_ms = self.rng.weighted(&[(50, 4), (600, 8), (3_000, 6), (16_000, 2)]);
+        let lasting_ms = lasting_ms / 2 + self.rng.below(lasting_ms);
         let sequel = match fault {
             Fault::Kill => {
                 cluster.machine(id).stop(MemoryDisk::copy);
@@ -152,7 +152,7 @@ impl Faults {
             }
             Fault::PowerLoss => self.cut_power(id, cluster),
             Fault::PowerLossWhileWriting => {
-                cluster.machine(id).disk.set_fault(DiskFault::StopAfter(self.dice.below(12)));
+                cluster.machine(id).disk.set_fault(DiskFault::StopAfter(self.rng.below(12)));
                 self.sequels.push((cluster.now_ms + 200, Sequel::LosePower(id)));
                 return Some(());
             }
@@ -163,7 +163,7 @@ impl Faults {
             Fault::Pause => {
                 cluster.machine(id).paused = true;
                 // A stopped process sees its clock jump. A suspended machine does not.
-                Sequel::Resume(id, *self.dice.pick(&[lasting_ms, 0]))
+                Sequel::Resume(id, *self.rng.pick(&[lasting_ms, 0]))
             }
             Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit => self.spoil_disk(fault, id, cluster)?,
             Fault::FullDisk | Fault::FailingSync => {
@@ -182,7 +182,7 @@ impl Faults {
                 Sequel::CalmWeather
             }
             Fault::SkewedClock => {
-                cluster.machine(id).clock_rate = *self.dice.pick(&[30, 70, 150, 400]);
+                cluster.machine(id).clock_rate = *self.rng.pick(&[30, 70, 150, 400]);
                 return Some(());
             }
             Fault::Drain => {
@@ -203,7 +203,7 @@ impl Faults {
             Sequel::Start(id) => cluster.start(id),
             Sequel::LosePower(id) => {
                 let start = self.cut_power(id, cluster);
-                self.sequels.push((cluster.now_ms + self.dice.below(1_500), start));
+                self.sequels.push((cluster.now_ms + self.rng.below(1_500), start));
             }
             Sequel::Resume(id, jump_ms) => {
                 if std::mem::take(&mut cluster.machine(id).paused) {
@@ -218,7 +218,7 @@ impl Faults {
     }
 
     fn cut_power(&mut self, id: NodeId, cluster: &mut Cluster) -> Sequel {
-        let seed = self.dice.roll();
+        let seed = self.rng.next_u64();
         cluster.machine(id).stop(|disk| disk.after_power_loss(seed));
         Sequel::Start(id)
     }
@@ -239,21 +239,21 @@ impl Faults {
 
     fn with_flipped_bit(&mut self, disk: &MemoryDisk) -> Option<MemoryDisk> {
         let files: Vec<_> = disk.files().into_iter().filter(|(_, length)| *length > 0).collect();
-        let (path, length) = (!files.is_empty()).then(|| self.dice.pick(&files))?;
+        let (path, length) = (!files.is_empty()).then(|| self.rng.pick(&files))?;
         tracing::warn!(path, "flipping a bit");
         let damaged = disk.copy();
-        damaged.flip_bit(path, self.dice.below(8 * length));
+        damaged.flip_bit(path, self.rng.below(8 * length));
         Some(damaged)
     }
 
     /// Cuts `id` and perhaps others from the rest, but sometimes leaves a node that reaches both.
     fn partition(&mut self, id: NodeId, both_ways: bool, cluster: &mut Cluster) -> Sequel {
         let (mut near, mut far): (Vec<_>, Vec<_>) =
-            cluster.ids().into_iter().partition(|&other| other == id || self.dice.percent(20));
-        if self.dice.percent(30) && !far.is_empty() {
-            far.remove(self.dice.below(far.len() as u64) as usize);
+            cluster.ids().into_iter().partition(|&other| other == id || self.rng.percent(20));
+        if self.rng.percent(30) && !far.is_empty() {
+            far.remove(self.rng.below(far.len() as u64) as usize);
         }
-        if self.dice.percent(50) {
+        if self.rng.percent(50) {
             std::mem::swap(&mut near, &mut far);
         }
         let mut links: Vec<_> = near.iter().flat_map(|&a| far.iter().map(move |&b| (a, b))).collect();
@@ -266,15 +266,15 @@ impl Faults {
     }
 
     fn weather(&mut self) -> Weather {
-        let mut chance = || *self.dice.pick(&[0, 10, 50, 200]);
+        let mut chance = || *self.rng.pick(&[0, 10, 50, 200]);
         let (lost, repeated, straggling, forged) = (chance(), chance(), chance(), 5 * chance());
-        Weather { lost, repeated, straggling, forged, jitter_ms: *self.dice.pick(&[0, 10, 40, 300]) }
+        Weather { lost, repeated, straggling, forged, jitter_ms: *self.rng.pick(&[0, 10, 40, 300]) }
     }
 
     /// As an operator would, through any node, and without waiting to hear whether it worked.
     fn drain(&mut self, id: NodeId, draining: bool, cluster: &Cluster) {
         let name = cluster.machines[&id].spec.name.clone();
-        if let Some(process) = &cluster.machines[self.dice.pick(&cluster.ids())].process {
+        if let Some(process) = &cluster.machines[self.rng.pick(&cluster.ids())].process {
             let node = process.node.clone();
             // Draining before there is a collection could leave too few nodes to make it.
             if node.log.cluster_state().collections().next().is_some() {

@@ -16,7 +16,7 @@ mod shortages;
 
 use std::panic::catch_unwind;
 
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::Digest;
 
 use crate::clients::Clients;
@@ -70,12 +70,12 @@ fn run_with(seed: u64, resources: Resources) -> Result<Summary, String> {
 }
 
 fn simulate(seed: u64, resources: Resources) -> Result<Summary, String> {
-    let mut cluster = Cluster::new(Dice::new(&[seed, 0]), resources);
-    let mut shortages = (resources == Resources::Scarce).then(|| Shortages::new(Dice::new(&[seed, 4])));
-    let mut faults = Faults::new(Dice::new(&[seed, 1]));
+    let mut cluster = Cluster::new(SeededRng::new(&[seed, 0]), resources);
+    let mut shortages = (resources == Resources::Scarce).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
+    let mut faults = Faults::new(SeededRng::new(&[seed, 1]));
     let mut clients = Clients::new(seed, &cluster);
-    let mut dice = Dice::new(&[seed, 3]);
-    let mut custodian = dice.percent(CUSTODIAN_PERCENT).then(|| Custodian::new(dice, &cluster));
+    let mut rng = SeededRng::new(&[seed, 3]);
+    let mut custodian = rng.percent(CUSTODIAN_PERCENT).then(|| Custodian::new(rng, &cluster));
     while cluster.now_ms < FAULTY_MS {
         faults.step(&mut cluster);
         shortages.iter_mut().for_each(|shortages| shortages.step(&mut cluster));

@@ -1,6 +1,6 @@
 //! A run in which some links never work. Nothing is healed, and yet every node must get on.
 
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_runtime::MemoryDisk;
 
 use crate::Resources;
@@ -14,10 +14,10 @@ const BUSY_MS: u64 = 3_000;
 /// Each node has at most one broken link, so every shard has a majority within its reach. The cluster
 /// is founded, takes requests, and then has one node at a time come back with an empty disk.
 pub fn run_with_broken_links(seed: u64) -> Result<(), String> {
-    let (mut cluster, mut dice) =
-        (Cluster::new(Dice::new(&[seed, 0]), Resources::Ample), Dice::new(&[seed, 1]));
+    let (mut cluster, mut rng) =
+        (Cluster::new(SeededRng::new(&[seed, 0]), Resources::Ample), SeededRng::new(&[seed, 1]));
     let mut ids = cluster.ids();
-    ids.sort_by_cached_key(|_| dice.roll());
+    ids.sort_by_cached_key(|_| rng.next_u64());
     for &[one, other] in ids.as_chunks().0 {
         cluster.network.cut.extend([(one, other), (other, one)]);
     }

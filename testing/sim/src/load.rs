@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_corpus::{Corpus, Dice, Kind, Mix, Shape};
+use tideline_corpus::{Corpus, Kind, Mix, SeededRng, Shape};
 use tideline_model::{ErrorCode, NodeId, RankKey, Result, Search, Snapshot};
 use tideline_node::{Node, Settings};
 use tideline_reference::History;
@@ -67,7 +67,7 @@ impl Outcomes {
 /// Three nodes that hold a small corpus.
 pub struct BusyCluster {
     cluster: Cluster,
-    dice: Dice,
+    rng: SeededRng,
     /// The light ones and the heavy ones, each with its answer.
     searches: [Vec<(Search, Arc<Vec<RankKey>>)>; 2],
 }
@@ -85,9 +85,10 @@ impl BusyCluster {
             let scan = tideline_scan::Settings { threads: CORES, ..tideline_scan::Settings::small() };
             Engine::on(Scheduler::simulated(CORES, TURN), scan)
         };
-        let network = SimulatedNetwork::new(Dice::new(&[seed, 2]));
-        let cluster = Cluster::of(NODES, NODES, network, Settings::default(), engine, Dice::new(&[seed, 0]));
-        let mut busy = Self { cluster, dice: Dice::new(&[seed, 1]), searches: Default::default() };
+        let network = SimulatedNetwork::new(SeededRng::new(&[seed, 2]));
+        let cluster =
+            Cluster::of(NODES, NODES, network, Settings::default(), engine, SeededRng::new(&[seed, 0]));
+        let mut busy = Self { cluster, rng: SeededRng::new(&[seed, 1]), searches: Default::default() };
         let settings = tideline_corpus::Settings {
             seed,
             documents: DOCUMENTS,
@@ -98,14 +99,16 @@ impl BusyCluster {
         let corpus = Corpus::new(settings);
         let snapshot = busy.load(&corpus);
         let mut history = History::default();
-        history
-            .apply(snapshot, &corpus.schema().admit_write(corpus.write(0..DOCUMENTS)).expect("it is sound"));
+        history.apply(
+            snapshot,
+            &corpus.schema().validate_write(corpus.write(0..DOCUMENTS)).expect("it is sound"),
+        );
         let light = Mix { depths: vec![(10, 1)], ..Mix::default() };
         let heavy = Mix { kinds: vec![(Kind::Sum, 1)], depths: vec![(10_000, 1)], in_one_matter_percent: 0 };
         busy.searches = [light, heavy].map(|mix| {
             let with_answer = |number| {
                 let search = corpus.search(&mix, number).1;
-                let admitted = corpus.schema().admit_search(search.clone()).expect("it is sound");
+                let admitted = corpus.schema().validate_search(search.clone()).expect("it is sound");
                 (search, Arc::new(history.search(&admitted, snapshot).hits))
             };
             (0..DISTINCT_SEARCHES).map(with_answer).collect()
@@ -169,18 +172,18 @@ impl BusyCluster {
     fn arrivals(&mut self, per_second: f64) -> usize {
         let mut left = per_second * STEP_MS as f64 / 1000.0;
         let next = || {
-            left -= self.dice.exponential();
+            left -= self.rng.exponential();
             (left > 0.0).then_some(())
         };
         std::iter::from_fn(next).count()
     }
 
     fn send(&mut self, group: usize, senders: &Senders) -> Pending {
-        let (search, expected) = self.dice.pick(&self.searches[usize::from(senders.are_heavy)]).clone();
+        let (search, expected) = self.rng.pick(&self.searches[usize::from(senders.are_heavy)]).clone();
         let (first, last) = senders.users;
-        let user = first + self.dice.below(last + 1 - first);
+        let user = first + self.rng.below(last + 1 - first);
         let account = Account::new(senders.key, &user.to_string(), senders.weight);
-        let node = *self.dice.pick(&self.cluster.ids());
+        let node = *self.rng.pick(&self.cluster.ids());
         let answer = self.spawn(node, async move |node| {
             let search = node.searcher.search(COLLECTION, search, Options::default());
             let answer = RequestContext::new(account).scope(search).await?;

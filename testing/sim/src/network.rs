@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::{Digest, NodeId, RankKey, Score};
 use tideline_protocol::{Frame, Multicast, Order};
 use tideline_transport::{Handler, Network, NoReply, Service, decode, encode};
@@ -53,7 +53,7 @@ pub struct SimulatedNetwork {
     /// A larger one never arrives, as on a link that is too slow for the call's timeout.
     pub max_log_reply_bytes: usize,
     pub trace: Digest,
-    dice: Dice,
+    rng: SeededRng,
     outbox: Outbox,
     /// By arrival time, then by the order of sending.
     in_flight: BTreeMap<(u64, u64), Packet>,
@@ -61,9 +61,9 @@ pub struct SimulatedNetwork {
 }
 
 impl SimulatedNetwork {
-    pub fn new(dice: Dice) -> Self {
+    pub fn new(rng: SeededRng) -> Self {
         let (weather, cut, trace, outbox, in_flight) = Default::default();
-        Self { weather, cut, max_log_reply_bytes: usize::MAX, trace, dice, outbox, in_flight, sent: 0 }
+        Self { weather, cut, max_log_reply_bytes: usize::MAX, trace, rng, outbox, in_flight, sent: 0 }
     }
 
     pub fn port(&self, me: NodeId) -> Port {
@@ -107,7 +107,7 @@ impl SimulatedNetwork {
         for _ in 0..1 + u8::from(self.happens(self.weather.repeated)) {
             let longest =
                 if self.happens(self.weather.straggling) { STRAGGLER_MS } else { self.weather.jitter_ms };
-            let arrival_ms = now_ms + self.dice.below(longest + 1);
+            let arrival_ms = now_ms + self.rng.below(longest + 1);
             self.schedule(arrival_ms, packet.clone());
         }
     }
@@ -120,13 +120,13 @@ impl SimulatedNetwork {
         };
         if let Order::Cutoff(_) | Order::Probe = order {
             let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
-            *order = Order::Cutoff(RankKey { score: Score::new(*self.dice.pick(&scores)), id: "d2".into() });
+            *order = Order::Cutoff(RankKey { score: Score::new(*self.rng.pick(&scores)), id: "d2".into() });
             *frame = encode(&forged.expect("it has an order"));
         }
     }
 
     fn happens(&mut self, in_a_thousand: u64) -> bool {
-        in_a_thousand > 0 && self.dice.below(1000) < in_a_thousand
+        in_a_thousand > 0 && self.rng.below(1000) < in_a_thousand
     }
 
     fn schedule(&mut self, arrival_ms: u64, packet: Packet) {

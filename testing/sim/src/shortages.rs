@@ -4,7 +4,7 @@
 //! never expire by position. Disks, memory, descriptors, maps and threads run short for a while, on one node or on all at once. In the end the cluster
 //! must also have freed every part, and have carried out every erasure.
 
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
 use tideline_node::Settings;
 use tideline_runtime::DiskFault;
@@ -46,15 +46,15 @@ pub fn settings() -> Settings {
 }
 
 pub struct Shortages {
-    dice: Dice,
+    rng: SeededRng,
     next_ms: u64,
     /// When each one that has begun ends.
     endings: Vec<(u64, Resource, NodeId)>,
 }
 
 impl Shortages {
-    pub fn new(mut dice: Dice) -> Self {
-        Self { next_ms: dice.below(2 * MEAN_GAP_MS), dice, endings: Vec::new() }
+    pub fn new(mut rng: SeededRng) -> Self {
+        Self { next_ms: rng.below(2 * MEAN_GAP_MS), rng, endings: Vec::new() }
     }
 
     pub fn step(&mut self, cluster: &mut Cluster) {
@@ -66,11 +66,11 @@ impl Shortages {
         if now_ms < self.next_ms {
             return;
         }
-        self.next_ms = now_ms + self.dice.below(2 * MEAN_GAP_MS);
-        let resource = self.dice.weighted(&RESOURCES);
-        let ends_ms = now_ms + self.dice.weighted(&[(500, 2), (4_000, 2), (15_000, 1)]);
+        self.next_ms = now_ms + self.rng.below(2 * MEAN_GAP_MS);
+        let resource = self.rng.weighted(&RESOURCES);
+        let ends_ms = now_ms + self.rng.weighted(&[(500, 2), (4_000, 2), (15_000, 1)]);
         // The nodes of a cluster are alike and hold alike, so they often run out together.
-        let ids = if self.dice.percent(30) { cluster.ids() } else { vec![*self.dice.pick(&cluster.ids())] };
+        let ids = if self.rng.percent(30) { cluster.ids() } else { vec![*self.rng.pick(&cluster.ids())] };
         for id in ids {
             self.begin(resource, id, cluster);
             self.endings.push((ends_ms, resource, id));
@@ -102,12 +102,12 @@ impl Shortages {
         let machine = cluster.machine(id);
         match resource {
             Resource::Disk => {
-                let capacity_bytes = machine.disk.used_bytes() + self.dice.below(4 * RESERVE_BYTES);
+                let capacity_bytes = machine.disk.used_bytes() + self.rng.below(4 * RESERVE_BYTES);
                 machine.disk.set_capacity(Some(capacity_bytes));
             }
             Resource::Memory => {
                 let used_bytes = machine.process.as_ref().map_or(0, |it| it.node.env.memory.used_bytes());
-                machine.limit_memory(used_bytes / 2 + self.dice.below(2 * used_bytes + 1));
+                machine.limit_memory(used_bytes / 2 + self.rng.below(2 * used_bytes + 1));
             }
             Resource::Descriptors => machine.disk.set_fault(DiskFault::NoDescriptors),
             Resource::Maps => machine.disk.set_fault(DiskFault::NoMaps),

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, Filter, Match, Related, Result, Syntax, Value, Wall};
+use tideline_model::{AccessFilter, Error, Filter, Match, Related, Result, Syntax, Value};
 use utoipa::ToSchema;
 
 use crate::Attribute;
@@ -110,10 +110,10 @@ impl FilterBody {
         }
     }
 
-    /// The filter that a key with `wall` runs when it asks for `asked`. The wall also goes into each
+    /// The filter that a key with `access_filter` runs when it asks for `asked`. The wall also goes into each
     /// `related`, or a hidden document could show itself by bringing in its visible relatives.
-    pub fn within(asked: Option<Self>, wall: &Wall) -> Result<Self> {
-        let forced = Self::from(wall.filter());
+    pub fn within(asked: Option<Self>, access_filter: &AccessFilter) -> Result<Self> {
+        let forced = Self::from(access_filter.filter());
         let Some(mut asked) = asked else { return Ok(forced) };
         asked.narrow_related(&forced, &mut 0)?;
         Ok(Self::And(vec![asked, forced]))

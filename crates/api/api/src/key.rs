@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, Grant, Result, Role, Syntax, Value, Wall};
+use tideline_model::{AccessFilter, AccessRole, Error, Grant, Result, Syntax, Value};
 use utoipa::ToSchema;
 
 use crate::json::object;
@@ -13,7 +13,7 @@ use crate::{Attribute, FilterBody};
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct KeySettings {
     #[schema(value_type = String, pattern = "^(read|write|admin)$")]
-    pub role: Role,
+    pub role: AccessRole,
     /// Left out for all collections, those of the future too.
     #[schema(value_type = Option<Vec<String>>)]
     #[serde(default)]
@@ -35,10 +35,10 @@ object!(KeySettings);
 impl KeySettings {
     pub fn into_grant(self) -> Result<Grant> {
         let Self { role, collections, filter, scopes, weight } = self;
-        if role == Role::Admin && filter.is_some() {
+        if role == AccessRole::Admin && filter.is_some() {
             return Err(Error::invalid("filter: an admin key can drop a collection, so no filter binds it"));
         }
-        if role == Role::Admin && scopes.is_some() {
+        if role == AccessRole::Admin && scopes.is_some() {
             return Err(Error::invalid("scopes: an admin key can drop a collection, so no scope binds it"));
         }
         let scopes: Option<BTreeSet<Value>> =
@@ -49,9 +49,10 @@ impl KeySettings {
         {
             return Err(Error::invalid("scopes: name one or more keywords, integers or booleans"));
         }
-        let wall =
-            filter.map(|filter| Wall::new(filter.into_filter("filter", Syntax::Tideline)?)).transpose()?;
-        Ok(Grant { role, collections, wall, scopes, weight })
+        let access_filter = filter
+            .map(|filter| AccessFilter::new(filter.into_filter("filter", Syntax::Tideline)?))
+            .transpose()?;
+        Ok(Grant { role, collections, access_filter, scopes, weight })
     }
 }
 
@@ -60,7 +61,7 @@ pub struct KeyBody {
     /// Null on a node that needs no key.
     pub name: Option<String>,
     #[schema(value_type = String)]
-    pub role: Role,
+    pub role: AccessRole,
     pub collections: Option<BTreeSet<String>>,
     pub filter: Option<FilterBody>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -72,7 +73,10 @@ pub struct KeyBody {
 
 impl KeyBody {
     pub fn new(name: Option<&str>, grant: &Grant) -> Self {
-        let (name, filter) = (name.map(str::to_owned), grant.wall.as_ref().map(|wall| wall.filter().into()));
+        let (name, filter) = (
+            name.map(str::to_owned),
+            grant.access_filter.as_ref().map(|access_filter| access_filter.filter().into()),
+        );
         let scopes =
             grant.scopes.as_ref().map(|scopes| scopes.iter().cloned().map(Attribute::from).collect());
         Self {

@@ -7,8 +7,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Digest, DocId, Edit, Error, Operation, Patch, PatchByFilter, PatchGroup, Result, Salt, Schema, Snapshot,
-    Value, Wall,
+    AccessFilter, Digest, DocId, Edit, Error, Operation, Patch, PatchByFilter, PatchGroup, Result, Salt,
+    Schema, Snapshot, Value,
 };
 use utoipa::ToSchema;
 
@@ -177,8 +177,11 @@ impl PatchRequest {
         Self { filter, scope: None, snapshot: None, idempotency_key: None, set, unset, remove, add }
     }
 
-    /// The patch, not yet admitted, and its key. It chooses only among the documents within `wall`.
-    pub fn into_parts(mut self, wall: Option<&Wall>) -> Result<(PatchByFilter, Option<String>)> {
+    /// The patch, not yet admitted, and its key. It chooses only among the documents within `access_filter`.
+    pub fn into_parts(
+        mut self,
+        access_filter: Option<&AccessFilter>,
+    ) -> Result<(PatchByFilter, Option<String>)> {
         check_label("idempotency_key", self.idempotency_key.as_deref())?;
         let request = Digest::of(&serde_json::to_vec(&self).expect("a request has only strings for keys"));
         let edit = self.take_edit()?.into();
@@ -188,7 +191,8 @@ impl PatchRequest {
             snapshot: self.snapshot,
             ..Default::default()
         };
-        let (listing, _) = wall.into_iter().try_fold(listing, SearchRequest::within)?.into_parts()?;
+        let (listing, _) =
+            access_filter.into_iter().try_fold(listing, SearchRequest::within)?.into_parts()?;
         Ok((PatchByFilter { listing, edit, request }, self.idempotency_key))
     }
 }

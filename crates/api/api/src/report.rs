@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Error, Expandable, Figures, Filter, GroupCounts, Match, Pattern, Period, Report, Result, Scope, Snapshot,
-    Split, Subject, Syntax, TermCounts, TermReport, TermTable, Wall,
+    AccessFilter, Error, Expandable, Figures, Filter, GroupCounts, Match, Pattern, Period, Report, Result,
+    Scope, Snapshot, Split, Subject, Syntax, TermCounts, TermReport, TermTable,
 };
 use utoipa::ToSchema;
 
@@ -163,15 +163,15 @@ impl ReportRequest {
         }
     }
 
-    /// The same request, of only what `wall` admits.
-    pub fn within(mut self, wall: &Wall) -> Result<Self> {
+    /// The same request, of only what `access_filter` admits.
+    pub fn within(mut self, access_filter: &AccessFilter) -> Result<Self> {
         // `within` doesn't narrow a `related` in the filter.
         if let Self::Terms(TermsRequest { filter: filter @ Some(_), .. }) = &mut self {
-            *filter = Some(FilterBody::within(filter.take(), wall)?);
+            *filter = Some(FilterBody::within(filter.take(), access_filter)?);
         }
         let (Self::Explain(ExplainRequest { within, .. }) | Self::Terms(TermsRequest { within, .. })) =
             &mut self;
-        *within = Some(FilterBody::within(within.take(), wall)?);
+        *within = Some(FilterBody::within(within.take(), access_filter)?);
         Ok(self)
     }
 

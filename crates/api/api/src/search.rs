@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Scope, Score, Search, Snapshot, Sort,
-    Syntax, TextQuery, Value, Wall, Weights,
+    AccessFilter, DocId, Error, Include, Query, RankKey, Ranking, Result, Rrf, Scope, Score, Search,
+    Snapshot, Sort, Syntax, TextQuery, Value, Weights,
 };
 use utoipa::ToSchema;
 
@@ -208,9 +208,9 @@ impl SearchRequest {
         }
     }
 
-    /// The same search, of only what `wall` admits.
-    pub fn within(self, wall: &Wall) -> Result<Self> {
-        Ok(Self { filter: Some(FilterBody::within(self.filter, wall)?), ..self })
+    /// The same search, of only what `access_filter` admits.
+    pub fn within(self, access_filter: &AccessFilter) -> Result<Self> {
+        Ok(Self { filter: Some(FilterBody::within(self.filter, access_filter)?), ..self })
     }
 
     /// The search, not yet admitted, and how to run it.

@@ -10,15 +10,15 @@ use tideline_api::Seal;
 use tideline_client::Client;
 use tideline_model::Snapshot;
 
-use crate::format::{Head, Manifest, Packer, RUN_SUFFIX, Run, VERSION, head_of};
-use crate::{Archive, insist};
+use crate::format::{ArchiveManifest, ChainHead, RUN_SUFFIX, Run, RunWriter, VERSION, head_of};
+use crate::{Archive, with_retries};
 
 /// How often a backup goes on to a newer seal because a purge overtook it.
 const MAX_SEALS: usize = 16;
 
 /// What one backup added.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Copied {
+pub struct BackupSummary {
     pub last_write: Snapshot,
     pub files: u64,
     pub bytes: u64,
@@ -32,27 +32,28 @@ struct Backup<'a> {
     collection: &'a str,
     /// The earlier writes that the purges copied so far reach back into.
     purged: BTreeSet<Snapshot>,
-    copied: Copied,
+    copied: BackupSummary,
 }
 
 /// One backup of a collection at a time may write to an archive.
-pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Result<Copied> {
+pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Result<BackupSummary> {
     let before = archive.manifest(collection).await?;
     let mut backup =
-        Backup { client, archive, collection, purged: BTreeSet::new(), copied: Copied::default() };
+        Backup { client, archive, collection, purged: BTreeSet::new(), copied: BackupSummary::default() };
     let mut runs = before.as_ref().map(|manifest| manifest.runs.clone()).unwrap_or_default();
     for _ in 0..MAX_SEALS {
-        let seal = insist(|| client.seal(collection)).await?;
-        let is_sequel = |old: &Manifest| old.seal.created == seal.created && old.seal.through <= seal.through;
+        let seal = with_retries(|| client.seal(collection)).await?;
+        let is_sequel =
+            |old: &ArchiveManifest| old.seal.created == seal.created && old.seal.through <= seal.through;
         ensure!(before.as_ref().is_none_or(is_sequel), backup.other_history());
         runs = backup.extend(runs, &seal).await?;
         // Otherwise the archive might lack content without holding the purge that explains it.
-        if insist(|| client.collection(collection)).await?.last_purge <= seal.last_write {
+        if with_retries(|| client.collection(collection)).await?.last_purge <= seal.last_write {
             ensure!(
                 archive.manifest(collection).await? == before,
                 "another backup is writing to this archive"
             );
-            return backup.finish(Manifest { version: VERSION, seal, runs }).await;
+            return backup.finish(ArchiveManifest { version: VERSION, seal, runs }).await;
         }
     }
     bail!("purges of {collection} kept overtaking the backup")
@@ -81,18 +82,18 @@ impl Backup<'_> {
     }
 
     /// Stores the writes after `head` and up to `through`, which must lead to `chain`.
-    async fn copy(&mut self, head: Head, through: Snapshot, chain: &str) -> Result<Vec<Run>> {
-        let (mut packer, mut after, mut runs) = (Packer::after(head), head.number, Vec::new());
+    async fn copy(&mut self, head: ChainHead, through: Snapshot, chain: &str) -> Result<Vec<Run>> {
+        let (mut writer, mut after, mut runs) = (RunWriter::after(head), head.number, Vec::new());
         while after < through {
-            let page = insist(|| self.client.history(self.collection, after, through)).await?;
+            let page = with_retries(|| self.client.history(self.collection, after, through)).await?;
             ensure!(page.through > after, "the node gave an empty page of history");
             after = page.through;
             self.purged.extend(page.purged);
             for write in page.writes {
-                runs.extend(self.store(packer.push(write)?).await?);
+                runs.extend(self.store(writer.push(write)?).await?);
             }
         }
-        runs.extend(self.store(packer.end_run()?).await?);
+        runs.extend(self.store(writer.end_run()?).await?);
         let reached = if runs.is_empty() { head } else { head_of(&runs)? };
         ensure!(reached.chain.to_string() == chain, self.other_history());
         Ok(runs)
@@ -105,7 +106,7 @@ impl Backup<'_> {
         self.archive.put_run(self.collection, ended).await.map(Some)
     }
 
-    async fn finish(self, manifest: Manifest) -> Result<Copied> {
+    async fn finish(self, manifest: ArchiveManifest) -> Result<BackupSummary> {
         self.archive.put_manifest(&manifest).await?;
         let listed: BTreeSet<String> = manifest.runs.iter().map(Run::file_name).collect();
         for name in self.archive.files(self.collection).await?.into_keys() {
@@ -113,7 +114,7 @@ impl Backup<'_> {
                 self.archive.delete(self.collection, &name).await?;
             }
         }
-        Ok(Copied { last_write: manifest.seal.last_write, ..self.copied })
+        Ok(BackupSummary { last_write: manifest.seal.last_write, ..self.copied })
     }
 
     fn other_history(&self) -> String {

@@ -1,7 +1,7 @@
 //! An archive's files, version 1. Frozen: every later version must read them.
 //!
 //! ```text
-//! <collection>/manifest.json                  a `Manifest`; replacing it is what ends a backup
+//! <collection>/manifest.json                  a `ArchiveManifest`; replacing it is what ends a backup
 //! <collection>/<write>-<digest>.jsonl.zst     a run of writes, one `ArchivedWrite` a line, in zstd
 //! ```
 //!
@@ -24,7 +24,7 @@ const RUN_BYTES: usize = 8 << 20;
 const RUN_WRITES: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Manifest {
+pub struct ArchiveManifest {
     pub version: u32,
     pub seal: Seal,
     /// Oldest first.
@@ -44,19 +44,19 @@ pub struct Run {
 
 /// A write's number, and the collection's hash chain after it. The default is before any write.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Head {
+pub struct ChainHead {
     pub number: Snapshot,
     pub chain: Digest,
 }
 
-impl Head {
+impl ChainHead {
     fn then(self, number: Snapshot, write: &Write) -> Result<Self> {
         ensure!(number > self.number, "write {number} comes after write {}", self.number);
         Ok(Self { number, chain: self.chain.then(number, write.digest()) })
     }
 }
 
-impl Manifest {
+impl ArchiveManifest {
     pub fn decode(json: &[u8]) -> Result<Self> {
         let manifest: Self = serde_json::from_slice(json)?;
         ensure!(
@@ -75,9 +75,9 @@ impl Manifest {
     }
 }
 
-pub fn head_of(runs: &[Run]) -> Result<Head> {
-    let Some(last) = runs.last() else { return Ok(Head::default()) };
-    Ok(Head { number: last.last_write, chain: last.chain.parse()? })
+pub fn head_of(runs: &[Run]) -> Result<ChainHead> {
+    let Some(last) = runs.last() else { return Ok(ChainHead::default()) };
+    Ok(ChainHead { number: last.last_write, chain: last.chain.parse()? })
 }
 
 impl Run {
@@ -87,14 +87,19 @@ impl Run {
 
     /// The writes in `file`, each with the head after it, if they are exactly those that lead here
     /// from `head`.
-    pub fn decode(&self, file: &[u8], mut head: Head, schema: &Schema) -> Result<Vec<(Head, Write)>> {
+    pub fn decode(
+        &self,
+        file: &[u8],
+        mut head: ChainHead,
+        schema: &Schema,
+    ) -> Result<Vec<(ChainHead, Write)>> {
         ensure!(Digest::of(file).to_string() == self.digest, "its checksum is not the one in the manifest");
         let mut lines = String::new();
         zstd::Decoder::new(file)?.take(MAX_RESTORE_BYTES as u64).read_to_string(&mut lines)?;
         let mut writes = Vec::new();
         for line in lines.lines() {
             let (number, write) = serde_json::from_str::<ArchivedWrite>(line)?.into_parts()?;
-            let write = schema.readmit_write(write).with_context(|| format!("write {number}"))?;
+            let write = schema.revalidate_write(write).with_context(|| format!("write {number}"))?;
             head = head.then(number, &write)?;
             writes.push((head, write));
         }
@@ -106,15 +111,15 @@ impl Run {
 }
 
 /// Cuts a stream of writes into runs.
-pub struct Packer {
-    head: Head,
+pub struct RunWriter {
+    head: ChainHead,
     lines: Vec<u8>,
     writes: usize,
     changes: u64,
 }
 
-impl Packer {
-    pub fn after(head: Head) -> Self {
+impl RunWriter {
+    pub fn after(head: ChainHead) -> Self {
         Self { head, lines: Vec::new(), writes: 0, changes: 0 }
     }
 

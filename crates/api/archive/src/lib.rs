@@ -11,7 +11,7 @@ mod store;
 mod verdict;
 mod verify;
 
-pub use backup::{Copied, backup};
+pub use backup::{BackupSummary, backup};
 pub use restore::restore;
 pub use store::Archive;
 pub use verdict::Verdict;
@@ -20,7 +20,7 @@ pub use verify::verify;
 const ATTEMPTS: usize = 40;
 
 /// Repeats a request for about a minute, which outlasts an election or a node's restart.
-pub async fn insist<T, F>(send: impl Fn() -> F) -> tideline_client::Result<T>
+pub async fn with_retries<T, F>(send: impl Fn() -> F) -> tideline_client::Result<T>
 where
     F: Future<Output = tideline_client::Result<T>>,
 {

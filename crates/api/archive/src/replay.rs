@@ -19,7 +19,7 @@ pub(crate) struct Replay<'a> {
 }
 
 /// What the snapshot has under an id.
-pub(crate) enum Version {
+pub(crate) enum ReplayedVersion {
     Present(Document),
     Purged,
     /// Purged from another scope, as far as the archive's word goes.
@@ -32,7 +32,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns the snapshot's version of the change's id, if this change completes one that is in scope.
-    pub fn take(&mut self, change: Change) -> Option<Version> {
+    pub fn take(&mut self, change: Change) -> Option<ReplayedVersion> {
         let id: IdHash = Digest::of(change.id().as_str().as_bytes()).0.as_chunks().0[0];
         if self.settled.contains(&id) {
             return None;
@@ -47,9 +47,9 @@ impl<'a> Replay<'a> {
             Change::Upsert(document) if self.scope.is_some_and(|scope| !scope.contains(&document)) => None,
             Change::Upsert(document) => Some(patched(document, patches)),
             Change::Erased { scope: was_in, .. } if self.scope.is_some_and(|scope| !was_in.may_be(scope)) => {
-                Some(Version::PurgedElsewhere)
+                Some(ReplayedVersion::PurgedElsewhere)
             }
-            Change::Erased { .. } => Some(Version::Purged),
+            Change::Erased { .. } => Some(ReplayedVersion::Purged),
             _ => None,
         }
     }
@@ -57,10 +57,10 @@ impl<'a> Replay<'a> {
 
 /// Without one of its patches a document is not the snapshot's, so it counts as purged too. Otherwise
 /// a forger could hide a patch of any document that a later write purges.
-fn patched(mut document: Document, newest_first: Vec<Option<Arc<Edit>>>) -> Version {
+fn patched(mut document: Document, newest_first: Vec<Option<Arc<Edit>>>) -> ReplayedVersion {
     for edit in newest_first.into_iter().rev() {
-        let Some(edit) = edit else { return Version::Purged };
+        let Some(edit) = edit else { return ReplayedVersion::Purged };
         edit.apply(&mut document.attributes);
     }
-    Version::Present(document)
+    ReplayedVersion::Present(document)
 }

@@ -7,7 +7,7 @@ use tideline_api::{BeginRestore, RestoreRequest};
 use tideline_client::{Client, CollectionBody};
 use tideline_model::{Change, DocId, Write};
 
-use crate::{Archive, insist};
+use crate::{Archive, with_retries};
 
 /// Brings the collection back under its name and its old numbers, on any layout. If it is cut short,
 /// the collection stays closed, and calling this again goes on from there.
@@ -20,7 +20,7 @@ pub async fn restore(
 ) -> Result<CollectionBody> {
     let manifest = archive.require_manifest(collection).await?;
     let begin = BeginRestore { seal: manifest.seal.clone(), shards, replicas };
-    let begun = insist(|| client.begin_restore(&begin)).await?;
+    let begun = with_retries(|| client.begin_restore(&begin)).await?;
     let (mut runs, mut unexplained) =
         (pin!(archive.runs(&manifest, 0..manifest.runs.len())), BTreeSet::new());
     while let Some(writes) = runs.try_next().await? {
@@ -35,9 +35,9 @@ pub async fn restore(
         }
         let writes = writes.into_iter().map(|(head, write)| (head.number, write).into()).collect();
         let request = RestoreRequest { writes, chain };
-        insist(|| client.restore(collection, &request)).await?;
+        with_retries(|| client.restore(collection, &request)).await?;
     }
-    let restored = insist(|| client.collection(collection)).await?;
+    let restored = with_retries(|| client.collection(collection)).await?;
     ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
     Ok(restored)
 }

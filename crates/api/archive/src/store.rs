@@ -12,7 +12,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tideline_model::Write;
 
-use crate::format::{Head, MANIFEST, Manifest, Run, head_of};
+use crate::format::{ArchiveManifest, ChainHead, MANIFEST, Run, head_of};
 
 /// Runs that are fetched and checked ahead of the one in use.
 const READ_AHEAD: usize = 8;
@@ -71,14 +71,14 @@ impl Archive {
     }
 
     /// With its seal's signature checked. `None` before the collection's first whole backup.
-    pub(crate) async fn manifest(&self, collection: &str) -> Result<Option<Manifest>> {
+    pub(crate) async fn manifest(&self, collection: &str) -> Result<Option<ArchiveManifest>> {
         let Some(json) = self.get(collection, MANIFEST).await? else { return Ok(None) };
-        let manifest = Manifest::decode(&json).with_context(|| format!("{collection}/{MANIFEST}"))?;
+        let manifest = ArchiveManifest::decode(&json).with_context(|| format!("{collection}/{MANIFEST}"))?;
         ensure!(manifest.seal.collection == collection, "{collection}/{MANIFEST} is of another collection");
         Ok(Some(manifest))
     }
 
-    pub(crate) async fn require_manifest(&self, collection: &str) -> Result<Manifest> {
+    pub(crate) async fn require_manifest(&self, collection: &str) -> Result<ArchiveManifest> {
         self.manifest(collection)
             .await?
             .with_context(|| format!("{} has no backup of {collection}", self.location))
@@ -87,9 +87,9 @@ impl Archive {
     /// The runs at these places in the manifest. Each is checked whenever it is read.
     pub(crate) fn runs(
         &self,
-        manifest: &Manifest,
+        manifest: &ArchiveManifest,
         places: impl Iterator<Item = usize>,
-    ) -> impl Stream<Item = Result<Vec<(Head, Write)>>> {
+    ) -> impl Stream<Item = Result<Vec<(ChainHead, Write)>>> {
         let read = move |place: usize| async move {
             let (collection, run) = (&manifest.seal.collection, manifest.runs[place].clone());
             let (name, head, schema) =
@@ -109,7 +109,7 @@ impl Archive {
         Ok(run)
     }
 
-    pub(crate) async fn put_manifest(&self, manifest: &Manifest) -> Result<()> {
+    pub(crate) async fn put_manifest(&self, manifest: &ArchiveManifest) -> Result<()> {
         let json = serde_json::to_vec_pretty(manifest)?;
         self.store.put(&path(&manifest.seal.collection, MANIFEST), json.into()).await?;
         Ok(())

@@ -5,26 +5,26 @@ use std::fmt::{self, Display, Formatter};
 use tideline_api::{Findings, Receipt, Seal};
 use tideline_model::RankKey;
 
-use crate::verify::Tally;
+use crate::verify::DocumentCounts;
 
 pub struct Verdict {
     pub(crate) receipt: Receipt,
     pub(crate) seal: Seal,
     pub(crate) location: String,
-    pub(crate) tally: Tally,
-    pub(crate) outcome: Outcome,
+    pub(crate) counts: DocumentCounts,
+    pub(crate) outcome: VerifiedAnswer,
     pub(crate) keys_are_trusted: bool,
 }
 
 /// The answer that the receipt was issued for, as the archive gave it again.
-pub(crate) enum Outcome {
+pub(crate) enum VerifiedAnswer {
     Hits(Vec<RankKey>),
     Findings(Findings),
 }
 
 impl Display for Verdict {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        match self.tally.purged {
+        match self.counts.purged {
             0 => writeln!(f, "VERIFIED: this search, of these documents, has exactly the result below.")?,
             _ => writeln!(f, "VERIFIED, apart from documents that have since been purged (see 4).")?,
         }
@@ -32,8 +32,8 @@ impl Display for Verdict {
         self.findings(f)?;
         writeln!(f, "\nThe result")?;
         match &self.outcome {
-            Outcome::Hits(hits) => write_hits(f, hits)?,
-            Outcome::Findings(findings) => {
+            VerifiedAnswer::Hits(hits) => write_hits(f, hits)?,
+            VerifiedAnswer::Findings(findings) => {
                 findings.lines().iter().try_for_each(|line| writeln!(f, "  {}", line.escape_debug()))?;
             }
         }
@@ -60,11 +60,11 @@ impl Verdict {
         let Self { receipt, seal, .. } = self;
         let matches = receipt.count.map(|count| format!(", of {count} that match")).unwrap_or_default();
         let returned = match &self.outcome {
-            Outcome::Hits(hits) => format!("{} documents{matches}", hits.len()),
-            Outcome::Findings(Findings::Explain(_)) => {
+            VerifiedAnswer::Hits(hits) => format!("{} documents{matches}", hits.len()),
+            VerifiedAnswer::Findings(Findings::Explain(_)) => {
                 "how an expression is read, and its patterns' tokens".to_owned()
             }
-            Outcome::Findings(Findings::Terms(_)) => {
+            VerifiedAnswer::Findings(Findings::Terms(_)) => {
                 "a term report. Counts are hits, with families, and unique".to_owned()
             }
         };
@@ -86,10 +86,11 @@ impl Verdict {
     }
 
     fn findings(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let (Tally { present, purged, purged_elsewhere }, scoring) = (self.tally, self.receipt.scoring);
+        let (DocumentCounts { present, purged, purged_elsewhere }, scoring) =
+            (self.counts, self.receipt.scoring);
         let same = match self.outcome {
-            Outcome::Hits(_) => "documents, in the same order, with the same scores",
-            Outcome::Findings(_) => "figures",
+            VerifiedAnswer::Hits(_) => "documents, in the same order, with the same scores",
+            VerifiedAnswer::Findings(_) => "figures",
         };
         writeln!(
             f,

@@ -11,17 +11,19 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tideline_api::Receipt;
 use tideline_model::{Change, DocId, Scope, Search, StatedStatistics, Statistics};
-use tideline_reference::{Analyzed, Census, Contest, Counter, HitFamilies, Relatives};
+use tideline_reference::{
+    Analyzed, HitCollector, HitFamilies, RelatedCollector, ReportCounter, StatisticsCollector,
+};
 
-use crate::format::Manifest;
-use crate::replay::{Replay, Version};
-use crate::verdict::Outcome;
+use crate::format::ArchiveManifest;
+use crate::replay::{Replay, ReplayedVersion};
+use crate::verdict::VerifiedAnswer;
 use crate::{Archive, Verdict};
 
 /// The documents of a receipt's snapshot and scope.
-struct Corpus<'a> {
+struct SnapshotReader<'a> {
     archive: &'a Archive,
-    manifest: &'a Manifest,
+    manifest: &'a ArchiveManifest,
     receipt: &'a Receipt,
     scope: Option<Scope>,
     readings: u32,
@@ -29,7 +31,7 @@ struct Corpus<'a> {
 
 /// How many documents a snapshot had.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Tally {
+pub(crate) struct DocumentCounts {
     pub present: u64,
     pub purged: u64,
     /// Purged too, but from outside the search's scope.
@@ -58,72 +60,72 @@ pub async fn verify(
     }
     let changes = manifest.runs.iter().fold(1u64, |sum, run| sum.saturating_add(run.changes));
     let readings = changes.div_ceil(ids_in_memory.get()).try_into()?;
-    let corpus = Corpus { archive, manifest: &manifest, receipt, scope: None, readings };
-    let (tally, outcome) = match receipt.kind {
+    let corpus = SnapshotReader { archive, manifest: &manifest, receipt, scope: None, readings };
+    let (counts, outcome) = match receipt.kind {
         None => corpus.search_again().await?,
         Some(_) => corpus.report_again().await?,
     };
     let Some(outcome) = outcome else {
-        ensure!(tally.purged == 0, purged(receipt, tally));
+        ensure!(counts.purged == 0, purged(receipt, counts));
         anyhow::bail!("the archive gives another answer than the one that the receipt was issued for");
     };
     let (receipt, seal, location) = (receipt.clone(), manifest.seal.clone(), archive.location.clone());
-    Ok(Verdict { receipt, seal, location, tally, outcome, keys_are_trusted: trusted.is_some() })
+    Ok(Verdict { receipt, seal, location, counts, outcome, keys_are_trusted: trusted.is_some() })
 }
 
-impl Corpus<'_> {
+impl SnapshotReader<'_> {
     /// The outcome is `None` unless it is the one that the receipt was issued for.
-    async fn search_again(mut self) -> Result<(Tally, Option<Outcome>)> {
-        let mut search = self.manifest.schema().admit_search(self.receipt.search()?)?;
+    async fn search_again(mut self) -> Result<(DocumentCounts, Option<VerifiedAnswer>)> {
+        let mut search = self.manifest.schema().validate_search(self.receipt.search()?)?;
         self.scope.clone_from(&search.scope);
-        while let Some(mut relatives) = Relatives::next_in(&mut search) {
+        while let Some(mut relatives) = RelatedCollector::next_in(&mut search) {
             self.read(|document| relatives.add(document)).await?;
             relatives.finish();
         }
-        let mut contest = Contest::new(&search, &self.statistics(&search).await?);
-        let tally = self.read(|document| contest.add(document)).await?;
-        let expected = contest.finish();
+        let mut hit_collector = HitCollector::new(&search, &self.statistics(&search).await?);
+        let counts = self.read(|document| hit_collector.add(document)).await?;
+        let expected = hit_collector.finish();
         let count = search.count.then_some(expected.count);
         let is_same = self.receipt.is_for(expected.hits.iter(), count, &expected.details);
-        Ok((tally, is_same.then_some(Outcome::Hits(expected.hits))))
+        Ok((counts, is_same.then_some(VerifiedAnswer::Hits(expected.hits))))
     }
 
     /// Likewise.
-    async fn report_again(mut self) -> Result<(Tally, Option<Outcome>)> {
+    async fn report_again(mut self) -> Result<(DocumentCounts, Option<VerifiedAnswer>)> {
         let (request, report) = self.receipt.report()?;
-        let mut report = self.manifest.schema().admit_report(report)?;
+        let mut report = self.manifest.schema().validate_report(report)?;
         self.scope.clone_from(&report.scope);
-        while let Some(mut relatives) = Relatives::next_in_report(&mut report) {
+        while let Some(mut relatives) = RelatedCollector::next_in_report(&mut report) {
             self.read(|document| relatives.add(document)).await?;
             relatives.finish();
         }
         let mut families = HitFamilies::default();
         self.read(|document| families.add(&report, document)).await?;
-        let mut counter = Counter::new(&report, families);
-        let tally = self.read(|document| counter.add(document)).await?;
+        let mut counter = ReportCounter::new(&report, families);
+        let counts = self.read(|document| counter.add(document)).await?;
         let findings = request.findings(&report, counter.finish());
-        Ok((tally, self.receipt.is_for_findings(&findings).then_some(Outcome::Findings(findings))))
+        Ok((counts, self.receipt.is_for_findings(&findings).then_some(VerifiedAnswer::Findings(findings))))
     }
 
     /// Counted afresh. Only for what purged documents added to them is the receipt's word taken.
     async fn statistics(&self, search: &Search) -> Result<Statistics> {
-        let mut census = Census::new(search);
+        let mut statistics_collector = StatisticsCollector::new(search);
         if search.query.text().is_none() {
-            return Ok(census.statistics);
+            return Ok(statistics_collector.statistics);
         }
-        let tally = self.read(|document| census.add(document)).await?;
-        let counted = census.statistics;
+        let counts = self.read(|document| statistics_collector.add(document)).await?;
+        let counted = statistics_collector.statistics;
         let stated = self.receipt.statistics.clone().map(StatedStatistics::from);
-        let fits = |stated: &StatedStatistics| stated.could_leave(&counted, tally.purged);
-        if tally.purged == 0 {
+        let fits = |stated: &StatedStatistics| stated.is_consistent_with(&counted, counts.purged);
+        if counts.purged == 0 {
             ensure!(stated.as_ref().is_none_or(fits), "the receipt's statistics are not the archive's");
             return Ok(counted);
         }
-        Ok(stated.filter(fits).context(purged(self.receipt, tally))?.for_scoring())
+        Ok(stated.filter(fits).context(purged(self.receipt, counts))?.for_scoring())
     }
 
-    async fn read(&self, mut visit: impl FnMut(&Analyzed)) -> Result<Tally> {
-        let mut tally = Tally::default();
+    async fn read(&self, mut visit: impl FnMut(&Analyzed)) -> Result<DocumentCounts> {
+        let mut counts = DocumentCounts::default();
         for reading in 0..self.readings {
             let mut replay = Replay::new(self.scope.as_ref());
             let sort = |change: Change| {
@@ -131,18 +133,18 @@ impl Corpus<'_> {
                     return;
                 }
                 match replay.take(change) {
-                    Some(Version::Present(document)) => {
+                    Some(ReplayedVersion::Present(document)) => {
                         visit(&document.into());
-                        tally.present += 1;
+                        counts.present += 1;
                     }
-                    Some(Version::Purged) => tally.purged += 1,
-                    Some(Version::PurgedElsewhere) => tally.purged_elsewhere += 1,
+                    Some(ReplayedVersion::Purged) => counts.purged += 1,
+                    Some(ReplayedVersion::PurgedElsewhere) => counts.purged_elsewhere += 1,
                     None => {}
                 }
             };
             self.read_changes(sort).await?;
         }
-        Ok(tally)
+        Ok(counts)
     }
 
     /// Checks the whole archive, and shows `visit` the snapshot's changes, newest first.
@@ -184,8 +186,8 @@ fn explain(change: &Change, purges: &mut HashSet<DocId>) -> Result<()> {
     Ok(())
 }
 
-fn purged(receipt: &Receipt, tally: Tally) -> String {
-    let (purged, snapshot) = (tally.purged, receipt.snapshot);
+fn purged(receipt: &Receipt, counts: DocumentCounts) -> String {
+    let (purged, snapshot) = (counts.purged, receipt.snapshot);
     format!(
         "snapshot_purged: snapshot {snapshot} has lost {purged} of its documents to purges, and the answer depended on them"
     )

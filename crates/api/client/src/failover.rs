@@ -13,9 +13,12 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const ROUNDS_BEFORE_WARNING: usize = 5;
 
-/// Repeats `send`, after ever longer pauses, while its failure is retryable and `may_go_on`. Both are
+/// Repeats `send`, after ever longer pauses, while its failure is retryable and `should_retry`. Both are
 /// told how many tries have failed.
-pub async fn retry<T, F>(send: impl Fn(usize) -> F, may_go_on: impl Fn(usize, &Failure) -> bool) -> Result<T>
+pub async fn retry<T, F>(
+    send: impl Fn(usize) -> F,
+    should_retry: impl Fn(usize, &Failure) -> bool,
+) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
@@ -26,7 +29,7 @@ where
             outcome => return outcome,
         };
         failures += 1;
-        if !may_go_on(failures, &failure) {
+        if !should_retry(failures, &failure) {
             return Err(failure);
         }
         tracing::debug!(%failure, "trying again");
@@ -66,19 +69,19 @@ impl Failover {
 
     /// Repeats `send` while its failure is retryable, for up to two minutes. It gives up at once on
     /// nodes that were never there, which are more likely a wrong address than an outage.
-    pub async fn insist<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
+    pub async fn with_retries<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let began = Instant::now();
-        let may_go_on = |rounds, failure: &Failure| {
+        let should_retry = |rounds, failure: &Failure| {
             let may = self.has_connected.load(Relaxed) && began.elapsed() < RETRY_FOR;
             if may && rounds == ROUNDS_BEFORE_WARNING {
                 tracing::warn!("{failure}; trying again for up to {RETRY_FOR:?}");
             }
             may
         };
-        retry(|_| self.ask_each(&send), may_go_on).await
+        retry(|_| self.ask_each(&send), should_retry).await
     }
 
     async fn ask_each<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>

@@ -3,9 +3,9 @@
 //! Writes and searches are sent as their author made them. The node admits them, so a vector that
 //! was already scaled for `cosine` would be scaled twice.
 
-mod custody;
 mod failover;
 mod protocol;
+mod retention;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,7 +29,7 @@ pub use crate::failover::{Failover, retry};
 use crate::protocol::Connections;
 pub use crate::protocol::Protocol;
 
-const DEFAULT_PATIENCE: Duration = Duration::from_secs(120);
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub type Result<T> = std::result::Result<T, Failure>;
 
@@ -81,7 +81,7 @@ pub struct Client {
     node: Url,
     key: Option<Secret>,
     user: Option<String>,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Client {
@@ -95,7 +95,7 @@ impl Client {
             node,
             key: None,
             user: None,
-            patience: DEFAULT_PATIENCE,
+            timeout: DEFAULT_TIMEOUT,
         })
     }
 
@@ -123,8 +123,8 @@ impl Client {
     }
 
     /// How long to wait for a whole answer before giving up with [`Failure::NoAnswer`].
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     pub async fn create_collection(
@@ -202,7 +202,7 @@ impl Client {
 
     /// A report may rightly take minutes, so its own timeout is added to the client's.
     fn report_request(&self, collection: &str, route: &str, timeout_ms: Option<u32>) -> RequestBuilder {
-        let timeout = self.patience + Duration::from_millis(timeout_ms.unwrap_or(0).into());
+        let timeout = self.timeout + Duration::from_millis(timeout_ms.unwrap_or(0).into());
         self.request(Method::POST, &["v1", "collections", collection, route]).timeout(timeout)
     }
 
@@ -266,7 +266,7 @@ impl Client {
         let mut url = self.node.clone();
         url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(segments);
         let request =
-            self.connections.for_next_request(&self.node).request(method, url).timeout(self.patience);
+            self.connections.for_next_request(&self.node).request(method, url).timeout(self.timeout);
         let request =
             self.user.iter().fold(request, |request, user| request.header(USER_HEADER, user.as_bytes()));
         self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()))

@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use tideline_model::{Change, DocId, Document, Edit, Figures, Report, Search, Snapshot, Statistics, Write};
 
-use crate::{Analyzed, Census, Expected};
+use crate::{Analyzed, Expected, StatisticsCollector};
 
 /// Every version of every document of one collection, in memory. A purge only deletes here.
 #[derive(Clone, Debug, Default)]
@@ -44,10 +44,10 @@ impl History {
     }
 
     pub fn statistics(&self, search: &Search, snapshot: Snapshot) -> Statistics {
-        let mut census = Census::new(search);
+        let mut statistics_collector = StatisticsCollector::new(search);
         let in_scope = self.live(snapshot).filter(|document| document.is_in(search.scope.as_ref()));
-        in_scope.for_each(|document| census.add(document));
-        census.statistics
+        in_scope.for_each(|document| statistics_collector.add(document));
+        statistics_collector.statistics
     }
 
     pub fn document(&self, id: &DocId, snapshot: Snapshot) -> Option<&Document> {

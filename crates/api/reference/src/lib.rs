@@ -4,9 +4,9 @@
 //! definitions in `tideline-model`: tokens, score formulas and the order of results. A search
 //! takes these passes over the documents of a snapshot, which may come in any order:
 //!
-//! 1. for each `related` in the filter, [`Relatives`] collects the values that it stands for;
-//! 2. a [`Census`] counts documents, tokens and the holders of each term;
-//! 3. a [`Contest`] scores each document that passes the filter, and keeps the best.
+//! 1. for each `related` in the filter, [`RelatedCollector`] collects the values that it stands for;
+//! 2. a [`StatisticsCollector`] counts documents, tokens and the holders of each term;
+//! 3. a [`HitCollector`] scores each document that passes the filter, and keeps the best.
 //!
 //! [`search`] runs them, and [`History`] keeps the documents for it. Documents and searches must
 //! have been admitted by their schema, since that is where `cosine` scales vectors.
@@ -24,8 +24,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use filter::passes;
 pub use history::History;
-pub use related::Relatives;
-pub use report::{Counter, HitFamilies, report};
+pub use related::RelatedCollector;
+pub use report::{HitFamilies, ReportCounter, report};
 use tideline_model::score::{self, Bm25};
 use tideline_model::{
     Details, DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Sort, Statistics, TextQuery,
@@ -33,7 +33,7 @@ use tideline_model::{
 };
 
 use crate::facets::Facets;
-use crate::sort::Place;
+use crate::sort::SortPosition;
 
 /// A document and the tokens of its text.
 #[derive(Clone, Debug)]
@@ -71,25 +71,25 @@ where
 {
     let live = || live().filter(|document| document.borrow().is_in(search.scope.as_ref()));
     let mut search = search.clone();
-    while let Some(mut relatives) = Relatives::next_in(&mut search) {
+    while let Some(mut relatives) = RelatedCollector::next_in(&mut search) {
         live().for_each(|document| relatives.add(document.borrow()));
         relatives.finish();
     }
-    let mut census = Census::new(&search);
-    live().for_each(|document| census.add(document.borrow()));
-    let mut contest = Contest::new(&search, &census.statistics);
-    live().for_each(|document| contest.add(document.borrow()));
-    contest.finish()
+    let mut statistics_collector = StatisticsCollector::new(&search);
+    live().for_each(|document| statistics_collector.add(document.borrow()));
+    let mut hit_collector = HitCollector::new(&search, &statistics_collector.statistics);
+    live().for_each(|document| hit_collector.add(document.borrow()));
+    hit_collector.finish()
 }
 
 /// The pass that gives the statistics. Filters play no part in it.
 #[derive(Clone, Debug)]
-pub struct Census<'a> {
+pub struct StatisticsCollector<'a> {
     query: Option<&'a TextQuery>,
     pub statistics: Statistics,
 }
 
-impl<'a> Census<'a> {
+impl<'a> StatisticsCollector<'a> {
     pub fn new(search: &'a Search) -> Self {
         let query = search.query.text();
         let holding = vec![0; query.map_or(0, |query| query.terms.len())];
@@ -120,20 +120,20 @@ fn frequencies(query: &TextQuery, document: &Analyzed) -> BTreeMap<usize, u32> {
 
 /// The last pass.
 #[derive(Clone, Debug)]
-pub struct Contest<'a> {
+pub struct HitCollector<'a> {
     search: &'a Search,
     bm25: Bm25,
     matches: u64,
     facets: Facets<'a>,
-    best: Best<RankKey>,
+    best: TopK<RankKey>,
     /// In place of `best`, for a search with a sort.
-    sorted: Best<Place>,
+    sorted: TopK<SortPosition>,
     /// The two rankings that RRF fuses.
-    by_text: Best<RankKey>,
-    by_vector: Best<RankKey>,
+    by_text: TopK<RankKey>,
+    by_vector: TopK<RankKey>,
 }
 
-impl<'a> Contest<'a> {
+impl<'a> HitCollector<'a> {
     /// `corpus` is the census of the whole snapshot.
     pub fn new(search: &'a Search, corpus: &Statistics) -> Self {
         let window = if let Query::Rrf(rrf) = &search.query { rrf.window } else { 0 };
@@ -142,10 +142,10 @@ impl<'a> Contest<'a> {
             bm25: Bm25::new(search.query.text().unwrap_or(&TextQuery::default()), corpus),
             matches: 0,
             facets: Facets::new(&search.facets),
-            best: Best::new(search.k),
-            sorted: Best::new(search.k),
-            by_text: Best::new(window),
-            by_vector: Best::new(window),
+            best: TopK::new(search.k),
+            sorted: TopK::new(search.k),
+            by_text: TopK::new(window),
+            by_vector: TopK::new(window),
         }
     }
 
@@ -187,7 +187,7 @@ impl<'a> Contest<'a> {
                 self.add_match(RankKey { score, id: id.clone() });
             }
         }
-        let sorts = self.sorted.keys.iter().map(Place::returned).collect();
+        let sorts = self.sorted.keys.iter().map(SortPosition::returned).collect();
         let sorted = self.sorted.keys.into_iter().map(|place| RankKey { score: Score::ZERO, id: place.id });
         let hits = self.best.keys.into_iter().chain(sorted).collect();
         Expected { hits, count: self.matches, details: Details { sorts, facets: self.facets.finish() } }
@@ -197,8 +197,8 @@ impl<'a> Contest<'a> {
         self.matches += 1;
         self.facets.add(document);
         let Search { after, after_sort, .. } = self.search;
-        let after = after.as_ref().map(|after| Place::new(sort, after_sort.clone(), after.id.clone()));
-        let place = Place::of(sort, document);
+        let after = after.as_ref().map(|after| SortPosition::new(sort, after_sort.clone(), after.id.clone()));
+        let place = SortPosition::of(sort, document);
         if after.is_none_or(|after| place > after) {
             self.sorted.extend([place]);
         }
@@ -242,12 +242,12 @@ fn vector_score(query: &[f32], document: &Analyzed) -> Option<Score> {
 
 /// The first `limit` keys, in their order, of all that it was given.
 #[derive(Clone, Debug)]
-struct Best<K> {
+struct TopK<K> {
     limit: usize,
     keys: BTreeSet<K>,
 }
 
-impl<K: Ord> Best<K> {
+impl<K: Ord> TopK<K> {
     fn new(limit: u32) -> Self {
         Self { limit: limit as usize, keys: BTreeSet::new() }
     }
@@ -262,7 +262,7 @@ impl<K: Ord> Best<K> {
     }
 }
 
-impl Best<RankKey> {
+impl TopK<RankKey> {
     fn ranks(&self) -> BTreeMap<DocId, u32> {
         self.keys.iter().map(|key| key.id.clone()).zip(1..).collect()
     }

@@ -7,12 +7,12 @@ use tideline_model::{Related, Report, Search, Subject};
 
 use crate::{Analyzed, passes};
 
-pub struct Relatives<'a> {
+pub struct RelatedCollector<'a> {
     related: &'a mut Related,
     holders: BTreeMap<Vec<u8>, u64>,
 }
 
-impl<'a> Relatives<'a> {
+impl<'a> RelatedCollector<'a> {
     /// For the next `related` in the search that needs a pass, the innermost first.
     pub fn next_in(search: &'a mut Search) -> Option<Self> {
         let related = search.filter.as_mut()?.next_uncollected()?;

@@ -9,19 +9,19 @@ use tideline_model::{
 
 use crate::expression::{fits, holds, tokens_of};
 use crate::filter::values;
-use crate::{Analyzed, Relatives, passes};
+use crate::{Analyzed, RelatedCollector, passes};
 
 /// Answers `report` over the documents that `live` yields. It is called once for each pass.
 pub fn report<'a, I: Iterator<Item = &'a Analyzed>>(report: &Report, live: impl Fn() -> I) -> Figures {
     let live = || live().filter(|document| document.is_in(report.scope.as_ref()));
     let mut report = report.clone();
-    while let Some(mut relatives) = Relatives::next_in_report(&mut report) {
+    while let Some(mut relatives) = RelatedCollector::next_in_report(&mut report) {
         live().for_each(|document| relatives.add(document));
         relatives.finish();
     }
     let mut families = HitFamilies::default();
     live().for_each(|document| families.add(&report, document));
-    let mut counter = Counter::new(&report, families);
+    let mut counter = ReportCounter::new(&report, families);
     live().for_each(|document| counter.add(document));
     counter.finish()
 }
@@ -31,7 +31,7 @@ pub fn report<'a, I: Iterator<Item = &'a Analyzed>>(report: &Report, live: impl 
 pub struct HitFamilies(BTreeMap<Value, BTreeSet<usize>>);
 
 /// The second pass.
-pub struct Counter<'a> {
+pub struct ReportCounter<'a> {
     report: &'a Report,
     families: HitFamilies,
     expansions: Vec<(Expandable, BTreeMap<String, u64>)>,
@@ -49,7 +49,7 @@ impl HitFamilies {
     }
 }
 
-impl<'a> Counter<'a> {
+impl<'a> ReportCounter<'a> {
     pub fn new(report: &'a Report, families: HitFamilies) -> Self {
         let (expandables, terms) = match &report.subject {
             Subject::Expansions(expression) => (expression.expandables(), 0),

@@ -6,7 +6,7 @@ use tideline_model::{DocId, Document, Sort, Value};
 
 /// Ordered field by field, as the listing is.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Place {
+pub(crate) struct SortPosition {
     value: Ordered,
     pub id: DocId,
 }
@@ -19,7 +19,7 @@ enum Ordered {
     Missing,
 }
 
-impl Place {
+impl SortPosition {
     pub fn new(sort: &Sort, value: Option<Value>, id: DocId) -> Self {
         let value = match (value, sort) {
             (None, _) => Ordered::Missing,

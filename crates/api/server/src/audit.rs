@@ -26,7 +26,7 @@ const MAX_PATH_CHARS: usize = 1024;
 
 /// What is known of a request before it runs. It holds no part of the body.
 #[derive(Clone, Default, Serialize)]
-pub struct Entry {
+pub struct AuditEntry {
     pub key: Option<String>,
     /// Whom the key's holder named in `Tideline-User`. Nothing vouches for it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -38,29 +38,29 @@ pub struct Entry {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Touched {
+pub struct AccessedSnapshot {
     pub collection: String,
     pub snapshot: Snapshot,
 }
 
 #[derive(Serialize)]
 #[serde(tag = "stage", rename_all = "snake_case")]
-pub enum Stage {
+pub enum AuditStage {
     Begun,
     Ended {
         status: u16,
         #[serde(flatten)]
-        touched: Option<Touched>,
+        accessed: Option<AccessedSnapshot>,
     },
 }
 
 #[derive(Serialize)]
-struct Line {
+struct AuditLine {
     time: String,
     #[serde(flatten)]
-    entry: Entry,
+    entry: AuditEntry,
     #[serde(flatten)]
-    stage: Stage,
+    stage: AuditStage,
 }
 
 type Written = Result<(), Error>;
@@ -69,13 +69,13 @@ fn unwritable(fault: &io::Error) -> Error {
     Error::disk("this node can't write its audit log", fault)
 }
 
-pub struct Audit(mpsc::Sender<(Vec<u8>, oneshot::Sender<Written>)>);
+pub struct AuditLog(mpsc::Sender<(Vec<u8>, oneshot::Sender<Written>)>);
 
-impl Audit {
+impl AuditLog {
     pub fn open(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let (sender, mut waiting) = mpsc::channel::<(Vec<u8>, oneshot::Sender<Written>)>(WAITING_LINES);
-        let (mut files, runtime) = (Files::new(folder, FILE_BYTES), tokio::runtime::Handle::current());
+        let (mut files, runtime) = (AuditFiles::new(folder, FILE_BYTES), tokio::runtime::Handle::current());
         std::thread::Builder::new().name("audit".into()).spawn(move || {
             let (_runtime, mut batch) = (runtime.enter(), Vec::new());
             while waiting.blocking_recv_many(&mut batch, WAITING_LINES) > 0 {
@@ -87,12 +87,12 @@ impl Audit {
         Ok(Self(sender))
     }
 
-    pub async fn append(&self, entry: &Entry, stage: Stage) -> Written {
+    pub async fn append(&self, entry: &AuditEntry, stage: AuditStage) -> Written {
         let time =
             humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH)).to_string();
         let path = Secret::redact(&entry.path).chars().take(MAX_PATH_CHARS).collect();
         let user = entry.user.as_deref().map(Secret::redact);
-        let line = Line { time, entry: Entry { path, user, ..entry.clone() }, stage };
+        let line = AuditLine { time, entry: AuditEntry { path, user, ..entry.clone() }, stage };
         let mut line = serde_json::to_vec(&line).expect("plain data");
         line.push(b'\n');
         let (sender, written) = oneshot::channel();
@@ -101,19 +101,19 @@ impl Audit {
     }
 }
 
-struct Files {
+struct AuditFiles {
     folder: PathBuf,
     file_bytes: u64,
     /// With the bytes that it holds. `None` after a failure, which may have left half a line.
-    newest: Option<(Arc<Open>, u64)>,
+    newest: Option<(Arc<OpenFile>, u64)>,
 }
 
-struct Open {
+struct OpenFile {
     file: File,
     sync_is_due: AtomicBool,
 }
 
-impl Files {
+impl AuditFiles {
     fn new(folder: &Path, file_bytes: u64) -> Self {
         Self { folder: folder.to_owned(), file_bytes, newest: None }
     }
@@ -121,7 +121,7 @@ impl Files {
     fn append(&mut self, lines: &[u8]) -> io::Result<()> {
         let (open, bytes) = match self.newest.take().filter(|&(_, bytes)| bytes < self.file_bytes) {
             Some(newest) => newest,
-            None => (Arc::new(Open { file: self.empty_file()?, sync_is_due: false.into() }), 0),
+            None => (Arc::new(OpenFile { file: self.empty_file()?, sync_is_due: false.into() }), 0),
         };
         (&open.file).write_all(lines)?;
         if !open.sync_is_due.swap(true, Ordering::SeqCst) {
@@ -146,7 +146,7 @@ impl Files {
 }
 
 /// Apart from the writer, so that no request waits for the disk.
-async fn sync_soon(open: Arc<Open>) {
+async fn sync_soon(open: Arc<OpenFile>) {
     tokio::time::sleep(SYNC_AFTER).await;
     open.sync_is_due.store(false, Ordering::SeqCst);
     if let Ok(Err(fault)) = tokio::task::spawn_blocking(move || open.file.sync_data()).await {
@@ -161,11 +161,11 @@ mod tests {
     #[tokio::test]
     async fn a_full_file_and_a_restart_each_begin_a_new_file() {
         let folder = tempfile::tempdir().unwrap();
-        let mut files = Files::new(folder.path(), 4);
+        let mut files = AuditFiles::new(folder.path(), 4);
         for line in ["a\n", "b\n", "c\n"] {
             files.append(line.as_bytes()).unwrap();
         }
-        Files::new(folder.path(), 4).append(b"d\n").unwrap();
+        AuditFiles::new(folder.path(), 4).append(b"d\n").unwrap();
         let read = |number| fs::read_to_string(folder.path().join(format!("audit-00000{number}.jsonl")));
         assert_eq!([1, 2, 3].map(|number| read(number).unwrap()), ["a\nb\n", "c\n", "d\n"]);
     }

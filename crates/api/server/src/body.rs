@@ -32,7 +32,7 @@ const SMALL_SHARE_BYTES: usize = 4 << 20;
 
 /// The memory for bodies, and for what is parsed from them, which can be 40 times as much.
 #[derive(Clone)]
-pub struct Budget {
+pub struct BodyMemory {
     free: Arc<Semaphore>,
     /// A guess may exceed the whole budget, yet every legal body must get in. Two as heavy as this
     /// don't fit at once, and one leaves room for ordinary requests.
@@ -46,12 +46,12 @@ pub struct Budget {
 }
 
 /// A body's part of the budget. Hold it for as long as anything made from the body lives.
-pub struct Share {
+pub struct BodyReservation {
     permits: OwnedSemaphorePermit,
     memory: Option<Charge>,
 }
 
-impl Budget {
+impl BodyMemory {
     /// Text and vectors stay about their size. Many tiny strings and objects don't.
     pub fn for_writes(memory: &Memory, scheduler: Scheduler) -> Self {
         let weigh = |json: &[u8]| {
@@ -91,7 +91,7 @@ impl Budget {
         &self,
         body: Body,
         parse: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
-    ) -> Result<(T, Share)> {
+    ) -> Result<(T, BodyReservation)> {
         let (bytes, share) = timed(Phase::Body, self.receive(body)).await?;
         // The share goes along, since parsing goes on even if the client hangs up.
         let (length, work) = (bytes.len(), move || Ok((parse(&bytes)?, share)));
@@ -99,7 +99,7 @@ impl Budget {
     }
 
     /// Bytes are charged as they arrive, so a length that is only claimed costs others nothing.
-    async fn receive(&self, body: Body) -> Result<(Vec<u8>, Share)> {
+    async fn receive(&self, body: Body) -> Result<(Vec<u8>, BodyReservation)> {
         let mut chunks = body.into_data_stream();
         let late = |_| Error::invalid(format!("body: not all here after {} s", RECEIVE_WITHIN.as_secs()));
         let received = timeout(RECEIVE_WITHIN, self.collect(&mut chunks)).await.map_err(late)?;
@@ -109,10 +109,10 @@ impl Budget {
         received
     }
 
-    async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, Share)> {
+    async fn collect(&self, chunks: &mut BodyDataStream) -> Result<(Vec<u8>, BodyReservation)> {
         let mut received = Received::default();
         let memory = self.memory.as_ref().map(|memory| memory.charge(0));
-        let mut share = Share { permits: self.take(0)?, memory };
+        let mut share = BodyReservation { permits: self.take(0)?, memory };
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|fault| Error::invalid(format!("body: {fault}")))?;
             if received.length + chunk.len() > self.max_body_bytes {
@@ -125,7 +125,7 @@ impl Budget {
         Ok((received.finish().await, share))
     }
 
-    fn grow(&self, share: &mut Share, bytes: usize) -> Result<()> {
+    fn grow(&self, share: &mut BodyReservation, bytes: usize) -> Result<()> {
         share.permits.merge(self.take(bytes.min(self.max_share_bytes - share.permits.num_permits()))?);
         if let Some((memory, charge)) = self.memory.as_ref().zip(share.memory.as_mut()) {
             charge.merge(match charge.bytes() as usize + bytes {
@@ -210,7 +210,7 @@ mod tests {
             let chunks: Vec<Result<_>> = sent.chunks(chunk_bytes).map(|chunk| Ok(chunk.to_vec())).collect();
             let body = Body::from_stream(futures::stream::iter(chunks));
             assert!(
-                Budget::for_writes(&Memory::default(), Scheduler::new(1)).receive(body).await.unwrap().0
+                BodyMemory::for_writes(&Memory::default(), Scheduler::new(1)).receive(body).await.unwrap().0
                     == sent
             );
         }
@@ -221,11 +221,11 @@ mod tests {
         let memory = Memory::new(1 << 30);
         let _full = memory.charge(1 << 30);
         let body = |bytes| Body::from(vec![b' '; bytes]);
-        let writes = Budget::for_writes(&memory, Scheduler::new(1));
+        let writes = BodyMemory::for_writes(&memory, Scheduler::new(1));
         assert!(writes.receive(body(1 << 20)).await.is_ok());
         assert_eq!(writes.receive(body(3 << 20)).await.err().unwrap().code, ErrorCode::MemoryFull);
         assert!(
-            Budget::for_searches_and_settings(&memory, Scheduler::new(1))
+            BodyMemory::for_searches_and_settings(&memory, Scheduler::new(1))
                 .receive(body(3 << 20))
                 .await
                 .is_ok()
@@ -234,7 +234,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_heavy_body_keeps_out_other_heavy_ones_but_not_light_ones() {
-        let budget = Budget::new(&Memory::default(), Scheduler::new(1), |json| json.len() << 20);
+        let budget = BodyMemory::new(&Memory::default(), Scheduler::new(1), |json| json.len() << 20);
         let receive = |bytes| budget.receive(Body::from(vec![b' '; bytes]));
         let held = receive(5000).await.unwrap();
         assert_eq!(receive(5000).await.err().unwrap().code, ErrorCode::Overloaded);

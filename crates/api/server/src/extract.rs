@@ -5,25 +5,25 @@ use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use tideline_model::Error;
 
-use crate::reply::Refusal;
+use crate::reply::ErrorResponse;
 
 pub struct Path<T>(pub T);
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ErrorResponse> {
         let path = extract::Path::from_request_parts(parts, state).await;
         Ok(Self(path.map_err(|fault| Error::invalid(fault.body_text()))?.0))
     }
 }
 
-pub struct Query<T>(pub T);
+pub struct QueryString<T>(pub T);
 
-impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
-    type Rejection = Refusal;
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for QueryString<T> {
+    type Rejection = ErrorResponse;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ErrorResponse> {
         let query = extract::Query::try_from_uri(&parts.uri);
         Ok(Self(query.map_err(|fault| Error::invalid(fault.body_text()))?.0))
     }

@@ -1,16 +1,16 @@
-//! A node's HTTP port. The `gate` lets a request in, and a handler turns its JSON into calls on the
+//! A node's HTTP port. The `auth` lets a request in, and a handler turns its JSON into calls on the
 //! [`Node`] and back.
 
-mod answers;
 mod audit;
+mod auth;
 mod body;
 mod extract;
-mod gate;
+mod listener;
 mod metrics;
 mod models;
 mod observe;
-mod port;
 mod reply;
+mod responses;
 mod routes;
 mod shedding;
 
@@ -22,13 +22,13 @@ use tideline_node::Node;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::answers::Answers;
-pub use crate::audit::Audit;
-use crate::body::Budget;
+pub use crate::audit::AuditLog;
+use crate::body::BodyMemory;
+pub use crate::listener::Listener;
 use crate::metrics::Metrics;
-pub use crate::models::{Endpoint, Models};
+pub use crate::models::{EmbeddingModels, ModelEndpoint};
 use crate::observe::SlowLog;
-pub use crate::port::Port;
+use crate::responses::ResponseMemory;
 
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 
@@ -36,38 +36,38 @@ const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 struct App {
     name: String,
     node: Arc<Node>,
-    models: Models,
+    models: EmbeddingModels,
     root_key_hash: Option<Digest>,
     monitor_key_hash: Option<Digest>,
-    audit: Option<Audit>,
+    audit: Option<AuditLog>,
     metrics: Metrics,
     slow_log: SlowLog,
     /// Apart from the others, so that a bulk load can't crowd searches out.
-    write_bodies: Budget,
-    other_bodies: Budget,
-    answers: Answers,
+    write_bodies: BodyMemory,
+    other_bodies: BodyMemory,
+    responses: ResponseMemory,
     /// Writes run as tasks of their own, to their end even if the client hangs up.
     writes: TaskTracker,
 }
 
 /// The HTTP port, and who may come in.
-pub struct Door {
-    pub port: Port,
+pub struct HttpOptions {
+    pub listener: Listener,
     /// With it, every request needs a key.
     pub root_key_hash: Option<Digest>,
     pub monitor_key_hash: Option<Digest>,
-    pub audit: Option<Audit>,
+    pub audit: Option<AuditLog>,
 }
 
 /// Answers until `stop` ends. Then it closes the port and lets running requests finish, for a while.
 pub async fn serve(
-    door: Door,
+    options: HttpOptions,
     name: String,
     node: Arc<Node>,
-    models: Models,
+    models: EmbeddingModels,
     stop: impl Future<Output = ()>,
 ) {
-    let Door { port, root_key_hash, monitor_key_hash, audit } = door;
+    let HttpOptions { listener, root_key_hash, monitor_key_hash, audit } = options;
     let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
     let env = node.env.clone();
     let scheduler = node.engine.scheduler().clone();
@@ -80,14 +80,14 @@ pub async fn serve(
         monitor_key_hash,
         audit,
         metrics: Metrics::new(),
-        write_bodies: Budget::for_writes(&env.memory, scheduler.clone()),
-        other_bodies: Budget::for_searches_and_settings(&env.memory, scheduler.clone()),
-        answers: Answers::new(&env.memory, scheduler),
+        write_bodies: BodyMemory::for_writes(&env.memory, scheduler.clone()),
+        other_bodies: BodyMemory::for_searches_and_settings(&env.memory, scheduler.clone()),
+        responses: ResponseMemory::new(&env.memory, scheduler),
         writes: tasks.clone(),
     };
     tokio::select! {
-        never = port.serve(routes::router(Arc::new(app)), &tasks, &stopping, &env.failures) => never,
-        () = stop => drop(port),
+        never = listener.serve(routes::router(Arc::new(app)), &tasks, &stopping, &env.failures) => never,
+        () = stop => drop(listener),
     }
     tracing::info!("stopping once the running requests have ended");
     stopping.cancel();

@@ -19,7 +19,7 @@ const MAX_CALLS: usize = 256;
 const MAX_REPLY_BYTES: usize = 16 << 20;
 
 /// Where one model is served.
-pub struct Endpoint {
+pub struct ModelEndpoint {
     pub model: String,
     /// The whole address, which usually ends in `/v1/embeddings`.
     pub url: String,
@@ -31,8 +31,8 @@ pub struct Endpoint {
     pub document_prefix: String,
 }
 
-pub struct Models {
-    endpoints: BTreeMap<String, (Endpoint, Semaphore)>,
+pub struct EmbeddingModels {
+    endpoints: BTreeMap<String, (ModelEndpoint, Semaphore)>,
     http: reqwest::Client,
 }
 
@@ -47,8 +47,8 @@ struct Embedding {
     embedding: Vec<f32>,
 }
 
-impl Models {
-    pub fn new(endpoints: Vec<Endpoint>) -> Result<Self> {
+impl EmbeddingModels {
+    pub fn new(endpoints: Vec<ModelEndpoint>) -> Result<Self> {
         let mut by_model = BTreeMap::new();
         for endpoint in endpoints {
             let model = endpoint.model.clone();
@@ -101,7 +101,7 @@ impl Models {
     /// An error quotes neither the address nor the endpoint's own words, since any reader may see it.
     async fn ask(
         &self,
-        endpoint: &Endpoint,
+        endpoint: &ModelEndpoint,
         texts: &[String],
         role: TextRole,
     ) -> Result<Vec<Vec<f32>>, String> {
@@ -136,7 +136,7 @@ impl Models {
     }
 }
 
-impl Endpoint {
+impl ModelEndpoint {
     fn input(&self, text: &str, role: TextRole) -> String {
         let prefix = match role {
             TextRole::Query => &self.query_prefix,

@@ -1,4 +1,4 @@
-//! Responses. Every failure, whatever noticed it, leaves through [`Refusal`].
+//! Responses. Every failure, whatever noticed it, leaves through [`ErrorResponse`].
 
 use axum::body::Bytes;
 use axum::http::{HeaderValue, StatusCode, header};
@@ -7,9 +7,9 @@ use serde::Serialize;
 use tideline_api::ErrorBody;
 use tideline_model::{Error, ErrorCode, Snapshot};
 
-use crate::audit::Touched;
+use crate::audit::AccessedSnapshot;
 
-pub type Reply = Result<Response, Refusal>;
+pub type HandlerResult = Result<Response, ErrorResponse>;
 
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 /// A message may quote the request, and a refusal has no share of the budget for answers.
@@ -28,15 +28,15 @@ pub fn encoded(bytes: Bytes) -> Response {
 }
 
 /// Tells the audit log which snapshot was read or written.
-pub fn at(collection: String, snapshot: Snapshot, mut response: Response) -> Response {
-    response.extensions_mut().insert(Touched { collection, snapshot });
+pub fn with_audited_snapshot(collection: String, snapshot: Snapshot, mut response: Response) -> Response {
+    response.extensions_mut().insert(AccessedSnapshot { collection, snapshot });
     response
 }
 
 #[derive(Debug)]
-pub struct Refusal(Error);
+pub struct ErrorResponse(Error);
 
-impl From<Error> for Refusal {
+impl From<Error> for ErrorResponse {
     fn from(mut error: Error) -> Self {
         if error.message.len() > MAX_MESSAGE_BYTES {
             error.message =
@@ -46,9 +46,9 @@ impl From<Error> for Refusal {
     }
 }
 
-impl IntoResponse for Refusal {
+impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
-        let Refusal(error) = self;
+        let ErrorResponse(error) = self;
         let mut response = json(&ErrorBody::from(error.clone()));
         *response.status_mut() = status_of(error.code);
         if error.code.is_retryable() {
@@ -89,7 +89,7 @@ mod tests {
 
     #[test]
     fn a_long_message_is_cut_between_characters() {
-        let Refusal(error) = Error::invalid("東".repeat(MAX_MESSAGE_BYTES)).into();
+        let ErrorResponse(error) = Error::invalid("東".repeat(MAX_MESSAGE_BYTES)).into();
         assert_eq!(error.message, "東".repeat(MAX_MESSAGE_BYTES / 3) + "...");
     }
 }

@@ -11,7 +11,7 @@ use crate::App;
 use crate::body::discard;
 
 /// A write keeps its place for this long while its body comes. A slow sender must not hold others up.
-const SENDING_LEASE: Duration = Duration::from_secs(1);
+const MAX_SLOT_TIME_FOR_UPLOAD: Duration = Duration::from_secs(1);
 
 impl App {
     /// Hands the body back unless a search would be refused at once. It waits for its place once it has
@@ -42,7 +42,7 @@ impl App {
             }
         };
         let mut reading = std::pin::pin!(read(body));
-        let read = match timeout(SENDING_LEASE, &mut reading).await {
+        let read = match timeout(MAX_SLOT_TIME_FOR_UPLOAD, &mut reading).await {
             Ok(read) => read,
             Err(_) => {
                 permit = None;

@@ -15,9 +15,9 @@ use tideline_corpus::Corpus;
 use tideline_model::{
     DocId, Document, Filter, Include, RankKey, Ranking, Search, Snapshot, Statistics, Value,
 };
-use tideline_reference::{Analyzed, Census, Contest, Expected};
+use tideline_reference::{Analyzed, Expected, HitCollector, StatisticsCollector};
 
-use crate::traffic::Step;
+use crate::traffic::RateStep;
 use crate::{Bench, Target};
 
 /// Each task keeps its own best hits for every sample, so there are only a few for each thread.
@@ -34,11 +34,11 @@ pub struct Sample {
     served: Vec<RankKey>,
 }
 
-pub async fn samples(bench: &Bench, step: &Step) -> Result<Vec<Sample>> {
+pub async fn samples(bench: &Bench, step: &RateStep) -> Result<Vec<Sample>> {
     let mut samples = Vec::new();
     for (search, answer) in step.searches.iter().filter_map(|search| search.sample.as_deref()) {
         samples.push(Sample {
-            search: bench.corpus.schema().admit_search(search.clone())?,
+            search: bench.corpus.schema().validate_search(search.clone())?,
             revisions: revisions(&bench.target, answer.snapshot).await?,
             snapshot: answer.snapshot,
             served: answer.hits.iter().map(|hit| hit.key.clone()).collect(),
@@ -83,7 +83,7 @@ async fn revisions(target: &Target, snapshot: Snapshot) -> Result<BTreeMap<DocId
         ..Search::top(Search::MAX_K, Ranking::Listing)
     };
     let options = SearchOptions::default();
-    let answer = target.insist(0, |door| door.search(&target.collection, &listing, &options)).await?;
+    let answer = target.with_retries(0, |node| node.search(&target.collection, &listing, &options)).await?;
     let revision = |document: Document| match document.attributes.get(Corpus::REVISION) {
         Some(&Value::Integer(revision)) => Some((document.id, revision as u64)),
         _ => None,
@@ -93,17 +93,18 @@ async fn revisions(target: &Target, snapshot: Snapshot) -> Result<BTreeMap<DocId
 }
 
 fn expected_answers(corpus: &Corpus, samples: &[Sample]) -> Vec<Expected> {
-    let censuses: Vec<Census> = samples.iter().map(|sample| Census::new(&sample.search)).collect();
+    let statistics_collectors: Vec<StatisticsCollector> =
+        samples.iter().map(|sample| StatisticsCollector::new(&sample.search)).collect();
     let mut sums = vec![Statistics::default(); samples.len()];
-    for shares in pass(corpus, samples, &censuses, Census::add) {
+    for shares in pass(corpus, samples, &statistics_collectors, StatisticsCollector::add) {
         sums.iter_mut().zip(shares).for_each(|(sum, share)| sum.add(&share.statistics));
     }
-    let mut contests: Vec<Contest> =
-        samples.iter().zip(&sums).map(|(sample, sum)| Contest::new(&sample.search, sum)).collect();
-    for shares in pass(corpus, samples, &contests, Contest::add) {
-        contests.iter_mut().zip(shares).for_each(|(contest, share)| contest.merge(share));
+    let mut hit_collectors: Vec<HitCollector> =
+        samples.iter().zip(&sums).map(|(sample, sum)| HitCollector::new(&sample.search, sum)).collect();
+    for shares in pass(corpus, samples, &hit_collectors, HitCollector::add) {
+        hit_collectors.iter_mut().zip(shares).for_each(|(hit_collector, share)| hit_collector.merge(share));
     }
-    contests.into_iter().map(Contest::finish).collect()
+    hit_collectors.into_iter().map(HitCollector::finish).collect()
 }
 
 /// Shows every document of each sample's snapshot to one copy of that sample's `blank` tally.
@@ -116,7 +117,7 @@ fn pass<T: Clone + Send + Sync>(
 ) -> Vec<Vec<T>> {
     let schema = corpus.schema();
     let analyze =
-        |document| Analyzed::from(schema.admit_document(document).expect("the corpus fits its schema"));
+        |document| Analyzed::from(schema.validate_document(document).expect("the corpus fits its schema"));
     let (documents, tasks) =
         (corpus.settings().documents, rayon::current_num_threads() as u64 * TASKS_PER_THREAD);
     let task = |index: u64| {
@@ -149,14 +150,14 @@ mod tests {
         let corpus =
             Corpus::new(Settings { documents: 5_000, dimensions: 20, words: 30, ..Settings::default() });
         let (schema, mut history) = (corpus.schema(), History::default());
-        history.apply(Snapshot(0), &schema.admit_write(corpus.write(0..5_000)).unwrap());
+        history.apply(Snapshot(0), &schema.validate_write(corpus.write(0..5_000)).unwrap());
         let (mut samples, mut revisions) = (Vec::new(), BTreeMap::new());
         for number in 1..=60 {
             let document = corpus.revision(number);
             revisions.insert(document.id.clone(), number);
-            let write = schema.admit_write(Write { changes: vec![Change::Upsert(document)] }).unwrap();
+            let write = schema.validate_write(Write { changes: vec![Change::Upsert(document)] }).unwrap();
             history.apply(Snapshot(number), &write);
-            let search = schema.admit_search(corpus.search(&Mix::default(), number).1).unwrap();
+            let search = schema.validate_search(corpus.search(&Mix::default(), number).1).unwrap();
             samples.push(Sample {
                 search,
                 revisions: revisions.clone(),

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Bench;
-use crate::traffic::{Step, Traffic};
+use crate::traffic::{RateStep, Traffic};
 
 const WARM_UP: Duration = Duration::from_secs(3);
 const WARM_UP_SEARCHES_PER_CORE: f64 = 4.0;
@@ -44,7 +44,7 @@ pub async fn closed_loop(traffic: &Arc<Traffic>, clients: usize) -> Result<(f64,
 
 /// CPU seconds over all nodes for one search of each class in `step`. A process's CPU can't be
 /// split among the searches of a mix, so each class runs alone for a moment.
-pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &Step) -> Result<BTreeMap<Class, f64>> {
+pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &RateStep) -> Result<BTreeMap<Class, f64>> {
     let (target, time) = (&traffic.bench.target, traffic.bench.class_time);
     let mut costs = BTreeMap::new();
     if time.is_zero() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tideline_client::{Client, Failure, SearchOptions};
-use tideline_corpus::{Dice, Kind, Mix};
+use tideline_corpus::{Kind, Mix, SeededRng};
 use tideline_model::{Change, Filter, Match, Ranking, Search, Write};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -17,7 +17,7 @@ const BULK_DOCUMENTS: u64 = 500;
 const DISTINCT_BULK_WRITES: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Greed {
+pub enum GreedyWorkload {
     /// Vector searches of the whole corpus for the top 10,000.
     DeepSearches,
     /// Counts of the documents in which two wildcards are near each other.
@@ -28,14 +28,14 @@ pub enum Greed {
 }
 
 /// A second.
-pub struct Outcomes {
+pub struct GreedyRates {
     pub served: f64,
     pub failed: f64,
 }
 
 struct Greedy {
     bench: Arc<Bench>,
-    greed: Greed,
+    workload: GreedyWorkload,
     bulk_writes: Vec<Write>,
     next_number: AtomicU64,
     served: AtomicU64,
@@ -43,8 +43,8 @@ struct Greedy {
 }
 
 /// Requests that are still in flight at the end count for nothing.
-pub async fn run(bench: Arc<Bench>, greed: Greed, in_flight: usize) -> Outcomes {
-    let distinct = if greed == Greed::BulkLoad { DISTINCT_BULK_WRITES } else { 0 };
+pub async fn run(bench: Arc<Bench>, workload: GreedyWorkload, in_flight: usize) -> GreedyRates {
+    let distinct = if workload == GreedyWorkload::BulkLoad { DISTINCT_BULK_WRITES } else { 0 };
     let bulk_write = |number| {
         let numbers = number * BULK_DOCUMENTS..(number + 1) * BULK_DOCUMENTS;
         bench.corpus.write(numbers)
@@ -55,7 +55,7 @@ pub async fn run(bench: Arc<Bench>, greed: Greed, in_flight: usize) -> Outcomes 
         served: AtomicU64::new(0),
         failed: AtomicU64::new(0),
         bench: bench.clone(),
-        greed,
+        workload,
     });
     let mut senders = JoinSet::new();
     for turn in 0..in_flight as u64 {
@@ -63,14 +63,14 @@ pub async fn run(bench: Arc<Bench>, greed: Greed, in_flight: usize) -> Outcomes 
     }
     sleep(bench.step).await;
     let per_second = |count: &AtomicU64| count.load(Relaxed) as f64 / bench.step.as_secs_f64();
-    Outcomes { served: per_second(&greedy.served), failed: per_second(&greedy.failed) }
+    GreedyRates { served: per_second(&greedy.served), failed: per_second(&greedy.failed) }
 }
 
 impl Greedy {
     async fn keep_sending(self: Arc<Self>, turn: u64) {
         loop {
             let number = self.next_number.fetch_add(1, Relaxed);
-            let outcome = self.bench.target.fail_over(turn, |door| self.send(door.clone(), number)).await;
+            let outcome = self.bench.target.fail_over(turn, |node| self.send(node.clone(), number)).await;
             if outcome.is_ok() { &self.served } else { &self.failed }.fetch_add(1, Relaxed);
         }
     }
@@ -80,8 +80,8 @@ impl Greedy {
         let Bench { target, corpus, .. } = &*self.bench;
         let search = async |search| node.search(&target.collection, &search, &SearchOptions::default()).await;
         let write = async |write| node.write(&target.collection, write, None).await;
-        match self.greed {
-            Greed::DeepSearches => {
+        match self.workload {
+            GreedyWorkload::DeepSearches => {
                 let mix = Mix {
                     kinds: vec![(Kind::Vector, 1)],
                     depths: vec![(10_000, 1)],
@@ -89,11 +89,11 @@ impl Greedy {
                 };
                 search(corpus.search(&mix, number).1).await.map(drop)
             }
-            Greed::WildcardCounts => search(wildcard_count(number)).await.map(drop),
-            Greed::SmallWrites => {
+            GreedyWorkload::WildcardCounts => search(wildcard_count(number)).await.map(drop),
+            GreedyWorkload::SmallWrites => {
                 write(&Write { changes: vec![Change::Upsert(corpus.revision(number))] }).await.map(drop)
             }
-            Greed::BulkLoad => {
+            GreedyWorkload::BulkLoad => {
                 write(&self.bulk_writes[number as usize % self.bulk_writes.len()]).await.map(drop)
             }
         }
@@ -102,13 +102,13 @@ impl Greedy {
 
 fn wildcard_count(number: u64) -> Search {
     const LETTERS: &[u8] = b"bdfgklmnprst";
-    let mut dice = Dice::new(&[number]);
-    let mut letter = || char::from(LETTERS[dice.below(LETTERS.len() as u64) as usize]);
+    let mut rng = SeededRng::new(&[number]);
+    let mut letter = || char::from(LETTERS[rng.below(LETTERS.len() as u64) as usize]);
     let expression = Match::parse(&format!("{}* W/9 {}*", letter(), letter())).expect("it is well formed");
     Search { filter: Some(Filter::Match(expression)), count: true, ..Search::top(10, Ranking::Listing) }
 }
 
-impl std::str::FromStr for Greed {
+impl std::str::FromStr for GreedyWorkload {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {

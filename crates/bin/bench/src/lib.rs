@@ -19,14 +19,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-pub use greedy::Greed;
+pub use greedy::GreedyWorkload;
 pub use load::load;
 pub use record::check_records;
 pub use target::Target;
 use tideline_corpus::{Corpus, Mix};
 
 use crate::rate::RateSearch;
-use crate::traffic::{Step, Traffic};
+use crate::traffic::{RateStep, Traffic};
 
 /// An answer that takes this long from its scheduled time is a miss, as a refusal is.
 const LATENCY_LIMIT: Duration = Duration::from_secs(1);
@@ -67,7 +67,7 @@ impl Bench {
         let traffic = Traffic::new(self);
         let bench = &traffic.bench;
         let step = match bench.rate {
-            Some(rate) => traffic.hold(rate).await.inspect(report::print_step)?,
+            Some(rate) => traffic.run_step(rate).await.inspect(report::print_step)?,
             None => highest_passing_step(&traffic, cores).await?,
         };
         let cpu_by_class = cost::cpu_by_class(&traffic, &step).await?;
@@ -95,19 +95,19 @@ impl Bench {
     }
 
     /// Prints what one user gets who keeps `in_flight` requests of one kind going.
-    pub async fn be_greedy(self, greed: Greed, in_flight: usize) {
-        let greedy::Outcomes { served, failed } = greedy::run(Arc::new(self), greed, in_flight).await;
+    pub async fn run_greedy_user(self, workload: GreedyWorkload, in_flight: usize) {
+        let greedy::GreedyRates { served, failed } = greedy::run(Arc::new(self), workload, in_flight).await;
         println!(
             "the greedy user had {served:.1} requests a second served, and {failed:.1} refused or failed"
         );
     }
 }
 
-async fn highest_passing_step(traffic: &Arc<Traffic>, cores: f64) -> Result<Step> {
+async fn highest_passing_step(traffic: &Arc<Traffic>, cores: f64) -> Result<RateStep> {
     let mut search = RateSearch::around(cost::saturated_rate(traffic, cores).await?);
     let mut best = None;
     while let Some(rate) = search.next_rate() {
-        let step = traffic.hold(rate).await?;
+        let step = traffic.run_step(rate).await?;
         report::print_step(&step);
         search.record(rate, step.passed());
         if step.passed() {

@@ -36,8 +36,8 @@ pub async fn load(
             let changes = batch.clone().map(move |number| Change::Upsert(document(number)));
             let write = tokio::task::spawn_blocking(|| Write { changes: changes.collect() }).await?;
             let key = format!("load-{}", write.digest());
-            let sent =
-                target.insist(batch.start / size, |door| door.write(&target.collection, &write, Some(&key)));
+            let sent = target
+                .with_retries(batch.start / size, |node| node.write(&target.collection, &write, Some(&key)));
             sent.await.with_context(|| format!("can't load documents {batch:?}"))?;
             anyhow::Ok(batch.end - batch.start)
         })

@@ -17,14 +17,14 @@ use tideline_corpus::{Class, Corpus};
 
 use crate::check::{Sample, check};
 use crate::report;
-use crate::traffic::{Searched, Step};
+use crate::traffic::{RateStep, SearchRecord};
 
 const SEARCHES: &str = "searches.csv";
 const SAMPLES: &str = "samples";
 
-pub fn save(folder: &Path, step: &Step, samples: &[Sample]) -> Result<()> {
+pub fn save(folder: &Path, step: &RateStep, samples: &[Sample]) -> Result<()> {
     let mut table = "due_unix_ms,kind,k,in_one_matter,ms,failure\n".to_owned();
-    for Searched { class: Class { kind, k, in_one_matter }, outcome, due, took, .. } in &step.searches {
+    for SearchRecord { class: Class { kind, k, in_one_matter }, outcome, due, took, .. } in &step.searches {
         let due = (SystemTime::now() - due.elapsed()).duration_since(UNIX_EPOCH)?.as_millis();
         let (ms, failure) = (took.as_secs_f64() * 1e3, outcome.as_ref().err().map_or("", String::as_str));
         writeln!(table, "{due},{},{k},{in_one_matter},{ms:.1},{failure}", kind.name())?;

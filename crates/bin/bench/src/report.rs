@@ -6,12 +6,12 @@ use tideline_corpus::Class;
 
 use crate::Bench;
 use crate::cost::CLASS_SEARCHES_AT_ONCE;
-use crate::traffic::{Outcome, Searched, Step};
+use crate::traffic::{Latency, RateStep, SearchRecord};
 
 pub async fn print_setup(bench: &Bench, cores: f64) -> Result<()> {
     let Bench { target, mix, .. } = bench;
     let corpus = bench.corpus.settings();
-    let collection = target.insist(0, |door| door.collection(&target.collection)).await?;
+    let collection = target.with_retries(0, |node| node.collection(&target.collection)).await?;
     let kinds: Vec<_> = mix.kinds.iter().map(|(kind, share)| format!("{}={share}", kind.name())).collect();
     let depths: Vec<_> = mix.depths.iter().map(|(k, share)| format!("{k}={share}")).collect();
     println!(
@@ -35,7 +35,7 @@ pub async fn print_setup(bench: &Bench, cores: f64) -> Result<()> {
     Ok(())
 }
 
-pub fn print_step(step: &Step) {
+pub fn print_step(step: &RateStep) {
     let latencies = Latencies::of(step.searches.iter().map(|search| &search.outcome));
     println!(
         "offered {:>8.1}/s  achieved {:>8.1}/s  p50 {:>6} ms  p99 {:>6} ms  missed {:>5} of {:<6} {}{}{}",
@@ -51,8 +51,8 @@ pub fn print_step(step: &Step) {
     );
 }
 
-pub fn print_classes(step: &Step, cpu_by_class: &BTreeMap<Class, f64>) {
-    let mut classes = BTreeMap::<Class, Vec<&Searched>>::new();
+pub fn print_classes(step: &RateStep, cpu_by_class: &BTreeMap<Class, f64>) {
+    let mut classes = BTreeMap::<Class, Vec<&SearchRecord>>::new();
     for search in &step.searches {
         classes.entry(search.class).or_default().push(search);
     }
@@ -68,7 +68,7 @@ pub fn print_classes(step: &Step, cpu_by_class: &BTreeMap<Class, f64>) {
     );
 }
 
-fn print_row(name: &str, searches: &[&Searched], cpu_seconds: Option<f64>) {
+fn print_row(name: &str, searches: &[&SearchRecord], cpu_seconds: Option<f64>) {
     let latencies = Latencies::of(searches.iter().map(|search| &search.outcome));
     let answered = searches.iter().filter(|search| search.outcome.is_ok()).count().max(1) as u64;
     println!(
@@ -88,7 +88,7 @@ pub fn milliseconds(seconds: Option<f64>) -> String {
     seconds.map_or("-".to_owned(), |seconds| format!("{:.2}", seconds * 1e3))
 }
 
-pub fn print_summary(step: &Step) {
+pub fn print_summary(step: &RateStep) {
     if !step.writes.is_empty() {
         let latencies = Latencies::of(step.writes.iter());
         let (median, p99) = (latencies.percentile(50), latencies.percentile(99));
@@ -99,7 +99,7 @@ pub fn print_summary(step: &Step) {
     }
 }
 
-pub fn print_phases(step: &Step) {
+pub fn print_phases(step: &RateStep) {
     let mut sums = BTreeMap::<&str, f64>::new();
     for (phase, &ms) in step.searches.iter().flat_map(|search| &search.phases) {
         *sums.entry(phase).or_default() += f64::from(ms);
@@ -118,7 +118,7 @@ pub fn print_checked(checked: usize) {
     }
 }
 
-pub fn print_headline(step: &Step, cores: f64) {
+pub fn print_headline(step: &RateStep, cores: f64) {
     let p99 = Latencies::of(step.searches.iter().map(|search| &search.outcome)).percentile(99);
     let rate = step.achieved();
     println!(
@@ -131,7 +131,7 @@ pub fn print_headline(step: &Step, cores: f64) {
 struct Latencies(Vec<Duration>);
 
 impl Latencies {
-    fn of<'a>(outcomes: impl Iterator<Item = &'a Outcome>) -> Self {
+    fn of<'a>(outcomes: impl Iterator<Item = &'a Latency>) -> Self {
         let mut latencies: Vec<_> =
             outcomes.map(|outcome| *outcome.as_ref().unwrap_or(&Duration::MAX)).collect();
         latencies.sort_unstable();
@@ -148,7 +148,7 @@ impl Latencies {
     }
 }
 
-fn failures<'a>(what: &str, outcomes: impl Iterator<Item = &'a Outcome>) -> String {
+fn failures<'a>(what: &str, outcomes: impl Iterator<Item = &'a Latency>) -> String {
     let mut counts = BTreeMap::<&str, usize>::new();
     for why in outcomes.filter_map(|outcome| outcome.as_ref().err()) {
         *counts.entry(why).or_default() += 1;

@@ -8,14 +8,14 @@ use tideline_model::{ErrorCode, Schema};
 use tokio::time::Instant;
 
 const RETRY_FOR: Duration = Duration::from_secs(300);
-const SCRAPE_PATIENCE: Duration = Duration::from_secs(2);
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 const SCRAPES_AT_ONCE: usize = 128;
 
 /// One collection, and the nodes that requests for it are spread over.
 #[derive(Clone, Debug)]
 pub struct Target {
     pub collection: String,
-    doors: Vec<Client>,
+    entry_nodes: Vec<Client>,
     /// Every node of the cluster and its machine, for metrics.
     nodes: Vec<(Client, String)>,
 }
@@ -24,12 +24,12 @@ pub struct Target {
 pub(crate) struct CpuReading(Vec<Option<f64>>);
 
 impl Target {
-    pub async fn new(doors: Vec<Client>, collection: &str) -> Result<Self> {
-        ensure!(!doors.is_empty(), "there is no node to send requests to");
-        let mut target = Self { collection: collection.to_owned(), doors, nodes: Vec::new() };
-        let cluster = target.fail_over(0, |door| door.cluster()).await.context("can't reach the cluster")?;
+    pub async fn new(entry_nodes: Vec<Client>, collection: &str) -> Result<Self> {
+        ensure!(!entry_nodes.is_empty(), "there is no node to send requests to");
+        let mut target = Self { collection: collection.to_owned(), entry_nodes, nodes: Vec::new() };
+        let cluster = target.fail_over(0, |node| node.cluster()).await.context("can't reach the cluster")?;
         for node in cluster.nodes {
-            target.nodes.push((Client::new(&node.url)?.with_patience(SCRAPE_PATIENCE), node.machine));
+            target.nodes.push((Client::new(&node.url)?.with_timeout(SCRAPE_TIMEOUT), node.machine));
         }
         Ok(target)
     }
@@ -37,9 +37,9 @@ impl Target {
     /// It is fine if another machine has made it already.
     pub async fn create(&self, schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Result<()> {
         let settings = CollectionSettings::new(schema.clone(), shards, replicas);
-        match self.insist(0, |door| door.create_collection(&self.collection, &settings)).await {
+        match self.with_retries(0, |node| node.create_collection(&self.collection, &settings)).await {
             Err(failure) if failure.code() == Some(ErrorCode::Conflict) => {
-                let found = self.insist(0, |door| door.collection(&self.collection)).await?;
+                let found = self.with_retries(0, |node| node.collection(&self.collection)).await?;
                 let is_same = (found.dimensions, found.metric, found.attributes)
                     == (schema.dimensions, schema.metric, schema.attributes);
                 ensure!(is_same, "{} exists already, with another schema", self.collection);
@@ -63,17 +63,23 @@ impl Target {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let mut doors =
-            self.doors.iter().cycle().skip(turn as usize % self.doors.len()).take(self.doors.len());
-        let mut outcome = request(doors.next().expect("there is a node")).await;
-        while let (Err(Failure::NotSent(_) | Failure::NoAnswer(_)), Some(door)) = (&outcome, doors.next()) {
-            outcome = request(door).await;
+        let mut entry_nodes = self
+            .entry_nodes
+            .iter()
+            .cycle()
+            .skip(turn as usize % self.entry_nodes.len())
+            .take(self.entry_nodes.len());
+        let mut outcome = request(entry_nodes.next().expect("there is a node")).await;
+        while let (Err(Failure::NotSent(_) | Failure::NoAnswer(_)), Some(node)) =
+            (&outcome, entry_nodes.next())
+        {
+            outcome = request(node).await;
         }
         outcome
     }
 
     /// For requests that are not measured: tries each node in turn until the failure is final.
-    pub(crate) async fn insist<'a, T, F>(
+    pub(crate) async fn with_retries<'a, T, F>(
         &'a self,
         turn: u64,
         request: impl Fn(&'a Client) -> F,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tideline_client::{Client, Failure, SearchOptions};
-use tideline_corpus::{Class, Dice, Mix};
+use tideline_corpus::{Class, Mix, SeededRng};
 use tideline_model::{Answer, Change, Search, Snapshot, Write};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -19,8 +19,8 @@ use crate::schedule::arrivals;
 use crate::{Bench, LATENCY_LIMIT, MISSES_ALLOWED_PERCENT};
 
 /// Long enough to show how late a miss was, and short enough for an overload to drain.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
-const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each takes a connection. A search that is due beyond this many waits, on its own clock.
 const MAX_SEARCHES_IN_FLIGHT: usize = 16_384;
 const MAX_DOCUMENTS_PER_WRITE: u64 = 4;
@@ -34,22 +34,22 @@ pub struct Traffic {
     in_flight: Semaphore,
 }
 
-pub struct Step {
+pub struct RateStep {
     /// As offered.
     pub rate: f64,
-    pub searches: Vec<Searched>,
-    pub writes: Vec<Outcome>,
+    pub searches: Vec<SearchRecord>,
+    pub writes: Vec<Latency>,
     /// Until the last search ended, so that a backlog lowers the rate achieved.
     pub elapsed: Duration,
     pub cpu_seconds: Option<f64>,
 }
 
 /// The time from when a request was due until its answer, or why there was none.
-pub type Outcome = Result<Duration, String>;
+pub type Latency = Result<Duration, String>;
 
-pub struct Searched {
+pub struct SearchRecord {
     pub class: Class,
-    pub outcome: Outcome,
+    pub outcome: Latency,
     pub due: Instant,
     /// Until the answer, the refusal or the end of the wait.
     pub took: Duration,
@@ -71,7 +71,7 @@ impl Traffic {
     }
 
     /// Fails if a search misses an acknowledged write, which no rate excuses.
-    pub async fn hold(self: &Arc<Self>, rate: f64) -> Result<Step> {
+    pub async fn run_step(self: &Arc<Self>, rate: f64) -> Result<RateStep> {
         let cpu_before = self.bench.target.cpu().await;
         let start = Instant::now();
         let writes = tokio::spawn(self.clone().offer_writes(start));
@@ -79,19 +79,19 @@ impl Traffic {
         let elapsed = start.elapsed().max(self.bench.step);
         let writes = writes.await?;
         let cpu_seconds = self.bench.target.cpu().await.seconds_since(&cpu_before);
-        Ok(Step { rate, searches, writes, elapsed, cpu_seconds })
+        Ok(RateStep { rate, searches, writes, elapsed, cpu_seconds })
     }
 
     /// Draws a search and sends it at once, unchecked.
-    pub async fn search_now(&self, mix: &Mix) -> Result<Searched> {
+    pub async fn search_now(&self, mix: &Mix) -> Result<SearchRecord> {
         let number = self.take_number();
         let (class, search) = self.bench.corpus.search(mix, number);
         self.search(number, class, search, Instant::now(), false).await
     }
 
-    async fn offer_searches(self: &Arc<Self>, rate: f64, start: Instant) -> Result<Vec<Searched>> {
+    async fn offer_searches(self: &Arc<Self>, rate: f64, start: Instant) -> Result<Vec<SearchRecord>> {
         let Bench { corpus, mix, checks, step, .. } = &self.bench;
-        let schedule = arrivals(rate, *step, Dice::new(&[self.take_number()]));
+        let schedule = arrivals(rate, *step, SeededRng::new(&[self.take_number()]));
         let total = schedule.len();
         let (mut classes_seen, mut tasks) = (BTreeSet::new(), JoinSet::new());
         for (index, due) in schedule.into_iter().map(|offset| start + offset).enumerate() {
@@ -115,23 +115,23 @@ impl Traffic {
         search: Search,
         due: Instant,
         is_sample: bool,
-    ) -> Result<Searched> {
+    ) -> Result<SearchRecord> {
         let target = &self.bench.target;
-        let options = SearchOptions { timeout: Some(SEARCH_PATIENCE), profile: true, request_id: None };
+        let options = SearchOptions { timeout: Some(SEARCH_TIMEOUT), profile: true, request_id: None };
         let must_see = Snapshot(self.acknowledged.load(SeqCst));
         let sent = async {
             let _slot = self.in_flight.acquire().await;
-            let send = |door: &Client| {
-                let door = self.as_user(door, turn);
+            let send = |node: &Client| {
+                let node = self.as_user(node, turn);
                 let (search, options) = (&search, &options);
-                async move { door.search(&target.collection, search, options).await }
+                async move { node.search(&target.collection, search, options).await }
             };
             target.fail_over(turn, send).await
         };
-        let mut answer = match within(SEARCH_PATIENCE, due, sent).await {
+        let mut answer = match within(SEARCH_TIMEOUT, due, sent).await {
             Ok(answer) => answer,
             Err(why) => {
-                return Ok(Searched {
+                return Ok(SearchRecord {
                     class,
                     outcome: Err(why),
                     due,
@@ -149,7 +149,7 @@ impl Traffic {
             "WRONG ANSWER: snapshot {} after write {must_see}",
             answer.snapshot
         );
-        Ok(Searched {
+        Ok(SearchRecord {
             class,
             outcome: Ok(due.elapsed()),
             due,
@@ -162,10 +162,10 @@ impl Traffic {
         })
     }
 
-    pub async fn offer_writes(self: Arc<Self>, start: Instant) -> Vec<Outcome> {
+    pub async fn offer_writes(self: Arc<Self>, start: Instant) -> Vec<Latency> {
         let mut tasks = JoinSet::new();
         for offset in
-            arrivals(self.bench.writes_per_second, self.bench.step, Dice::new(&[self.take_number()]))
+            arrivals(self.bench.writes_per_second, self.bench.step, SeededRng::new(&[self.take_number()]))
         {
             sleep_until(start + offset).await;
             tasks.spawn(self.clone().write(start + offset));
@@ -173,22 +173,22 @@ impl Traffic {
         tasks.join_all().await
     }
 
-    async fn write(self: Arc<Self>, due: Instant) -> Outcome {
+    async fn write(self: Arc<Self>, due: Instant) -> Latency {
         let Bench { target, corpus, .. } = &self.bench;
         let turn = self.take_number();
         let revisions = (0..=turn % MAX_DOCUMENTS_PER_WRITE).map(|_| corpus.revision(self.take_number()));
         let distinct: BTreeMap<_, _> = revisions.map(|document| (document.id.clone(), document)).collect();
         let write = Write { changes: distinct.into_values().map(Change::Upsert).collect() };
         // It needs no key: if it takes effect twice, checks still find what each snapshot holds.
-        let sent = target.fail_over(turn, |door| door.write(&target.collection, &write, None));
-        self.acknowledged.fetch_max(within(WRITE_PATIENCE, due, sent).await?.0, SeqCst);
+        let sent = target.fail_over(turn, |node| node.write(&target.collection, &write, None));
+        self.acknowledged.fetch_max(within(WRITE_TIMEOUT, due, sent).await?.0, SeqCst);
         Ok(due.elapsed())
     }
 
     fn as_user(&self, node: &Client, turn: u64) -> Client {
         match self.bench.users {
             0 => node.clone(),
-            users => node.clone().with_user(format!("user-{}", Dice::new(&[turn]).below(users))),
+            users => node.clone().with_user(format!("user-{}", SeededRng::new(&[turn]).below(users))),
         }
     }
 
@@ -199,25 +199,25 @@ impl Traffic {
 
 /// Names a failure by its kind alone, so that a report can count them.
 async fn within<T>(
-    patience: Duration,
+    timeout: Duration,
     due: Instant,
     request: impl Future<Output = Result<T, Failure>>,
 ) -> Result<T, String> {
-    match timeout_at(due + patience, request).await {
+    match timeout_at(due + timeout, request).await {
         Ok(Ok(answer)) => Ok(answer),
         Ok(Err(Failure::Refused(error))) => Err(format!("{:?}", error.code)),
         Ok(Err(Failure::NotSent(_) | Failure::NoAnswer(_))) => Err("no connection".to_owned()),
-        Err(_) => Err(format!("no answer in {patience:?}")),
+        Err(_) => Err(format!("no answer in {timeout:?}")),
     }
 }
 
-impl Searched {
+impl SearchRecord {
     pub fn is_miss(&self) -> bool {
         !self.outcome.as_ref().is_ok_and(|latency| *latency < LATENCY_LIMIT)
     }
 }
 
-impl Step {
+impl RateStep {
     pub fn misses(&self) -> usize {
         self.searches.iter().filter(|search| search.is_miss()).count()
     }

@@ -10,12 +10,12 @@ use tideline_model::{Include, Ranking, Search};
 use tokio::time::{Instant, sleep};
 
 use crate::Load;
-use crate::caller::Caller;
+use crate::caller::RecordingClient;
 use crate::load::Collection;
-use crate::record::{Entry, Request};
+use crate::record::{ApiCall, RecordEntry};
 
 /// For each stage. It only ends a run that is stuck, and is no promise of speed.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATS_AT_ONCE: usize = 16;
 const NODES_AT_ONCE: usize = 5;
@@ -24,22 +24,22 @@ const VERIFIED_RECEIPTS: usize = 3;
 
 pub async fn run(load: &Load) {
     let Load { caller, collections, .. } = load;
-    caller.note(Entry::Healed { at_us: caller.now_us() }).await;
+    caller.note(RecordEntry::Healed { at_us: caller.now_us() }).await;
     let nodes = 0..caller.nodes();
 
     let stage = Stage::begin(caller);
-    join_all(nodes.clone().map(|node| stage.insist(node, Request::Ready))).await;
+    join_all(nodes.clone().map(|node| stage.with_retries(node, ApiCall::Ready))).await;
 
     // A write in doubt learns its number now, whether it took effect long ago or does so at last.
     let stage = Stage::begin(caller);
     let repeats: Vec<_> = collections.iter().flat_map(|each| each.to_repeat.lock().clone()).collect();
     let repeats = stream::iter(nodes.clone().cycle().zip(repeats));
-    repeats.for_each_concurrent(REPEATS_AT_ONCE, |(node, write)| stage.insist(node, write)).await;
+    repeats.for_each_concurrent(REPEATS_AT_ONCE, |(node, write)| stage.with_retries(node, write)).await;
 
     let stage = &Stage::begin(caller);
     let duties = |node| async move {
         for collection in collections {
-            stage.insist(node, collection.write(&format!("audit-{node}"))).await;
+            stage.with_retries(node, collection.write(&format!("audit-{node}"))).await;
             stage.read_back(node, collection).await;
         }
     };
@@ -55,36 +55,38 @@ async fn replace_from_archive(load: &Load, node: usize, collection: &Collection)
     load.back_up(node, &collection.name).await;
     let reruns = collection.to_rerun.lock().clone();
     for rerun in reruns.values().take(VERIFIED_RECEIPTS) {
-        if let Request::Rerun { receipt, .. } = rerun {
+        if let ApiCall::Rerun { receipt, .. } = rerun {
             load.verify(receipt).await;
         }
     }
-    Stage::begin(&load.caller).insist(node, Request::Drop { collection: collection.name.clone() }).await;
+    Stage::begin(&load.caller)
+        .with_retries(node, ApiCall::Drop { collection: collection.name.clone() })
+        .await;
     load.restore(node, &collection.name).await;
     Stage::begin(&load.caller).read_back(node, collection).await;
 }
 
 struct Stage<'a> {
-    caller: &'a Caller,
+    caller: &'a RecordingClient,
     deadline: Instant,
 }
 
 impl<'a> Stage<'a> {
-    fn begin(caller: &'a Caller) -> Self {
-        Self { caller, deadline: Instant::now() + PATIENCE }
+    fn begin(caller: &'a RecordingClient) -> Self {
+        Self { caller, deadline: Instant::now() + TIMEOUT }
     }
 
     async fn read_back(&self, node: usize, collection: &Collection) {
         let include = Include { text: true, attributes: true, vector: true, highlights: false };
         let everything = Search { count: true, include, ..Search::top(Search::MAX_K, Ranking::Listing) };
         // With the small thresholds, each document of a shard takes a round trip of its own.
-        let options = SearchOptions { timeout: Some(PATIENCE), ..SearchOptions::default() };
-        self.insist(node, collection.search(&everything, &options)).await;
+        let options = SearchOptions { timeout: Some(TIMEOUT), ..SearchOptions::default() };
+        self.with_retries(node, collection.search(&everything, &options)).await;
         let reruns = collection.to_rerun.lock().clone();
-        join_all(reruns.into_values().map(|rerun| self.insist(node, rerun))).await;
+        join_all(reruns.into_values().map(|rerun| self.with_retries(node, rerun))).await;
     }
 
-    async fn insist(&self, node: usize, request: Request) {
+    async fn with_retries(&self, node: usize, request: ApiCall) {
         while Instant::now() < self.deadline {
             let reply = self.caller.call(node, request.clone()).await;
             if reply.is_success() || reply.refusal().is_some_and(|code| !code.is_retryable()) {

@@ -2,21 +2,21 @@
 //! wrong on purpose, since each must get its own number or refusal whatever becomes of its neighbours.
 
 use futures::future::join_all;
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::{Change, DocId, Document, ErrorCode, Patch, Value};
 
-use crate::client::Client;
+use crate::client::VirtualUser;
 
 const WRITES_OF_A_BURST: usize = 24;
 
-impl Client<'_> {
+impl VirtualUser<'_> {
     /// The first write adds the document that the others contend for.
     pub async fn write_in_burst(&mut self) -> Option<()> {
-        self.send(self.collection.witnessed(vec![self.new_version(&self.label)], &self.label)).await?;
+        self.send(self.collection.with_marker(vec![self.new_version(&self.label)], &self.label)).await?;
         let node = self.node();
         let members = (0..WRITES_OF_A_BURST).map(|member| {
-            let (dice, label) = (Dice::new(&[self.dice.roll()]), format!("{}-{member}", self.label));
-            Client { caller: self.caller, collection: self.collection, dice, label }
+            let (rng, label) = (SeededRng::new(&[self.rng.next_u64()]), format!("{}-{member}", self.label));
+            VirtualUser { caller: self.caller, collection: self.collection, rng, label }
         });
         let members: Vec<_> = members.collect();
         join_all(members.into_iter().map(|member| member.join_burst(node, &self.label))).await;
@@ -28,7 +28,7 @@ impl Client<'_> {
     async fn join_burst(mut self, node: usize, burst: &str) {
         let (caller, collection) = (self.caller, self.collection);
         let patch = |id| Change::Patch(Patch::new(id, collection.adversary.lock().edit()));
-        let (changes, deserves) = match self.dice.below(100) {
+        let (changes, expected_error) = match self.rng.below(100) {
             0..25 => (Vec::new(), None),
             25..65 => (vec![patch(contended(burst))], None),
             65..72 => (vec![self.new_version(burst)], None),
@@ -36,23 +36,26 @@ impl Client<'_> {
             75..80 => (vec![patch("never-written".into())], Some(ErrorCode::NotFound)),
             80..85 => (vec![with_unknown_attribute()], Some(ErrorCode::InvalidRequest)),
             85..92 => {
-                let under_used_key = collection.keyed(vec![witness(&self.label)], burst);
-                caller.provoke(node, under_used_key, ErrorCode::Conflict).await;
+                let under_used_key = collection.keyed(vec![marker(&self.label)], burst);
+                caller.call_expecting_error(node, under_used_key, ErrorCode::Conflict).await;
                 return;
             }
             _ => {
                 // Both tries of one write are in the group, and must get the same number.
-                let request = collection.witnessed(Vec::new(), &self.label);
-                let mut twin =
-                    Client { dice: Dice::new(&[self.dice.roll()]), label: self.label.clone(), ..self };
+                let request = collection.with_marker(Vec::new(), &self.label);
+                let mut twin = VirtualUser {
+                    rng: SeededRng::new(&[self.rng.next_u64()]),
+                    label: self.label.clone(),
+                    ..self
+                };
                 tokio::join!(twin.send_first_to(node, request.clone()), self.send_first_to(node, request));
                 return;
             }
         };
-        let request = collection.witnessed(changes, &self.label);
-        if let Some(code) = deserves {
-            caller.provoke(node, request, code).await;
-        } else if self.send_first_to(node, request).await.is_some() && self.dice.percent(30) {
+        let request = collection.with_marker(changes, &self.label);
+        if let Some(code) = expected_error {
+            caller.call_expecting_error(node, request, code).await;
+        } else if self.send_first_to(node, request).await.is_some() && self.rng.percent(30) {
             self.fetch_newest(contended(burst)).await;
         }
     }
@@ -64,7 +67,7 @@ impl Client<'_> {
 
 /// A document named after a write's key, which nothing overwrites. So a lost write shows for ever, and so
 /// does a refused one that took effect.
-pub fn witness(key: &str) -> Change {
+pub fn marker(key: &str) -> Change {
     Change::Upsert(Document { id: key.into(), ..Document::default() })
 }
 

@@ -15,42 +15,42 @@ use tideline_model::ErrorCode;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use crate::record::{Entry, Exchange, Reply, Request, Writer};
+use crate::record::{ApiCall, ApiReply, Exchange, RecordEntry, RecordWriter};
 
 /// Short, so that a paused node doesn't soak up all the clients. A search's own deadline is added.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// The nodes share their time among users, so requests come from several.
 const USERS: usize = 5;
 const MAX_UNWRITTEN_ENTRIES: usize = 1024;
 
-pub struct Caller {
+pub struct RecordingClient {
     /// One client for HTTP/1.1 and one for HTTP/2, which requests take in turn.
     http: [reqwest::Client; 2],
     requests: AtomicUsize,
     urls: Vec<Url>,
     clients: Vec<Client>,
     began: Instant,
-    entries: mpsc::Sender<Entry>,
+    entries: mpsc::Sender<RecordEntry>,
     writer: JoinHandle<Result<()>>,
 }
 
-impl Caller {
+impl RecordingClient {
     pub fn new(urls: &[String], record: &Path) -> Result<Self> {
-        let client = |url: &String| anyhow::Ok(Client::new(url)?.with_patience(PATIENCE));
+        let client = |url: &String| anyhow::Ok(Client::new(url)?.with_timeout(TIMEOUT));
         let clients = urls.iter().map(client).collect::<Result<_>>()?;
         let urls = urls.iter().map(|url| Url::parse(url)).collect::<Result<Vec<_>, _>>()?;
         ensure!(!urls.is_empty() && urls.iter().all(Url::has_host), "give URLs like http://host:port");
         let (entries, mut queue) = mpsc::channel(MAX_UNWRITTEN_ENTRIES);
-        let mut file = Writer::create(record)?;
+        let mut file = RecordWriter::create(record)?;
         let writer = tokio::task::spawn_blocking(move || {
             while let Some(entry) = queue.blocking_recv() {
                 file.append(&entry)?;
             }
             file.finish()
         });
-        let builder = || reqwest::Client::builder().no_proxy().timeout(PATIENCE);
+        let builder = || reqwest::Client::builder().no_proxy().timeout(TIMEOUT);
         // Without pings, a connection to a machine that has lost power would be used for ever.
-        let http2 = builder().http2_prior_knowledge().http2_keep_alive_interval(PATIENCE);
+        let http2 = builder().http2_prior_knowledge().http2_keep_alive_interval(TIMEOUT);
         let http = [builder().http1_only().build()?, http2.build()?];
         Ok(Self {
             http,
@@ -76,16 +76,16 @@ impl Caller {
         self.began.elapsed().as_micros() as u64
     }
 
-    pub async fn call(&self, node: usize, request: Request) -> Reply {
+    pub async fn call(&self, node: usize, request: ApiCall) -> ApiReply {
         self.exchange(node, request, None).await
     }
 
     /// Sends a request that must be refused with `code`, if it is answered at all.
-    pub async fn provoke(&self, node: usize, request: Request, code: ErrorCode) -> Reply {
+    pub async fn call_expecting_error(&self, node: usize, request: ApiCall, code: ErrorCode) -> ApiReply {
         self.exchange(node, request, Some(code)).await
     }
 
-    pub async fn note(&self, entry: Entry) {
+    pub async fn note(&self, entry: RecordEntry) {
         // If the writer has failed, `finish` says why.
         self.entries.send(entry).await.ok();
     }
@@ -95,21 +95,21 @@ impl Caller {
         self.writer.await?
     }
 
-    async fn exchange(&self, node: usize, request: Request, deserves: Option<ErrorCode>) -> Reply {
+    async fn exchange(&self, node: usize, request: ApiCall, expected_error: Option<ErrorCode>) -> ApiReply {
         let prepared = self.prepare(node, &request);
         let sent_us = self.now_us();
         let reply = match send(prepared).await {
             Ok(reply) => reply,
-            Err(error) if error.is_connect() => Reply::NotSent,
-            Err(_) => Reply::NoAnswer,
+            Err(error) if error.is_connect() => ApiReply::NotSent,
+            Err(_) => ApiReply::NoAnswer,
         };
         let ended_us = self.now_us();
-        let exchange = Exchange { node, sent_us, ended_us, request, deserves, reply: reply.clone() };
-        self.note(Entry::Exchange(Box::new(exchange))).await;
+        let exchange = Exchange { node, sent_us, ended_us, request, expected_error, reply: reply.clone() };
+        self.note(RecordEntry::Exchange(Box::new(exchange))).await;
         reply
     }
 
-    fn prepare(&self, node: usize, request: &Request) -> RequestBuilder {
+    fn prepare(&self, node: usize, request: &ApiCall) -> RequestBuilder {
         let turn = self.requests.fetch_add(1, Relaxed);
         let to = |method, path: &[&str]| {
             let mut url = self.urls[node].clone();
@@ -120,37 +120,37 @@ impl Caller {
             to(method, &[&["v1", "collections", collection], rest].concat())
         };
         match request {
-            Request::Create { collection, settings } => on(Method::PUT, collection, &[]).json(settings),
-            Request::AddAttributes { collection, body } => on(Method::PATCH, collection, &[]).json(body),
-            Request::Describe { collection } => on(Method::GET, collection, &[]),
-            Request::Drop { collection } => on(Method::DELETE, collection, &[]),
-            Request::Write { collection, body } => on(Method::POST, collection, &["write"]).json(body),
-            Request::Patch { collection, body } => on(Method::POST, collection, &["patch"]).json(body),
-            Request::Search { collection, body } => {
+            ApiCall::Create { collection, settings } => on(Method::PUT, collection, &[]).json(settings),
+            ApiCall::AddAttributes { collection, body } => on(Method::PATCH, collection, &[]).json(body),
+            ApiCall::Describe { collection } => on(Method::GET, collection, &[]),
+            ApiCall::Drop { collection } => on(Method::DELETE, collection, &[]),
+            ApiCall::Write { collection, body } => on(Method::POST, collection, &["write"]).json(body),
+            ApiCall::Patch { collection, body } => on(Method::POST, collection, &["patch"]).json(body),
+            ApiCall::Search { collection, body } => {
                 let deadline = Duration::from_millis(body.timeout_ms.unwrap_or(0).into());
-                on(Method::POST, collection, &["search"]).json(body).timeout(PATIENCE + deadline)
+                on(Method::POST, collection, &["search"]).json(body).timeout(TIMEOUT + deadline)
             }
-            Request::Fetch { collection, id, snapshot } => {
+            ApiCall::Fetch { collection, id, snapshot } => {
                 on(Method::GET, collection, &["documents", id.as_str()]).query(&[("snapshot", snapshot)])
             }
-            Request::Report { collection, body } => {
+            ApiCall::Report { collection, body } => {
                 on(Method::POST, collection, &[body.kind().name()]).json(body)
             }
-            Request::Rerun { receipt, .. } | Request::RerunReport { receipt } => {
+            ApiCall::Rerun { receipt, .. } | ApiCall::RerunReport { receipt } => {
                 to(Method::POST, &["v1", "rerun"]).json(&json!({"receipt": receipt}))
             }
-            Request::Purge { collection, id } => {
+            ApiCall::Purge { collection, id } => {
                 on(Method::POST, collection, &["purge"]).json(&json!({"ids": [id]}))
             }
-            Request::Cancel { request_id } => to(Method::DELETE, &["v1", "searches", request_id]),
-            Request::Ready => to(Method::GET, &["readyz"]),
+            ApiCall::Cancel { request_id } => to(Method::DELETE, &["v1", "searches", request_id]),
+            ApiCall::Ready => to(Method::GET, &["readyz"]),
         }
     }
 }
 
-async fn send(request: RequestBuilder) -> reqwest::Result<Reply> {
+async fn send(request: RequestBuilder) -> reqwest::Result<ApiReply> {
     let response = request.send().await?;
     let (status, has_retry_after) =
         (response.status().as_u16(), response.headers().contains_key(RETRY_AFTER));
-    Ok(Reply::Answered { status, has_retry_after, body: response.text().await? })
+    Ok(ApiReply::Answered { status, has_retry_after, body: response.text().await? })
 }

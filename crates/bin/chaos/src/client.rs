@@ -7,46 +7,46 @@ use tideline_api::{
     AddAttributes, CollectionBody, CollectionSettings, PatchRequest, ReportRequest, RerunResponse,
     SearchOptions, SearchRequest, SearchResponse, UniqueMap, WriteResponse,
 };
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::{
     Change, DocId, Document, ErrorCode, Filter, Patch, Query, Ranking, Report, Search, Snapshot,
 };
 use tokio::time::sleep;
 
-use crate::caller::Caller;
+use crate::caller::RecordingClient;
 use crate::load::{Collection, DEEP_K};
-use crate::record::Request;
+use crate::record::ApiCall;
 
 /// A write still in doubt after this many tries is left to the audit.
 const WRITE_TRIES: usize = 3;
 const MAX_KEPT_RECEIPTS: usize = 16;
 /// So few that patches of one document often race.
-const PATCHABLE_WITNESSES: usize = 8;
+const PATCHABLE_MARKERS: usize = 8;
 const WRITES_OF_A_LOAD: usize = 3;
 const RECEIPTS_OF_A_PURGE: usize = 4;
 /// Reruns start this far apart while a purge is under way.
 const RERUN_GAP: Duration = Duration::from_millis(2);
 
-pub struct Client<'a> {
-    pub caller: &'a Caller,
+pub struct VirtualUser<'a> {
+    pub caller: &'a RecordingClient,
     pub collection: &'a Collection,
-    pub dice: Dice,
+    pub rng: SeededRng,
     /// Unique in the run.
     pub label: String,
 }
 
-impl Client<'_> {
+impl VirtualUser<'_> {
     pub async fn write(&mut self) {
         let request = self.collection.write(&self.label);
         if self.send(request.clone()).await.is_some() {
-            self.offer_witness();
+            self.offer_marker();
             self.follow_up(request).await;
         }
     }
 
-    fn offer_witness(&self) {
+    fn offer_marker(&self) {
         let mut patchable = self.collection.patchable.lock();
-        if patchable.len() < PATCHABLE_WITNESSES {
+        if patchable.len() < PATCHABLE_MARKERS {
             patchable.push(self.label.as_str().into());
         }
     }
@@ -57,12 +57,12 @@ impl Client<'_> {
         if patchable.is_empty() {
             return;
         }
-        let id = match self.dice.percent(70) {
-            true => self.dice.pick(&patchable).clone(),
+        let id = match self.rng.percent(70) {
+            true => self.rng.pick(&patchable).clone(),
             false => self.collection.adversary.lock().id(),
         };
         let patch = Change::Patch(Patch::new(id.clone(), self.collection.adversary.lock().edit()));
-        let request = self.collection.witnessed(vec![patch], &self.label);
+        let request = self.collection.with_marker(vec![patch], &self.label);
         if self.send(request.clone()).await.is_some() {
             self.fetch_newest(id).await;
             self.follow_up(request).await;
@@ -78,9 +78,9 @@ impl Client<'_> {
             PatchRequest { scope, ..PatchRequest::new((&filter).into(), &adversary.edit()) }
         };
         let newest = self.collection.snapshots.lock().iter().copied().max();
-        body.snapshot = if self.dice.percent(50) { newest } else { Some(self.old_snapshot()) };
+        body.snapshot = if self.rng.percent(50) { newest } else { Some(self.old_snapshot()) };
         body.idempotency_key = Some(self.label.clone());
-        let request = Request::Patch { collection: self.collection.name.clone(), body };
+        let request = ApiCall::Patch { collection: self.collection.name.clone(), body };
         if self.send(request.clone()).await.is_some() {
             self.caller.call(self.node(), request).await;
             self.search(None, None).await;
@@ -91,7 +91,7 @@ impl Client<'_> {
     pub async fn add_attributes(&mut self) {
         let attributes = self.collection.adversary.lock().attributes_to_add();
         let body = AddAttributes { attributes: UniqueMap(attributes.clone()) };
-        let request = Request::AddAttributes { collection: self.collection.name.clone(), body };
+        let request = ApiCall::AddAttributes { collection: self.collection.name.clone(), body };
         if self.caller.call(self.node(), request).await.is_success() {
             self.collection.adversary.lock().add_attributes(&attributes);
             self.write().await;
@@ -104,14 +104,14 @@ impl Client<'_> {
         }
     }
 
-    pub async fn send(&mut self, request: Request) -> Option<Snapshot> {
+    pub async fn send(&mut self, request: ApiCall) -> Option<Snapshot> {
         let node = self.node();
         self.send_first_to(node, request).await
     }
 
-    pub async fn send_first_to(&mut self, mut node: usize, request: Request) -> Option<Snapshot> {
+    pub async fn send_first_to(&mut self, mut node: usize, request: ApiCall) -> Option<Snapshot> {
         let mut in_doubt = false;
-        for _ in 0..=self.dice.below(WRITE_TRIES as u64) {
+        for _ in 0..=self.rng.below(WRITE_TRIES as u64) {
             let reply = self.caller.call(node, request.clone()).await;
             if let Some(WriteResponse { snapshot }) = reply.success() {
                 self.collection.snapshots.lock().push(snapshot);
@@ -127,19 +127,23 @@ impl Client<'_> {
     }
 
     /// The moment after an acknowledgement is when another node is likeliest not to know of it.
-    async fn follow_up(&mut self, acknowledged: Request) {
+    async fn follow_up(&mut self, acknowledged: ApiCall) {
         let (node, collection) = (self.node(), self.collection.name.clone());
-        match self.dice.below(100) {
+        match self.rng.below(100) {
             0..40 => self.search(None, None).await,
             40..80 => {
-                let witness = Request::Fetch { collection, id: self.label.as_str().into(), snapshot: None };
-                self.caller.call(node, witness).await;
+                let marker = ApiCall::Fetch { collection, id: self.label.as_str().into(), snapshot: None };
+                self.caller.call(node, marker).await;
             }
             80..94 => drop(self.caller.call(node, acknowledged).await),
             94..99 => {
                 let other = vec![Change::Delete(self.label.as_str().into())];
                 self.caller
-                    .provoke(node, self.collection.keyed(other, &self.label), ErrorCode::Conflict)
+                    .call_expecting_error(
+                        node,
+                        self.collection.keyed(other, &self.label),
+                        ErrorCode::Conflict,
+                    )
                     .await;
             }
             _ => self.collection.to_repeat.lock().push(acknowledged),
@@ -150,7 +154,7 @@ impl Client<'_> {
         let search = Search { snapshot, ..self.collection.adversary.lock().any_search() };
         let request = self.collection.search(&search, &SearchOptions { timeout, ..Default::default() });
         let reply = self.caller.call(self.node(), request).await;
-        if self.dice.percent(4)
+        if self.rng.percent(4)
             && let Some(answer) = reply.success::<SearchResponse>()
         {
             let rerun = self.keep_receipt(search, answer);
@@ -159,12 +163,12 @@ impl Client<'_> {
     }
 
     /// Enters the receipt for the audit's draw, and returns its rerun.
-    fn keep_receipt(&mut self, search: Search, answer: SearchResponse) -> Request {
+    fn keep_receipt(&mut self, search: Search, answer: SearchResponse) -> ApiCall {
         let search = Search { snapshot: Some(answer.snapshot), ..search };
         let original = SearchRequest::new(&search, &SearchOptions::default());
-        let rerun = Request::Rerun { receipt: Box::new(answer.receipt), original };
+        let rerun = ApiCall::Rerun { receipt: Box::new(answer.receipt), original };
         let mut kept = self.collection.to_rerun.lock();
-        kept.insert(self.dice.roll(), rerun.clone());
+        kept.insert(self.rng.next_u64(), rerun.clone());
         if kept.len() > MAX_KEPT_RECEIPTS {
             kept.pop_last();
         }
@@ -194,7 +198,7 @@ impl Client<'_> {
         let snapshot = Some(self.send(collection.keyed(vec![patch], &format!("{id}-patch"))).await?);
         self.send(collection.keyed(vec![Change::Delete(id.clone())], id.as_str())).await?;
         let mut reads =
-            vec![Request::Fetch { collection: collection.name.clone(), id: id.clone(), snapshot }];
+            vec![ApiCall::Fetch { collection: collection.name.clone(), id: id.clone(), snapshot }];
         for _ in 0..RECEIPTS_OF_A_PURGE {
             let search = Search { snapshot, ..collection.adversary.lock().any_search() };
             let request = collection.search(&search, &SearchOptions::default());
@@ -204,17 +208,17 @@ impl Client<'_> {
         }
         let report = Report { snapshot, ..collection.adversary.lock().report() };
         let body = Box::new(ReportRequest::new(&report));
-        let request = Request::Report { collection: collection.name.clone(), body };
+        let request = ApiCall::Report { collection: collection.name.clone(), body };
         if let Some(answer) = caller.call(self.node(), request.clone()).await.success::<RerunResponse>() {
-            reads.extend([Request::RerunReport { receipt: Box::new(answer.receipt().clone()) }, request]);
+            reads.extend([ApiCall::RerunReport { receipt: Box::new(answer.receipt().clone()) }, request]);
         }
-        let purge = caller.call(self.node(), Request::Purge { collection: collection.name.clone(), id });
+        let purge = caller.call(self.node(), ApiCall::Purge { collection: collection.name.clone(), id });
         tokio::join!(purge, self.stagger(&reads));
         self.stagger(&reads).await;
         Some(())
     }
 
-    async fn stagger(&mut self, requests: &[Request]) {
+    async fn stagger(&mut self, requests: &[ApiCall]) {
         let caller = self.caller;
         let calls = requests.iter().zip(0..).map(|(request, turn)| {
             let node = self.node();
@@ -230,40 +234,40 @@ impl Client<'_> {
         let request_id = format!("{}-{}", self.collection.name, self.label);
         let options = SearchOptions { request_id: Some(request_id.clone()), ..Default::default() };
         let request = self.collection.search(&self.collection.adversary.lock().search(), &options);
-        let (asked, told, delay) = (self.node(), self.node(), Duration::from_millis(self.dice.below(4)));
+        let (asked, told, delay) = (self.node(), self.node(), Duration::from_millis(self.rng.below(4)));
         tokio::join!(self.caller.call(asked, request), async {
             sleep(delay).await;
-            self.caller.call(told, Request::Cancel { request_id }).await
+            self.caller.call(told, ApiCall::Cancel { request_id }).await
         });
     }
 
     /// Asks for a report, of the present or the past, and now and then reruns it on another node.
     pub async fn report(&mut self) {
-        let snapshot = self.dice.percent(30).then(|| self.old_snapshot());
+        let snapshot = self.rng.percent(30).then(|| self.old_snapshot());
         let report = Report { snapshot, ..self.collection.adversary.lock().report() };
         let body = Box::new(ReportRequest::new(&report));
         let reply = self
             .caller
-            .call(self.node(), Request::Report { collection: self.collection.name.clone(), body })
+            .call(self.node(), ApiCall::Report { collection: self.collection.name.clone(), body })
             .await;
-        if self.dice.percent(20)
+        if self.rng.percent(20)
             && let Some(answer) = reply.success::<RerunResponse>()
         {
             self.caller
-                .call(self.node(), Request::RerunReport { receipt: Box::new(answer.receipt().clone()) })
+                .call(self.node(), ApiCall::RerunReport { receipt: Box::new(answer.receipt().clone()) })
                 .await;
         }
     }
 
     pub async fn fetch(&mut self) {
         let id: DocId = self.collection.adversary.lock().id();
-        let snapshot = self.dice.percent(50).then(|| self.old_snapshot());
-        let request = Request::Fetch { collection: self.collection.name.clone(), id, snapshot };
+        let snapshot = self.rng.percent(50).then(|| self.old_snapshot());
+        let request = ApiCall::Fetch { collection: self.collection.name.clone(), id, snapshot };
         self.caller.call(self.node(), request).await;
     }
 
     pub async fn fetch_newest(&mut self, id: DocId) {
-        let request = Request::Fetch { collection: self.collection.name.clone(), id, snapshot: None };
+        let request = ApiCall::Fetch { collection: self.collection.name.clone(), id, snapshot: None };
         self.caller.call(self.node(), request).await;
     }
 
@@ -271,34 +275,34 @@ impl Client<'_> {
     pub async fn drop_and_remake(&mut self) {
         let (caller, collection) = (self.caller, format!("{}-{}", self.collection.name, self.label));
         let settings = CollectionSettings { shards: Some(1), ..Default::default() };
-        let create = Request::Create { collection: collection.clone(), settings };
-        let describe = Request::Describe { collection: collection.clone() };
-        let remove = Request::Drop { collection: collection.clone() };
+        let create = ApiCall::Create { collection: collection.clone(), settings };
+        let describe = ApiCall::Describe { collection: collection.clone() };
+        let remove = ApiCall::Drop { collection: collection.clone() };
         if let Some(first) = caller.call(self.node(), create.clone()).await.success::<CollectionBody>() {
             caller.call(self.node(), describe.clone()).await;
             if !caller.call(self.node(), remove.clone()).await.is_success() {
                 return;
             }
-            caller.provoke(self.node(), describe, ErrorCode::NotFound).await;
+            caller.call_expecting_error(self.node(), describe, ErrorCode::NotFound).await;
             if caller.call(self.node(), create).await.is_success() {
                 let request = listing_at(&collection, first.snapshot);
-                caller.provoke(self.node(), request, ErrorCode::SnapshotPurged).await;
+                caller.call_expecting_error(self.node(), request, ErrorCode::SnapshotPurged).await;
                 caller.call(self.node(), remove).await;
             }
         }
     }
 
     pub fn old_snapshot(&mut self) -> Snapshot {
-        *self.dice.pick(&self.collection.snapshots.lock())
+        *self.rng.pick(&self.collection.snapshots.lock())
     }
 
     pub fn node(&mut self) -> usize {
-        self.dice.below(self.caller.nodes() as u64) as usize
+        self.rng.below(self.caller.nodes() as u64) as usize
     }
 }
 
-pub fn listing_at(collection: &str, snapshot: Snapshot) -> Request {
+pub fn listing_at(collection: &str, snapshot: Snapshot) -> ApiCall {
     let search = Search { snapshot: Some(snapshot), ..Search::top(1, Ranking::Listing) };
     let body = SearchRequest::new(&search, &SearchOptions::default());
-    Request::Search { collection: collection.to_owned(), body }
+    ApiCall::Search { collection: collection.to_owned(), body }
 }

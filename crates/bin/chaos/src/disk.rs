@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 
 const MAX_FLIPS: u64 = 6;
 
@@ -23,10 +23,10 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 /// Flips a bit in each of a few files, in place, so that a running node's maps see it too.
-pub fn flip_bits(folder: &Path, dice: &mut Dice) -> io::Result<()> {
+pub fn flip_bits(folder: &Path, rng: &mut SeededRng) -> io::Result<()> {
     let files = files(folder);
-    for _ in 0..(1 + dice.below(MAX_FLIPS)).min(files.len() as u64) {
-        match flip_bit(dice.pick(&files).as_path(), dice) {
+    for _ in 0..(1 + rng.below(MAX_FLIPS)).min(files.len() as u64) {
+        match flip_bit(rng.pick(&files).as_path(), rng) {
             // The file is empty, or its node has just deleted it.
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {}
             outcome => outcome?,
@@ -35,11 +35,11 @@ pub fn flip_bits(folder: &Path, dice: &mut Dice) -> io::Result<()> {
     Ok(())
 }
 
-fn flip_bit(path: &Path, dice: &mut Dice) -> io::Result<()> {
+fn flip_bit(path: &Path, rng: &mut SeededRng) -> io::Result<()> {
     let file = fs::File::options().read(true).write(true).open(path)?;
-    let (offset, mut byte) = (dice.below(file.metadata()?.len()), [0]);
+    let (offset, mut byte) = (rng.below(file.metadata()?.len()), [0]);
     file.read_exact_at(&mut byte, offset)?;
-    file.write_all_at(&[byte[0] ^ (1 << dice.below(8))], offset)
+    file.write_all_at(&[byte[0] ^ (1 << rng.below(8))], offset)
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {

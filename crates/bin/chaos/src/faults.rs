@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tideline_api::ClusterBody;
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_launcher::LocalCluster;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -19,7 +19,7 @@ const MAX_HOLD_MS: u64 = 2_500;
 /// One fault in this many lasts ten times as long, so that the cluster starts to repair around it.
 const LONG_HOLD_ODDS: u64 = 25;
 const MAX_ADDED_NODES: usize = 2;
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 /// Long enough for an election and a few writes.
 const STAGE: Duration = Duration::from_secs(3);
 
@@ -55,30 +55,30 @@ const FAULTS: [(Fault, u32); 10] = [
 
 /// Strikes for about `duration`, and leaves every node running. Returns the faults that struck.
 /// It fails if a node ends by itself.
-pub async fn strike(
+pub async fn inject_faults(
     cluster: &mut LocalCluster,
     seed: u64,
     duration: Duration,
 ) -> Result<BTreeMap<Fault, u64>> {
     let (founders, end) = (cluster.nodes().len(), Instant::now() + duration);
-    let dice = Dice::new(&[seed]);
-    let mut striker =
-        Striker { cluster, founders, dice, held: BTreeMap::new(), damaged: None, draining: None };
-    let mut struck = BTreeMap::new();
+    let rng = SeededRng::new(&[seed]);
+    let mut injector =
+        FaultInjector { cluster, founders, rng, held: BTreeMap::new(), damaged: None, draining: None };
+    let mut injected = BTreeMap::new();
     while Instant::now() < end {
-        sleep(Duration::from_millis(striker.dice.below(MAX_GAP_MS))).await;
-        striker.release(Instant::now()).await?;
-        let (fault, node) = (striker.dice.weighted(&FAULTS), striker.any_node());
-        if striker.strike(fault, node).await? {
+        sleep(Duration::from_millis(injector.rng.below(MAX_GAP_MS))).await;
+        injector.release(Instant::now()).await?;
+        let (fault, node) = (injector.rng.weighted(&FAULTS), injector.any_node());
+        if injector.inject(fault, node).await? {
             tracing::debug!("{fault:?}, aimed at n{}", node + 1);
-            *struck.entry(fault).or_default() += 1;
+            *injected.entry(fault).or_default() += 1;
         }
     }
-    if striker.strike(Fault::LoneReplica, 0).await? {
-        struck.insert(Fault::LoneReplica, 1);
+    if injector.inject(Fault::LoneReplica, 0).await? {
+        injected.insert(Fault::LoneReplica, 1);
     }
-    striker.release_all().await?;
-    Ok(struck)
+    injector.release_all().await?;
+    Ok(injected)
 }
 
 #[derive(Clone, Copy)]
@@ -87,10 +87,10 @@ enum Release {
     Resume,
 }
 
-struct Striker<'a> {
+struct FaultInjector<'a> {
     cluster: &'a mut LocalCluster,
     founders: usize,
-    dice: Dice,
+    rng: SeededRng,
     /// The nodes under a fault, and when and how it ends.
     held: BTreeMap<usize, (Instant, Release)>,
     /// The node that has lost synced data and has not been ready since.
@@ -98,9 +98,9 @@ struct Striker<'a> {
     draining: Option<usize>,
 }
 
-impl Striker<'_> {
+impl FaultInjector<'_> {
     /// `false` if the fault doesn't fit the moment.
-    async fn strike(&mut self, fault: Fault, node: usize) -> Result<bool> {
+    async fn inject(&mut self, fault: Fault, node: usize) -> Result<bool> {
         let (data, backup) = self.folders(node);
         match fault {
             Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBits | Fault::StaleVoter
@@ -130,7 +130,7 @@ impl Striker<'_> {
             Fault::OldDisk => self.restore(node)?,
             Fault::FlippedBits => {
                 // It runs on with the damage for a while. The restart makes it look at every file.
-                disk::flip_bits(&data, &mut self.dice)?;
+                disk::flip_bits(&data, &mut self.rng)?;
                 self.damage(node);
             }
             Fault::StaleVoter => return self.stale_voter(node).await,
@@ -175,7 +175,7 @@ impl Striker<'_> {
     async fn lone_replica(&mut self, asked: usize) -> Result<bool> {
         self.release_all().await?;
         self.cluster.wait_ready().await?;
-        let Some((lone, others)) = self.cast_lone_replica(asked).await else { return Ok(false) };
+        let Some((lone, others)) = self.choose_lone_replica(asked).await else { return Ok(false) };
         others.iter().for_each(|&node| self.kill(node));
         sleep(STAGE).await;
         self.cluster.wipe(lone)?;
@@ -184,7 +184,7 @@ impl Striker<'_> {
     }
 
     /// One replica of a shard, and the others, which the log can do without.
-    async fn cast_lone_replica(&self, asked: usize) -> Option<(usize, Vec<usize>)> {
+    async fn choose_lone_replica(&self, asked: usize) -> Option<(usize, Vec<usize>)> {
         let heard = self.heard_by(asked).await?;
         let (leader, voters) = (heard.leader.as_ref().and_then(|name| self.index(name)), self.voters(&heard));
         heard.shards.iter().filter(|shard| shard.moving.is_none()).find_map(|shard| {
@@ -199,7 +199,7 @@ impl Striker<'_> {
     /// Calls off the drain that is on, or starts one.
     async fn toggle_drain(&mut self, node: usize) -> bool {
         let (drained, on) = (self.draining.unwrap_or(node), self.draining.is_none());
-        let client = self.cluster.client(self.founders - 1 - node % self.founders).with_patience(PATIENCE);
+        let client = self.cluster.client(self.founders - 1 - node % self.founders).with_timeout(TIMEOUT);
         let done = client.set_draining(&self.cluster.nodes()[drained].name, on).await.is_ok();
         if on || done {
             self.draining = on.then_some(drained);
@@ -210,7 +210,7 @@ impl Striker<'_> {
     /// Ends the faults that are due.
     async fn release(&mut self, now: Instant) -> Result<()> {
         if let Some((node, status)) = self.cluster.reap().pop() {
-            bail!("{} ended by itself with {status}{}", node.name, node.last_words());
+            bail!("{} ended by itself with {status}{}", node.name, node.log_tail());
         }
         for (node, (_, release)) in self.held.extract_if(.., |_, (until, _)| *until <= now) {
             match release {
@@ -219,7 +219,7 @@ impl Striker<'_> {
             }
         }
         if let Some(node) = self.damaged.filter(|node| !self.held.contains_key(node))
-            && self.cluster.client(node).with_patience(PATIENCE).ready().await.is_ok()
+            && self.cluster.client(node).with_timeout(TIMEOUT).ready().await.is_ok()
         {
             self.damaged = None;
         }
@@ -255,8 +255,8 @@ impl Striker<'_> {
     }
 
     fn hold(&mut self, node: usize, release: Release) {
-        let stretch = if self.dice.below(LONG_HOLD_ODDS) == 0 { 10 } else { 1 };
-        let until = Instant::now() + Duration::from_millis(self.dice.below(MAX_HOLD_MS) * stretch);
+        let stretch = if self.rng.below(LONG_HOLD_ODDS) == 0 { 10 } else { 1 };
+        let until = Instant::now() + Duration::from_millis(self.rng.below(MAX_HOLD_MS) * stretch);
         self.held.insert(node, (until, release));
     }
 
@@ -267,7 +267,7 @@ impl Striker<'_> {
     }
 
     async fn heard_by(&self, asked: usize) -> Option<ClusterBody> {
-        self.cluster.client(asked).with_patience(PATIENCE).cluster().await.ok()
+        self.cluster.client(asked).with_timeout(TIMEOUT).cluster().await.ok()
     }
 
     fn voters(&self, heard: &ClusterBody) -> Vec<usize> {
@@ -285,6 +285,6 @@ impl Striker<'_> {
     }
 
     fn any_node(&mut self) -> usize {
-        self.dice.below(self.cluster.nodes().len() as u64) as usize
+        self.rng.below(self.cluster.nodes().len() as u64) as usize
     }
 }

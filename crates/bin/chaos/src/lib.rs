@@ -3,11 +3,11 @@
 //! Three parts, which share nothing but the [record](record):
 //!
 //! - a [`Load`] of clients that use the HTTP API alone, and write down all that they send and get;
-//! - [`strike`], which hurts a local cluster meanwhile. Faults may come from elsewhere instead;
+//! - [`inject_faults`], which hurts a local cluster meanwhile. Faults may come from elsewhere instead;
 //! - [`check`], which holds a record against the brute-force reference and the documented rules.
 
-mod archivist;
 mod audit;
+mod backups;
 mod burst;
 mod caller;
 mod check;
@@ -18,6 +18,6 @@ mod load;
 pub mod record;
 mod watch;
 
-pub use check::{Breach, Report, check};
-pub use faults::{Fault, strike};
+pub use check::{Breach, CheckReport, check};
+pub use faults::{Fault, inject_faults};
 pub use load::Load;

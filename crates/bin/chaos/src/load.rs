@@ -13,19 +13,19 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tideline_api::{CollectionBody, CollectionSettings, SearchOptions, SearchRequest, WriteRequest};
 use tideline_archive::Archive;
-use tideline_corpus::{Adversary, Dice, Limits};
+use tideline_corpus::{Adversary, Limits, SeededRng};
 use tideline_model::{Change, DocId, ErrorCode, Search, Snapshot, Write};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::audit;
-use crate::burst::witness;
-use crate::caller::Caller;
-use crate::client::{Client, listing_at};
-use crate::record::{Entry, Request};
+use crate::burst::marker;
+use crate::caller::RecordingClient;
+use crate::client::{VirtualUser, listing_at};
+use crate::record::{ApiCall, RecordEntry};
 use crate::watch::watch;
 
 /// Past this, errands are skipped until some have ended.
-const MAX_ERRANDS: usize = 2_000;
+const MAX_ACTIONS: usize = 2_000;
 pub(crate) const BULK_CHANGES: usize = 600;
 pub(crate) const DEEP_K: u32 = 10_000;
 const FAR_FUTURE: Snapshot = Snapshot(1 << 50);
@@ -44,7 +44,7 @@ const LARGE: usize = 2;
 const PURGED: usize = 3;
 
 #[derive(Clone, Copy)]
-enum Errand {
+enum Action {
     Write,
     WriteInBurst,
     Patch,
@@ -64,28 +64,28 @@ enum Errand {
     PurgeDuringReruns,
 }
 
-const ERRANDS: [(Errand, u32); 17] = [
-    (Errand::Write, 100),
-    (Errand::WriteInBurst, 4),
-    (Errand::Patch, 25),
-    (Errand::PatchByFilter, 4),
-    (Errand::Search, 200),
-    (Errand::SearchThePast, 80),
-    (Errand::SearchInHaste, 30),
-    (Errand::SearchAndCancel, 30),
-    (Errand::SearchTheFuture, 4),
-    (Errand::Report, 20),
-    (Errand::Fetch, 30),
-    (Errand::DropAndRemake, 1),
-    (Errand::AddAttributes, 2),
-    (Errand::AskIfReady, 25),
-    (Errand::LoadInBulk, 1),
-    (Errand::SearchDeep, 8),
-    (Errand::PurgeDuringReruns, 2),
+const ACTIONS: [(Action, u32); 17] = [
+    (Action::Write, 100),
+    (Action::WriteInBurst, 4),
+    (Action::Patch, 25),
+    (Action::PatchByFilter, 4),
+    (Action::Search, 200),
+    (Action::SearchThePast, 80),
+    (Action::SearchInHaste, 30),
+    (Action::SearchAndCancel, 30),
+    (Action::SearchTheFuture, 4),
+    (Action::Report, 20),
+    (Action::Fetch, 30),
+    (Action::DropAndRemake, 1),
+    (Action::AddAttributes, 2),
+    (Action::AskIfReady, 25),
+    (Action::LoadInBulk, 1),
+    (Action::SearchDeep, 8),
+    (Action::PurgeDuringReruns, 2),
 ];
 
 pub struct Load {
-    pub(crate) caller: Caller,
+    pub(crate) caller: RecordingClient,
     pub(crate) collections: Vec<Collection>,
     pub(crate) archive: Archive,
     pub(crate) seed: u64,
@@ -99,24 +99,24 @@ pub(crate) struct Collection {
     /// The first few witnesses that were acknowledged. Nothing deletes them, so they can always be patched.
     pub patchable: Mutex<Vec<DocId>>,
     /// Writes to send again in the audit: all that are in doubt, and a few that were acknowledged.
-    pub to_repeat: Mutex<Vec<Request>>,
+    pub to_repeat: Mutex<Vec<ApiCall>>,
     /// A few receipts from all through the run, to rerun in the audit: those that drew the lowest lots.
-    pub to_rerun: Mutex<BTreeMap<u64, Request>>,
+    pub to_rerun: Mutex<BTreeMap<u64, ApiCall>>,
 }
 
 impl Load {
     /// Begins a record and an archive beside it, and makes collections of its own on the cluster.
     pub async fn prepare(urls: &[String], seed: u64, record: &Path) -> Result<Self> {
-        let caller = Caller::new(urls, record)?;
+        let caller = RecordingClient::new(urls, record)?;
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let archive = Archive::create(&record.with_extension("archive").to_string_lossy())?;
         let names: Vec<_> = (0..COLLECTIONS.len()).map(|n| format!("chaos-{seed}-{unix_ms}-{n}")).collect();
-        caller.note(Entry::Began { urls: urls.to_vec(), collections: names.clone(), unix_ms }).await;
+        caller.note(RecordEntry::Began { urls: urls.to_vec(), collections: names.clone(), unix_ms }).await;
         let mut collections = Vec::new();
         for (name, (limits, shards, _)) in names.into_iter().zip(COLLECTIONS) {
-            let adversary = Adversary::with_limits(Dice::new(&[seed, limits.ids]).roll(), limits);
+            let adversary = Adversary::with_limits(SeededRng::new(&[seed, limits.ids]).next_u64(), limits);
             let settings = CollectionSettings::new(adversary.schema().clone(), Some(shards), None);
-            let reply = caller.call(0, Request::Create { collection: name.clone(), settings }).await;
+            let reply = caller.call(0, ApiCall::Create { collection: name.clone(), settings }).await;
             let snapshots = Vec::from_iter(reply.success::<CollectionBody>().map(|made| made.snapshot));
             ensure!(!snapshots.is_empty(), "can't create {name}: {reply:?}");
             let (adversary, snapshots) = (Mutex::new(adversary), Mutex::new(snapshots));
@@ -130,104 +130,104 @@ impl Load {
     /// Then it audits the cluster and closes the record.
     pub async fn run(self, rate: u32, healed: impl Future<Output = ()>) -> Result<()> {
         let (load, (end, ended)) = (Arc::new(self), tokio::sync::watch::channel(()));
-        let archivist = load.clone();
+        let backups = load.clone();
         // A task of its own, since it compresses.
-        let archivist = tokio::spawn(async move { archivist.keep_backing_up(ended).await });
+        let backups = tokio::spawn(async move { backups.keep_backing_up(ended).await });
         tokio::select! {
-            () = load.run_errands(rate, healed) => drop(end),
+            () = load.run_actions(rate, healed) => drop(end),
             _ = join_all((0..load.caller.nodes()).map(|node| watch(&load.caller, node))) => {}
         }
-        archivist.await?;
+        backups.await?;
         audit::run(&load).await;
         Arc::into_inner(load).expect("the archivist has ended").caller.finish().await
     }
 
-    async fn run_errands(&self, rate: u32, healed: impl Future<Output = ()>) {
+    async fn run_actions(&self, rate: u32, healed: impl Future<Output = ()>) {
         let mut ticks = interval(Duration::from_secs(1) / rate);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let (mut errands, mut healed) = (FuturesUnordered::new(), std::pin::pin!(healed));
+        let (mut actions, mut healed) = (FuturesUnordered::new(), std::pin::pin!(healed));
         for number in 0.. {
             tokio::select! {
                 () = &mut healed => break,
-                _ = ticks.tick(), if errands.len() < MAX_ERRANDS => errands.push(self.errand(number)),
-                Some(()) = errands.next() => {}
+                _ = ticks.tick(), if actions.len() < MAX_ACTIONS => actions.push(self.action(number)),
+                Some(()) = actions.next() => {}
             }
         }
-        errands.count().await;
+        actions.count().await;
     }
 
-    async fn errand(&self, number: u64) {
-        let mut dice = Dice::new(&[self.seed, number]);
+    async fn action(&self, number: u64) {
+        let mut rng = SeededRng::new(&[self.seed, number]);
         let shares: Vec<_> = self.collections.iter().zip(COLLECTIONS.map(|(_, _, share)| share)).collect();
-        let (collection, errand) = (dice.weighted(&shares), dice.weighted(&ERRANDS));
-        let collection = match errand {
-            Errand::LoadInBulk | Errand::SearchDeep => &self.collections[LARGE],
-            Errand::PatchByFilter => &self.collections[*dice.pick(&PATCHED)],
-            Errand::PurgeDuringReruns => &self.collections[PURGED],
+        let (collection, action) = (rng.weighted(&shares), rng.weighted(&ACTIONS));
+        let collection = match action {
+            Action::LoadInBulk | Action::SearchDeep => &self.collections[LARGE],
+            Action::PatchByFilter => &self.collections[*rng.pick(&PATCHED)],
+            Action::PurgeDuringReruns => &self.collections[PURGED],
             _ => collection,
         };
-        let mut client = Client { caller: &self.caller, collection, dice, label: format!("e{number}") };
-        match errand {
-            Errand::Write => client.write().await,
-            Errand::WriteInBurst => _ = client.write_in_burst().await,
-            Errand::Patch => client.patch().await,
-            Errand::PatchByFilter => client.patch_by_filter().await,
-            Errand::Search => client.search(None, None).await,
-            Errand::SearchThePast => {
+        let mut client = VirtualUser { caller: &self.caller, collection, rng, label: format!("e{number}") };
+        match action {
+            Action::Write => client.write().await,
+            Action::WriteInBurst => _ = client.write_in_burst().await,
+            Action::Patch => client.patch().await,
+            Action::PatchByFilter => client.patch_by_filter().await,
+            Action::Search => client.search(None, None).await,
+            Action::SearchThePast => {
                 let snapshot = client.old_snapshot();
                 client.search(Some(snapshot), None).await;
             }
-            Errand::SearchInHaste => {
-                let timeout = Duration::from_millis(1 + client.dice.below(8));
+            Action::SearchInHaste => {
+                let timeout = Duration::from_millis(1 + client.rng.below(8));
                 client.search(None, Some(timeout)).await;
             }
-            Errand::SearchAndCancel => client.search_and_cancel().await,
-            Errand::SearchTheFuture => {
+            Action::SearchAndCancel => client.search_and_cancel().await,
+            Action::SearchTheFuture => {
                 let request = listing_at(&collection.name, FAR_FUTURE);
-                self.caller.provoke(client.node(), request, ErrorCode::InvalidRequest).await;
+                self.caller.call_expecting_error(client.node(), request, ErrorCode::InvalidRequest).await;
             }
-            Errand::Report => client.report().await,
-            Errand::Fetch => client.fetch().await,
-            Errand::DropAndRemake => client.drop_and_remake().await,
-            Errand::AddAttributes => client.add_attributes().await,
-            Errand::AskIfReady => drop(self.caller.call(client.node(), Request::Ready).await),
-            Errand::LoadInBulk => client.load_in_bulk().await,
-            Errand::SearchDeep => client.search_deep().await,
-            Errand::PurgeDuringReruns => _ = client.purge_during_reruns().await,
+            Action::Report => client.report().await,
+            Action::Fetch => client.fetch().await,
+            Action::DropAndRemake => client.drop_and_remake().await,
+            Action::AddAttributes => client.add_attributes().await,
+            Action::AskIfReady => drop(self.caller.call(client.node(), ApiCall::Ready).await),
+            Action::LoadInBulk => client.load_in_bulk().await,
+            Action::SearchDeep => client.search_deep().await,
+            Action::PurgeDuringReruns => _ = client.purge_during_reruns().await,
         }
     }
 }
 
 impl Collection {
-    /// Besides what the adversary changes, each write adds a [`witness`].
-    pub fn write(&self, key: &str) -> Request {
+    /// Besides what the adversary changes, each write adds a [`marker`].
+    pub fn write(&self, key: &str) -> ApiCall {
         self.write_at_least(1, key)
     }
 
-    pub fn bulk_write(&self, key: &str) -> Request {
+    pub fn bulk_write(&self, key: &str) -> ApiCall {
         self.write_at_least(BULK_CHANGES, key)
     }
 
-    fn write_at_least(&self, size: usize, key: &str) -> Request {
+    fn write_at_least(&self, size: usize, key: &str) -> ApiCall {
         let mut changes = BTreeMap::new();
         while changes.len() < size {
             let more = self.adversary.lock().write().changes;
             changes.extend(more.into_iter().map(|change| (change.id().clone(), change)));
         }
-        self.witnessed(changes.into_values().collect(), key)
+        self.with_marker(changes.into_values().collect(), key)
     }
 
-    pub fn witnessed(&self, mut changes: Vec<Change>, key: &str) -> Request {
-        changes.push(witness(key));
+    pub fn with_marker(&self, mut changes: Vec<Change>, key: &str) -> ApiCall {
+        changes.push(marker(key));
         self.keyed(changes, key)
     }
 
-    pub fn search(&self, search: &Search, options: &SearchOptions) -> Request {
-        Request::Search { collection: self.name.clone(), body: SearchRequest::new(search, options) }
+    pub fn search(&self, search: &Search, options: &SearchOptions) -> ApiCall {
+        ApiCall::Search { collection: self.name.clone(), body: SearchRequest::new(search, options) }
     }
 
-    pub fn keyed(&self, changes: Vec<Change>, key: &str) -> Request {
+    pub fn keyed(&self, changes: Vec<Change>, key: &str) -> ApiCall {
         let body = WriteRequest::new(Write { changes }, Some(key.to_owned()));
-        Request::Write { collection: self.name.clone(), body }
+        ApiCall::Write { collection: self.name.clone(), body }
     }
 }

@@ -1,6 +1,6 @@
 //! All that the clients of one run sent and got.
 //!
-//! The file is one [`Entry`] a line as JSON, compressed with zstd. Exchanges come in the order in
+//! The file is one [`RecordEntry`] a line as JSON, compressed with zstd. Exchanges come in the order in
 //! which they ended. Times are read from one monotonic clock in one process, so the nodes' clocks
 //! play no part: if one exchange ended before another was sent, it really did.
 
@@ -21,7 +21,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Entry {
+pub enum RecordEntry {
     /// The first entry. Exchanges name a node by its place in `urls`.
     Began {
         urls: Vec<String>,
@@ -31,7 +31,7 @@ pub enum Entry {
     },
     Exchange(Box<Exchange>),
     Archiving(Archiving),
-    Seen(Sighting),
+    Seen(NodeObservation),
     /// The load and the faults have ended. What follows is the audit.
     Healed {
         at_us: u64,
@@ -43,25 +43,26 @@ pub struct Exchange {
     pub node: usize,
     pub sent_us: u64,
     pub ended_us: u64,
-    pub request: Request,
+    pub request: ApiCall,
     /// Set for a request that is wrong on purpose.
-    pub deserves: Option<ErrorCode>,
-    pub reply: Reply,
+    #[serde(rename = "deserves")]
+    pub expected_error: Option<ErrorCode>,
+    pub reply: ApiReply,
 }
 
 /// One call of `tideline-archive`, which makes many requests.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Archiving {
     pub collection: String,
-    pub step: Step,
+    pub step: ArchiveStep,
     pub sent_us: u64,
     pub ended_us: u64,
-    pub outcome: Outcome,
+    pub outcome: ArchiveOutcome,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Step {
+pub enum ArchiveStep {
     Backup,
     /// Of a receipt for this snapshot.
     Verify(Snapshot),
@@ -70,7 +71,7 @@ pub enum Step {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Outcome {
+pub enum ArchiveOutcome {
     Reached(Snapshot),
     /// The node was out of reach or kept refusing.
     GaveUp,
@@ -79,7 +80,7 @@ pub enum Outcome {
 
 /// What a node said of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sighting {
+pub struct NodeObservation {
     pub node: String,
     pub sent_us: u64,
     pub ended_us: u64,
@@ -92,7 +93,7 @@ pub struct Sighting {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Request {
+pub enum ApiCall {
     Create {
         collection: String,
         settings: CollectionSettings,
@@ -150,7 +151,7 @@ pub enum Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Reply {
+pub enum ApiReply {
     Answered {
         status: u16,
         has_retry_after: bool,
@@ -163,62 +164,63 @@ pub enum Reply {
     NoAnswer,
 }
 
-impl Request {
+impl ApiCall {
     pub fn kind(&self) -> &'static str {
         match self {
-            Request::Create { .. } => "create",
-            Request::AddAttributes { .. } => "add attributes",
-            Request::Describe { .. } => "describe",
-            Request::Drop { .. } => "drop",
-            Request::Write { .. } => "write",
-            Request::Patch { .. } => "patch",
-            Request::Search { .. } => "search",
-            Request::Rerun { .. } => "rerun",
-            Request::Report { body, .. } => body.kind().name(),
-            Request::RerunReport { .. } => "rerun report",
-            Request::Fetch { .. } => "fetch",
-            Request::Purge { .. } => "purge",
-            Request::Cancel { .. } => "cancel",
-            Request::Ready => "ready",
+            ApiCall::Create { .. } => "create",
+            ApiCall::AddAttributes { .. } => "add attributes",
+            ApiCall::Describe { .. } => "describe",
+            ApiCall::Drop { .. } => "drop",
+            ApiCall::Write { .. } => "write",
+            ApiCall::Patch { .. } => "patch",
+            ApiCall::Search { .. } => "search",
+            ApiCall::Rerun { .. } => "rerun",
+            ApiCall::Report { body, .. } => body.kind().name(),
+            ApiCall::RerunReport { .. } => "rerun report",
+            ApiCall::Fetch { .. } => "fetch",
+            ApiCall::Purge { .. } => "purge",
+            ApiCall::Cancel { .. } => "cancel",
+            ApiCall::Ready => "ready",
         }
     }
 }
 
-impl Reply {
+impl ApiReply {
     pub fn is_success(&self) -> bool {
-        matches!(self, Reply::Answered { status: 200, .. })
+        matches!(self, ApiReply::Answered { status: 200, .. })
     }
 
     /// The body of a success.
     pub fn success<T: DeserializeOwned>(&self) -> Option<T> {
         match self {
-            Reply::Answered { status: 200, body, .. } => serde_json::from_str(body).ok(),
+            ApiReply::Answered { status: 200, body, .. } => serde_json::from_str(body).ok(),
             _ => None,
         }
     }
 
     pub fn refusal(&self) -> Option<ErrorCode> {
         match self {
-            Reply::Answered { status: 200, .. } | Reply::NotSent | Reply::NoAnswer => None,
-            Reply::Answered { body, .. } => Some(serde_json::from_str::<ErrorBody>(body).ok()?.error.code),
+            ApiReply::Answered { status: 200, .. } | ApiReply::NotSent | ApiReply::NoAnswer => None,
+            ApiReply::Answered { body, .. } => Some(serde_json::from_str::<ErrorBody>(body).ok()?.error.code),
         }
     }
 
     /// Whether a write that got this reply is sure not to have happened, now or later.
     pub fn rules_out_effect(&self) -> bool {
-        matches!(self, Reply::NotSent) || self.refusal().is_some_and(|code| code != ErrorCode::OutcomeUnknown)
+        matches!(self, ApiReply::NotSent)
+            || self.refusal().is_some_and(|code| code != ErrorCode::OutcomeUnknown)
     }
 }
 
-pub struct Writer(zstd::Encoder<'static, File>);
+pub struct RecordWriter(zstd::Encoder<'static, File>);
 
-impl Writer {
+impl RecordWriter {
     pub fn create(path: &Path) -> Result<Self> {
         let file = File::create(path).with_context(|| format!("can't write {}", path.display()))?;
         Ok(Self(zstd::Encoder::new(file, COMPRESSION_LEVEL)?))
     }
 
-    pub fn append(&mut self, entry: &Entry) -> Result<()> {
+    pub fn append(&mut self, entry: &RecordEntry) -> Result<()> {
         let mut line = serde_json::to_vec(entry)?;
         line.push(b'\n');
         Ok(self.0.write_all(&line)?)
@@ -230,7 +232,7 @@ impl Writer {
 }
 
 /// Reads a line at a time, since a long record does not fit in memory.
-pub fn read(path: &Path) -> Result<impl Iterator<Item = Result<Entry>> + Send + use<>> {
+pub fn read(path: &Path) -> Result<impl Iterator<Item = Result<RecordEntry>> + Send + use<>> {
     let file = File::open(path).with_context(|| format!("can't read {}", path.display()))?;
     Ok(BufReader::new(zstd::Decoder::new(file)?).lines().map(|line| Ok(serde_json::from_str(&line?)?)))
 }

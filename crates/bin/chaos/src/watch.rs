@@ -7,18 +7,18 @@ use tideline_api::{ClusterBody, LocalReplica, ReplicaState};
 use tideline_client::Client;
 use tokio::time::sleep;
 
-use crate::caller::Caller;
-use crate::record::{Entry, Sighting};
+use crate::caller::RecordingClient;
+use crate::record::{NodeObservation, RecordEntry};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
 /// Never returns.
-pub async fn watch(caller: &Caller, node: usize) {
+pub async fn watch(caller: &RecordingClient, node: usize) {
     loop {
         let sent_us = caller.now_us();
         if let Some((heard, merges)) = look(caller.client(node)).await {
             let silent = heard.nodes.iter().filter(|node| !node.alive).map(|node| node.name.clone());
-            let sighting = Sighting {
+            let observation = NodeObservation {
                 sent_us,
                 ended_us: caller.now_us(),
                 leads: heard.leader.as_ref() == Some(&heard.node),
@@ -27,7 +27,7 @@ pub async fn watch(caller: &Caller, node: usize) {
                 merges,
                 node: heard.node,
             };
-            caller.note(Entry::Seen(sighting)).await;
+            caller.note(RecordEntry::Seen(observation)).await;
         }
         sleep(INTERVAL).await;
     }

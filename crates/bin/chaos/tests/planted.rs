@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use serde_json::{Value, json};
 use tideline_api::{Receipt, SearchResponse};
 use tideline_chaos::Breach::{self, *};
-use tideline_chaos::record::{Archiving, Entry, Exchange, Reply, Step, Writer};
+use tideline_chaos::record::{ApiReply, ArchiveStep, Archiving, Exchange, RecordEntry, RecordWriter};
 use tideline_signature::SecretKey;
 
 /// Each step's name, request, status and reply. A document's vector is its score.
@@ -96,26 +96,27 @@ fn error(code: &str) -> Value {
 /// What the checker finds once the step `tampered` has got this reply instead.
 fn breaches(tampered: &str, status: u16, body: Value) -> Vec<Breach> {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let mut record = Writer::create(file.path()).unwrap();
+    let mut record = RecordWriter::create(file.path()).unwrap();
     let (urls, collections) = (vec!["http://one".into()], vec!["c".into()]);
-    record.append(&Entry::Began { urls, collections, unix_ms: 0 }).unwrap();
+    record.append(&RecordEntry::Began { urls, collections, unix_ms: 0 }).unwrap();
     for (sent_us, (step, request, honest_status, honest_body)) in (0..).step_by(2).zip(honest_story()) {
         if step == "ready" {
-            record.append(&Entry::Healed { at_us: sent_us }).unwrap();
+            record.append(&RecordEntry::Healed { at_us: sent_us }).unwrap();
         }
         let (status, body) = if step == tampered { (status, &body) } else { (honest_status, &honest_body) };
         if step == "restore" {
             let (collection, outcome) = ("c".into(), serde_json::from_value(body.clone()).unwrap());
             let restore =
-                Archiving { collection, step: Step::Restore, sent_us, ended_us: sent_us + 1, outcome };
-            record.append(&Entry::Archiving(restore)).unwrap();
+                Archiving { collection, step: ArchiveStep::Restore, sent_us, ended_us: sent_us + 1, outcome };
+            record.append(&RecordEntry::Archiving(restore)).unwrap();
             continue;
         }
         let body = signed(&request, body.clone()).to_string();
-        let reply = Reply::Answered { status, has_retry_after: status > 500, body };
+        let reply = ApiReply::Answered { status, has_retry_after: status > 500, body };
         let request = serde_json::from_value(request).unwrap();
-        let exchange = Exchange { node: 0, sent_us, ended_us: sent_us + 1, request, deserves: None, reply };
-        record.append(&Entry::Exchange(Box::new(exchange))).unwrap();
+        let exchange =
+            Exchange { node: 0, sent_us, ended_us: sent_us + 1, request, expected_error: None, reply };
+        record.append(&RecordEntry::Exchange(Box::new(exchange))).unwrap();
     }
     record.finish().unwrap();
     tideline_chaos::check(file.path()).unwrap().breaches.into_keys().collect()

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// One embedding model and its endpoint: an `[[embeddings]]` table of `node.toml`, or the flag `--embeddings`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Embeddings {
+pub struct EmbeddingSettings {
     pub model: String,
     pub url: String,
     /// Holds a key that is sent as a bearer token.
@@ -20,7 +20,7 @@ pub struct Embeddings {
     pub document_prefix: String,
 }
 
-impl FromStr for Embeddings {
+impl FromStr for EmbeddingSettings {
     type Err = &'static str;
 
     fn from_str(flag: &str) -> Result<Self, Self::Err> {

@@ -9,7 +9,7 @@ mod node_file;
 mod ports;
 
 pub use access::Access;
-pub use embeddings::Embeddings;
+pub use embeddings::EmbeddingSettings;
 pub use folder::{ClusterFolder, Security, Site, write_new_secret};
-pub use local::{Listing, LocalCluster, LocalNode, raise_open_file_limit};
+pub use local::{ClusterListing, LocalCluster, LocalNode, raise_open_file_limit};
 pub use node_file::{Member, NodeFile, Seed};

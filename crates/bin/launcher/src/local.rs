@@ -17,13 +17,13 @@ use crate::{ClusterFolder, Security};
 const READY_WITHIN: Duration = Duration::from_secs(120);
 /// A node that has not drained by then is killed.
 const STOP_WITHIN: Duration = Duration::from_secs(15);
-const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOG_LINES_IN_ERRORS: usize = 20;
 
 /// `cluster.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Listing {
+pub struct ClusterListing {
     pub nodes: Vec<LocalNode>,
 }
 
@@ -125,18 +125,18 @@ impl LocalCluster {
     pub async fn wait_ready(&mut self) -> Result<()> {
         let deadline = Instant::now() + READY_WITHIN;
         for index in 0..self.nodes.len() {
-            let client = self.client(index).with_patience(PROBE_PATIENCE);
+            let client = self.client(index).with_timeout(PROBE_TIMEOUT);
             while self.processes[index].child.is_some() {
                 let Err(failure) = client.ready().await else { break };
                 if let Some((node, status)) = self.reap().pop() {
-                    bail!("{} ended with {status}{}", node.name, node.last_words());
+                    bail!("{} ended with {status}{}", node.name, node.log_tail());
                 }
                 let node = &self.nodes[index];
                 ensure!(
                     Instant::now() < deadline,
                     "{} is not ready: {failure}{}",
                     node.name,
-                    node.last_words()
+                    node.log_tail()
                 );
                 sleep(POLL_INTERVAL).await;
             }
@@ -244,7 +244,7 @@ impl LocalCluster {
     }
 
     fn publish_listing(&self) -> Result<()> {
-        let listing = serde_json::to_string_pretty(&Listing { nodes: self.nodes.clone() })?;
+        let listing = serde_json::to_string_pretty(&ClusterListing { nodes: self.nodes.clone() })?;
         replace(&self.folder.path().join("cluster.json"), &listing, ANYONE_READS)
     }
 
@@ -264,7 +264,7 @@ impl Drop for LocalCluster {
 
 impl LocalNode {
     /// The end of its log, each line after a line break.
-    pub fn last_words(&self) -> String {
+    pub fn log_tail(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let skipped = log.lines().count().saturating_sub(LOG_LINES_IN_ERRORS);
         log.lines().skip(skipped).flat_map(|line| ["\n", line]).collect()

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
 use tideline_transport::tls::Credentials;
 
-use crate::{Access, Embeddings};
+use crate::{Access, EmbeddingSettings};
 
 /// A node's `node.toml`. Relative paths in it start from its own folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct NodeFile {
     #[serde(default)]
     pub access: Access,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub embeddings: Vec<Embeddings>,
+    pub embeddings: Vec<EmbeddingSettings>,
     pub node: Member,
     /// The first voters, the same on every node. They found the cluster; others join through them.
     pub seeds: Vec<Seed>,

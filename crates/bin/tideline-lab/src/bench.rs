@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tideline_bench::{Bench, Greed, Target, check_records, load};
+use tideline_bench::{Bench, GreedyWorkload, Target, check_records, load};
 use tideline_cli::{Login, server_program, stop_signal};
 use tideline_client::{Client, Protocol};
 use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
@@ -91,7 +91,7 @@ struct TrafficArguments {
     clients: Option<NonZeroUsize>,
     /// Those clients are one user, who sends only these: deep, wildcards, writes or bulk
     #[arg(long, requires = "clients")]
-    greedy: Option<Greed>,
+    greedy: Option<GreedyWorkload>,
     /// Spread the searches over this many users
     #[arg(long, default_value_t = 0)]
     users: u64,
@@ -147,8 +147,8 @@ async fn connect_and_measure(arguments: Arguments) -> Result<()> {
     let protocol = if *http1 { Protocol::Http1 } else { Protocol::Auto };
     let with_protocol = |client: Client| Ok(client.with_protocol(protocol)?);
     if !url.is_empty() {
-        let doors = url.iter().map(|url| with_protocol(login.client(url)?)).collect::<Result<_>>()?;
-        return measure(doors, arguments).await;
+        let entry_nodes = url.iter().map(|url| with_protocol(login.client(url)?)).collect::<Result<_>>()?;
+        return measure(entry_nodes, arguments).await;
     }
     let scratch = tempfile::tempdir()?;
     let folder = data.as_deref().unwrap_or(scratch.path());
@@ -156,7 +156,7 @@ async fn connect_and_measure(arguments: Arguments) -> Result<()> {
     let clients = cluster.clients().into_iter().map(with_protocol).collect::<Result<_>>()?;
     let outcome = measure(clients, arguments).await;
     for (node, status) in cluster.reap() {
-        eprintln!("{} ended with {status}{}", node.name, node.last_words());
+        eprintln!("{} ended with {status}{}", node.name, node.log_tail());
     }
     cluster.stop().await;
     outcome
@@ -187,10 +187,10 @@ impl CorpusArguments {
 }
 
 async fn measure(
-    doors: Vec<Client>,
+    entry_nodes: Vec<Client>,
     Arguments { cluster, corpus: wanted, traffic }: Arguments,
 ) -> Result<()> {
-    let (corpus, target) = (wanted.corpus(), Target::new(doors, &cluster.collection).await?);
+    let (corpus, target) = (wanted.corpus(), Target::new(entry_nodes, &cluster.collection).await?);
     if !wanted.skip_load {
         target.create(corpus.schema(), cluster.shards, cluster.replicas).await?;
         wanted.load(&target).await?;
@@ -219,8 +219,8 @@ async fn measure(
         cores: cluster.cores,
     };
     match (traffic.clients, traffic.greedy) {
-        (Some(clients), Some(greed)) => {
-            bench.be_greedy(greed, clients.get()).await;
+        (Some(clients), Some(workload)) => {
+            bench.run_greedy_user(workload, clients.get()).await;
             Ok(())
         }
         (Some(clients), None) => bench.saturate(clients.get()).await,

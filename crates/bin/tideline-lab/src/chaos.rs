@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tideline_chaos::{Load, strike};
+use tideline_chaos::{Load, inject_faults};
 use tideline_cli::{server_program, stop_signal};
 use tideline_launcher::LocalCluster;
 use tokio::sync::oneshot;
@@ -73,8 +73,8 @@ async fn run_locally(nodes: u16, folder: &Path, load: LoadArguments) -> Result<(
     let (heal, healed) = oneshot::channel::<()>();
     let load = tokio::spawn(Load::prepare(&urls, seed, &record).await?.run(rate, async { _ = healed.await }));
     let finish = async {
-        let struck = strike(&mut cluster, seed, Duration::from_secs(seconds)).await?;
-        println!("seed {seed}: {} faults, {struck:?}", struck.values().sum::<u64>());
+        let injected = inject_faults(&mut cluster, seed, Duration::from_secs(seconds)).await?;
+        println!("seed {seed}: {} faults, {injected:?}", injected.values().sum::<u64>());
         drop(heal);
         load.await??;
         cluster.wait_ready().await

@@ -6,19 +6,19 @@ use serde_json::json;
 use tideline_api::{Attribute, KeySettings, parse};
 use tideline_launcher::write_new_secret;
 
-use crate::via::Via;
+use crate::connection::ConnectionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a key and print its secret, which is shown this once
     Create(Create),
     /// Print each key that is not revoked, as a line of JSON
-    List(Via),
+    List(ConnectionArguments),
     /// Make a key fail on every node, for good
     Revoke {
         name: String,
         #[command(flatten)]
-        via: Via,
+        connection: ConnectionArguments,
     },
     /// Write a secret to a new file and print its hash, for --root-key-hash or --monitor-key-hash
     Root { file: PathBuf },
@@ -44,22 +44,24 @@ pub struct Create {
     #[arg(long)]
     weight: Option<NonZeroU16>,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Create(Create { name, role, collections, filter, scopes, weight, via }) => {
+        Command::Create(Create { name, role, collections, filter, scopes, weight, connection }) => {
             let settings = json!({"role": role, "collections": collections}).to_string();
             let filter = filter.map(|filter| parse(filter.as_bytes())).transpose().context("--filter")?;
             let scope = |text: String| parse(text.as_bytes()).unwrap_or(Attribute::Keyword(text));
             let scopes = scopes.map(|scopes| scopes.into_iter().map(scope).collect());
             let settings = KeySettings { filter, scopes, weight, ..parse(settings.as_bytes())? };
-            println!("{}", via.client()?.create_key(&name, &settings).await?.expose());
+            println!("{}", connection.client()?.create_key(&name, &settings).await?.expose());
         }
-        Command::List(via) => via.client()?.keys().await?.iter().for_each(|key| println!("{}", json!(key))),
-        Command::Revoke { name, via } => {
-            via.client()?.revoke_key(&name).await?;
+        Command::List(connection) => {
+            connection.client()?.keys().await?.iter().for_each(|key| println!("{}", json!(key)))
+        }
+        Command::Revoke { name, connection } => {
+            connection.client()?.revoke_key(&name).await?;
             println!("{name} is revoked");
         }
         Command::Root { file } => println!("{}", write_new_secret(&file)?.hash()),

@@ -1,18 +1,18 @@
 //! The command line. Each subcommand has a module; `docs/reference/commands.md` describes them.
 
 mod cluster;
-mod custody;
+mod connection;
 mod data;
 mod demo;
-mod door;
+mod http;
 mod key;
 mod models;
 mod node;
 mod process;
+mod records;
 mod serve;
 mod table;
 mod tuning;
-mod via;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -55,7 +55,7 @@ enum Command {
     #[command(subcommand)]
     Key(key::Command),
     #[command(flatten)]
-    Custody(custody::Command),
+    Records(records::Command),
     /// Measure searches a second per core, and check the answers
     Bench(LabArguments),
     /// Check the promises while nodes fail
@@ -84,7 +84,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => block_on(None, cluster::status::run(arguments)),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
         Command::Key(command) => block_on(None, key::run(command)),
-        Command::Custody(command) => block_on(None, custody::run(command)),
+        Command::Records(command) => block_on(None, records::run(command)),
         Command::Bench(_) | Command::Chaos(_) => run_in_lab(),
         Command::Completions { shell } => print_completions(shell),
     };

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tideline_launcher::Embeddings;
-use tideline_server::{Endpoint, Models};
+use tideline_launcher::EmbeddingSettings;
+use tideline_server::{EmbeddingModels, ModelEndpoint};
 
 const DEFAULT_TIMEOUT_MS: u64 = 20_000;
 /// About 500 tokens of English, which is all that most small models read.
@@ -14,21 +14,21 @@ const DEFAULT_MAX_CHARACTERS: usize = 2000;
 pub struct ModelFlags {
     /// A model and its OpenAI-compatible endpoint, such as all-minilm=http://localhost:11434/v1/embeddings
     #[arg(long, env = "TIDELINE_EMBEDDINGS", value_name = "MODEL=URL", value_delimiter = ',')]
-    embeddings: Vec<Embeddings>,
+    embeddings: Vec<EmbeddingSettings>,
 }
 
 impl ModelFlags {
     /// A flag replaces the table of the same model in `node.toml`.
-    pub fn open(self, mut from_file: Vec<Embeddings>) -> Result<Models> {
+    pub fn open(self, mut from_file: Vec<EmbeddingSettings>) -> Result<EmbeddingModels> {
         from_file.retain(|table| self.embeddings.iter().all(|flag| flag.model != table.model));
         let endpoints = self.embeddings.into_iter().chain(from_file).map(endpoint);
-        Ok(Models::new(endpoints.collect::<Result<_>>()?)?)
+        Ok(EmbeddingModels::new(endpoints.collect::<Result<_>>()?)?)
     }
 }
 
-fn endpoint(settings: Embeddings) -> Result<Endpoint> {
+fn endpoint(settings: EmbeddingSettings) -> Result<ModelEndpoint> {
     let read = |path| std::fs::read_to_string(&path).with_context(|| format!("can't read {path:?}"));
-    Ok(Endpoint {
+    Ok(ModelEndpoint {
         key: settings.key_file.map(read).transpose()?.map(|key| key.trim().to_owned()),
         model: settings.model,
         url: settings.url,

@@ -10,7 +10,7 @@ use tideline_scan::Engine;
 use tideline_state::NodeSpec;
 use tideline_transport::TlsNetwork;
 
-use crate::door;
+use crate::http;
 use crate::models::ModelFlags;
 use crate::process::block_on;
 use crate::tuning::Tuning;
@@ -45,7 +45,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
     let env = tuning.env(&file.data)?;
     let bootstrap_disk = RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?;
-    let door = door::open(&file.listen, file.access.clone(), home).await?;
+    let http = http::open(&file.listen, file.access.clone(), home).await?;
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;
     let network = network.with_context(|| format!("can't listen on {}", file.peer_listen))?;
 
@@ -61,6 +61,6 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     };
     let node = Node::start(env, network.clone(), config);
     network.serve(node.clone())?;
-    tideline_server::serve(door, name, node, models, stop).await;
+    tideline_server::serve(http, name, node, models, stop).await;
     Ok(())
 }

@@ -11,7 +11,7 @@ use tideline_scan::Engine;
 use tideline_state::NodeSpec;
 use tideline_transport::LocalHub;
 
-use crate::door;
+use crate::http;
 use crate::models::ModelFlags;
 use crate::process::block_on;
 use crate::tuning::Tuning;
@@ -35,8 +35,8 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
     block_on(Some(tuning.threads()), async {
         let stop = stop_signal()?;
         let models = models.open(Vec::new())?;
-        let door = door::open(&listen, access, &data).await?;
-        let (id, name, url) = (NodeId(1), "n1".to_owned(), door.port.url()?);
+        let http = http::open(&listen, access, &data).await?;
+        let (id, name, url) = (NodeId(1), "n1".to_owned(), http.listener.url()?);
         let env = tuning.env(&data)?;
         let config = Config {
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
@@ -51,7 +51,7 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
         network.serve(node.clone());
         println!("Tideline {} at {url}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
         println!("Next, open that for the console, or run: tideline collection create cases --url {url}");
-        tideline_server::serve(door, name, node, models, stop).await;
+        tideline_server::serve(http, name, node, models, stop).await;
         Ok(())
     })
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::{Change, Document, NodeId, Ranking, Search, TextQuery, Write};
 use tideline_node::{Config, Node, Settings};
 use tideline_runtime::{Env, MemoryDisk};
@@ -36,7 +36,7 @@ const VOTERS: u32 = 5;
 
 struct Links {
     percent: u64,
-    dice: Dice,
+    rng: SeededRng,
     /// For each pair, when its last packet left, or will once the link is awake.
     busy_at: BTreeMap<(NodeId, NodeId), Instant>,
     wakings: u32,
@@ -49,8 +49,8 @@ impl Links {
         let mut departure = last.unwrap_or(now).max(now);
         if last.is_none_or(|last| now > last + COLD_AFTER) {
             self.wakings += 1;
-            if self.dice.percent(self.percent) {
-                departure += Duration::from_millis(1000 + self.dice.below(2000));
+            if self.rng.percent(self.percent) {
+                departure += Duration::from_millis(1000 + self.rng.below(2000));
             }
         }
         self.busy_at.insert(pair, departure);
@@ -97,7 +97,7 @@ impl Handler for Inbound {
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [size, percent] = arguments.try_into().ok().context("expected NODES PERCENT")?;
-    let links = Links { percent: 0, dice: Dice::new(&[0]), busy_at: BTreeMap::new(), wakings: 0 };
+    let links = Links { percent: 0, rng: SeededRng::new(&[0]), busy_at: BTreeMap::new(), wakings: 0 };
     let (size, hub, links) = (size.parse()?, LocalHub::default(), Arc::new(Mutex::new(links)));
     let nodes = Vec::from_iter((1..=size).map(|id| start_node(NodeId(id), &hub, links.clone())));
     while !nodes.iter().all(|node| node.is_ready()) {
@@ -119,19 +119,19 @@ async fn main() -> Result<()> {
 
 /// How long the searches took, and the writes. One that failed took for ever.
 async fn run(nodes: &[Arc<Node>], time: Duration) -> [Vec<Duration>; 2] {
-    let mut dice = Dice::new(&[nodes[0].log.cluster_state().position().0]);
+    let mut rng = SeededRng::new(&[nodes[0].log.cluster_state().position().0]);
     let (mut searches, mut writes) = (JoinSet::new(), JoinSet::new());
     for number in 0..WRITES_A_SECOND * time.as_secs() as u32 {
         let document =
             |id: u64| Document { id: id.to_string().into(), text: "bid".into(), ..Document::default() };
-        let changes = (0..=dice.below(4)).map(|_| Change::Upsert(document(dice.roll()))).collect();
-        let node = dice.pick(nodes).clone();
+        let changes = (0..=rng.below(4)).map(|_| Change::Upsert(document(rng.next_u64()))).collect();
+        let node = rng.pick(nodes).clone();
         writes.spawn(timed(
             async move { node.replication.write("cases", Write { changes }, None).await.is_ok() },
         ));
         if number % WRITES_A_SEARCH == 0 {
             let (node, search) =
-                (dice.pick(nodes).clone(), Search::top(10, Ranking::Text(TextQuery::new("bid"))));
+                (rng.pick(nodes).clone(), Search::top(10, Ranking::Text(TextQuery::new("bid"))));
             searches.spawn(timed(async move {
                 node.searcher.search("cases", search, Options::default()).await.is_ok()
             }));

@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tideline_model::{AdmittedWall, Change, DocId, Error, ErrorCode, Patch, Presence, Result, Write};
+use tideline_model::{
+    Change, DocId, Error, ErrorCode, Patch, Presence, Result, ValidatedAccessFilter, Write,
+};
 use tideline_replication::Checked;
 use tideline_state::ClusterState;
 
@@ -19,7 +21,7 @@ pub(crate) struct Preconditions<'a> {
     /// The documents to look up. The first `required` of them must exist.
     ids: Vec<DocId>,
     required: usize,
-    wall: Option<AdmittedWall<'a>>,
+    access_filter: Option<ValidatedAccessFilter<'a>>,
     /// The patches that name an attribute which the wall tests, and so may move a document across it.
     moving: BTreeMap<DocId, Patch>,
 }
@@ -31,15 +33,21 @@ impl<'a> Preconditions<'a> {
         collection: &'a str,
         write: &Write,
         required: Vec<DocId>,
-        wall: Option<AdmittedWall<'a>>,
+        access_filter: Option<ValidatedAccessFilter<'a>>,
     ) -> Result<Self> {
-        let mut this =
-            Self { node, collection, required: required.len(), ids: required, wall, moving: BTreeMap::new() };
-        let Some(wall) = &this.wall else { return Ok(this) };
-        let tested = wall.attributes();
+        let mut this = Self {
+            node,
+            collection,
+            required: required.len(),
+            ids: required,
+            access_filter,
+            moving: BTreeMap::new(),
+        };
+        let Some(access_filter) = &this.access_filter else { return Ok(this) };
+        let tested = access_filter.attributes();
         for change in &write.changes {
             match change {
-                Change::Upsert(new) if !wall.admits(new) => {
+                Change::Upsert(new) if !access_filter.allows(new) => {
                     return Err(outside("the new version of", &new.id));
                 }
                 Change::Patch(patch) if names_any(patch, &tested) => {
@@ -56,10 +64,10 @@ impl<'a> Preconditions<'a> {
 
     /// Without a wall, nothing has to stay as it was found: a patch of a document that is deleted next does nothing.
     pub async fn check(&self, cluster_state: Arc<ClusterState>) -> Result<Option<Checked>> {
-        if self.wall.is_none() && self.are_all_here(&cluster_state)? {
+        if self.access_filter.is_none() && self.are_all_here(&cluster_state)? {
             return Ok(None);
         }
-        let filter = self.wall.as_ref().map(AdmittedWall::filter);
+        let filter = self.access_filter.as_ref().map(ValidatedAccessFilter::filter);
         let (at, presence) =
             self.node.searcher.presence(&cluster_state, self.collection, &self.ids, filter).await?;
         // A document beyond the wall is absent, in the same words as one that is.
@@ -67,12 +75,12 @@ impl<'a> Preconditions<'a> {
             let message = format!("{} has no document {:?}", self.collection, self.ids[place].as_str());
             return Err(Error::new(ErrorCode::NotFound, message).within(format_args!("patch[{place}]")));
         }
-        let Some(wall) = &self.wall else { return Ok(None) };
+        let Some(access_filter) = &self.access_filter else { return Ok(None) };
         if let Some(place) = presence.iter().position(|&it| it == Presence::Fails) {
             return Err(outside("the current version of", &self.ids[place]));
         }
-        self.require_patched_within(wall).await?;
-        Ok(Some(Checked { at, attributes: wall.attributes() }))
+        self.require_patched_within(access_filter).await?;
+        Ok(Some(Checked { at, attributes: access_filter.attributes() }))
     }
 
     /// Saves a small patch its round to the shards, where this node has replicas of them.
@@ -83,14 +91,14 @@ impl<'a> Preconditions<'a> {
     }
 
     /// This reads a fresh snapshot. If that differs from the checked one in what matters, the commit is refused.
-    async fn require_patched_within(&self, wall: &AdmittedWall<'_>) -> Result<()> {
+    async fn require_patched_within(&self, access_filter: &ValidatedAccessFilter<'_>) -> Result<()> {
         if self.moving.is_empty() {
             return Ok(());
         }
         let ids: Vec<DocId> = self.moving.keys().cloned().collect();
         for mut document in self.node.searcher.attributes(self.collection, &ids).await?.1 {
             self.moving[&document.id].edit.apply(&mut document.attributes);
-            if !wall.admits(&document) {
+            if !access_filter.allows(&document) {
                 return Err(outside("the patched version of", &document.id));
             }
         }

@@ -2,7 +2,8 @@
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
-    Change, Digest, DocId, Error, ErrorCode, Patch, PatchByFilter, Result, Search, Snapshot, Wall, Write,
+    AccessFilter, Change, Digest, DocId, Error, ErrorCode, Patch, PatchByFilter, Result, Search, Snapshot,
+    Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -30,14 +31,17 @@ pub struct WriteTarget<'a> {
     pub collection: &'a str,
     pub idempotency_key: Option<&'a str>,
     /// The filter that the API key forces.
-    pub wall: Option<&'a Wall>,
+    pub access_filter: Option<&'a AccessFilter>,
 }
 
 impl WriteTarget<'_> {
     /// Behind another wall the same key is another key, or a conflict would tell of its use.
     fn key(&self) -> Option<String> {
         let key = self.idempotency_key?;
-        Some(self.wall.map_or_else(|| key.to_owned(), |wall| format!("{}/{key}", wall.digest())))
+        Some(
+            self.access_filter
+                .map_or_else(|| key.to_owned(), |access_filter| format!("{}/{key}", access_filter.digest())),
+        )
     }
 }
 
@@ -98,7 +102,7 @@ impl Node {
 
     /// The salted patches of the documents that the filter chooses, and the memory for coordinating them.
     async fn resolve(&self, collection: &str, patch: PatchByFilter) -> Result<(Write, Vec<Charge>)> {
-        let edit = self.collection(collection).await?.schema.admit_edit(&patch.edit)?;
+        let edit = self.collection(collection).await?.schema.validate_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
         let most = MAX_PATCHED_DOCUMENTS.min(MAX_PATCHED_VALUES / values.max(1) as u64);
         let (ids, memory) = self.list(collection, patch.listing, most).await?;
@@ -167,19 +171,19 @@ impl Node {
         key: Option<IdempotencyKey<'_>>,
         required: Vec<DocId>,
     ) -> Result<Snapshot> {
-        let WriteTarget { collection, wall, .. } = target;
-        if wall.is_none() && required.is_empty() {
+        let WriteTarget { collection, access_filter, .. } = target;
+        if access_filter.is_none() && required.is_empty() {
             return self.replication.write_if(collection, write, key, None).await;
         }
         let schema;
-        let wall = match wall {
-            Some(wall) => {
+        let access_filter = match access_filter {
+            Some(access_filter) => {
                 schema = self.collection(collection).await?.schema.clone();
-                Some(wall.under(&schema)?)
+                Some(access_filter.validate(&schema)?)
             }
             None => None,
         };
-        let preconditions = Preconditions::new(self, collection, &write, required, wall)?;
+        let preconditions = Preconditions::new(self, collection, &write, required, access_filter)?;
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         self.replication.write_if(collection, write, key, Some(&check)).await
     }

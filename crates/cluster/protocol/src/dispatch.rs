@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_model::{
-    CollectionId, Error, ErrorCode, Lineage, NodeId, Profile, RankKey, Result, Rise, Scope, ShardId, Snapshot,
+    CollectionId, CutoffChange, Error, ErrorCode, Lineage, NodeId, Profile, RankKey, Result, Scope, ShardId,
+    Snapshot,
 };
 
 use crate::replicas::{Replicas, exhausted};
@@ -45,7 +46,7 @@ pub trait Round {
     fn add_costs_to(&self, profile: &mut Profile);
 
     /// The cutoff, if it has risen since the last call. The caller knows the time.
-    fn take_rise(&mut self) -> Option<Rise> {
+    fn take_rise(&mut self) -> Option<CutoffChange> {
         None
     }
 }

@@ -12,7 +12,7 @@
 
 use std::cmp::Reverse;
 
-use tideline_model::{Bucket, Counts, Facet, Selection, Tally, Value};
+use tideline_model::{Bucket, Counts, Facet, Tally, TallySelection, Value};
 
 /// Each shard first sends this many values for each that is wanted, and at least `TallySizes::commonest`.
 const VALUES_PER_WANTED: u32 = 2;
@@ -30,7 +30,7 @@ pub struct FacetCount {
     facet: Facet,
     page: u32,
     /// `None` once the facet is exact.
-    next: Option<Selection>,
+    next: Option<TallySelection>,
     /// Exact counts, of the values that may still be in the answer.
     exact: Counts,
 }
@@ -38,21 +38,21 @@ pub struct FacetCount {
 impl FacetCount {
     pub fn new(facet: Facet, sizes: TallySizes) -> Self {
         let first = match facet {
-            Facet::Top(top) => Selection::Commonest(sizes.commonest.max(VALUES_PER_WANTED * top)),
+            Facet::Top(top) => TallySelection::Commonest(sizes.commonest.max(VALUES_PER_WANTED * top)),
             Facet::Per(_) => first_page(sizes.page),
         };
         Self { facet, page: sizes.page, next: Some(first), exact: Counts::default() }
     }
 
     /// What to ask every shard for. `None` once the facet is exact.
-    pub fn next(&self) -> Option<&Selection> {
+    pub fn next(&self) -> Option<&TallySelection> {
         self.next.as_ref()
     }
 
     /// Takes the answer of every shard to [`Self::next`].
     pub fn take(&mut self, tallies: &[Tally]) {
         self.next = match (self.next.take(), self.facet) {
-            (Some(Selection::Commonest(_)), Facet::Top(top)) => self.take_commonest(top, tallies),
+            (Some(TallySelection::Commonest(_)), Facet::Top(top)) => self.take_commonest(top, tallies),
             (selection, _) => add_page(&mut self.exact, tallies, selection),
         };
         if let Facet::Top(top) = self.facet {
@@ -76,7 +76,7 @@ impl FacetCount {
         ordered.into_iter().map(|(key, count)| Some(Bucket { value: Value::of_key(key)?, count })).collect()
     }
 
-    fn take_commonest(&mut self, top: u32, tallies: &[Tally]) -> Option<Selection> {
+    fn take_commonest(&mut self, top: u32, tallies: &[Tally]) -> Option<TallySelection> {
         let sent: Counts = sum(tallies).collect();
         let slack = tallies.iter().map(|tally| tally.withheld).fold(0, u64::saturating_add);
         if slack == 0 {
@@ -88,26 +88,30 @@ impl FacetCount {
         if slack >= threshold {
             return Some(first_page(self.page));
         }
-        Some(Selection::Only(sent.iter().filter(|&(_, count)| count >= threshold - slack).collect()))
+        Some(TallySelection::Only(sent.iter().filter(|&(_, count)| count >= threshold - slack).collect()))
     }
 }
 
 /// Every key has at least one byte, so all are above the empty one.
-pub fn first_page(limit: u32) -> Selection {
-    Selection::After { key: Vec::new(), limit }
+pub fn first_page(limit: u32) -> TallySelection {
+    TallySelection::After { key: Vec::new(), limit }
 }
 
 /// Appends the counts that the shards' answers to `asked` make exact, and returns the page after them.
 ///
 /// A shard that had to stop may hold any key above its last, so only keys up to the lowest such
 /// stop are complete. The rest is asked for again.
-pub fn add_page(exact: &mut Counts, tallies: &[Tally], asked: Option<Selection>) -> Option<Selection> {
+pub fn add_page(
+    exact: &mut Counts,
+    tallies: &[Tally],
+    asked: Option<TallySelection>,
+) -> Option<TallySelection> {
     let stopped = tallies.iter().filter(|tally| tally.withheld > 0);
     let end = stopped.map(|tally| tally.counts.last_key().unwrap_or_default()).min();
     exact.extend(sum(tallies).take_while(|&(key, _)| end.is_none_or(|end| key <= end)));
     match asked? {
-        Selection::After { limit, .. } => Some(Selection::After { key: end?.to_vec(), limit }),
-        Selection::Commonest(_) | Selection::Only(_) => None,
+        TallySelection::After { limit, .. } => Some(TallySelection::After { key: end?.to_vec(), limit }),
+        TallySelection::Commonest(_) | TallySelection::Only(_) => None,
     }
 }
 
@@ -138,19 +142,19 @@ mod tests {
     type Shard = BTreeMap<i64, u64>;
 
     /// Among equal counts it withholds the lowest keys, which are those that would win a tie.
-    fn answer(shard: &Shard, selection: &Selection) -> Tally {
+    fn answer(shard: &Shard, selection: &TallySelection) -> Tally {
         let mut all: Vec<_> =
             shard.iter().map(|(&value, &count)| (Value::Integer(value).key(), count)).collect();
         let limit = match selection {
-            Selection::After { key, limit } => {
+            TallySelection::After { key, limit } => {
                 all.retain(|entry| entry.0 > *key);
                 *limit as usize
             }
-            Selection::Commonest(limit) => {
+            TallySelection::Commonest(limit) => {
                 all.sort_by_key(|entry| Reverse((entry.1, entry.0.clone())));
                 *limit as usize
             }
-            Selection::Only(keys) => {
+            TallySelection::Only(keys) => {
                 all.retain(|entry| keys.contains(&entry.0));
                 usize::MAX
             }

@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{NodeId, Profile, RankKey, Result, Rise, Score, ShardId, Side, Snapshot, Statistics};
+use tideline_model::{
+    CutoffChange, NodeId, Profile, RankKey, RankingKind, Result, Score, ShardId, Snapshot, Statistics,
+};
 
 use crate::cutoff_estimator::CutoffEstimator;
 use crate::{
@@ -19,7 +21,7 @@ pub struct Goal {
     pub k: u32,
     /// What the shards are told to score with. `None`: one node is to work that out.
     pub sums: Option<Statistics>,
-    pub side: Side,
+    pub side: RankingKind,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -160,9 +162,9 @@ impl Round for Ranker {
         profile.failovers += self.dispatch.failovers();
     }
 
-    fn take_rise(&mut self) -> Option<Rise> {
+    fn take_rise(&mut self) -> Option<CutoffChange> {
         // JSON has no infinity.
         let score = self.risen_to.take().map(Score::value).filter(|score| score.is_finite())?;
-        Some(Rise { ms: 0.0, score, hits_received: self.hits_received, side: self.goal.side })
+        Some(CutoffChange { ms: 0.0, score, hits_received: self.hits_received, side: self.goal.side })
     }
 }

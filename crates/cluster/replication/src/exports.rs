@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_index::Export;
+use tideline_index::CheckpointExport;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_state::ShardRef;
 use tokio::time::Instant;
@@ -19,7 +19,7 @@ pub(crate) struct Exports {
 }
 
 struct Pinned {
-    export: Arc<Export>,
+    export: Arc<CheckpointExport>,
     used: Instant,
 }
 
@@ -28,11 +28,11 @@ impl Exports {
         Self { pinned: Mutex::default(), bytes_per_second, next_turn: Mutex::new(Instant::now()) }
     }
 
-    pub fn pin(&self, reader: NodeId, shard: ShardRef, export: Export) {
+    pub fn pin(&self, reader: NodeId, shard: ShardRef, export: CheckpointExport) {
         self.pinned.lock().insert((reader, shard), Pinned { export: Arc::new(export), used: Instant::now() });
     }
 
-    pub fn pinned(&self, reader: NodeId, shard: ShardRef) -> Result<Arc<Export>> {
+    pub fn pinned(&self, reader: NodeId, shard: ShardRef) -> Result<Arc<CheckpointExport>> {
         let mut pinned = self.pinned.lock();
         let ended = || Error::new(ErrorCode::NotFound, "the export has ended");
         let Pinned { export, used } = pinned.get_mut(&(reader, shard)).ok_or_else(ended)?;

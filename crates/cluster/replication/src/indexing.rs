@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tideline_index::{Prepared, memory_to_prepare, prepare};
+use tideline_index::{PreparedWrite, memory_to_prepare, prepare};
 use tideline_model::{Change, Result, Schema};
 use tideline_runtime::{BULK_BYTES, Charge, Purpose};
 use tideline_state::ChainLink;
@@ -42,7 +42,7 @@ pub(crate) struct ReadyPart {
 }
 
 pub(crate) enum ReadyChanges {
-    Indexed(Vec<(Option<ChainLink>, Prepared)>),
+    Indexed(Vec<(Option<ChainLink>, PreparedWrite)>),
     /// Too small to be worth a segment of their own. They are indexed with the writes around them.
     Small(Vec<ShardChanges>),
 }

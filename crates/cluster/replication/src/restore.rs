@@ -68,7 +68,7 @@ impl ArchivedWrites {
             }
             let write = collection
                 .schema
-                .readmit_write(write)
+                .revalidate_write(write)
                 .map_err(|it| it.within(format_args!("write {number}")))?;
             run.add(collection, number, write);
         }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use futures::future::{join, join_all, try_join_all};
-use tideline_index::Listing;
+use tideline_index::FileListing;
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_state::{Incarnation, ShardRef};
@@ -108,7 +108,7 @@ impl Replication {
         }
     }
 
-    async fn export(&self, to: NodeId, shard_ref: ShardRef, through: Snapshot) -> Supply<Listing> {
+    async fn export(&self, to: NodeId, shard_ref: ShardRef, through: Snapshot) -> Supply<FileListing> {
         let Some(replica) = self.replica(shard_ref) else { return Supply::Unknown };
         let index = match replica.index_through(through) {
             Supply::Here(index) => index,

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tideline_index::Needs;
+use tideline_index::RewriteCost;
 use tideline_model::{Error, ErrorCode, Result};
 use tideline_runtime::{ByteAccount, Charge, Disk, Env, Memory, Purpose};
 
@@ -30,7 +30,7 @@ impl SpaceReservations {
     }
 
     /// Fails with `disk_full` or `memory_full`.
-    pub fn reserve(&self, needs: Needs) -> Result<[Charge; 2]> {
+    pub fn reserve(&self, needs: RewriteCost) -> Result<[Charge; 2]> {
         let memory = self.memory.reserve(needs.memory_bytes, Purpose::Maintenance)?;
         Ok([self.reserve_disk(needs.disk_bytes)?, memory])
     }

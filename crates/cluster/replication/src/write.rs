@@ -87,7 +87,7 @@ impl Replication {
         collection.require_whole()?;
         let (id, salt) = (collection.id, self.salt());
         let split =
-            move || Ok::<_, Error>(Split::new(&collection, collection.schema.admit_write(write)?, salt));
+            move || Ok::<_, Error>(Split::new(&collection, collection.schema.validate_write(write)?, salt));
         let split = if is_small { split() } else { self.env.compute(bytes, split).await }?;
         let split = Split { fingerprint: key.and_then(|key| key.fingerprint), ..split };
         let _permit = self.coordinating.try_acquire(split.bytes())?;

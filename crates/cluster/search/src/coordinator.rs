@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use tideline_model::{
-    Answer, Details, DocId, Error, ErrorCode, Filter, NodeId, Query, RankKey, Ranking, Result, Rrf, Scope,
-    Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery, Wall,
+    AccessFilter, Answer, Details, DocId, Error, ErrorCode, Filter, NodeId, Query, RankKey, Ranking, Result,
+    Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery,
 };
 use tideline_protocol::{Gather, Goal, Ranked, Ranker, RoundPlan, ShardRequest, ShardTarget, Task, fuse};
 use tideline_scheduler::{Phase, timed};
@@ -37,7 +37,7 @@ pub(crate) struct Coordinator<'a> {
     /// Set for a rerun of a snapshot that has lost documents to purges.
     pub salvage: Option<&'a Salvage>,
     /// The filter that the asker's key forces, which limits the statistics that the answer states.
-    pub wall: Option<&'a Wall>,
+    pub access_filter: Option<&'a AccessFilter>,
 }
 
 pub(crate) struct Winners {
@@ -69,11 +69,20 @@ impl<'a> Coordinator<'a> {
         let snapshot = cluster_state.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();
         let random = searcher.env.random();
-        Ok(Self { searcher, trace, collection, snapshot, scope: None, random, salvage: None, wall: None })
+        Ok(Self {
+            searcher,
+            trace,
+            collection,
+            snapshot,
+            scope: None,
+            random,
+            salvage: None,
+            access_filter: None,
+        })
     }
 
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
-        let mut search = self.collection.schema.admit_search(search)?;
+        let mut search = self.collection.schema.validate_search(search)?;
         self.scope.clone_from(&search.scope);
         let _related = self.collect_related(search.filter.as_mut()).await?;
         let (chain, Winners { keys, count, statistics }, facets) =
@@ -124,7 +133,7 @@ impl<'a> Coordinator<'a> {
         if let Some(salvage) = self.salvage {
             return self.salvaged(query, salvage).await;
         }
-        let (mut known, visible) = self.statistics_behind_wall(&query).await?.unzip();
+        let (mut known, visible) = self.statistics_within_access_filter(&query).await?.unzip();
         for tries in 0..STATISTICS_TRIES {
             match self.rank(&query, known.take(), tries == 0).await? {
                 Ranked::Proven { hits, count, sums } => {
@@ -185,9 +194,15 @@ impl<'a> Coordinator<'a> {
     }
 
     /// For a search with text by a key with a filter: the statistics, and which terms that key can see.
-    async fn statistics_behind_wall(&self, query: &ShardQuery) -> Result<Option<(Statistics, Vec<bool>)>> {
-        let Some((text, wall)) = query.ranking.text().zip(self.wall) else { return Ok(None) };
-        let task = Task::StatisticsWithin(text.clone(), wall.admitted(&self.collection.schema)?);
+    async fn statistics_within_access_filter(
+        &self,
+        query: &ShardQuery,
+    ) -> Result<Option<(Statistics, Vec<bool>)>> {
+        let Some((text, access_filter)) = query.ranking.text().zip(self.access_filter) else {
+            return Ok(None);
+        };
+        let task =
+            Task::StatisticsWithin(text.clone(), access_filter.validated_filter(&self.collection.schema)?);
         let shares = self.gather::<(Statistics, Vec<bool>)>(&task, self.every_shard()).await?;
         let mut sums = Statistics::default();
         let mut visible = vec![false; text.terms.len()];

@@ -32,8 +32,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tideline_consensus::Log;
 use tideline_model::{
-    Answer, DocId, Document, Error, ErrorCode, NodeId, Report, Reported, Result, Search, ShardId, Snapshot,
-    Wall,
+    AccessFilter, Answer, DocId, Document, Error, ErrorCode, NodeId, Report, ReportResult, Result, Search,
+    ShardId, Snapshot,
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
@@ -124,12 +124,12 @@ pub struct Options {
     pub is_watched: bool,
     /// The filter that the asker's key forces. The search's own filter must include it already: this
     /// only keeps the statistics of terms that lie wholly beyond it out of the answer.
-    pub wall: Option<Wall>,
+    pub access_filter: Option<AccessFilter>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false, wall: None }
+        Self { timeout: Duration::from_secs(30), request_id: None, is_watched: false, access_filter: None }
     }
 }
 
@@ -204,13 +204,13 @@ impl Searcher {
     ) -> Result<Answer> {
         let mut trace = Trace::default();
         (trace.is_watched, trace.tolerates_slow_nodes) = (options.is_watched, self.admission.is_overloaded());
-        let wall = options.wall.take();
+        let access_filter = options.access_filter.take();
         let work = async {
             self.admission.set_cluster_size(self.log.grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.salvage = salvage;
-            coordinator.wall = wall.as_ref();
+            coordinator.access_filter = access_filter.as_ref();
             coordinator.answer(search).await.inspect(|_| admitted.is_served = true)
         };
         let answer = self.supervise(&trace, options, work).await;
@@ -220,7 +220,7 @@ impl Searcher {
     }
 
     /// The exact figures, or an error. `report` is as the client sent it, and is admitted here.
-    pub async fn report(&self, collection: &str, report: Report, options: Options) -> Result<Reported> {
+    pub async fn report(&self, collection: &str, report: Report, options: Options) -> Result<ReportResult> {
         let asked = report.snapshot;
         self.run_report(collection, report, options, None)
             .await
@@ -233,7 +233,7 @@ impl Searcher {
         collection: &str,
         report: Report,
         options: Options,
-    ) -> Result<Reported> {
+    ) -> Result<ReportResult> {
         self.run_report(collection, report, options, Some(&Salvage { statistics: None })).await
     }
 
@@ -243,7 +243,7 @@ impl Searcher {
         report: Report,
         options: Options,
         salvage: Option<&Salvage>,
-    ) -> Result<Reported> {
+    ) -> Result<ReportResult> {
         let mut trace = Trace::default();
         trace.tolerates_slow_nodes = true;
         let work = async {

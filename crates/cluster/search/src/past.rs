@@ -70,7 +70,7 @@ impl Coordinator<'_> {
             let task = Task::Salvage(ShardQuery { statistics: statistics_used, limit, ..query.clone() });
             let remains = self.gather::<Remains>(&task, self.every_shard()).await?;
             let Remains { found, share, purged } = joined(remains.into_values(), k);
-            if statistics.as_ref().is_some_and(|sums| !sums.could_leave(&share, purged)) {
+            if statistics.as_ref().is_some_and(|sums| !sums.is_consistent_with(&share, purged)) {
                 return Err(unscorable());
             }
             let last = found.hits.get(k as usize - 1);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tideline_consensus::Log;
-use tideline_model::{NodeId, Profile, Result, Rise, ShardId};
+use tideline_model::{CutoffChange, NodeId, Profile, Result, ShardId};
 use tideline_protocol::{
     AttemptFault, AttemptId, Gather, Hedge, Order, Reply, ReplyBatch, Round, RoundId, RoundPlan, ShardTarget,
     Spent, TICK,
@@ -289,7 +289,7 @@ impl<R: Round> Running<'_, R> {
     fn flush(&mut self) {
         if let Some(rise) = self.round.take_rise() {
             let ms = self.trace.began.elapsed().as_secs_f32() * 1000.0;
-            self.trace.profile().cutoffs.push(Rise { ms, ..rise });
+            self.trace.profile().cutoffs.push(CutoffChange { ms, ..rise });
         }
         let mut faults = self.round.dispatch().take_faults();
         faults.dedup();

@@ -8,7 +8,7 @@ use tideline_model::{
     Bucket, Counts, Error, ErrorCode, Facet, Filter, Query, Related, Result, Search, Tally, TallyColumn,
     TallyQuery, TallySource, Value,
 };
-use tideline_postings::{Pace, run_steps};
+use tideline_postings::{Pacer, run_steps};
 use tideline_protocol::{FacetCount, TallySizes, Task, add_page, first_page};
 use tideline_runtime::Env;
 use tideline_scheduler::Lane;
@@ -185,7 +185,7 @@ pub(crate) async fn tally(
     let (channel, task_channel) = (channel.clone(), channel.clone());
     let count = async move {
         let view = if query.is_salvage { view.remains().0 } else { view };
-        view.tally(&query, &mut Pace::default(), &|| task_channel.is_cancelled()).await
+        view.tally(&query, &mut Pacer::default(), &|| task_channel.is_cancelled()).await
     };
     match has_tokens {
         true => env.compute_in(Lane::Long, move || run_steps(count, &|| channel.is_cancelled())).await,
@@ -197,5 +197,5 @@ pub(crate) async fn tally(
 pub(crate) async fn related_share(env: &Env, view: &View, filter: Option<&Filter>) -> Result<u64> {
     let Some(filter) = filter.filter(|filter| !filter.all_related().is_empty()) else { return Ok(0) };
     let (view, filter) = (view.clone(), filter.clone());
-    in_turns(env, async move { view.related_share(&filter, &mut Pace::default()).await }).await
+    in_turns(env, async move { view.related_share(&filter, &mut Pacer::default()).await }).await
 }

@@ -374,7 +374,7 @@ impl LeafTask {
 
     /// What a peer says was admitted is checked again, or a wrong attribute would pass for damage.
     fn scoped(&self, view: View) -> Result<View> {
-        Ok(match view.schema().admit_scope(self.ask.scope.clone())? {
+        Ok(match view.schema().validate_scope(self.ask.scope.clone())? {
             Some(scope) => view.within(Some(&scope)),
             None => view,
         })

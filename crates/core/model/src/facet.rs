@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use chrono::{Datelike, Days, Months};
 use serde::{Deserialize, Serialize};
 
-use crate::admit::within_limits;
-use crate::admit_filter::unfit;
+use crate::validate::within_limits;
+use crate::validate_filter::unfit;
 use crate::{AttributeKind, Date, Digest, Result, Schema, Value};
 
 /// How the documents that match are counted by one attribute.

@@ -13,7 +13,7 @@ use crate::{
 /// Each may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Role {
+pub enum AccessRole {
     Read,
     Write,
     Admin,
@@ -21,10 +21,11 @@ pub enum Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grant {
-    pub role: Role,
+    pub role: AccessRole,
     /// `None` for all, those of the future too.
     pub collections: Option<BTreeSet<String>>,
-    pub wall: Option<Wall>,
+    #[serde(rename = "wall")]
+    pub access_filter: Option<AccessFilter>,
     /// The values of `cluster_by` of which each search must name one. `None` for a key that needs no scope.
     pub scopes: Option<BTreeSet<Value>>,
     /// Its share of a busy cluster's time, against those of other keys. `None` counts as 1.
@@ -33,7 +34,7 @@ pub struct Grant {
 
 impl Grant {
     pub const EVERYTHING: Self =
-        Self { role: Role::Admin, collections: None, wall: None, scopes: None, weight: None };
+        Self { role: AccessRole::Admin, collections: None, access_filter: None, scopes: None, weight: None };
 
     pub fn names(&self, collection: &str) -> bool {
         self.collections.as_ref().is_none_or(|names| names.contains(collection))
@@ -46,7 +47,7 @@ impl Grant {
 
     /// Whether some documents of its own collections may be hidden from it.
     pub fn is_confined(&self) -> bool {
-        self.wall.is_some() || self.scopes.is_some()
+        self.access_filter.is_some() || self.scopes.is_some()
     }
 
     /// Fails unless the key may search with this scope, or with none.
@@ -60,23 +61,23 @@ impl Grant {
     }
 
     /// What a document must pass for the key to fetch or change it: the key's filter, and one of its scopes.
-    pub fn wall_in(&self, schema: &Schema) -> Result<Option<Wall>> {
-        let Some(scopes) = &self.scopes else { return Ok(self.wall.clone()) };
+    pub fn access_filter_in(&self, schema: &Schema) -> Result<Option<AccessFilter>> {
+        let Some(scopes) = &self.scopes else { return Ok(self.access_filter.clone()) };
         let (attribute, kind) = schema.scoped_by().ok_or_else(|| {
             Error::new(ErrorCode::Forbidden, "this key is confined to scopes, and the collection has none")
         })?;
         let values = scopes.iter().filter(|scope| scope.kind() == kind).cloned().collect();
         let in_scopes = Filter::In { attribute: attribute.to_owned(), values };
-        let own = self.wall.iter().map(|wall| wall.0.clone());
-        Ok(Some(Wall(Filter::And(own.chain([in_scopes]).collect()))))
+        let own = self.access_filter.iter().map(|access_filter| access_filter.0.clone());
+        Ok(Some(AccessFilter(Filter::And(own.chain([in_scopes]).collect()))))
     }
 }
 
 /// A key's forced filter. It tests attributes only, so a document can be judged without an index.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Wall(Filter);
+pub struct AccessFilter(Filter);
 
-impl Wall {
+impl AccessFilter {
     pub fn new(filter: Filter) -> Result<Self> {
         if needs_index(&filter) {
             return Err(Error::invalid(
@@ -98,31 +99,32 @@ impl Wall {
 
     /// Fails unless it fits the schema: under `not`, an attribute that a collection lacks would let
     /// every document through.
-    pub fn under<'a>(&self, schema: &'a Schema) -> Result<AdmittedWall<'a>> {
-        let filter = schema.admit_filter(self.0.clone()).map_err(|error| {
+    pub fn validate<'a>(&self, schema: &'a Schema) -> Result<ValidatedAccessFilter<'a>> {
+        let filter = schema.validate_filter(self.0.clone()).map_err(|error| {
             Error::new(ErrorCode::Forbidden, format!("this key's filter doesn't fit the collection: {error}"))
         })?;
-        Ok(AdmittedWall { schema, filter })
+        Ok(ValidatedAccessFilter { schema, filter })
     }
 
     /// The filter as a search of the collection would run it.
-    pub fn admitted(&self, schema: &Schema) -> Result<Filter> {
-        Ok(self.under(schema)?.filter)
+    pub fn validated_filter(&self, schema: &Schema) -> Result<Filter> {
+        Ok(self.validate(schema)?.filter)
     }
 
     /// Whether the search's filter is this one, or an `and` with this among its parts. The same must hold
     /// within each `related`, or hidden documents could bring in their visible relatives.
-    pub fn binds(&self, search: &Search) -> bool {
-        self.binds_filter(search.filter.as_ref())
+    pub fn is_enforced_in(&self, search: &Search) -> bool {
+        self.is_enforced_in_filter(search.filter.as_ref())
     }
 
     /// Whether no document beyond the wall can be in the report's figures, or bear on them.
-    pub fn binds_report(&self, report: &Report) -> bool {
+    pub fn is_enforced_in_report(&self, report: &Report) -> bool {
         let filter = if let Subject::Terms(terms) = &report.subject { terms.filter.as_ref() } else { None };
-        self.binds_filter(report.within.as_ref()) && (filter.is_none() || self.binds_filter(filter))
+        self.is_enforced_in_filter(report.within.as_ref())
+            && (filter.is_none() || self.is_enforced_in_filter(filter))
     }
 
-    fn binds_filter(&self, filter: Option<&Filter>) -> bool {
+    fn is_enforced_in_filter(&self, filter: Option<&Filter>) -> bool {
         let is_bound = |filter: &Filter| {
             *filter == self.0 || matches!(filter, Filter::And(parts) if parts.contains(&self.0))
         };
@@ -158,12 +160,12 @@ fn depth_of(filter: &Filter) -> usize {
 }
 
 /// A key's filter as it applies to one collection, which decides which of its strings are dates.
-pub struct AdmittedWall<'a> {
+pub struct ValidatedAccessFilter<'a> {
     schema: &'a Schema,
     filter: Filter,
 }
 
-impl AdmittedWall<'_> {
+impl ValidatedAccessFilter<'_> {
     pub fn filter(&self) -> &Filter {
         &self.filter
     }
@@ -188,7 +190,7 @@ impl AdmittedWall<'_> {
     }
 
     /// The document need not have been admitted yet.
-    pub fn admits(&self, document: &Document) -> bool {
+    pub fn allows(&self, document: &Document) -> bool {
         self.passes(&self.filter, document)
     }
 
@@ -221,7 +223,7 @@ impl AdmittedWall<'_> {
         if attribute == Filter::ID {
             return Some(Value::Keyword(document.id.to_string()));
         }
-        self.schema.admit_value(attribute, document.attributes.get(attribute)?.clone()).ok()?
+        self.schema.validate_value(attribute, document.attributes.get(attribute)?.clone()).ok()?
     }
 }
 
@@ -230,12 +232,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_digest_of_a_wall_is_that_of_its_bytes_in_format_1() {
+    fn the_digest_of_an_access_filter_is_that_of_its_bytes_in_format_1() {
         let values = vec![Value::Keyword("m".into()), Value::Integer(-2), Value::Boolean(true)];
         let one_of = Filter::In { attribute: "a".into(), values };
         let range = Filter::Range { attribute: "b".into(), min: 1, max: 2 };
         let filter = Filter::And(vec![one_of, Filter::Or(vec![Filter::Not(Box::new(range))])]);
         let bytes = [2, 2, 0, 1, b'a', 3, 0, 1, b'm', 1, 3, 2, 1, 3, 1, 4, 1, 1, b'b', 2, 4];
-        assert_eq!(Wall::new(filter).unwrap().digest(), Digest::of(&bytes));
+        assert_eq!(AccessFilter::new(filter).unwrap().digest(), Digest::of(&bytes));
     }
 }

@@ -20,24 +20,27 @@ pub fn highlights(
     if let Some(filter) = &search.filter {
         filter.wanted_phrases(true, &mut phrases);
     }
-    let mut recent = Recent::new(phrases.iter().map(|phrase| phrase.len()).max().unwrap_or(0));
+    let mut recent = RecentTokens::new(phrases.iter().map(|phrase| phrase.len()).max().unwrap_or(0));
     let (mut marked, mut is_stopped) = (Vec::new(), false);
-    let mut goes_on = || {
+    let mut should_continue = || {
         is_stopped = is_stopped || is_cancelled();
         !is_stopped
     };
     analyzer::for_each_token(text, |token, bytes| {
-        if !goes_on() {
+        if !should_continue() {
             return;
         }
         recent.push(token, bytes.start);
         let is_term = terms.binary_search_by(|term| term.term.as_str().cmp(token)).is_ok();
-        let starts = phrases.iter().take_while(|_| goes_on()).filter_map(|phrase| recent.start_of(phrase));
+        let starts =
+            phrases.iter().take_while(|_| should_continue()).filter_map(|phrase| recent.start_of(phrase));
         if let Some(start) = starts.chain(is_term.then_some(bytes.start)).min() {
             mark(&mut marked, start..bytes.end);
         }
     });
-    goes_on().then_some(marked).ok_or_else(|| Error::new(ErrorCode::Incomplete, "the search was cancelled"))
+    should_continue()
+        .then_some(marked)
+        .ok_or_else(|| Error::new(ErrorCode::Incomplete, "the search was cancelled"))
 }
 
 /// Adds a range that ends no sooner than the others, in place of those that it overlaps.
@@ -49,12 +52,12 @@ fn mark(marked: &mut Vec<Range<usize>>, mut range: Range<usize>) {
 }
 
 /// The last few tokens, newest first, each with the byte at which it starts.
-struct Recent {
+struct RecentTokens {
     tokens: VecDeque<(String, usize)>,
     most: usize,
 }
 
-impl Recent {
+impl RecentTokens {
     fn new(most: usize) -> Self {
         Self { tokens: VecDeque::new(), most }
     }

@@ -3,8 +3,6 @@
 //! Nothing here does IO. The serde forms are those that nodes store and exchange, so the names of fields and
 //! variants must not change: see `docs/explanation/formats.md`. The JSON that clients see is in `tideline-api`.
 
-mod admit;
-mod admit_filter;
 pub mod analyzer;
 mod counts;
 mod date;
@@ -24,14 +22,16 @@ mod query;
 mod rank;
 mod related;
 mod report;
-mod scan;
 mod schema;
 mod scope;
 pub mod score;
+mod shard_query;
 mod sort;
 mod sorting;
 mod stated;
 mod tally;
+mod validate;
+mod validate_filter;
 mod value;
 mod version;
 
@@ -43,25 +43,26 @@ pub use error::{Error, ErrorCode, Result};
 pub use expression::{Match, Pattern, Position, Syntax, TokenTest, looks_like_expression};
 pub use facet::{Bucket, Details, Facet, Period};
 pub use filter::Filter;
-pub use grant::{AdmittedWall, Grant, Role, Wall};
+pub use grant::{AccessFilter, AccessRole, Grant, ValidatedAccessFilter};
 pub use highlight::highlights;
 pub use ids::{CollectionId, DocId, Lineage, NodeId, ShardId, Snapshot};
 pub use like::Like;
 pub use patch::{Edit, Operation, Patch, PatchByFilter, PatchGroup, Salt};
 pub use query::{
-    Answer, Hit, Include, Profile, Query, QueryTerm, Ranking, Rise, Rrf, Search, Side, TextQuery, Weights,
+    Answer, CutoffChange, Hit, Include, Profile, Query, QueryTerm, Ranking, RankingKind, Rrf, Search,
+    TextQuery, Weights,
 };
 pub use rank::{RankKey, Score};
 pub use related::Related;
 pub use report::{
-    Expandable, Expansion, Figures, GroupCounts, Members, Partition, Report, Reported, SegmentFamilies,
+    Expandable, Expansion, FamilySet, Figures, GroupCounts, Partition, Report, ReportResult, SegmentFamilies,
     ShardTerms, Split, Subject, TermCounts, TermReport, TermShare, TermTable,
 };
-pub use scan::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
 pub use schema::{AttributeKind, Metric, Schema};
 pub use scope::{ErasedScope, Scope};
+pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery, Statistics};
 pub use sort::{Sort, SortKey};
 pub use stated::StatedStatistics;
-pub use tally::{Matching, Selection, Tally, TallyColumn, TallyQuery, TallySource};
+pub use tally::{Matching, Tally, TallyColumn, TallyQuery, TallySelection, TallySource};
 pub use value::Value;
 pub use version::{Version, VersionRange};

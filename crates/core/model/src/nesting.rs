@@ -27,7 +27,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn all_that_can_be_admitted_decodes_and_a_bottomless_filter_does_not() {
+    fn all_that_can_be_validated_decodes_and_a_bottomless_filter_does_not() {
         let deepest = Match::parse(&format!("{}a", "NOT ".repeat(Match::MAX_DEPTH - 1))).unwrap();
         let filter = (1..Filter::MAX_DEPTH).fold(Filter::Match(deepest), |it, _| Filter::Not(Box::new(it)));
         let bytes = tideline_codec::encode(&filter);

@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::admit::within_limits;
-use crate::admit_filter::unfit;
+use crate::validate::within_limits;
+use crate::validate_filter::unfit;
 use crate::{AttributeKind, Change, Digest, DocId, Error, Result, Schema, Search, Value};
 
 /// An edit of the version of `id` that is current at the write's number. Without one it does nothing.
@@ -217,21 +217,21 @@ fn amend(list: &mut Vec<String>, held: &mut BTreeSet<String>, remove: &[String],
 
 impl Schema {
     /// The edit with its values typed. An error's message begins with the field at fault, such as `set`.
-    pub fn admit_edit(&self, edit: &Edit) -> Result<Edit> {
-        let admit = |(name, operation): (&str, &Arc<Operation>)| {
+    pub fn validate_edit(&self, edit: &Edit) -> Result<Edit> {
+        let validate = |(name, operation): (&str, &Arc<Operation>)| {
             let field = match &**operation {
                 Operation::Set(_) => "set",
                 Operation::Unset => "unset",
                 Operation::Amend { add, .. } if add.is_empty() => "remove",
                 Operation::Amend { .. } => "add",
             };
-            let admitted = self.admit_operation(name, operation).map_err(|error| error.within(field))?;
-            Ok((name.to_owned(), admitted))
+            let validated = self.validate_operation(name, operation).map_err(|error| error.within(field))?;
+            Ok((name.to_owned(), validated))
         };
-        edit.operations().map(admit).collect::<Result<_>>().map(Edit::new)
+        edit.operations().map(validate).collect::<Result<_>>().map(Edit::new)
     }
 
-    fn admit_operation(&self, name: &str, operation: &Operation) -> Result<Operation> {
+    fn validate_operation(&self, name: &str, operation: &Operation) -> Result<Operation> {
         let kind = self.kind_of(name)?;
         if kind == AttributeKind::Text {
             return Err(unfit(name, kind, "can't be patched; upsert the document"));
@@ -244,7 +244,7 @@ impl Schema {
         }
         match operation {
             Operation::Set(value) => {
-                Ok(self.admit_value(name, value.clone())?.map_or(Operation::Unset, Operation::Set))
+                Ok(self.validate_value(name, value.clone())?.map_or(Operation::Unset, Operation::Set))
             }
             Operation::Unset => Ok(Operation::Unset),
             Operation::Amend { .. } if kind != AttributeKind::Keywords => {
@@ -260,21 +260,21 @@ impl Schema {
 }
 
 /// Admits the edits of a write's patches. A run of patches that share an edit still shares it afterwards.
-pub(crate) struct EditAdmission<'a> {
+pub(crate) struct EditValidator<'a> {
     schema: &'a Schema,
     /// The last edit, as it came and as it was admitted.
     last: Option<(Arc<Edit>, Arc<Edit>)>,
 }
 
-impl<'a> EditAdmission<'a> {
+impl<'a> EditValidator<'a> {
     pub fn new(schema: &'a Schema) -> Self {
         Self { schema, last: None }
     }
 
-    pub fn admit(&mut self, edit: &mut Arc<Edit>) -> Result<()> {
+    pub fn validate(&mut self, edit: &mut Arc<Edit>) -> Result<()> {
         let last = match self.last.take().filter(|(given, _)| Arc::ptr_eq(given, edit) || given == edit) {
             Some(last) => last,
-            None => (edit.clone(), Arc::new(self.schema.admit_edit(edit)?)),
+            None => (edit.clone(), Arc::new(self.schema.validate_edit(edit)?)),
         };
         *edit = self.last.insert(last).1.clone();
         Ok(())

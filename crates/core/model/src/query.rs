@@ -118,12 +118,12 @@ impl TextQuery {
 }
 
 impl Ranking {
-    pub fn side(&self) -> Side {
+    pub fn side(&self) -> RankingKind {
         match self {
-            Ranking::Listing | Ranking::Sorted(_) => Side::Listing,
-            Ranking::Text(_) => Side::Text,
-            Ranking::Vector(_) => Side::Vector,
-            Ranking::Sum { .. } => Side::Sum,
+            Ranking::Listing | Ranking::Sorted(_) => RankingKind::Listing,
+            Ranking::Text(_) => RankingKind::Text,
+            Ranking::Vector(_) => RankingKind::Vector,
+            Ranking::Sum { .. } => RankingKind::Sum,
         }
     }
 
@@ -201,25 +201,25 @@ pub struct Profile {
     /// Shards asked of another replica.
     pub failovers: u32,
     /// Each cutoff that the coordinator came to, and last the k-th hit's score.
-    pub cutoffs: Vec<Rise>,
+    pub cutoffs: Vec<CutoffChange>,
     /// Milliseconds in each phase and queue, by name.
     #[serde(default)]
     pub ms: std::collections::BTreeMap<String, f32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Rise {
+pub struct CutoffChange {
     /// Since the search began.
     pub ms: f32,
     pub score: f32,
     pub hits_received: u64,
-    pub side: Side,
+    pub side: RankingKind,
 }
 
 /// The kind of a [`Ranking`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Side {
+pub enum RankingKind {
     Listing,
     Text,
     Vector,

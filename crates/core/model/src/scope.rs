@@ -56,7 +56,7 @@ impl Schema {
             .then_some((name, kind))
     }
 
-    pub fn admit_scope(&self, scope: Option<Scope>) -> Result<Option<Scope>> {
+    pub fn validate_scope(&self, scope: Option<Scope>) -> Result<Option<Scope>> {
         let Some(Scope { value, .. }) = scope else { return Ok(None) };
         let (attribute, kind) = self.scoped_by().ok_or_else(|| {
             Error::invalid(

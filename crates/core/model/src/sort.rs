@@ -18,8 +18,8 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::admit::within_limits;
-use crate::admit_filter::unfit;
+use crate::validate::within_limits;
+use crate::validate_filter::unfit;
 use crate::{AttributeKind, DocId, Error, RankKey, Result, Schema, Score, Value};
 
 const SAMPLE_BYTES: usize = 32;
@@ -114,21 +114,21 @@ fn malformed() -> Error {
 
 impl Schema {
     /// Checks a sort, and returns the `sort` of the search's `after` with its type.
-    pub(crate) fn admit_sort(&self, sort: &Sort, after: Option<Value>) -> Result<Option<Value>> {
+    pub(crate) fn validate_sort(&self, sort: &Sort, after: Option<Value>) -> Result<Option<Value>> {
         let attribute = match sort {
             Sort::By { attribute, .. } => attribute,
-            Sort::Sample(seed) => return admit_sample(seed, after),
+            Sort::Sample(seed) => return validate_sample(seed, after),
         };
         let kind = self.kind_of(attribute).map_err(|error| error.within("sort.by"))?;
         if matches!(kind, AttributeKind::Keywords | AttributeKind::Text) {
             return Err(unfit(attribute, kind, "have no order").within("sort.by"));
         }
         let Some(after) = after else { return Ok(None) };
-        self.admit_value(attribute, after).map_err(|error| error.within("after.sort"))
+        self.validate_value(attribute, after).map_err(|error| error.within("after.sort"))
     }
 }
 
-fn admit_sample(seed: &str, after: Option<Value>) -> Result<Option<Value>> {
+fn validate_sample(seed: &str, after: Option<Value>) -> Result<Option<Value>> {
     within_limits("sort.sample: its length in bytes", seed.len(), 0, Sort::MAX_SEED_BYTES)?;
     let is_digit = |byte: u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
     match &after {

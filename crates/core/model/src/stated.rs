@@ -30,7 +30,7 @@ impl StatedStatistics {
     }
 
     /// Whether these can be the statistics of `remaining`'s documents and `purged` unknown others.
-    pub fn could_leave(&self, remaining: &Statistics, purged: u64) -> bool {
+    pub fn is_consistent_with(&self, remaining: &Statistics, purged: u64) -> bool {
         let fits = |(stated, &left): (&Option<u64>, &u64)| {
             stated.is_none_or(|all| (left..=left + purged).contains(&all))
         };

@@ -27,7 +27,7 @@ pub struct TallyColumn {
     pub source: TallySource,
     /// For dates, which are then counted under the keywords that name their periods.
     pub period: Option<Period>,
-    pub selection: Selection,
+    pub selection: TallySelection,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,7 +40,7 @@ pub enum TallySource {
 
 /// Which of a shard's values it sends. It never sends one that no counted document holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Selection {
+pub enum TallySelection {
     /// The first keys above `key`: at least one, and at most `limit`.
     After { key: Vec<u8>, limit: u32 },
     /// At most so many of those with the highest counts.
@@ -59,10 +59,10 @@ pub struct Tally {
 
 impl Tally {
     /// A page that stops before it has passed its start would be asked for again without end.
-    pub fn makes_progress(&self, asked: &Selection) -> bool {
+    pub fn makes_progress(&self, asked: &TallySelection) -> bool {
         match asked {
-            Selection::After { key, .. } => self.withheld == 0 || self.counts.last_key() > Some(key),
-            Selection::Commonest(_) | Selection::Only(_) => true,
+            TallySelection::After { key, .. } => self.withheld == 0 || self.counts.last_key() > Some(key),
+            TallySelection::Commonest(_) | TallySelection::Only(_) => true,
         }
     }
 }

@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::admit::within_limits;
+use crate::validate::within_limits;
 use crate::{AttributeKind, Date, Error, ErrorCode, Result, Schema};
 
 /// JSON can't tell a keyword from a date or a text, so every string arrives as a `Keyword`, and
-/// [`Schema::admit_value`] gives it the type of its attribute.
+/// [`Schema::validate_value`] gives it the type of its attribute.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Value {
     Keyword(String),
@@ -115,19 +115,19 @@ impl Value {
 }
 
 impl Error {
-    /// For values beyond [`Value::MAX_RETURNED_BYTES`]. `knob` is the field that says how many are wanted.
-    pub fn too_many_values(knob: &str) -> Self {
+    /// For values beyond [`Value::MAX_RETURNED_BYTES`]. `field` is the field that says how many are wanted.
+    pub fn too_many_values(field: &str) -> Self {
         let mib = Value::MAX_RETURNED_BYTES >> 20;
         Self::new(
             ErrorCode::TooLarge,
-            format!("the values to return take over {mib} MiB; make `{knob}` smaller"),
+            format!("the values to return take over {mib} MiB; make `{field}` smaller"),
         )
     }
 }
 
 impl Schema {
     /// The value as the attribute `name` holds it. An empty list is no value.
-    pub fn admit_value(&self, name: &str, value: Value) -> Result<Option<Value>> {
+    pub fn validate_value(&self, name: &str, value: Value) -> Result<Option<Value>> {
         let value = match (self.kind_of(name)?, value) {
             (AttributeKind::Date, Value::Keyword(text)) => {
                 Value::Date(Date::parse(&text).map_err(|error| error.within(format_args!("{name:?}")))?)

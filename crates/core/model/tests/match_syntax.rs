@@ -93,7 +93,7 @@ fn what_could_be_misread_is_refused_with_a_position_and_a_way_to_write_it() {
 
 #[test]
 fn an_attribute_that_is_not_text_is_refused_at_its_position() {
-    let error = Match::parse("é OR subject:spam").unwrap().admit(&Schema::default()).unwrap_err();
+    let error = Match::parse("é OR subject:spam").unwrap().validate(&Schema::default()).unwrap_err();
     assert!(error.message.starts_with("at position 6: "), "{error}");
 }
 

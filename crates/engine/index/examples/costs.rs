@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 use tideline_corpus::Corpus;
-use tideline_index::{Settings, Shard, View, prepare};
+use tideline_index::{Settings, ShardStore, View, prepare};
 use tideline_model::{Change, Filter, Snapshot, TextQuery, Value};
 use tideline_runtime::{Disk, RealDisk};
 
@@ -25,7 +25,7 @@ const SCATTER: u64 = 15_485_863;
 struct Bench {
     corpus: Corpus,
     disk: Arc<dyn Disk>,
-    shard: Shard,
+    shard: ShardStore,
     raw_bytes: u64,
 }
 
@@ -34,7 +34,7 @@ fn main() {
     let folder = tempfile::tempdir().unwrap();
     let corpus = Corpus::new(tideline_corpus::Settings { documents, ..Default::default() });
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(folder.path().into()).unwrap());
-    let shard = Shard::open(disk.clone(), "shard", corpus.schema(), Settings::default()).unwrap();
+    let shard = ShardStore::open(disk.clone(), "shard", corpus.schema(), Settings::default()).unwrap();
     let mut bench = Bench { corpus, disk, shard, raw_bytes: 0 };
 
     bench.load("load", 0..documents, BATCH);
@@ -77,7 +77,8 @@ impl Bench {
         self.shard.checkpoint().unwrap();
         self.shard.close();
         let (before, schema) = (heap_bytes(), self.corpus.schema());
-        let (shard, time) = timed(|| Shard::open(self.disk.clone(), "shard", schema, Settings::default()));
+        let (shard, time) =
+            timed(|| ShardStore::open(self.disk.clone(), "shard", schema, Settings::default()));
         let heap = (heap_bytes() - before) / self.corpus.settings().documents;
         self.shard = shard.unwrap();
         let stored: u64 = self.shard.export().listing().files.iter().map(|file| file.length).sum();

@@ -8,8 +8,8 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tideline_corpus::{Corpus, Dice, Settings};
-use tideline_index::{Shard, prepare};
+use tideline_corpus::{Corpus, SeededRng, Settings};
+use tideline_index::{ShardStore, prepare};
 use tideline_kernels::{Isa, LINE_BYTES};
 use tideline_model::{Result, Snapshot};
 use tideline_runtime::{Disk, RealDisk};
@@ -23,10 +23,12 @@ fn main() -> Result<()> {
     let documents = argument(2).parse().expect("a number");
     let corpus = Corpus::new(Settings { documents, words: 1, ..Settings::default() });
     let (disk, schema) = (Arc::new(RealDisk::open(argument(1).into()).expect("a folder")), corpus.schema());
-    let shard = Shard::open(disk.clone(), "shard", schema.clone(), Default::default())?;
+    let shard = ShardStore::open(disk.clone(), "shard", schema.clone(), Default::default())?;
     if shard.applied() == Snapshot(0) {
-        shard
-            .apply(Snapshot(1), prepare(&schema, &schema.admit_write(corpus.write(0..documents))?.changes))?;
+        shard.apply(
+            Snapshot(1),
+            prepare(&schema, &schema.validate_write(corpus.write(0..documents))?.changes),
+        )?;
         shard.checkpoint()?;
     }
     let name = disk.list("shard").expect("just opened").into_iter().find(|name| name.ends_with(".segment"));
@@ -34,10 +36,10 @@ fn main() -> Result<()> {
     let (view, query) = (shard.view(Snapshot(1)), vec![0.5; corpus.settings().dimensions as usize]);
     let segment = &view.segments()?[0];
     let ways: Vec<_> = Isa::available().map(Some).chain([None]).collect();
-    let (mut times, mut dice) = (vec![Vec::new(); ways.len()], Dice::new(&[0]));
+    let (mut times, mut rng) = (vec![Vec::new(); ways.len()], SeededRng::new(&[0]));
     for _ in 0..ROUNDS {
         for (way, times) in ways.iter().zip(&mut times) {
-            let ordinals: Vec<u32> = (0..segment.rows()).filter(|_| dice.percent(1)).collect();
+            let ordinals: Vec<u32> = (0..segment.rows()).filter(|_| rng.percent(1)).collect();
             let start = Instant::now();
             match way {
                 Some(isa) => drop(segment.dots(*isa, &query, &ordinals)?),

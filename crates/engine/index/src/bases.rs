@@ -13,7 +13,7 @@ use tideline_kernels::Isa;
 use tideline_model::{Digest, Result};
 use tideline_vectors::Basis;
 
-use crate::Shard;
+use crate::ShardStore;
 use crate::segment::{Segment, Source, Vectors};
 
 /// Vectors on which bases are compared, and on which one is fitted.
@@ -64,7 +64,7 @@ pub(crate) fn intern(basis: Arc<Basis>) -> Arc<Basis> {
     shared
 }
 
-impl Shard {
+impl ShardStore {
     /// Chooses bases together with the other shards that were given `bases`, which are of one collection.
     pub fn sharing(self, bases: Arc<Bases>) -> Self {
         Self { bases, ..self }

@@ -6,21 +6,21 @@ use bytes::Bytes;
 use tideline_model::{Digest, Error, ErrorCode, Result};
 use tideline_runtime::{Disk, File};
 
-use crate::folder::{Folder, Listing, PART, SEGMENT, SegmentFile, unwritable};
+use crate::folder::{FileListing, Folder, PART, SEGMENT, SegmentFile, unwritable};
 use crate::scrub::FileCheck;
 
 /// A file is synced and read back in steps of this size. All at once, that would leave the link idle.
 const CHECK_BYTES: u64 = 8 << 20;
 
 /// A shard's last checkpoint. Its files stay readable, and take room, whatever merges do meanwhile.
-pub struct Export {
-    pub(crate) listing: Listing,
+pub struct CheckpointExport {
+    pub(crate) listing: FileListing,
     /// In the listing's order.
     pub(crate) contents: Vec<Bytes>,
 }
 
-impl Export {
-    pub fn listing(&self) -> &Listing {
+impl CheckpointExport {
+    pub fn listing(&self) -> &FileListing {
         &self.listing
     }
 
@@ -37,21 +37,21 @@ impl Export {
 }
 
 /// Replaces a folder's shard with a peer's checkpoint. Until `install` succeeds the folder opens as
-/// it did before. A [`Shard`](crate::Shard) that uses the folder must be closed first.
-pub struct Import {
+/// it did before. A [`ShardStore`](crate::Shard) that uses the folder must be closed first.
+pub struct CheckpointImport {
     folder: Folder,
-    listing: Listing,
+    listing: FileListing,
     /// The files that are not yet verified, with how many bytes of each are here. The last is next.
     missing: Vec<(SegmentFile, u64)>,
     appending: Option<(Box<dyn File>, FileCheck)>,
     arrivals: Vec<(String, SegmentFile)>,
 }
 
-impl Import {
+impl CheckpointImport {
     /// Keeps the listed files that the folder has intact, and what an interrupted import fetched.
-    pub fn begin(disk: Arc<dyn Disk>, folder: &str, listing: Listing) -> Result<Self> {
+    pub fn begin(disk: Arc<dyn Disk>, folder: &str, listing: FileListing) -> Result<Self> {
         let folder = Folder::new(disk, folder);
-        folder.sweep(|name| name.ends_with(PART) && !listing.names(name, PART));
+        folder.remove_where(|name| name.ends_with(PART) && !listing.names(name, PART));
         let mut missing = Vec::new();
         for &file in listing.files.iter().rev() {
             if FileCheck::new(file).finish(&*folder.disk, &folder.path_of(&file.name(SEGMENT))).is_ok() {
@@ -66,7 +66,7 @@ impl Import {
     }
 
     /// What an import of `listing` would have to write, judging the files that are here by their lengths alone.
-    pub fn bytes_to_fetch(disk: Arc<dyn Disk>, folder: &str, listing: &Listing) -> u64 {
+    pub fn bytes_to_fetch(disk: Arc<dyn Disk>, folder: &str, listing: &FileListing) -> u64 {
         let folder = Folder::new(disk, folder);
         let length = |name: String| folder.disk.length(&folder.path_of(&name)).unwrap_or(0);
         let present = |file: &SegmentFile| length(file.name(SEGMENT)).max(length(file.name(PART)));
@@ -75,12 +75,12 @@ impl Import {
 
     /// Frees what interrupted imports have fetched.
     pub fn abandon(disk: Arc<dyn Disk>, folder: &str) {
-        Folder::new(disk, folder).sweep(|name| name.ends_with(PART));
+        Folder::new(disk, folder).remove_where(|name| name.ends_with(PART));
     }
 
     /// Makes the folder an empty shard, for a disk that can't hold the old files beside the new.
     pub fn discard_old_files(disk: Arc<dyn Disk>, folder: &str) -> Result<()> {
-        Folder::new(disk, folder).commit(&Listing::default(), &[])
+        Folder::new(disk, folder).commit(&FileListing::default(), &[])
     }
 
     /// The file and offset to fetch next, or `None` when it is time to install.

@@ -3,24 +3,24 @@
 use std::ops::{Bound, Range};
 
 use tideline_model::{Counts, Filter, Like, Result, Value};
-use tideline_postings::{DocSet, Marks, Pace};
+use tideline_postings::{DocSet, DocSetBuilder, Pacer};
 
 use crate::SegmentView;
 use crate::segment::Column;
 use crate::values::Layer;
 
-/// To test one keyword against a pattern, as [`Pace::spend`] counts it.
+/// To test one keyword against a pattern, as [`Pacer::spend`] counts it.
 const LIKE_EFFORT: usize = 100;
 /// Above one holder in this many rows, a bitset over all rows is filled sooner than tight bounds are found.
 const DENSE: usize = 16;
 
-pub(crate) struct Sieve<'a> {
+pub(crate) struct AttributeFilter<'a> {
     pub view: &'a SegmentView,
 }
 
-impl Sieve<'_> {
+impl AttributeFilter<'_> {
     /// The members of `within` that pass.
-    pub async fn passing(&self, filter: &Filter, within: &DocSet, pace: &mut Pace) -> Result<DocSet> {
+    pub async fn passing(&self, filter: &Filter, within: &DocSet, pace: &mut Pacer) -> Result<DocSet> {
         match filter {
             Filter::In { attribute, values } if attribute == Filter::ID => Ok(self.with_ids(values, within)),
             Filter::In { attribute, values }
@@ -81,15 +81,15 @@ impl Sieve<'_> {
         Ok(all)
     }
 
-    async fn like(&self, attribute: &str, like: &Like, within: &DocSet, pace: &mut Pace) -> Result<DocSet> {
+    async fn like(&self, attribute: &str, like: &Like, within: &DocSet, pace: &mut Pacer) -> Result<DocSet> {
         if attribute == Filter::ID {
             let fits = |&ordinal: &u32| like.fits(self.view.id(ordinal));
-            return Ok(those_that(within.iter(), fits, pace).await.into_iter().collect());
+            return Ok(filter_in_steps(within.iter(), fits, pace).await.into_iter().collect());
         }
         let mut all = DocSet::default();
         for layer in self.view.layers(attribute, within)? {
             let fits = |&place: &usize| layer.column.keyword(place).is_some_and(|word| like.fits(word));
-            let places = those_that(layer.column.places(), fits, pace).await;
+            let places = filter_in_steps(layer.column.places(), fits, pace).await;
             all = all.or(&holders(&layer, one_by_one(places)));
         }
         Ok(all)
@@ -132,7 +132,11 @@ pub(crate) fn places_within(
     start..end.max(start)
 }
 
-async fn those_that<T>(items: impl Iterator<Item = T>, fits: impl Fn(&T) -> bool, pace: &mut Pace) -> Vec<T> {
+async fn filter_in_steps<T>(
+    items: impl Iterator<Item = T>,
+    fits: impl Fn(&T) -> bool,
+    pace: &mut Pacer,
+) -> Vec<T> {
     let mut fitting = Vec::new();
     for item in items {
         fitting.extend(Some(item).filter(&fits));
@@ -175,9 +179,9 @@ fn holders(Layer { column, documents }: &Layer, ranges: Vec<Range<usize>>) -> Do
 
 /// It costs by the bounds of `within`, however few the holders are.
 fn marked<'a>(lists: impl Iterator<Item = &'a [u32]>, within: &DocSet) -> DocSet {
-    let mut marks = Marks::new(within.bounds());
-    lists.for_each(|list| marks.set_all(list));
-    marks.into_subset_of(within)
+    let mut builder = DocSetBuilder::new(within.bounds());
+    lists.for_each(|list| builder.set_all(list));
+    builder.into_subset_of(within)
 }
 
 /// True for a value of `cluster_by`, which then needs no bitset.

@@ -1,7 +1,7 @@
 //! A shard's folder, and the one step that changes what it durably holds.
 //!
 //! ```text
-//! manifest           "TLMF", version (u32), a stored `Listing`, CRC-32 of all that; little-endian
+//! manifest           "TLMF", version (u32), a stored `FileListing`, CRC-32 of all that; little-endian
 //! <digest>.segment   named by the BLAKE3 hash of its bytes
 //! <count>.draft      a segment that is being written
 //! <digest>.part      a segment that is being copied from a peer
@@ -27,7 +27,7 @@ pub(crate) const PART: &str = ".part";
 
 /// The files that together hold exactly the changes numbered up to `durable`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing {
+pub struct FileListing {
     pub durable: Snapshot,
     pub files: Vec<SegmentFile>,
 }
@@ -44,11 +44,11 @@ impl SegmentFile {
     }
 }
 
-impl Stored for Listing {
+impl Stored for FileListing {
     type V1 = v1::data::Listing;
 }
 
-impl Listing {
+impl FileListing {
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.length).sum()
     }
@@ -87,15 +87,15 @@ impl Folder {
 
     /// What the folder durably holds. Without a manifest that is nothing, unless segments show
     /// that there once was one.
-    pub fn listing(&self) -> Result<Listing> {
+    pub fn listing(&self) -> Result<FileListing> {
         let path = self.path_of(MANIFEST);
         if let Some(bytes) = self.disk.read(&path).map_err(unreadable(&path))? {
-            return Listing::decode(&bytes).map_err(|error| error.within(path));
+            return FileListing::decode(&bytes).map_err(|error| error.within(path));
         }
         let names = self.disk.list(&self.path).map_err(unreadable(&self.path))?;
         match names.iter().any(|name| name.ends_with(SEGMENT)) {
             true => Err(Error::corrupt("missing").within(path)),
-            false => Ok(Listing::default()),
+            false => Ok(FileListing::default()),
         }
     }
 
@@ -103,17 +103,17 @@ impl Folder {
     /// removes the segments that it omits. One call at a time.
     ///
     /// After a failure or a crash the manifest is the old one or the new, and both are whole.
-    pub fn commit(&self, listing: &Listing, arrivals: &[(String, SegmentFile)]) -> Result<()> {
+    pub fn commit(&self, listing: &FileListing, arrivals: &[(String, SegmentFile)]) -> Result<()> {
         self.replace_manifest(listing, arrivals).map_err(unwritable(&self.path))?;
-        self.sweep(|name| name.ends_with(SEGMENT) && !listing.names(name, SEGMENT));
+        self.remove_where(|name| name.ends_with(SEGMENT) && !listing.names(name, SEGMENT));
         Ok(())
     }
 
-    fn replace_manifest(&self, listing: &Listing, arrivals: &[(String, SegmentFile)]) -> io::Result<()> {
+    fn replace_manifest(&self, listing: &FileListing, arrivals: &[(String, SegmentFile)]) -> io::Result<()> {
         let (manifest, next) = (self.path_of(MANIFEST), self.path_of(NEXT_MANIFEST));
         if self.disk.length(&manifest).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
             // Otherwise a crash below would leave segments that look as if they had lost theirs.
-            self.disk.replace(&manifest, &Listing::default().encode())?;
+            self.disk.replace(&manifest, &FileListing::default().encode())?;
         }
         // First the step that needs room: if the disk is full, the arrivals are still only drafts.
         let mut file = self.disk.create(&next)?;
@@ -128,16 +128,16 @@ impl Folder {
     }
 
     /// Removes what a crash left behind. A copy in progress stays, so that it can be resumed.
-    pub fn tidy(&self, listing: &Listing) {
-        self.sweep(|name| name.ends_with(DRAFT));
+    pub fn remove_leftovers(&self, listing: &FileListing) {
+        self.remove_where(|name| name.ends_with(DRAFT));
         // If this fails they only waste room, until a commit or an erasure removes them.
-        if let Err(error) = self.remove_strays(listing) {
+        if let Err(error) = self.remove_orphans(listing) {
             tracing::warn!(%error, "cannot remove segments that are no longer needed");
         }
     }
 
     /// Removes the segments that are neither in the manifest nor `in_use`. No commit may be under way.
-    pub fn remove_strays(&self, in_use: &Listing) -> Result<()> {
+    pub fn remove_orphans(&self, in_use: &FileListing) -> Result<()> {
         let (saved, mut names) =
             (self.listing()?, self.disk.list(&self.path).map_err(unwritable(&self.path))?);
         names.retain(|name| {
@@ -155,7 +155,7 @@ impl Folder {
     }
 
     /// A file that cannot be removed only wastes room until the next sweep.
-    pub fn sweep(&self, is_waste: impl Fn(&str) -> bool) {
+    pub fn remove_where(&self, is_waste: impl Fn(&str) -> bool) {
         match self.disk.list(&self.path) {
             Ok(names) => {
                 names.iter().filter(|name| is_waste(name)).for_each(|name| self.discard(&self.path_of(name)))

@@ -148,13 +148,13 @@ impl Removals {
         }
         let set = visible.set.within(run.clone());
         let length = |ordinal: u32| u64::from(rows.lengths[ordinal as usize]);
-        let afresh = || Ok(set.iter().map(length).sum());
+        let from_scratch = || Ok(set.iter().map(length).sum());
         let tokens = match visible.removals.filter(|_| run.len() >= common as usize) {
-            None => afresh()?,
+            None => from_scratch()?,
             Some(seen) => {
                 let sum = Sum { start: run.start, end: run.end, term: None };
                 let among = |ordinals: &[u32]| Ok(ordinals.iter().copied().map(length).sum());
-                self.sum_after(seen, sum, None, run.len(), among, afresh)?
+                self.sum_after(seen, sum, None, run.len(), among, from_scratch)?
             }
         };
         Ok(Visible { documents: set.len(), set, tokens, ordinals: run, ..visible })
@@ -173,14 +173,14 @@ impl Removals {
         };
         let sum = Sum { start, end, term: term.identity() };
         let among = |ordinals: &[u32]| term.holding_among(ordinals).map(u64::from);
-        let afresh = || term.holding_in(&visible.set).map(u64::from);
+        let from_scratch = || term.holding_in(&visible.set).map(u64::from);
         let most_probes = (all as usize / POSTINGS_PER_PROBE).max(1);
-        Ok(self.sum_after(seen, sum, Some(all.into()), most_probes, among, afresh)? as u32)
+        Ok(self.sum_after(seen, sum, Some(all.into()), most_probes, among, from_scratch)? as u32)
     }
 
     /// What `sum` comes to after `seen` entries of the log, if it was `at_first` before any. `among` gives
     /// the share of some ordinals, which ascend. If more than `most_probes` would be needed, it is worked
-    /// out `afresh`.
+    /// out `from_scratch`.
     fn sum_after(
         &self,
         seen: usize,
@@ -188,7 +188,7 @@ impl Removals {
         at_first: Option<u64>,
         most_probes: usize,
         among: impl Fn(&[u32]) -> Result<u64>,
-        afresh: impl Fn() -> Result<u64>,
+        from_scratch: impl Fn() -> Result<u64>,
     ) -> Result<u64> {
         let (known, between) = {
             let log = self.0.lock();
@@ -196,7 +196,7 @@ impl Removals {
             (known, known.and_then(|(known_at, _)| log.removed_between(known_at, seen, sum, most_probes)))
         };
         let value = match known.zip(between) {
-            None => afresh()?,
+            None => from_scratch()?,
             Some(((_, known), ordinals)) if ordinals.is_empty() => known,
             Some(((known_at, known), mut ordinals)) => {
                 ordinals.sort_unstable();

@@ -1,9 +1,9 @@
 //! One shard's storage: every change ever made to it, searchable at every snapshot.
 //!
-//! A write is [`prepare`]d into a small segment in memory and made visible by [`Shard::apply`].
-//! [`Shard::checkpoint`] moves what is in memory to one file, and [`Shard::merge_once`] joins files.
+//! A write is [`prepare`]d into a small segment in memory and made visible by [`ShardStore::apply`].
+//! [`ShardStore::checkpoint`] moves what is in memory to one file, and [`ShardStore::merge_once`] joins files.
 //! There is no write-ahead log: after a restart the caller applies again whatever came after
-//! [`Shard::durable`]. Everything is synchronous, and nothing here starts a thread.
+//! [`ShardStore::durable`]. Everything is synchronous, and nothing here starts a thread.
 //!
 //! Segments hold only changes and their numbers. That a version was removed follows from the next
 //! change to its id, so it is worked out when the shard opens and no file is ever amended. The same goes
@@ -17,7 +17,7 @@
 //! | codes, terms and long lists of a segment with live documents | on the heap | as it is read, at open |
 //! | those of a segment with none | on the heap while old snapshots use them | as it is read |
 //! | f32 vectors, stored text, short lists, positions | mapped | each row or page, on each read |
-//! | every byte of every file | | by [`Shard::scrub`] and by [`Import`], past the page cache |
+//! | every byte of every file | | by [`ShardStore::scrub`] and by [`CheckpointImport`], past the page cache |
 //!
 //! What is checked is always a copy, never the map; for a vector that is scored, a copy in registers.
 //! So damage to a file cannot change an answer, whenever it happens. A file that is cut short or
@@ -26,10 +26,10 @@
 
 mod bases;
 mod copy;
+mod cost;
 mod filter;
 mod folder;
 mod history;
-mod needs;
 mod patched;
 mod policy;
 mod purge;
@@ -46,13 +46,13 @@ mod values;
 mod view;
 
 pub use bases::Bases;
-pub use copy::{Export, Import};
-pub use folder::{Listing, SegmentFile};
-pub use needs::{Needs, memory_to_prepare};
+pub use copy::{CheckpointExport, CheckpointImport};
+pub use cost::{RewriteCost, memory_to_prepare};
+pub use folder::{FileListing, SegmentFile};
 pub use report::{TermCounter, TermHits};
-pub use segment::{CommittedWrite, Prepared, prepare};
+pub use segment::{CommittedWrite, PreparedWrite, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
-pub use shard::Shard;
+pub use shard::ShardStore;
 pub use sorted::SortedPage;
 pub use view::{SegmentView, View};

@@ -12,9 +12,9 @@ use tideline_vectors::Basis;
 
 use crate::folder::{DRAFT, PART};
 use crate::policy::{self, Size};
-use crate::segment::{Draft, Memory, Merge, Segment, Source, Vectors, check_open};
+use crate::segment::{FileSink, MemorySink, Merge, Segment, Source, Vectors, check_open};
 use crate::shard::State;
-use crate::{Needs, Shard};
+use crate::{RewriteCost, ShardStore};
 
 /// A new segment and where its documents came from.
 struct Output {
@@ -25,13 +25,13 @@ struct Output {
 }
 
 /// Keeps other rewrites off its segments, and removes its drafts if it ends before they are committed.
-struct Claim<'a> {
-    shard: &'a Shard,
+struct RewriteGuard<'a> {
+    shard: &'a ShardStore,
     segments: Vec<Arc<Segment>>,
     drafts: Vec<String>,
 }
 
-impl Shard {
+impl ShardStore {
     /// Saves all that is applied and returns the new [`Self::durable`]. After `disk_full` nothing is
     /// lost, and it may be called again.
     pub fn checkpoint(&self) -> Result<Snapshot> {
@@ -51,7 +51,7 @@ impl Shard {
             outputs.push(claim.write(inputs, sources(inputs).collect(), &[], Self::known_basis)?);
         }
         claim.commit(outputs, state.applied)?;
-        self.folder.sweep(|name| name.ends_with(PART));
+        self.folder.remove_where(|name| name.ends_with(PART));
         self.release_idle_history();
         self.fold_patches()?;
         Ok(state.applied)
@@ -64,7 +64,7 @@ impl Shard {
     }
 
     /// Likewise, but it first asks `reserve` for what it needs, and holds the reservation until it ends.
-    pub fn merge_once_within<R>(&self, reserve: impl FnOnce(Needs) -> Result<R>) -> Result<bool> {
+    pub fn merge_once_within<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<bool> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let mut claim = self.claim(true, |sizes| policy::files_to_merge(sizes, &self.settings));
@@ -76,7 +76,7 @@ impl Shard {
                 return Ok(false);
             }
         }
-        let _reservation = reserve(Needs::to_rewrite(&claim.segments))?;
+        let _reservation = reserve(RewriteCost::to_rewrite(&claim.segments))?;
         let inputs = claim.segments.clone();
         let live: Vec<DocSet> = inputs.iter().map(|input| input.removals.live()).collect();
         let (present, past) =
@@ -104,11 +104,11 @@ impl Shard {
     }
 
     /// A crash or a failed commit can leave files that no rewrite would reach.
-    pub(crate) fn remove_strays(&self) -> Result<()> {
+    pub(crate) fn remove_orphans(&self) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let _committing = self.committing.lock();
-        self.folder.remove_strays(&self.state().listing())
+        self.folder.remove_orphans(&self.state().listing())
     }
 
     /// The caller holds `changing`.
@@ -120,30 +120,30 @@ impl Shard {
                 break;
             }
             let merge = Merge::new(&self.schema, inputs, sources(inputs).collect(), &self.closed);
-            let output = Output::new(merge.write(Memory::default())?, inputs, &merge);
+            let output = Output::new(merge.write(MemorySink::default())?, inputs, &merge);
             self.swap(inputs, vec![output], Snapshot::default());
         }
         Ok(())
     }
 
     /// Offers `choose` the unclaimed segments that are on disk, or those that are not.
-    fn claim(&self, on_disk: bool, choose: impl FnOnce(&[Size]) -> Vec<usize>) -> Claim<'_> {
+    fn claim(&self, on_disk: bool, choose: impl FnOnce(&[Size]) -> Vec<usize>) -> RewriteGuard<'_> {
         let mut claimed = self.claimed.lock();
         let all = self.state().segments;
         let free = all.iter().filter(|it| it.file.is_some() == on_disk && !is_among(it, &claimed));
         let (free, sizes): (Vec<_>, Vec<_>) = free.map(|segment| (segment, size(segment))).unzip();
         let segments: Vec<_> = choose(&sizes).into_iter().map(|place| free[place].clone()).collect();
         claimed.extend_from_slice(&segments);
-        Claim { shard: self, segments, drafts: Vec::new() }
+        RewriteGuard { shard: self, segments, drafts: Vec::new() }
     }
 
     /// The claim is empty if a merge has the file, or has replaced it.
-    fn claim_file(&self, segment: &Arc<Segment>) -> Claim<'_> {
+    fn claim_file(&self, segment: &Arc<Segment>) -> RewriteGuard<'_> {
         let mut claimed = self.claimed.lock();
         let is_free = !is_among(segment, &claimed) && is_among(segment, &self.state().segments);
         let segments = Vec::from_iter(is_free.then(|| segment.clone()));
         claimed.extend_from_slice(&segments);
-        Claim { shard: self, segments, drafts: Vec::new() }
+        RewriteGuard { shard: self, segments, drafts: Vec::new() }
     }
 
     /// The caller holds `changing`.
@@ -163,13 +163,13 @@ impl State {
     }
 }
 
-impl Claim<'_> {
+impl RewriteGuard<'_> {
     fn write(
         &mut self,
         inputs: &[Arc<Segment>],
         sources: Vec<Source>,
         purged: &[Source],
-        choose_basis: fn(&Shard, &Vectors) -> Result<Option<Arc<Basis>>>,
+        choose_basis: fn(&ShardStore, &Vectors) -> Result<Option<Arc<Basis>>>,
     ) -> Result<Output> {
         let shard = self.shard;
         let path = shard.folder.path_of(&format!("{}{DRAFT}", shard.drafts.fetch_add(1, Ordering::Relaxed)));
@@ -177,7 +177,7 @@ impl Claim<'_> {
         let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed).erasing(purged)?;
         let basis = choose_basis(shard, &merge.vectors())?;
         let merge = merge.rotating(basis);
-        let mut output = Output::new(merge.write(Draft::create(&shard.folder, &path)?)?, inputs, &merge);
+        let mut output = Output::new(merge.write(FileSink::create(&shard.folder, &path)?)?, inputs, &merge);
         output.carry_logs(shard.applied());
         output.segment.fold_patches(output.carried_through)?;
         output.segment.make_resident(&*shard.folder.disk, &path)?;
@@ -197,7 +197,7 @@ impl Claim<'_> {
     }
 }
 
-impl Drop for Claim<'_> {
+impl Drop for RewriteGuard<'_> {
     fn drop(&mut self) {
         self.drafts.iter().for_each(|draft| self.shard.folder.discard(draft));
         self.shard.claimed.lock().retain(|segment| !is_among(segment, &self.segments));

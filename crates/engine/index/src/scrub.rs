@@ -3,7 +3,7 @@
 use tideline_model::{Digest, Error, Result};
 use tideline_runtime::Disk;
 
-use crate::Shard;
+use crate::ShardStore;
 use crate::folder::{SEGMENT, SegmentFile, unreadable};
 use crate::segment::check_open;
 
@@ -51,12 +51,12 @@ impl FileCheck {
 
 /// A pass takes the files in the order of their digests, so merges cannot make it lose its place.
 #[derive(Default)]
-pub(crate) struct Pass {
+pub(crate) struct ScrubProgress {
     done_through: Option<Digest>,
     current: Option<FileCheck>,
 }
 
-impl Shard {
+impl ShardStore {
     /// Checks up to `max_bytes` more of the shard's files. True when that ended a pass over all of
     /// them; the next call starts another.
     pub fn scrub(&self, max_bytes: u64) -> Result<bool> {
@@ -81,7 +81,7 @@ impl Shard {
                 Ok(true) | Err(_) => pass.done_through = Some(check.file.digest),
             }
         }
-        *pass = Pass::default();
+        *pass = ScrubProgress::default();
         self.release_idle_history();
         let _committing = self.committing.lock();
         match self.folder.listing()?.durable < self.durable() {

@@ -1,10 +1,10 @@
 //! Applies a filter to a segment: its attributes at once, and its `match` expressions when asked.
 
 use tideline_model::{Error, Filter, Related, Result};
-use tideline_postings::{Condition, DocSet, Matcher, Pace, run_steps};
+use tideline_postings::{Condition, DocSet, Matcher, Pacer, run_steps};
 
 use crate::SegmentView;
-use crate::filter::Sieve;
+use crate::filter::AttributeFilter;
 
 /// The documents that pass a filter are those of `within` that the matcher matches, if there is one.
 pub struct Selection {
@@ -17,12 +17,12 @@ impl SegmentView {
     pub fn passing(&self, filter: Option<&Filter>, is_cancelled: &dyn Fn() -> bool) -> Result<DocSet> {
         match filter {
             None => Ok(self.visible().clone()),
-            Some(_) => run_steps(self.passing_in_steps(filter, &mut Pace::default()), is_cancelled),
+            Some(_) => run_steps(self.passing_in_steps(filter, &mut Pacer::default()), is_cancelled),
         }
     }
 
     /// The same, for a caller that takes the steps itself.
-    pub(crate) async fn passing_in_steps(&self, filter: Option<&Filter>, pace: &mut Pace) -> Result<DocSet> {
+    pub(crate) async fn passing_in_steps(&self, filter: Option<&Filter>, pace: &mut Pacer) -> Result<DocSet> {
         let Some(filter) = filter else { return Ok(self.visible().clone()) };
         match self.select(filter, pace).await? {
             Selection { within, matcher: None } => Ok(within),
@@ -32,7 +32,7 @@ impl SegmentView {
 
     /// The first part of [`Self::passing`], for a caller that shares the matching among threads or needs
     /// only some of it.
-    pub async fn select(&self, filter: &Filter, pace: &mut Pace) -> Result<Selection> {
+    pub async fn select(&self, filter: &Filter, pace: &mut Pacer) -> Result<Selection> {
         let condition = self.condition(filter, self.visible(), pace).await?;
         let within = match &condition {
             Condition::Among(within) => return Ok(Selection { within: within.clone(), matcher: None }),
@@ -47,7 +47,7 @@ impl SegmentView {
         &self,
         filter: &'f Filter,
         within: &DocSet,
-        pace: &mut Pace,
+        pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
         if within.bounds().is_empty() {
             return Ok(Condition::Among(DocSet::default()));
@@ -63,7 +63,7 @@ impl SegmentView {
                 Condition::Among(failing) => Condition::Among(within.and_not(&failing)),
                 condition => Condition::Not(Box::new(condition)),
             },
-            _ => Condition::Among(Sieve { view: self }.passing(filter, within, pace).await?),
+            _ => Condition::Among(AttributeFilter { view: self }.passing(filter, within, pace).await?),
         })
     }
 
@@ -72,7 +72,7 @@ impl SegmentView {
         &self,
         parts: &'f [Filter],
         within: &DocSet,
-        pace: &mut Pace,
+        pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
         let mut parts: Vec<&Filter> = parts.iter().collect();
         parts.sort_by_cached_key(|part| cost(part));
@@ -92,11 +92,11 @@ impl SegmentView {
         &self,
         related: &'f Related,
         within: &DocSet,
-        pace: &mut Pace,
+        pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
         let values =
             related.values.as_ref().ok_or_else(|| Error::invalid("`related` came without its values"))?;
-        let by_value = Sieve { view: self }.holding_any(&related.by, values, within)?;
+        let by_value = AttributeFilter { view: self }.holding_any(&related.by, values, within)?;
         let without_value = self.without_value(&related.by, within)?;
         if without_value.is_empty() {
             return Ok(Condition::Among(by_value));
@@ -113,7 +113,7 @@ impl SegmentView {
         &self,
         parts: &'f [Filter],
         within: &DocSet,
-        pace: &mut Pace,
+        pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
         let (mut passing, mut others) = (DocSet::default(), Vec::new());
         for part in parts {
@@ -126,7 +126,7 @@ impl SegmentView {
     }
 }
 
-/// The least that a clause takes, as [`Pace::spend`] counts it.
+/// The least that a clause takes, as [`Pacer::spend`] counts it.
 const CLAUSE_EFFORT: usize = 200;
 
 fn join<'f>(

@@ -8,14 +8,14 @@ use parking_lot::{Mutex, RwLock};
 use tideline_model::{Error, Result, Schema, Snapshot};
 use tideline_runtime::Disk;
 
-use crate::folder::{Folder, Listing, SEGMENT};
-use crate::scrub::Pass;
+use crate::folder::{FileListing, Folder, SEGMENT};
+use crate::scrub::ScrubProgress;
 use crate::segment::{Rows, Segment, build_run};
 use crate::view::Searchable;
-use crate::{Bases, CommittedWrite, Export, Prepared, Settings, View, history};
+use crate::{Bases, CheckpointExport, CommittedWrite, PreparedWrite, Settings, View, history};
 
 /// Locks are taken in the order of the fields.
-pub struct Shard {
+pub struct ShardStore {
     pub(crate) folder: Folder,
     pub(crate) schema: Arc<Schema>,
     pub(crate) settings: Settings,
@@ -24,7 +24,7 @@ pub struct Shard {
     pub(crate) drafts: AtomicU64,
     /// The files hold nothing that a write up to this number purged.
     pub(crate) erased_through: AtomicU64,
-    pub(crate) scrubbing: Mutex<Pass>,
+    pub(crate) scrubbing: Mutex<ScrubProgress>,
     /// Shared by all that writes to the folder, so that `close` can wait for it.
     pub(crate) writing: RwLock<()>,
     pub(crate) checkpointing: Mutex<()>,
@@ -53,20 +53,20 @@ impl State {
         Self { applied, durable, segments, present: Arc::default() }
     }
 
-    pub fn listing(&self) -> Listing {
+    pub fn listing(&self) -> FileListing {
         let files = self.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.listed));
-        Listing { durable: self.durable, files: files.collect() }
+        FileListing { durable: self.durable, files: files.collect() }
     }
 }
 
-impl Shard {
+impl ShardStore {
     /// Opens the last checkpoint in `folder`, or an empty shard if there is none. Damage and missing
     /// files are `corrupt_data`.
     pub fn open(disk: Arc<dyn Disk>, folder: &str, schema: Schema, settings: Settings) -> Result<Self> {
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
         let segments = load(&folder, &listing, &schema)?;
-        folder.tidy(&listing);
+        folder.remove_leftovers(&listing);
         Ok(Self {
             folder,
             schema: Arc::new(schema),
@@ -90,7 +90,7 @@ impl Shard {
     /// It touches no file. Now and then it goes on to merge small recent segments, which takes
     /// milliseconds; left to the background, they would pile up behind a long merge. An error is from
     /// that merge: the write is applied all the same.
-    pub fn apply(&self, number: Snapshot, prepared: Prepared) -> Result<()> {
+    pub fn apply(&self, number: Snapshot, prepared: PreparedWrite) -> Result<()> {
         self.append(number, prepared.numbered(number))
     }
 
@@ -149,11 +149,11 @@ impl Shard {
         View::new(self.schema.clone(), &self.settings, snapshot, segments, searchable)
     }
 
-    /// Pins the last checkpoint, for an [`Import`](crate::Import) elsewhere.
-    pub fn export(&self) -> Export {
+    /// Pins the last checkpoint, for an [`CheckpointImport`](crate::Import) elsewhere.
+    pub fn export(&self) -> CheckpointExport {
         let state = self.state();
         let contents = state.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.whole.clone()));
-        Export { listing: state.listing(), contents: contents.collect() }
+        CheckpointExport { listing: state.listing(), contents: contents.collect() }
     }
 
     /// Stops any merge or checkpoint and waits for it. From then on the folder is not written to, so
@@ -188,7 +188,7 @@ fn count_with_distinct_ids(writes: &[CommittedWrite]) -> usize {
     writes.iter().take_while(is_all_new).count().max(1)
 }
 
-fn load(folder: &Folder, listing: &Listing, schema: &Schema) -> Result<Arc<[Arc<Segment>]>> {
+fn load(folder: &Folder, listing: &FileListing, schema: &Schema) -> Result<Arc<[Arc<Segment>]>> {
     let paths: Vec<String> = listing.files.iter().map(|file| folder.path_of(&file.name(SEGMENT))).collect();
     let open = |(path, &file): (&String, _)| Segment::open(&*folder.disk, path, file, true).map(Arc::new);
     let segments: Arc<[_]> = paths.iter().zip(&listing.files).map(open).collect::<Result<_>>()?;

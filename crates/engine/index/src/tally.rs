@@ -8,19 +8,19 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tideline_model::{
-    Counts, Expandable, Filter, Matching, Period, Result, Selection, Tally, TallyColumn, TallyQuery,
+    Counts, Expandable, Filter, Matching, Period, Result, Tally, TallyColumn, TallyQuery, TallySelection,
     TallySource, Value,
 };
-use tideline_postings::{DocSet, Pace};
+use tideline_postings::{DocSet, Pacer};
 
-use crate::segment::Members;
+use crate::segment::MembershipBits;
 use crate::values::Layer;
 use crate::{SegmentView, View};
 
 /// A page of keys ends with the one that takes it past this size.
 const PAGE_BYTES: usize = 16 << 20;
 
-/// To merge or hash one value, as [`Pace::spend`] counts it. To look at one holder counts as 1.
+/// To merge or hash one value, as [`Pacer::spend`] counts it. To look at one holder counts as 1.
 const VALUE_EFFORT: usize = 50;
 
 type Counted<'a> = (&'a [u8], u64);
@@ -32,7 +32,7 @@ impl View {
     pub async fn tally(
         &self,
         query: &TallyQuery,
-        pace: &mut Pace,
+        pace: &mut Pacer,
         is_cancelled: &(dyn Fn() -> bool + Sync),
     ) -> Result<Vec<Tally>> {
         let counted = self.counted(query.filter.as_ref(), &query.matching, pace).await?;
@@ -50,7 +50,7 @@ impl View {
     }
 
     /// This shard's share of [`Filter::related_fingerprint`], worked out afresh from its own documents.
-    pub async fn related_share(&self, filter: &Filter, pace: &mut Pace) -> Result<u64> {
+    pub async fn related_share(&self, filter: &Filter, pace: &mut Pacer) -> Result<u64> {
         let mut share = 0u64;
         for related in filter.all_related() {
             let counted = self.counted(Some(&related.to), &Matching::default(), pace).await?;
@@ -69,7 +69,7 @@ impl View {
         &self,
         filter: Option<&Filter>,
         matching: &Matching,
-        pace: &mut Pace,
+        pace: &mut Pacer,
     ) -> Result<Vec<(&SegmentView, DocSet)>> {
         let mut counted = Vec::new();
         for segment in self.segments()? {
@@ -122,7 +122,7 @@ fn tokens(
     Ok(counts.into_iter().map(|(token, count)| (Value::Keyword(token).key(), count)).collect())
 }
 
-async fn tally(layers: &[Layer<'_>], column: &TallyColumn, pace: &mut Pace) -> Tally {
+async fn tally(layers: &[Layer<'_>], column: &TallyColumn, pace: &mut Pacer) -> Tally {
     let mut by_period = Vec::new();
     let mut lists = Vec::new();
     for layer in layers {
@@ -144,24 +144,24 @@ fn sum_of(lists: &[Counts]) -> List<'_> {
     Box::new(Counts::sum(lists.iter().map(Counts::iter)))
 }
 
-async fn select(all: List<'_>, selection: &Selection, pace: &mut Pace) -> Tally {
+async fn select(all: List<'_>, selection: &TallySelection, pace: &mut Pacer) -> Tally {
     let mut counts = Counts::default();
     let mut candidates = Vec::new();
     for (key, count) in all {
         pace.spend(VALUE_EFFORT).await;
         match selection {
-            Selection::Commonest(_) => candidates.push((key, count)),
-            Selection::Only(keys) if !keys.contains(key) => {}
-            Selection::After { key: start, .. } if key <= start.as_slice() => {}
-            Selection::After { limit, .. } if is_full(&counts, *limit) => {
+            TallySelection::Commonest(_) => candidates.push((key, count)),
+            TallySelection::Only(keys) if !keys.contains(key) => {}
+            TallySelection::After { key: start, .. } if key <= start.as_slice() => {}
+            TallySelection::After { limit, .. } if is_full(&counts, *limit) => {
                 return Tally { counts, withheld: count };
             }
-            Selection::Only(_) | Selection::After { .. } => counts.push(key, count),
+            TallySelection::Only(_) | TallySelection::After { .. } => counts.push(key, count),
         }
     }
     match selection {
-        Selection::Commonest(limit) => commonest(candidates, *limit as usize),
-        Selection::Only(_) | Selection::After { .. } => Tally { counts, withheld: 0 },
+        TallySelection::Commonest(limit) => commonest(candidates, *limit as usize),
+        TallySelection::Only(_) | TallySelection::After { .. } => Tally { counts, withheld: 0 },
     }
 }
 
@@ -188,13 +188,13 @@ fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
 
 impl Layer<'_> {
     /// At least the values that the selection could take.
-    fn counts_for(&self, selection: &Selection) -> List<'_> {
+    fn counts_for(&self, selection: &TallySelection) -> List<'_> {
         match selection {
-            Selection::After { key, .. } => {
+            TallySelection::After { key, .. } => {
                 self.counts_from(self.column.keys_while(|other| other <= key.as_slice()))
             }
-            Selection::Only(keys) => Box::new(self.counts_of(keys)),
-            Selection::Commonest(_) => self.counts_from(0),
+            TallySelection::Only(keys) => Box::new(self.counts_of(keys)),
+            TallySelection::Commonest(_) => self.counts_from(0),
         }
     }
 
@@ -237,7 +237,7 @@ impl Layer<'_> {
         counts
     }
 
-    fn members(&self) -> Members {
-        Members::new(self.column.holders(self.column.places()), &self.documents)
+    fn members(&self) -> MembershipBits {
+        MembershipBits::new(self.column.holders(self.column.places()), &self.documents)
     }
 }

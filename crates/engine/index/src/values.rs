@@ -7,7 +7,7 @@ use tideline_model::Result;
 use tideline_postings::DocSet;
 
 use crate::SegmentView;
-use crate::patched::Columns;
+use crate::patched::PatchedColumns;
 use crate::segment::Column;
 
 /// Some of a segment's documents, and the column that has their values at the view's snapshot.
@@ -38,7 +38,7 @@ impl SegmentView {
     pub(crate) fn layers(&self, attribute: &str, within: &DocSet) -> Result<Vec<Layer<'_>>> {
         let upserted = self.segment.rows.columns.get(attribute).map(LayerColumn::Upserted);
         let patched = self.segment.patched_columns(attribute, self.snapshot, self.max_unfolded_patches)?;
-        let Some(Columns { fold, overlaid, overlay }) = patched else {
+        let Some(PatchedColumns { fold, overlaid, overlay }) = patched else {
             return Ok(upserted
                 .map(|column| Layer { column, documents: within.clone() })
                 .into_iter()

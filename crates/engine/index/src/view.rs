@@ -14,15 +14,15 @@ use tideline_vectors::Codes;
 
 use crate::Settings;
 use crate::history::Visible;
-use crate::purge::{self, Numbered};
+use crate::purge::{self, ChangeRef};
 use crate::segment::{Clusters, Readers, Segment};
 
 /// Pins the segments that it was made from, so writes and merges never change it. Cheap to clone.
 #[derive(Clone)]
-pub struct View(Arc<Pinned>);
+pub struct View(Arc<ViewState>);
 
 #[derive(Clone)]
-struct Pinned {
+struct ViewState {
     schema: Arc<Schema>,
     settings: Settings,
     snapshot: Snapshot,
@@ -53,7 +53,7 @@ impl View {
         segments: Arc<[Arc<Segment>]>,
         searchable: Arc<Searchable>,
     ) -> Self {
-        Self(Arc::new(Pinned { schema, settings: *settings, snapshot, scope: None, segments, searchable }))
+        Self(Arc::new(ViewState { schema, settings: *settings, snapshot, scope: None, segments, searchable }))
     }
 
     /// The shard as if it had only ever held the versions in an admitted scope. That goes for its segments
@@ -61,7 +61,7 @@ impl View {
     pub fn within(&self, scope: Option<&Scope>) -> View {
         match scope {
             None => self.clone(),
-            Some(scope) => Self(Arc::new(Pinned {
+            Some(scope) => Self(Arc::new(ViewState {
                 scope: Some(scope.clone()),
                 searchable: Arc::default(),
                 ..(*self.0).clone()
@@ -95,11 +95,11 @@ impl View {
         let count = missing.as_ref().map_or(0, Vec::len) as u64;
         // An error comes out when the view is searched.
         let searchable = Arc::new(missing.and_then(|missing| self.searchable(&missing)).into());
-        (Self(Arc::new(Pinned { searchable, ..(*self.0).clone() })), count)
+        (Self(Arc::new(ViewState { searchable, ..(*self.0).clone() })), count)
     }
 
-    fn searchable(&self, withheld: &[Numbered]) -> Result<Vec<SegmentView>> {
-        let Pinned { segments, snapshot, scope, settings, .. } = &*self.0;
+    fn searchable(&self, withheld: &[ChangeRef]) -> Result<Vec<SegmentView>> {
+        let ViewState { segments, snapshot, scope, settings, .. } = &*self.0;
         if purge::missing_at(segments, *snapshot, scope.as_ref())? != withheld {
             return Err(purge::refusal(*snapshot));
         }
@@ -136,7 +136,7 @@ impl View {
 
     /// Whether [`Self::segments`] will read no file, unless the shard changes first.
     pub fn is_in_memory(&self) -> bool {
-        let Pinned { segments, snapshot, searchable, .. } = &*self.0;
+        let ViewState { segments, snapshot, searchable, .. } = &*self.0;
         searchable.get().is_some()
             || segments.iter().all(|it| it.is_resident() || it.removals.hides_all_at(*snapshot))
     }
@@ -207,19 +207,19 @@ impl View {
     /// The stretches of snapshots, up to the view's, that showed a version of `id`. Each begins with the
     /// version's own number and ends before the next change's, if there has been one.
     pub fn lifetimes(&self, id: &DocId) -> Vec<(Snapshot, Option<Snapshot>)> {
-        let Pinned { segments, snapshot, .. } = &*self.0;
-        let mut changes: Vec<Numbered> =
+        let ViewState { segments, snapshot, .. } = &*self.0;
+        let mut changes: Vec<ChangeRef> =
             purge::supersessions(segments, id.as_str()).filter(|change| change.0 <= *snapshot).collect();
         changes.sort_unstable();
         let ends = changes.iter().skip(1).map(|next| Some(next.0)).chain([None]);
-        let is_version = |&(_, place, ordinal): &Numbered| segments[place as usize].rows.is_version(ordinal);
+        let is_version = |&(_, place, ordinal): &ChangeRef| segments[place as usize].rows.is_version(ordinal);
         let versions = changes.iter().zip(ends).filter(|(change, _)| is_version(change));
         versions.map(|(change, end)| (change.0, end)).collect()
     }
 
     /// Fails with `snapshot_purged` if that version has been purged.
     pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
-        let Pinned { segments, snapshot, .. } = &*self.0;
+        let ViewState { segments, snapshot, .. } = &*self.0;
         let Some((_, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot) else {
             return Ok(None);
         };
@@ -279,7 +279,7 @@ impl View {
         let mut changes = self.numbered_after(Snapshot::default());
         changes.sort_unstable();
         changes.chunk_by(|a, b| a.0 == b.0).fold(Digest::default(), |chain, write| {
-            let digest = |&(_, place, ordinal): &Numbered| {
+            let digest = |&(_, place, ordinal): &ChangeRef| {
                 self.0.segments[place as usize].rows.digests[ordinal as usize]
             };
             chain.then(write[0].0, Digest::of_set(write.iter().map(digest)))
@@ -313,13 +313,13 @@ impl View {
         Ok(page)
     }
 
-    fn change(&self, (number, place, ordinal): Numbered) -> Result<Change> {
+    fn change(&self, (number, place, ordinal): ChangeRef) -> Result<Change> {
         let change = self.0.segments[place as usize].change(ordinal)?;
         let is_purged = purge::is_purged_after(&self.0.segments, change.id().as_str(), number);
         Ok(if is_purged { change.erased(self.0.schema.cluster_by.as_deref()) } else { change })
     }
 
-    fn numbered_after(&self, after: Snapshot) -> Vec<Numbered> {
+    fn numbered_after(&self, after: Snapshot) -> Vec<ChangeRef> {
         let mut changes = Vec::new();
         for (place, segment) in (0..).zip(&*self.0.segments).filter(|(_, it)| it.rows.last_number > after) {
             let all = segment.rows.numbers.iter().zip(0..).map(|(&number, ordinal)| (number, place, ordinal));

@@ -3,8 +3,8 @@
 use foldhash::HashMap;
 use tideline_model::analyzer;
 
-use crate::dictionary::sort_key;
-use crate::list_writer::Draft;
+use crate::dictionary::term_key;
+use crate::list_writer::UnpackedPostings;
 use crate::postings::{Writer, append_attribute};
 
 /// The index of the texts, whose ordinals are their places. A document without text is `""`.
@@ -12,15 +12,15 @@ pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
     let mut tokens = Tokens::default();
     texts.into_iter().for_each(|text| tokens.add(text));
     let (places, starts) = tokens.places_by_term();
-    let terms = tokens.numbers.iter().map(|(term, &number)| (sort_key(term.as_bytes()), term, number));
+    let terms = tokens.numbers.iter().map(|(term, &number)| (term_key(term.as_bytes()), term, number));
     let mut terms: Vec<_> = terms.collect();
     terms.sort_unstable_by_key(|term| term.0);
 
     let mut writer = Writer::new(tokens.lengths);
-    let mut draft = Draft::default();
+    let mut unpacked = UnpackedPostings::default();
     for (_, term, number) in terms {
-        fill(&mut draft, &places[starts[number as usize]..starts[number as usize + 1]]);
-        writer.add(term.as_bytes(), &draft);
+        fill(&mut unpacked, &places[starts[number as usize]..starts[number as usize + 1]]);
+        writer.add(term.as_bytes(), &unpacked);
     }
     writer.finish()
 }
@@ -78,12 +78,12 @@ impl Tokens {
     }
 }
 
-fn fill(draft: &mut Draft, places: &[Place]) {
-    draft.clear();
+fn fill(unpacked: &mut UnpackedPostings, places: &[Place]) {
+    unpacked.clear();
     for posting in places.chunk_by(|a, b| a.ordinal == b.ordinal) {
-        draft.ordinals.push(posting[0].ordinal);
-        draft.frequencies.push(posting.len() as u32);
-        draft.gaps.push(posting[0].position);
-        draft.gaps.extend(posting.windows(2).map(|pair| pair[1].position - pair[0].position - 1));
+        unpacked.ordinals.push(posting[0].ordinal);
+        unpacked.frequencies.push(posting.len() as u32);
+        unpacked.gaps.push(posting[0].position);
+        unpacked.gaps.extend(posting.windows(2).map(|pair| pair[1].position - pair[0].position - 1));
     }
 }

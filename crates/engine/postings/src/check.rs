@@ -3,7 +3,7 @@
 //! A checksum shows that bytes are as they were written, but not who wrote them. Readers index and
 //! add without looking, so this walks each list once and looks. It can't tell that they are true.
 
-use crate::dictionary::{DictionaryWriter, Entry};
+use crate::dictionary::{DictionaryWriter, TermEntry};
 use crate::lengths::Lengths;
 use crate::list::{BLOCK, BLOCK_ENTRY_BYTES, BLOCKS_PER_GROUP, GROUP_ENTRY_BYTES, table_entries};
 use crate::packing::{CHUNK, take_chunk};
@@ -39,7 +39,7 @@ impl Sections<'_> {
             self.check_list(postings, Reader::new(list), Reader::new(own))?;
             dictionary.add(
                 term,
-                &Entry { postings, list: list_start..lists.at, positions: positions_start..positions.at },
+                &TermEntry { postings, list: list_start..lists.at, positions: positions_start..positions.at },
             );
             last_term = term;
         }

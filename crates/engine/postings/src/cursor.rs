@@ -6,15 +6,15 @@ use tideline_kernels::Isa;
 use tideline_model::score::{Bm25, UNITS_PER_POINT};
 
 use crate::lengths::Lengths;
-use crate::list::{BLOCK, BLOCKS_PER_GROUP, Block, List};
+use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
 use crate::{DocSet, Scored};
 
 /// A window that spans more blocks than this is bounded by their groups, which is looser but quicker.
 const MOST_BLOCKS_BOUNDED_SINGLY: usize = 8;
 
 pub struct Cursor<'a> {
-    block: Block<'a>,
-    formula: Formula<'a>,
+    block: DecodedBlock<'a>,
+    scorer: TermScorer<'a>,
     window: Range<u32>,
     /// The blocks that may hold an ordinal of the window.
     blocks: Range<usize>,
@@ -23,8 +23,8 @@ pub struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(list: List<'a>, formula: Formula<'a>) -> Self {
-        Self { block: Block::new(list), formula, window: 0..0, blocks: 0..0, bound: 0 }
+    pub fn new(list: List<'a>, scorer: TermScorer<'a>) -> Self {
+        Self { block: DecodedBlock::new(list), scorer, window: 0..0, blocks: 0..0, bound: 0 }
     }
 
     pub fn postings(&self) -> usize {
@@ -36,7 +36,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Moves to a window that is not empty. False if the term surely does not occur in it.
-    pub fn enter(&mut self, window: Range<u32>, batch: &mut Batch) -> bool {
+    pub fn enter(&mut self, window: Range<u32>, buffers: &mut ScoreBuffers) -> bool {
         let first = self.block.list.find_block(window.start, self.blocks.end.saturating_sub(1));
         let blocks =
             first..self.block.list.blocks().min(self.block.list.find_block(window.end - 1, first) + 1);
@@ -53,7 +53,7 @@ impl<'a> Cursor<'a> {
         if !part.is_empty() && !self.block.list.has_frontiers() {
             let (ordinals, frequencies) = self.block.postings();
             let units =
-                self.formula.units(&ordinals[part.clone()], &frequencies[part.clone()], &mut batch.units);
+                self.scorer.units(&ordinals[part.clone()], &frequencies[part.clone()], &mut buffers.units);
             self.bound = units.iter().copied().max().unwrap_or(0);
         }
         !part.is_empty()
@@ -65,16 +65,14 @@ impl<'a> Cursor<'a> {
         } else {
             let groups = blocks.start / BLOCKS_PER_GROUP..blocks.end.div_ceil(BLOCKS_PER_GROUP);
             groups
-                .map(|group| {
-                    self.block.list.group_frontier(group).bound(self.formula.bm25, self.formula.term)
-                })
+                .map(|group| self.block.list.group_frontier(group).bound(self.scorer.bm25, self.scorer.term))
                 .max()
         };
         bound.unwrap_or(0)
     }
 
     fn block_bound(&self, block: usize) -> u64 {
-        self.block.list.block_frontier(block).bound(self.formula.bm25, self.formula.term)
+        self.block.list.block_frontier(block).bound(self.scorer.bm25, self.scorer.term)
     }
 
     /// Visits the window's allowed postings with their units, but skips blocks bounded below `least`.
@@ -83,10 +81,10 @@ impl<'a> Cursor<'a> {
         &mut self,
         allowed: &DocSet,
         least: u64,
-        batch: &mut Batch,
+        buffers: &mut ScoreBuffers,
         mut visit: impl FnMut(u32, u64),
     ) {
-        self.score_blocks(allowed, least, batch, |ordinals, units| {
+        self.score_blocks(allowed, least, buffers, |ordinals, units| {
             ordinals.iter().zip(units).for_each(|(&ordinal, &units)| visit(ordinal, units));
         });
     }
@@ -97,7 +95,7 @@ impl<'a> Cursor<'a> {
         &mut self,
         allowed: &DocSet,
         least: u64,
-        batch: &mut Batch,
+        buffers: &mut ScoreBuffers,
         mut visit: impl FnMut(&[u32], &[u64]),
     ) {
         for index in self.blocks.clone() {
@@ -116,17 +114,17 @@ impl<'a> Cursor<'a> {
             if !allowed.is_range() {
                 let mut kept = 0;
                 for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
-                    (batch.ordinals[kept], batch.frequencies[kept]) = (ordinal, frequency);
+                    (buffers.ordinals[kept], buffers.frequencies[kept]) = (ordinal, frequency);
                     kept += usize::from(allowed.contains(ordinal));
                 }
-                (ordinals, frequencies) = (&batch.ordinals[..kept], &batch.frequencies[..kept]);
+                (ordinals, frequencies) = (&buffers.ordinals[..kept], &buffers.frequencies[..kept]);
             }
-            visit(ordinals, self.formula.units(ordinals, frequencies, &mut batch.units));
+            visit(ordinals, self.scorer.units(ordinals, frequencies, &mut buffers.units));
         }
     }
 
     /// Adds the term's units to those of the candidates, which ascend, that hold it.
-    pub fn add_to(&mut self, mut candidates: &mut [Scored], batch: &mut Batch) {
+    pub fn add_to(&mut self, mut candidates: &mut [Scored], buffers: &mut ScoreBuffers) {
         let mut index = self.blocks.start;
         while let Some(first) = candidates.first() {
             index = self.block.list.find_block(first.ordinal, index);
@@ -138,17 +136,20 @@ impl<'a> Cursor<'a> {
             let (mut passed, mut held) = (0, 0);
             for candidate in candidates.iter().take_while(|candidate| candidate.ordinal <= last) {
                 let rank = self.block.rank(candidate.ordinal);
-                (batch.ordinals[held], batch.frequencies[held]) = (candidate.ordinal, rank as u32);
-                batch.owners[held] = passed;
+                (buffers.ordinals[held], buffers.frequencies[held]) = (candidate.ordinal, rank as u32);
+                buffers.owners[held] = passed;
                 held += usize::from(self.block.ordinals().get(rank) == Some(&candidate.ordinal));
                 passed += 1;
             }
             if held > 0 {
                 let frequencies = self.block.postings().1;
-                batch.frequencies[..held].iter_mut().for_each(|rank| *rank = frequencies[*rank as usize]);
-                let units =
-                    self.formula.units(&batch.ordinals[..held], &batch.frequencies[..held], &mut batch.units);
-                for (&owner, units) in batch.owners.iter().zip(units) {
+                buffers.frequencies[..held].iter_mut().for_each(|rank| *rank = frequencies[*rank as usize]);
+                let units = self.scorer.units(
+                    &buffers.ordinals[..held],
+                    &buffers.frequencies[..held],
+                    &mut buffers.units,
+                );
+                for (&owner, units) in buffers.owners.iter().zip(units) {
                     candidates[owner].units = (candidates[owner].units & !Scored::UNMATCHED) + units;
                 }
             }
@@ -158,7 +159,7 @@ impl<'a> Cursor<'a> {
 }
 
 /// Room for one block's postings, and for the one more that a branchless filter writes and drops.
-pub struct Batch {
+pub struct ScoreBuffers {
     ordinals: [u32; BLOCK + 1],
     frequencies: [u32; BLOCK + 1],
     owners: [usize; BLOCK + 1],
@@ -170,7 +171,7 @@ struct Units {
     units: [u64; BLOCK],
 }
 
-impl Default for Batch {
+impl Default for ScoreBuffers {
     fn default() -> Self {
         Self {
             ordinals: [0; _],
@@ -182,14 +183,14 @@ impl Default for Batch {
 }
 
 #[derive(Clone, Copy)]
-pub struct Formula<'a> {
+pub struct TermScorer<'a> {
     pub bm25: &'a Bm25,
     pub term: usize,
     pub lengths: &'a Lengths,
     pub isa: Isa,
 }
 
-impl Formula<'_> {
+impl TermScorer<'_> {
     /// [`Bm25::units`] of each posting, in passes that the compiler vectorises. Each lane does the
     /// same IEEE operations in the same order, and scaling by a power of two is exact in f32 too.
     #[inline]

@@ -20,27 +20,27 @@ use tideline_kernels::{LINE_BYTES, prefetch};
 use tideline_model::{Error, Result};
 
 use crate::packing::{put_varint, take, take_varint};
-use crate::term_table::TermTable;
+use crate::term_table::TermHashTable;
 
 const HEAD_BYTES: usize = 8;
 const OFFSETS_BYTES: usize = 24;
-const TERMS_PER_MARK: usize = 16;
+const TERMS_PER_SAMPLE: usize = 16;
 /// Most marks' records fit in these.
 const PREFETCHED_LINES: usize = 4;
 
 /// Where a term's postings are, within the sections of lists and of positions.
 #[derive(Clone, Default)]
-pub struct Entry {
+pub struct TermEntry {
     pub postings: usize,
     pub list: Range<usize>,
     pub positions: Range<usize>,
 }
 
 /// Sorts as the term does, since no token holds a zero byte, and seldom needs to look at it.
-pub type SortKey<'a> = (u64, Option<&'a [u8]>);
+pub type TermKey<'a> = (u64, Option<&'a [u8]>);
 
 #[inline]
-pub fn sort_key(term: &[u8]) -> SortKey<'_> {
+pub fn term_key(term: &[u8]) -> TermKey<'_> {
     match term.split_first_chunk::<HEAD_BYTES>() {
         Some((head, rest)) => (u64::from_be_bytes(*head), Some(rest)),
         None => (term.iter().rev().fold(0, |head, &byte| head >> 8 | u64::from(byte) << 56), None),
@@ -57,9 +57,9 @@ pub struct DictionaryWriter {
 
 impl DictionaryWriter {
     /// Terms come in ascending order, and each one's bytes follow the last one's.
-    pub fn add(&mut self, term: &[u8], entry: &Entry) {
-        if self.terms.is_multiple_of(TERMS_PER_MARK) {
-            self.heads.extend(sort_key(term).0.to_be_bytes());
+    pub fn add(&mut self, term: &[u8], entry: &TermEntry) {
+        if self.terms.is_multiple_of(TERMS_PER_SAMPLE) {
+            self.heads.extend(term_key(term).0.to_be_bytes());
             for offset in [self.records.len(), entry.list.start, entry.positions.start] {
                 self.offsets.extend((offset as u64).to_le_bytes());
             }
@@ -73,8 +73,8 @@ impl DictionaryWriter {
     }
 
     pub fn finish(self) -> Vec<u8> {
-        let marks = self.terms.div_ceil(TERMS_PER_MARK) as u64;
-        [&marks.to_le_bytes()[..], &self.heads, &self.offsets, &self.records].concat()
+        let samples = self.terms.div_ceil(TERMS_PER_SAMPLE) as u64;
+        [&samples.to_le_bytes()[..], &self.heads, &self.offsets, &self.records].concat()
     }
 }
 
@@ -84,16 +84,19 @@ pub struct Dictionary {
     records: Bytes,
     /// The mark that each term follows. A search of the heads misses the cache a dozen times, and a
     /// query looks each of its terms up in every segment. Most new segments are merged unsearched.
-    table: OnceLock<TermTable>,
+    table: OnceLock<TermHashTable>,
     hasher: RandomState,
 }
 
 impl Dictionary {
     pub fn open(mut bytes: Bytes) -> Result<Self> {
-        let marks = bytes.try_get_u64_le().ok();
-        let marks = marks.filter(|&marks| marks <= (bytes.len() / (HEAD_BYTES + OFFSETS_BYTES)) as u64);
-        let marks = marks.ok_or_else(|| Error::corrupt("postings: the dictionary does not fit its bytes"))?;
-        let [heads, offsets] = [HEAD_BYTES, OFFSETS_BYTES].map(|size| bytes.split_to(marks as usize * size));
+        let samples = bytes.try_get_u64_le().ok();
+        let samples =
+            samples.filter(|&samples| samples <= (bytes.len() / (HEAD_BYTES + OFFSETS_BYTES)) as u64);
+        let samples =
+            samples.ok_or_else(|| Error::corrupt("postings: the dictionary does not fit its bytes"))?;
+        let [heads, offsets] =
+            [HEAD_BYTES, OFFSETS_BYTES].map(|size| bytes.split_to(samples as usize * size));
         Ok(Self { heads, offsets, records: bytes, table: OnceLock::new(), hasher: RandomState::default() })
     }
 
@@ -106,7 +109,7 @@ impl Dictionary {
         self.heads == writer.heads && self.offsets == writer.offsets && self.records == writer.records
     }
 
-    pub fn get(&self, term: &str) -> Option<Entry> {
+    pub fn get(&self, term: &str) -> Option<TermEntry> {
         self.begin(term).finish()
     }
 
@@ -117,18 +120,18 @@ impl Dictionary {
     }
 
     /// The first call reads every term.
-    pub fn table(&self) -> &TermTable {
+    pub fn table(&self) -> &TermHashTable {
         self.table.get_or_init(|| {
-            let marks = self.heads.len() / HEAD_BYTES;
-            let terms = self.all().take(marks * TERMS_PER_MARK).enumerate();
-            let hashed =
-                terms.map(|(place, (term, _))| (self.hasher.hash_one(term), (place / TERMS_PER_MARK) as u32));
-            TermTable::new(marks as u32, marks * TERMS_PER_MARK, hashed)
+            let samples = self.heads.len() / HEAD_BYTES;
+            let terms = self.all().take(samples * TERMS_PER_SAMPLE).enumerate();
+            let hashed = terms
+                .map(|(place, (term, _))| (self.hasher.hash_one(term), (place / TERMS_PER_SAMPLE) as u32));
+            TermHashTable::new(samples as u32, samples * TERMS_PER_SAMPLE, hashed)
         })
     }
 
     /// Ascending.
-    pub fn starting_with<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a [u8], Entry)> {
+    pub fn starting_with<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a [u8], TermEntry)> {
         let rest = self.records_before(prefix).skip_while(move |(term, _)| *term < prefix);
         rest.take_while(move |(term, _)| term.starts_with(prefix))
     }
@@ -140,7 +143,7 @@ impl Dictionary {
 
     /// From the last mark whose term is less than `term`.
     fn records_before(&self, term: &[u8]) -> Records<'_> {
-        let (heads, wanted) = (self.heads.as_chunks().0, sort_key(term).0);
+        let (heads, wanted) = (self.heads.as_chunks().0, term_key(term).0);
         let mut low = heads.partition_point(|&head| u64::from_be_bytes(head) < wanted);
         if heads.get(low) == Some(&wanted.to_be_bytes()) {
             let alike = heads[low..].partition_point(|&head| u64::from_be_bytes(head) == wanted);
@@ -161,32 +164,33 @@ impl Dictionary {
 /// A search for one term. Only its last step is needed; the others fetch what that will read.
 pub struct LookUp<'a> {
     dictionary: &'a Dictionary,
-    table: &'a TermTable,
+    table: &'a TermHashTable,
     term: &'a [u8],
     hash: u64,
 }
 
 impl LookUp<'_> {
-    pub fn prefetch_mark(&self) {
-        self.marks().take(1).for_each(prefetch);
+    pub fn prefetch_sample(&self) {
+        self.samples().take(1).for_each(prefetch);
     }
 
     pub fn prefetch_records(&self) {
-        let records = self.marks().next().map_or(&[][..], |mark| self.dictionary.records_at(mark).bytes);
+        let records =
+            self.samples().next().map_or(&[][..], |sample| self.dictionary.records_at(sample).bytes);
         records.iter().step_by(LINE_BYTES).take(PREFETCHED_LINES).for_each(prefetch);
     }
 
-    pub fn finish(&self) -> Option<Entry> {
+    pub fn finish(&self) -> Option<TermEntry> {
         let term = self.term;
-        self.marks().find_map(|mark| {
-            let mut near = self.dictionary.records_at(mark).take(TERMS_PER_MARK);
+        self.samples().find_map(|sample| {
+            let mut near = self.dictionary.records_at(sample).take(TERMS_PER_SAMPLE);
             near.find(|(found, _)| found.len() == term.len() && found.last() == term.last() && *found == term)
                 .map(|(_, entry)| entry)
         })
     }
 
-    fn marks(&self) -> impl Iterator<Item = &[u8; OFFSETS_BYTES]> {
-        self.table.marks(self.hash).map(|mark| &self.dictionary.offsets.as_chunks().0[mark])
+    fn samples(&self) -> impl Iterator<Item = &[u8; OFFSETS_BYTES]> {
+        self.table.samples(self.hash).map(|sample| &self.dictionary.offsets.as_chunks().0[sample])
     }
 }
 
@@ -197,7 +201,7 @@ pub struct Records<'a> {
 }
 
 impl<'a> Iterator for Records<'a> {
-    type Item = (&'a [u8], Entry);
+    type Item = (&'a [u8], TermEntry);
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
@@ -209,6 +213,6 @@ impl<'a> Iterator for Records<'a> {
         let (postings, list, positions) = (take_varint(&mut self.bytes) as usize, self.list, self.positions);
         self.list += take_varint(&mut self.bytes) as usize;
         self.positions += take_varint(&mut self.bytes) as usize;
-        Some((term, Entry { postings, list: list..self.list, positions: positions..self.positions }))
+        Some((term, TermEntry { postings, list: list..self.list, positions: positions..self.positions }))
     }
 }

@@ -178,7 +178,7 @@ impl DocSet {
             (None, _) => other,
             (Some(own), Some(others)) => {
                 let pairs = own.covering(&this.bounds).iter().zip(others.covering(&this.bounds));
-                Marks { words: pairs.map(|(own, other)| own & other).collect(), range: this.bounds }
+                DocSetBuilder { words: pairs.map(|(own, other)| own & other).collect(), range: this.bounds }
                     .into_set()
             }
         }
@@ -197,9 +197,9 @@ impl DocSet {
 
     /// The members of any of the sets that lie in `range`.
     pub fn union_within<'a>(range: Range<u32>, sets: impl IntoIterator<Item = &'a Self>) -> Self {
-        let mut marks = Marks::new(range);
-        sets.into_iter().for_each(|set| marks.add(set));
-        marks.into_set()
+        let mut builder = DocSetBuilder::new(range);
+        sets.into_iter().for_each(|set| builder.add(set));
+        builder.into_set()
     }
 
     pub fn and_not(&self, other: &Self) -> Self {
@@ -247,19 +247,19 @@ impl FromIterator<u32> for DocSet {
         let (Some(&first), Some(&last)) = (ordinals.iter().min(), ordinals.iter().max()) else {
             return Self::default();
         };
-        let mut marks = Marks::new(first..last + 1);
-        marks.set_all(&ordinals);
-        marks.into_set()
+        let mut builder = DocSetBuilder::new(first..last + 1);
+        builder.set_all(&ordinals);
+        builder.into_set()
     }
 }
 
 /// A set in the making: a bitset over a fixed range that is nobody else's.
-pub struct Marks {
+pub struct DocSetBuilder {
     range: Range<u32>,
     words: Vec<u64>,
 }
 
-impl Marks {
+impl DocSetBuilder {
     pub fn new(range: Range<u32>) -> Self {
         Self { words: vec![0; word_indexes(&range).len()], range }
     }

@@ -8,8 +8,8 @@ use std::sync::OnceLock;
 
 use tideline_model::{Result, TextQuery};
 
-use crate::dictionary::Entry;
-use crate::doc_set::Marks;
+use crate::dictionary::TermEntry;
+use crate::doc_set::DocSetBuilder;
 use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
 
@@ -22,7 +22,7 @@ const DOCUMENTS_PER_COMMON_POSTING: usize = 16;
 pub(crate) struct CommonTerms(BTreeMap<usize, OnceLock<DocSet>>);
 
 impl CommonTerms {
-    pub fn among(entries: &[Entry], documents: u32) -> Self {
+    pub fn among(entries: &[TermEntry], documents: u32) -> Self {
         let common = entries.iter().filter(|entry| is_common(entry, documents));
         Self(common.map(|entry| (entry.list.start, OnceLock::new())).collect())
     }
@@ -32,43 +32,48 @@ impl CommonTerms {
     }
 }
 
-fn is_common(entry: &Entry, documents: u32) -> bool {
+fn is_common(entry: &TermEntry, documents: u32) -> bool {
     entry.postings * DOCUMENTS_PER_COMMON_POSTING >= documents as usize
 }
 
 impl Postings {
     /// The members of `within` that the query matches: those that hold any of its terms.
     pub fn holding_any(&self, query: &TextQuery, within: &DocSet) -> Result<DocSet> {
-        let (mut marks, mut buffer) = (Marks::new(within.bounds()), PageBuffer::default());
+        let (mut builder, mut buffer) = (DocSetBuilder::new(within.bounds()), PageBuffer::default());
         for entry in query.terms.iter().filter_map(|term| self.dictionary.get(&term.term)) {
-            self.mark_holders(&entry, within, &mut marks, &mut buffer)?;
+            self.mark_holders(&entry, within, &mut builder, &mut buffer)?;
         }
-        Ok(marks.into_subset_of(within))
+        Ok(builder.into_subset_of(within))
     }
 
     /// Marks the term's holders in `within`, and perhaps some of its others. Returns the effort, as
-    /// [`Pace::spend`](crate::Pace::spend) counts it.
+    /// [`Pacer::spend`](crate::Pace::spend) counts it.
     pub(crate) fn mark_holders(
         &self,
-        entry: &Entry,
+        entry: &TermEntry,
         within: &DocSet,
-        marks: &mut Marks,
+        builder: &mut DocSetBuilder,
         buffer: &mut PageBuffer,
     ) -> Result<usize> {
         if let Some(holders) = self.common_holders(entry)? {
-            marks.add(holders);
+            builder.add(holders);
             return Ok(within.bounds().len() / 128);
         }
         let mut effort = 0;
         self.list_in(entry, buffer)?.for_each_block(within, |ordinals| {
-            marks.set_ascending(ordinals);
+            builder.set_ascending(ordinals);
             effort += ordinals.len();
         });
         Ok(effort)
     }
 
     /// How many members of `set` hold the term.
-    pub(crate) fn count_holders(&self, entry: &Entry, set: &DocSet, buffer: &mut PageBuffer) -> Result<u32> {
+    pub(crate) fn count_holders(
+        &self,
+        entry: &TermEntry,
+        set: &DocSet,
+        buffer: &mut PageBuffer,
+    ) -> Result<u32> {
         if let Some(holders) = self.common_holders(entry)? {
             return Ok(holders.and(set).len());
         }
@@ -79,16 +84,16 @@ impl Postings {
     }
 
     /// `None` if the term is not common.
-    pub(crate) fn common_holders(&self, entry: &Entry) -> Result<Option<&DocSet>> {
+    pub(crate) fn common_holders(&self, entry: &TermEntry) -> Result<Option<&DocSet>> {
         let kept = is_common(entry, self.documents()).then(|| self.common.0.get(&entry.list.start));
         let Some(kept) = kept.flatten() else { return Ok(None) };
         let list = self.list_of(entry)?;
         Ok(Some(kept.get_or_init(|| {
-            let mut marks = Marks::new(0..self.documents());
+            let mut builder = DocSetBuilder::new(0..self.documents());
             list.for_each_block(&DocSet::range(0..self.documents()), |ordinals| {
-                marks.set_ascending(ordinals)
+                builder.set_ascending(ordinals)
             });
-            marks.into_set()
+            builder.into_set()
         })))
     }
 }

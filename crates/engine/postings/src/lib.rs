@@ -29,10 +29,10 @@ mod term_table;
 mod tests;
 
 pub use build::{add_attribute, build};
-pub use doc_set::{DocSet, Marks};
+pub use doc_set::{DocSet, DocSetBuilder};
 pub use matching::{Condition, Matcher};
 pub use max_score::{Scored, Scorer, WINDOW, least_units};
 pub use merge::{DROPPED, merge};
 pub use postings::Postings;
-pub use steps::{Pace, Steps, run_steps};
+pub use steps::{Pacer, Steps, run_steps};
 pub use term::{Term, look_up, look_up_some_for_lists};

@@ -17,9 +17,9 @@ use std::ops::Range;
 use tideline_kernels::{LINE_BYTES, prefetch};
 
 use crate::DocSet;
-use crate::dictionary::Entry;
+use crate::dictionary::TermEntry;
 use crate::frontier::Frontier;
-use crate::list_writer::Draft;
+use crate::list_writer::UnpackedPostings;
 use crate::packing::{self, CHUNK};
 
 pub const BLOCK: usize = CHUNK;
@@ -51,7 +51,7 @@ pub struct List<'a> {
 impl<'a> List<'a> {
     /// `bytes` begins with the list.
     #[inline]
-    pub fn new(entry: &Entry, bytes: Cow<'a, [u8]>) -> Self {
+    pub fn new(entry: &TermEntry, bytes: Cow<'a, [u8]>) -> Self {
         let block_table_bytes = table_entries(entry.postings).0 * BLOCK_ENTRY_BYTES;
         Self { bytes, postings: entry.postings, block_table_bytes, positions: entry.positions.clone() }
     }
@@ -151,16 +151,16 @@ impl<'a> List<'a> {
         bytes
     }
 
-    /// Appends all of the list to `draft`. `positions` is their whole section.
+    /// Appends all of the list to `unpacked`. `positions` is their whole section.
     #[inline]
-    pub fn unpack_into(&self, positions: &[u8], draft: &mut Draft) {
+    pub fn unpack_into(&self, positions: &[u8], unpacked: &mut UnpackedPostings) {
         let mut positions = &positions[self.positions.start..];
         for block in 0..self.blocks() {
             let size = self.block_size(block);
-            let mut bytes = self.unpack_ordinals(block, grow(&mut draft.ordinals, size));
-            let frequencies = grow(&mut draft.frequencies, size);
+            let mut bytes = self.unpack_ordinals(block, grow(&mut unpacked.ordinals, size));
+            let frequencies = grow(&mut unpacked.frequencies, size);
             packing::take_positive(&mut bytes, frequencies);
-            for chunk in grow(&mut draft.gaps, occurrences(frequencies)).chunks_mut(CHUNK) {
+            for chunk in grow(&mut unpacked.gaps, occurrences(frequencies)).chunks_mut(CHUNK) {
                 packing::take_chunk(&mut positions, chunk);
             }
         }
@@ -168,7 +168,7 @@ impl<'a> List<'a> {
 
     /// Visits each block that may hold a member of `set`.
     pub fn for_each_block(self, set: &DocSet, mut visit: impl FnMut(&[u32])) {
-        let mut block = Block::new(self);
+        let mut block = DecodedBlock::new(self);
         while block.load_next_of(set) {
             visit(block.ordinals());
         }
@@ -193,7 +193,7 @@ fn frontier_offset(entry: &BlockEntry) -> usize {
 }
 
 /// Holds one block of a list at a time, decoded only as far as it is asked for.
-pub struct Block<'a> {
+pub struct DecodedBlock<'a> {
     pub list: List<'a>,
     index: Option<usize>,
     size: usize,
@@ -204,7 +204,7 @@ pub struct Block<'a> {
     packed_frequencies: Option<usize>,
 }
 
-impl<'a> Block<'a> {
+impl<'a> DecodedBlock<'a> {
     pub fn new(list: List<'a>) -> Self {
         let (ordinals, frequencies) = ([u32::MAX; BLOCK], [0; BLOCK]);
         Self { list, index: None, size: 0, ordinals, frequencies, packed_frequencies: None }

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use crate::dictionary::Entry;
+use crate::dictionary::TermEntry;
 use crate::frontier::FrontierBuilder;
 use crate::list::{BLOCK, BLOCK_ENTRY_BYTES, BLOCKS_PER_GROUP, GROUP_ENTRY_BYTES, table_entries};
 use crate::packing;
 
 /// One term's postings, unpacked.
 #[derive(Default)]
-pub struct Draft {
+pub struct UnpackedPostings {
     /// Ascending, by the time that they are written.
     pub ordinals: Vec<u32>,
     pub frequencies: Vec<u32>,
@@ -17,7 +17,7 @@ pub struct Draft {
     pub gaps: Vec<u32>,
 }
 
-impl Draft {
+impl UnpackedPostings {
     pub fn clear(&mut self) {
         self.ordinals.clear();
         self.frequencies.clear();
@@ -35,38 +35,38 @@ pub struct ListWriter {
 }
 
 impl ListWriter {
-    pub fn write(&mut self, draft: &Draft, lengths: &[u32]) -> Entry {
-        let (postings, list, positions) = (draft.ordinals.len(), self.lists.len(), self.positions.len());
+    pub fn write(&mut self, unpacked: &UnpackedPostings, lengths: &[u32]) -> TermEntry {
+        let (postings, list, positions) = (unpacked.ordinals.len(), self.lists.len(), self.positions.len());
         if postings > BLOCK {
-            self.write_with_tables(draft, lengths);
+            self.write_with_tables(unpacked, lengths);
         } else {
-            self.write_block(draft, 0..postings, &draft.gaps);
+            self.write_block(unpacked, 0..postings, &unpacked.gaps);
         }
-        Entry { postings, list: list..self.lists.len(), positions: positions..self.positions.len() }
+        TermEntry { postings, list: list..self.lists.len(), positions: positions..self.positions.len() }
     }
 
-    fn write_with_tables(&mut self, draft: &Draft, lengths: &[u32]) {
-        let (postings, positions_start) = (draft.ordinals.len(), self.positions.len());
+    fn write_with_tables(&mut self, unpacked: &UnpackedPostings, lengths: &[u32]) {
+        let (postings, positions_start) = (unpacked.ordinals.len(), self.positions.len());
         let (block_entries, group_entries) = table_entries(postings);
         let block_table = self.lists.len();
         let group_table = block_table + block_entries * BLOCK_ENTRY_BYTES;
         self.lists.resize(group_table + group_entries * GROUP_ENTRY_BYTES, 0);
         let offset = |lists: &[u8]| u32::try_from(lists.len() - block_table).expect("a list is under 4 GiB");
 
-        let mut gaps = &draft.gaps[..];
+        let mut gaps = &unpacked.gaps[..];
         for (block, start) in (0..postings).step_by(BLOCK).enumerate() {
             let end = postings.min(start + BLOCK);
-            let entry = u128::from(draft.ordinals[end - 1])
+            let entry = u128::from(unpacked.ordinals[end - 1])
                 | u128::from(offset(&self.lists)) << 32
                 | ((self.positions.len() - positions_start) as u128) << 64;
             self.patch(block_table + block * BLOCK_ENTRY_BYTES, &entry.to_le_bytes());
-            let frequencies = &draft.frequencies[start..end];
-            self.block_frontier.add_block(&draft.ordinals[start..end], frequencies, lengths);
+            let frequencies = &unpacked.frequencies[start..end];
+            self.block_frontier.add_block(&unpacked.ordinals[start..end], frequencies, lengths);
             self.group_frontier.add_all(&self.block_frontier);
             self.block_frontier.drain_into(&mut self.lists);
             let own_gaps;
             (own_gaps, gaps) = gaps.split_at(crate::list::occurrences(frequencies));
-            self.write_block(draft, start..end, own_gaps);
+            self.write_block(unpacked, start..end, own_gaps);
             if (block + 1) % BLOCKS_PER_GROUP == 0 || end == postings {
                 let entry = offset(&self.lists).to_le_bytes();
                 self.patch(group_table + block / BLOCKS_PER_GROUP * GROUP_ENTRY_BYTES, &entry);
@@ -76,10 +76,10 @@ impl ListWriter {
     }
 
     #[inline]
-    fn write_block(&mut self, draft: &Draft, part: Range<usize>, gaps: &[u32]) {
-        let previous = draft.ordinals[..part.start].last().copied();
-        packing::put_ascending(&mut self.lists, previous, &draft.ordinals[part.clone()]);
-        packing::put_positive(&mut self.lists, &draft.frequencies[part]);
+    fn write_block(&mut self, unpacked: &UnpackedPostings, part: Range<usize>, gaps: &[u32]) {
+        let previous = unpacked.ordinals[..part.start].last().copied();
+        packing::put_ascending(&mut self.lists, previous, &unpacked.ordinals[part.clone()]);
+        packing::put_positive(&mut self.lists, &unpacked.frequencies[part]);
         packing::put_run(&mut self.positions, gaps);
     }
 

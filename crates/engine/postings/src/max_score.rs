@@ -16,7 +16,7 @@ use tideline_kernels::Isa;
 use tideline_model::score::{self, Bm25};
 use tideline_model::{Result, Score, TextQuery};
 
-use crate::cursor::{Batch, Cursor, Formula};
+use crate::cursor::{Cursor, ScoreBuffers, TermScorer};
 use crate::sums::Sums;
 use crate::{DocSet, Postings, Term, look_up};
 
@@ -68,7 +68,7 @@ pub struct Scorer<'a> {
     essential: Vec<usize>,
     documents: u32,
     isa: Isa,
-    batch: Box<Batch>,
+    buffers: Box<ScoreBuffers>,
     /// Has room to spare, so that filters can write first and decide after. A prefix is in use.
     candidates: Vec<Scored>,
 }
@@ -86,8 +86,8 @@ impl<'a> Scorer<'a> {
     ) -> Result<Self> {
         let (mut cursors, isa) = (Vec::with_capacity(bm25.weights.len()), Isa::best());
         for (term, found) in terms.enumerate() {
-            let formula = Formula { bm25, term, lengths: postings.lengths(), isa };
-            cursors.extend(found.list()?.map(|list| Cursor::new(list, formula)));
+            let scorer = TermScorer { bm25, term, lengths: postings.lengths(), isa };
+            cursors.extend(found.list()?.map(|list| Cursor::new(list, scorer)));
         }
         Ok(Self {
             cursors,
@@ -95,7 +95,7 @@ impl<'a> Scorer<'a> {
             essential: Vec::new(),
             documents: postings.documents(),
             isa,
-            batch: Box::default(),
+            buffers: Box::default(),
             candidates: Vec::new(),
         })
     }
@@ -138,7 +138,7 @@ impl<'a> Scorer<'a> {
         };
         for &term in &self.optional {
             let (cursor, candidates) = (&mut self.cursors[term], &mut self.candidates[..count]);
-            cursor.add_to(candidates, &mut self.batch);
+            cursor.add_to(candidates, &mut self.buffers);
             unscored -= cursor.bound;
             count = keep_reaching(candidates, least - unscored);
         }
@@ -150,8 +150,9 @@ impl<'a> Scorer<'a> {
     fn split_terms(&mut self, window: Range<u32>, least: u64) -> u64 {
         let cursors = &mut self.cursors;
         self.essential.clear();
-        self.essential
-            .extend((0..cursors.len()).filter(|&term| cursors[term].enter(window.clone(), &mut self.batch)));
+        self.essential.extend(
+            (0..cursors.len()).filter(|&term| cursors[term].enter(window.clone(), &mut self.buffers)),
+        );
         self.essential.sort_unstable_by(|&a, &b| {
             let weigh = |a: usize, b: usize| u128::from(cursors[a].bound) * cursors[b].postings() as u128;
             weigh(a, b).cmp(&weigh(b, a))
@@ -184,7 +185,7 @@ impl<'a> Scorer<'a> {
         self.candidates.clear();
         self.candidates.extend(allowed.iter().map(|ordinal| Scored { ordinal, units: Scored::UNMATCHED }));
         for &term in &self.essential {
-            self.cursors[term].add_to(&mut self.candidates, &mut self.batch);
+            self.cursors[term].add_to(&mut self.candidates, &mut self.buffers);
         }
         self.candidates.retain(|candidate| (least..Scored::UNMATCHED).contains(&candidate.units));
         self.candidates.len()
@@ -192,16 +193,16 @@ impl<'a> Scorer<'a> {
 
     /// Makes candidates of the documents that get `least` from the essential terms; returns how many.
     fn score_essential_terms(&mut self, allowed: &DocSet, least: u64, must_ascend: bool) -> usize {
-        let Self { cursors, essential, batch, .. } = self;
+        let Self { cursors, essential, buffers, .. } = self;
         let sizes = essential.iter().map(|&term| (cursors[term].most_in_window(), term));
         let Some((most, longest)) = sizes.clone().max() else { return 0 };
         let (window, postings) = (allowed.bounds(), sizes.map(|(size, _)| size).sum::<usize>());
         if self.candidates.len() < postings.min(window.len()) {
             self.candidates.resize(postings.min(window.len()), Scored::default());
         }
-        let mut passed = Passed { candidates: &mut self.candidates, count: 0, least };
+        let mut passed = CandidateSink { candidates: &mut self.candidates, count: 0, least };
         if essential.len() == 1 {
-            cursors[longest].score(allowed, least, batch, |ordinal, units| passed.offer(ordinal, units));
+            cursors[longest].score(allowed, least, buffers, |ordinal, units| passed.offer(ordinal, units));
             return passed.count;
         }
         let is_dense = |postings: usize| postings * ORDINALS_PER_DENSE_POSTING > window.len();
@@ -211,22 +212,22 @@ impl<'a> Scorer<'a> {
             // The longest list often has most of the postings, and this way they skip the sums.
             for &term in essential.iter().filter(|&&term| term != longest) {
                 cursors[term]
-                    .score_blocks(allowed, 0, batch, |ordinals, units| sums.add_listing(ordinals, units));
+                    .score_blocks(allowed, 0, buffers, |ordinals, units| sums.add_listing(ordinals, units));
             }
-            cursors[longest].score_blocks(allowed, 0, batch, |ordinals, units| {
+            cursors[longest].score_blocks(allowed, 0, buffers, |ordinals, units| {
                 sums.take(ordinals, units, |ordinal, units| passed.offer(ordinal, units));
             });
             sums.drain_listed(|ordinal, units| passed.offer(ordinal, units));
         } else if is_dense(postings) {
             for &term in essential.iter() {
-                cursors[term].score(allowed, 0, batch, |ordinal, units| sums.add(ordinal, units));
+                cursors[term].score(allowed, 0, buffers, |ordinal, units| sums.add(ordinal, units));
             }
             sums.note_reaching(least, self.isa);
             sums.drain(|ordinal, units| passed.offer(ordinal, units));
             sums.clear();
         } else {
             for &term in essential.iter() {
-                cursors[term].score(allowed, 0, batch, |ordinal, units| sums.add_noting(ordinal, units));
+                cursors[term].score(allowed, 0, buffers, |ordinal, units| sums.add_noting(ordinal, units));
             }
             sums.drain(|ordinal, units| passed.offer(ordinal, units));
         }
@@ -236,13 +237,13 @@ impl<'a> Scorer<'a> {
 }
 
 /// The first `count` candidates have at least `least` units.
-struct Passed<'a> {
+struct CandidateSink<'a> {
     candidates: &'a mut [Scored],
     count: usize,
     least: u64,
 }
 
-impl Passed<'_> {
+impl CandidateSink<'_> {
     #[inline]
     fn offer(&mut self, ordinal: u32, units: u64) {
         self.candidates[self.count] = Scored { ordinal, units };

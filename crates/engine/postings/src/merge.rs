@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use tideline_model::Result;
 
 use crate::Postings;
-use crate::dictionary::{Entry, Records, SortKey, sort_key};
+use crate::dictionary::{Records, TermEntry, TermKey, term_key};
 use crate::list::List;
-use crate::list_writer::Draft;
+use crate::list_writer::UnpackedPostings;
 use crate::postings::{Writer, append_attribute};
 
 /// To sort a posting by comparing costs about as much as a pass over this many words of a bitset.
@@ -38,7 +38,7 @@ fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>) -> Result<Vec<
     let (mut sorter, mut writer) = (Sorter::new(lengths.len()), Writer::new(lengths));
     let mut inputs: Vec<Input> =
         inputs.iter().map(|&(it, new)| Input::new(it, new)).collect::<Result<_>>()?;
-    let (mut gathered, mut sorted) = (Draft::default(), Draft::default());
+    let (mut gathered, mut sorted) = (UnpackedPostings::default(), UnpackedPostings::default());
     while let Some(key) = inputs.iter().filter_map(|input| Some(input.head.as_ref()?.key)).min() {
         gathered.clear();
         let term = inputs.iter_mut().filter_map(|input| input.take_if(key, &mut gathered)).last();
@@ -75,9 +75,9 @@ struct Input<'a> {
 }
 
 struct Head<'a> {
-    key: SortKey<'a>,
+    key: TermKey<'a>,
     term: &'a [u8],
-    entry: Entry,
+    entry: TermEntry,
 }
 
 impl<'a> Input<'a> {
@@ -90,12 +90,12 @@ impl<'a> Input<'a> {
 
     #[inline]
     fn advance(&mut self) {
-        self.head = self.rest.next().map(|(term, entry)| Head { key: sort_key(term), term, entry });
+        self.head = self.rest.next().map(|(term, entry)| Head { key: term_key(term), term, entry });
     }
 
     /// If the next term has this key, appends its postings under their new ordinals, and returns it.
     #[inline]
-    fn take_if(&mut self, key: SortKey, gathered: &mut Draft) -> Option<&'a [u8]> {
+    fn take_if(&mut self, key: TermKey, gathered: &mut UnpackedPostings) -> Option<&'a [u8]> {
         let Head { term, entry, .. } = self.head.as_ref().filter(|head| head.key == key)?;
         let (term, start) = (*term, gathered.ordinals.len());
         List::new(entry, Cow::Borrowed(&self.lists[entry.list.start..]))
@@ -128,7 +128,7 @@ impl Sorter {
         }
     }
 
-    fn sort(&mut self, from: &Draft, to: &mut Draft) {
+    fn sort(&mut self, from: &UnpackedPostings, to: &mut UnpackedPostings) {
         let kept = from.ordinals.iter().zip(0..).filter(|(ordinal, _)| **ordinal != DROPPED);
         let kept = kept.map(|(&ordinal, place)| u64::from(ordinal) << 32 | place);
         self.order.clear();

@@ -21,11 +21,11 @@ use bytes::{Buf, Bytes};
 use tideline_model::{Error, Result};
 
 use crate::check::Sections;
-use crate::dictionary::{Dictionary, DictionaryWriter, Entry};
+use crate::dictionary::{Dictionary, DictionaryWriter, TermEntry};
 use crate::holders::CommonTerms;
 use crate::lengths::Lengths;
-use crate::list::{Block, List};
-use crate::list_writer::{Draft, ListWriter};
+use crate::list::{DecodedBlock, List};
+use crate::list_writer::{ListWriter, UnpackedPostings};
 use crate::pages::{PageBuffer, Pages};
 
 const MAGIC: &[u8] = b"TLP2";
@@ -47,9 +47,9 @@ impl Writer {
     }
 
     /// Terms come in ascending order. One without postings is left out.
-    pub fn add(&mut self, term: &[u8], draft: &Draft) {
-        if !draft.ordinals.is_empty() {
-            self.dictionary.add(term, &self.lists.write(draft, &self.lengths));
+    pub fn add(&mut self, term: &[u8], unpacked: &UnpackedPostings) {
+        if !unpacked.ordinals.is_empty() {
+            self.dictionary.add(term, &self.lists.write(unpacked, &self.lengths));
         }
     }
 
@@ -109,7 +109,7 @@ impl Postings {
 
     /// Like [`Self::open_mapped`], for bytes that this process did not write. It reads every posting,
     /// and then no use of them can panic.
-    pub fn open_foreign(bytes: Bytes, checksum: u32) -> Result<Self> {
+    pub fn open_untrusted(bytes: Bytes, checksum: u32) -> Result<Self> {
         let pages = Pages::mapped(bytes.clone(), checksum)?;
         Self::open_pages(pages, |postings| postings.checked(&bytes)?.with_long_lists())
     }
@@ -133,10 +133,10 @@ impl Postings {
 
     fn with_long_lists(mut self) -> Result<Self> {
         let entries = self.dictionary.all().map(|(_, entry)| entry);
-        let long: Vec<Entry> = entries.filter(|entry| entry.list.len() >= RESIDENT_LIST_BYTES).collect();
+        let long: Vec<TermEntry> = entries.filter(|entry| entry.list.len() >= RESIDENT_LIST_BYTES).collect();
         self.common = CommonTerms::among(&long, self.documents());
         self.resident.reserve_exact(long.iter().map(|entry| entry.list.len()).sum());
-        for Entry { list, .. } in long {
+        for TermEntry { list, .. } in long {
             self.resident_starts.insert(list.start, self.resident.len());
             self.resident.extend_from_slice(&self.pages.read(part_of(&self.lists, list))?);
         }
@@ -216,13 +216,13 @@ impl Postings {
         &self.lengths
     }
 
-    pub(crate) fn prefetch_list(&self, entry: &Entry) {
+    pub(crate) fn prefetch_list(&self, entry: &TermEntry) {
         if entry.list.len() < RESIDENT_LIST_BYTES {
             self.pages.prefetch(part_of(&self.lists, entry.list.clone()));
         }
     }
 
-    pub(crate) fn list_of(&self, entry: &Entry) -> Result<List<'_>> {
+    pub(crate) fn list_of(&self, entry: &TermEntry) -> Result<List<'_>> {
         let bytes = match self.resident_list(entry) {
             Some(bytes) => Cow::Borrowed(bytes),
             None => self.pages.read(part_of(&self.lists, entry.list.clone()))?,
@@ -232,7 +232,7 @@ impl Postings {
 
     /// Like [`Self::list_of`], for one list after another.
     #[inline]
-    pub(crate) fn list_in<'a>(&'a self, entry: &Entry, buffer: &'a mut PageBuffer) -> Result<List<'a>> {
+    pub(crate) fn list_in<'a>(&'a self, entry: &TermEntry, buffer: &'a mut PageBuffer) -> Result<List<'a>> {
         let bytes = match self.resident_list(entry) {
             Some(bytes) => bytes,
             None => self.pages.read_in(part_of(&self.lists, entry.list.clone()), buffer)?,
@@ -241,7 +241,7 @@ impl Postings {
     }
 
     #[inline]
-    fn resident_list(&self, entry: &Entry) -> Option<&[u8]> {
+    fn resident_list(&self, entry: &TermEntry) -> Option<&[u8]> {
         let is_resident = self.pages.is_mapped() && entry.list.len() >= RESIDENT_LIST_BYTES;
         is_resident.then(|| &self.resident[self.resident_starts[&entry.list.start]..])
     }
@@ -255,7 +255,11 @@ impl Postings {
 
     /// The positions of the postings that `block` has loaded.
     #[inline]
-    pub(crate) fn positions_in<'a>(&'a self, block: &Block, buffer: &'a mut PageBuffer) -> Result<&'a [u8]> {
+    pub(crate) fn positions_in<'a>(
+        &'a self,
+        block: &DecodedBlock,
+        buffer: &'a mut PageBuffer,
+    ) -> Result<&'a [u8]> {
         self.pages.read_in(part_of(&self.positions, block.positions()), buffer)
     }
 

@@ -1,7 +1,7 @@
 //! Long work that can stop after any short step, and go on later on another thread.
 //!
 //! The work is written as an `async` function, so that the compiler keeps its place. It never waits
-//! for anything: it reports its effort to a [`Pace`], which pauses it now and then. Effort is
+//! for anything: it reports its effort to a [`Pacer`], which pauses it now and then. Effort is
 //! estimated and not timed, so the pauses fall in the same places on every run.
 
 use std::pin::{Pin, pin};
@@ -14,11 +14,11 @@ const STEP_EFFORT: usize = 200_000;
 
 /// Counts the effort since the last pause.
 #[derive(Default)]
-pub struct Pace {
+pub struct Pacer {
     effort: usize,
 }
 
-impl Pace {
+impl Pacer {
     /// Notes work of about `effort` nanoseconds, and pauses if that completes a step.
     #[inline]
     pub fn spend(&mut self, effort: usize) -> impl Future<Output = ()> + use<> {
@@ -33,7 +33,7 @@ impl Pace {
     }
 }
 
-/// Work that waits for nothing but its [`Pace`]. Dropping it cancels it.
+/// Work that waits for nothing but its [`Pacer`]. Dropping it cancels it.
 pub struct Steps<T>(Pin<Box<dyn Future<Output = T> + Send>>);
 
 impl<T> Steps<T> {

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use tideline_model::Result;
 
-use crate::dictionary::Entry;
-use crate::list::{BLOCK, Block, List};
+use crate::dictionary::TermEntry;
+use crate::list::{BLOCK, DecodedBlock, List};
 use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
 
@@ -19,7 +19,7 @@ const BATCH: usize = 24;
 /// A term in one segment, where it may not occur.
 pub struct Term<'a> {
     postings: &'a Postings,
-    entry: Option<Entry>,
+    entry: Option<TermEntry>,
 }
 
 /// One [`Term`] for each of `wanted`, in order.
@@ -39,7 +39,7 @@ pub fn look_up_some_for_lists<'a, 'w>(
             (postings.dictionary.begin(term), postings, reads_list)
         };
         batch.extend(wanted.by_ref().take(BATCH).map(begin));
-        batch.iter().for_each(|(look_up, ..)| look_up.prefetch_mark());
+        batch.iter().for_each(|(look_up, ..)| look_up.prefetch_sample());
         batch.iter().for_each(|(look_up, ..)| look_up.prefetch_records());
         let terms = batch.iter().map(|&(ref look_up, postings, reads_list)| {
             let entry = look_up.finish();
@@ -70,7 +70,7 @@ impl<'a> Term<'a> {
 
     /// How many documents in a range of ordinals hold it. It decodes two blocks at most.
     pub fn holding_between(&self, range: Range<u32>) -> Result<u32> {
-        let Some(mut block) = self.list()?.map(Block::new) else { return Ok(0) };
+        let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(0) };
         let mut postings_before = |ordinal| {
             let index = block.list.find_block(ordinal, 0);
             if index == block.list.blocks() {
@@ -85,7 +85,7 @@ impl<'a> Term<'a> {
 
     /// Whether any member of `set` holds it.
     pub fn is_held_in(&self, set: &DocSet) -> Result<bool> {
-        let Some(mut block) = self.list()?.map(Block::new) else { return Ok(false) };
+        let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(false) };
         while block.load_next_of(set) {
             if block.ordinals().iter().any(|&ordinal| set.contains(ordinal)) {
                 return Ok(true);
@@ -96,7 +96,7 @@ impl<'a> Term<'a> {
 
     /// How many of the ordinals hold it. For a few, ascending, it beats [`Self::holding_in`].
     pub fn holding_among(&self, ordinals: &[u32]) -> Result<u32> {
-        let Some(mut block) = self.list()?.map(Block::new) else { return Ok(0) };
+        let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(0) };
         let mut index = 0;
         let held = ordinals.iter().filter(|&&ordinal| {
             index = block.list.find_block(ordinal, index);

@@ -5,19 +5,19 @@
 
 use tideline_kernels::prefetch;
 
-pub struct TermTable {
+pub struct TermHashTable {
     slots: Box<[u32]>,
-    mark_mask: u32,
+    sample_mask: u32,
 }
 
-impl TermTable {
-    /// `terms` has a hash and a mark for each of at most `capacity` terms. Marks are below `marks`.
-    pub fn new(marks: u32, capacity: usize, terms: impl Iterator<Item = (u64, u32)>) -> Self {
+impl TermHashTable {
+    /// `terms` has a hash and a mark for each of at most `capacity` terms. Marks are below `samples`.
+    pub fn new(samples: u32, capacity: usize, terms: impl Iterator<Item = (u64, u32)>) -> Self {
         let slots = vec![0; capacity + capacity / 2 + 1].into();
-        let mut table = Self { slots, mark_mask: u32::MAX.unbounded_shr(marks.leading_zeros()) };
-        for (hash, mark) in terms {
+        let mut table = Self { slots, sample_mask: u32::MAX.unbounded_shr(samples.leading_zeros()) };
+        for (hash, sample) in terms {
             let free = table.places(hash).find(|&place| table.slots[place] == 0).expect("there is room");
-            table.slots[free] = table.tag(hash) | (mark + 1);
+            table.slots[free] = table.tag(hash) | (sample + 1);
         }
         table
     }
@@ -28,14 +28,14 @@ impl TermTable {
 
     /// The term's own mark if it has one, and seldom another.
     #[inline]
-    pub fn marks(&self, hash: u64) -> impl Iterator<Item = usize> {
+    pub fn samples(&self, hash: u64) -> impl Iterator<Item = usize> {
         let taken = self.places(hash).map(|place| self.slots[place]).take_while(|&slot| slot != 0);
-        let alike = taken.filter(move |slot| slot & !self.mark_mask == self.tag(hash));
-        alike.map(|slot| (slot & self.mark_mask) as usize - 1)
+        let alike = taken.filter(move |slot| slot & !self.sample_mask == self.tag(hash));
+        alike.map(|slot| (slot & self.sample_mask) as usize - 1)
     }
 
     fn tag(&self, hash: u64) -> u32 {
-        hash as u32 & !self.mark_mask
+        hash as u32 & !self.sample_mask
     }
 
     fn first_place(&self, hash: u64) -> usize {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tideline_corpus::{Corpus, Kind, Mix, Settings};
-use tideline_index::{Shard, View, prepare};
+use tideline_index::{ShardStore, View, prepare};
 use tideline_model::{Filter, NoAdvice, Query, Result, ShardQuery, Snapshot, Value};
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
@@ -65,10 +65,10 @@ async fn run(engine: &Engine, view: &View, queries: Vec<ShardQuery>, together: u
 fn load(corpus: &Corpus, folder: String) -> Result<View> {
     let (schema, documents) = (corpus.schema(), corpus.settings().documents);
     let disk = Arc::new(RealDisk::open(folder.into()).expect("a folder"));
-    let shard = Shard::open(disk, "shard", schema.clone(), Default::default())?;
+    let shard = ShardStore::open(disk, "shard", schema.clone(), Default::default())?;
     for first in (shard.applied().0..documents).step_by(SEGMENT_DOCUMENTS as usize) {
         let end = documents.min(first + SEGMENT_DOCUMENTS);
-        let write = schema.admit_write(corpus.write(first..end))?;
+        let write = schema.validate_write(corpus.write(first..end))?;
         shard.apply(Snapshot(end), prepare(&schema, &write.changes))?;
         shard.checkpoint()?;
     }
@@ -84,7 +84,7 @@ fn query(
     limit: u32,
 ) -> Result<ShardQuery> {
     let (_, search) = corpus.search(&Mix { kinds: vec![(kind, 1)], ..Mix::default() }, number);
-    let Query::Ranked(ranking) = view.schema().admit_search(search)?.query else {
+    let Query::Ranked(ranking) = view.schema().validate_search(search)?.query else {
         unreachable!("no fusion by rank was asked for")
     };
     let statistics = ranking.text().map(|text| view.statistics(text)).transpose()?.unwrap_or_default();

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use tideline_index::SegmentView;
 use tideline_model::{RankKey, Result, Score, TextQuery, score};
-use tideline_postings::{DocSet, Matcher, Pace, Scorer, Steps, least_units};
+use tideline_postings::{DocSet, Matcher, Pacer, Scorer, Steps, least_units};
 
 use crate::collector::Collector;
 use crate::filtering::{Passing, STEPS_PER_TURN};
@@ -89,7 +89,7 @@ impl Confirming {
         Steps::new(async move {
             let Some(matcher) = matcher else { return Ok(candidates) };
             let postings = shards.segments()?[segment as usize].postings();
-            matcher.confirm(postings, candidates, &mut Pace::default()).await
+            matcher.confirm(postings, candidates, &mut Pacer::default()).await
         })
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tideline_index::Selection;
 use tideline_model::{Ranking, Result, ShardQuery};
-use tideline_postings::{DocSet, Matcher, Pace, Steps};
+use tideline_postings::{DocSet, Matcher, Pacer, Steps};
 
 use crate::Settings;
 use crate::shards::Shards;
@@ -105,7 +105,7 @@ impl Filtering {
 
 impl Shared {
     async fn work(self: Arc<Self>) -> Result<Option<Vec<Passing>>> {
-        let (segments, pace) = (self.shards.segments()?, &mut Pace::default());
+        let (segments, pace) = (self.shards.segments()?, &mut Pacer::default());
         let filter = self.query.filter.as_ref().expect("without a filter there are no workers");
         while let Some(task) = self.begin_task(segments.len()) {
             let mut state = match task {

@@ -129,7 +129,7 @@ fn higher(a: Option<RankKey>, b: Option<RankKey>) -> Option<RankKey> {
 mod tests {
     use std::sync::Arc;
 
-    use tideline_index::{Settings, Shard, prepare};
+    use tideline_index::{Settings, ShardStore, prepare};
     use tideline_model::{Change, Document, Schema, Snapshot};
     use tideline_runtime::MemoryDisk;
 
@@ -139,7 +139,8 @@ mod tests {
     fn no_more_than_twice_the_limit_is_held() {
         let schema = Schema::default();
         let shard =
-            Shard::open(Arc::new(MemoryDisk::default()), "shard", schema.clone(), Settings::small()).unwrap();
+            ShardStore::open(Arc::new(MemoryDisk::default()), "shard", schema.clone(), Settings::small())
+                .unwrap();
         let upsert = |id: u32| Change::Upsert(Document { id: id.to_string().into(), ..Document::default() });
         shard.apply(Snapshot(1), prepare(&schema, &Vec::from_iter((0..8).map(upsert)))).unwrap();
         let (view, mut top) = (shard.view(Snapshot(1)), Top::new(3));

@@ -38,7 +38,7 @@ const SUBJECTS: [&str; 5] = ["", "the bid", "Re: price fixing", "rigged bids, dr
 impl Adversary {
     /// One or two, which the collection may have already.
     pub fn attributes_to_add(&mut self) -> BTreeMap<String, AttributeKind> {
-        let drawn = [*self.dice.pick(&ADDED), *self.dice.pick(&ADDED)];
+        let drawn = [*self.rng.pick(&ADDED), *self.rng.pick(&ADDED)];
         drawn.into_iter().map(|(name, kind)| (name.to_owned(), kind)).collect()
     }
 
@@ -51,36 +51,36 @@ impl Adversary {
     pub fn value(&mut self, name: &str) -> Option<Value> {
         let value = match self.schema.attributes[name] {
             AttributeKind::Keywords => {
-                Value::Keywords((0..self.dice.below(5)).map(|_| self.keyword(name).to_owned()).collect())
+                Value::Keywords((0..self.rng.below(5)).map(|_| self.keyword(name).to_owned()).collect())
             }
             _ => self.member(name),
         };
-        self.schema.admit_value(name, value).expect("it is of the attribute's type")
+        self.schema.validate_value(name, value).expect("it is of the attribute's type")
     }
 
     /// An admitted filter that tests one attribute or the id.
     pub(super) fn comparison(&mut self) -> Filter {
-        if self.schema.attributes.len() > ATTRIBUTES.len() && self.dice.percent(20) {
+        if self.schema.attributes.len() > ATTRIBUTES.len() && self.rng.percent(20) {
             return self.comparison_of_added();
         }
-        let filter = match self.dice.below(10) {
+        let filter = match self.rng.below(10) {
             0..5 => {
                 let names =
                     ["matter", "matter", "matter", "custodian", "date", "privileged", "tags", "sent", "_id"];
-                let name = *self.dice.pick(&names);
-                let count = *self.dice.pick(&[0, 1, 1, 1, 1, 2, 3, 4]);
+                let name = *self.rng.pick(&names);
+                let count = *self.rng.pick(&[0, 1, 1, 1, 1, 2, 3, 4]);
                 Filter::In {
                     attribute: name.to_owned(),
                     values: (0..count).map(|_| self.member(name)).collect(),
                 }
             }
             5 => {
-                let (a, b) = (*self.dice.pick(&INTEGERS), *self.dice.pick(&INTEGERS));
-                let (min, max) = if self.dice.percent(90) { (a.min(b), a.max(b)) } else { (a, b) };
+                let (a, b) = (*self.rng.pick(&INTEGERS), *self.rng.pick(&INTEGERS));
+                let (min, max) = if self.rng.percent(90) { (a.min(b), a.max(b)) } else { (a, b) };
                 Filter::Range { attribute: "date".to_owned(), min, max }
             }
             6..8 => {
-                let name = *self.dice.pick(&["sent", "sent", "custodian", "_id"]);
+                let name = *self.rng.pick(&["sent", "sent", "custodian", "_id"]);
                 let lower = self.bound(name);
                 // A range without bounds has another spelling, which JSON would bring it back in.
                 let upper = match (&lower, self.bound(name)) {
@@ -89,23 +89,23 @@ impl Adversary {
                 };
                 Filter::Between { attribute: name.to_owned(), lower, upper }
             }
-            8 => Filter::Exists(self.dice.pick(&ATTRIBUTES).0.to_owned()),
+            8 => Filter::Exists(self.rng.pick(&ATTRIBUTES).0.to_owned()),
             _ => Filter::Like {
-                attribute: (*self.dice.pick(&["custodian", "tags", "_id"])).to_owned(),
-                pattern: (*self.dice.pick(&LIKES)).to_owned(),
+                attribute: (*self.rng.pick(&["custodian", "tags", "_id"])).to_owned(),
+                pattern: (*self.rng.pick(&LIKES)).to_owned(),
             },
         };
-        self.schema.admit_filter(filter).expect("it fits the schema")
+        self.schema.validate_filter(filter).expect("it fits the schema")
     }
 
     fn comparison_of_added(&mut self) -> Filter {
         let added: Vec<_> =
             ADDED.into_iter().filter(|(name, _)| self.schema.attributes.contains_key(*name)).collect();
-        let filter = match *self.dice.pick(&added) {
+        let filter = match *self.rng.pick(&added) {
             (name, AttributeKind::Text) => Filter::Exists(name.to_owned()),
             (name, _) => Filter::In { attribute: name.to_owned(), values: vec![self.member(name)] },
         };
-        self.schema.admit_filter(filter).expect("it fits the schema")
+        self.schema.validate_filter(filter).expect("it fits the schema")
     }
 
     /// One value, or one keyword of a list, as a client would write it.
@@ -115,23 +115,23 @@ impl Adversary {
             Some(AttributeKind::Keyword | AttributeKind::Keywords) => {
                 Value::Keyword(self.keyword(name).to_owned())
             }
-            Some(AttributeKind::Integer) => Value::Integer(*self.dice.pick(&INTEGERS)),
-            Some(AttributeKind::Boolean) => Value::Boolean(self.dice.percent(30)),
-            Some(AttributeKind::Text) => Value::Keyword((*self.dice.pick(&SUBJECTS)).to_owned()),
+            Some(AttributeKind::Integer) => Value::Integer(*self.rng.pick(&INTEGERS)),
+            Some(AttributeKind::Boolean) => Value::Boolean(self.rng.percent(30)),
+            Some(AttributeKind::Text) => Value::Keyword((*self.rng.pick(&SUBJECTS)).to_owned()),
             Some(AttributeKind::Date) => {
-                Value::Keyword([*self.dice.pick(&DAYS), *self.dice.pick(&TIMES)].concat())
+                Value::Keyword([*self.rng.pick(&DAYS), *self.rng.pick(&TIMES)].concat())
             }
         }
     }
 
     fn keyword(&mut self, name: &str) -> &'static str {
-        let is_varied = matches!(name, "tags" | "family") && self.dice.percent(60);
+        let is_varied = matches!(name, "tags" | "family") && self.rng.percent(60);
         let words: &[&'static str] = if is_varied { &MORE_KEYWORDS } else { &KEYWORDS };
-        words[self.dice.below(words.len() as u64) as usize]
+        words[self.rng.below(words.len() as u64) as usize]
     }
 
     fn bound(&mut self, name: &str) -> Bound<Value> {
-        match self.dice.below(3) {
+        match self.rng.below(3) {
             0 => Bound::Included(self.member(name)),
             1 => Bound::Excluded(self.member(name)),
             _ => Bound::Unbounded,

@@ -15,8 +15,8 @@ impl Adversary {
     /// An admitted edit of up to three attributes.
     pub fn edit(&mut self) -> Edit {
         let mut operations = BTreeMap::new();
-        for _ in 0..1 + self.dice.below(3) {
-            let name = *self.dice.pick(&PATCHED);
+        for _ in 0..1 + self.rng.below(3) {
+            let name = *self.rng.pick(&PATCHED);
             if self.schema.cluster_by.as_deref() != Some(name) {
                 operations.insert(name.to_owned(), self.operation(name));
             }
@@ -29,20 +29,20 @@ impl Adversary {
         let mut write = self.write();
         let shared = Arc::new(self.edit());
         for change in &mut write.changes {
-            if self.dice.percent(50) {
-                let edit = if self.dice.percent(50) { shared.clone() } else { Arc::new(self.edit()) };
+            if self.rng.percent(50) {
+                let edit = if self.rng.percent(50) { shared.clone() } else { Arc::new(self.edit()) };
                 *change = Change::Patch(Patch::new(change.id().clone(), edit));
             }
         }
-        write.salt(self.dice.roll().into());
+        write.salt(self.rng.next_u64().into());
         write
     }
 
     fn operation(&mut self, name: &str) -> Operation {
-        if name == "tags" && self.dice.percent(75) {
+        if name == "tags" && self.rng.percent(75) {
             return Operation::Amend { remove: self.keywords(name), add: self.keywords(name) };
         }
-        self.value(name).filter(|_| self.dice.percent(80)).map_or(Operation::Unset, Operation::Set)
+        self.value(name).filter(|_| self.rng.percent(80)).map_or(Operation::Unset, Operation::Set)
     }
 
     fn keywords(&mut self, name: &str) -> Vec<String> {

@@ -7,54 +7,54 @@ use super::Adversary;
 impl Adversary {
     /// Like [`Self::search`], but a third of them are a [`Self::review_search`].
     pub fn any_search(&mut self) -> Search {
-        if self.dice.percent(33) { self.review_search() } else { self.search() }
+        if self.rng.percent(33) { self.review_search() } else { self.search() }
     }
 
     /// One with a sort, facets or `related`, or several of those. It takes a whole cluster to answer.
     pub fn review_search(&mut self) -> Search {
         let mut search = self.search();
-        let features = 1 + self.dice.below(7);
+        let features = 1 + self.rng.below(7);
         if features & 1 != 0 {
             self.add_sort(&mut search);
         }
         if features & 2 != 0 && !matches!(search.query, Query::Rrf(_)) {
-            search.facets = (0..1 + self.dice.below(3)).map(|_| self.facet()).collect();
+            search.facets = (0..1 + self.rng.below(3)).map(|_| self.facet()).collect();
         }
         if features & 4 != 0 {
             search.filter = Some(self.related(2));
         }
         // Not the whole search, since admitting its vector again could move a bit.
-        search.filter = search.filter.map(|it| self.schema.admit_filter(it).expect("it fits the schema"));
+        search.filter = search.filter.map(|it| self.schema.validate_filter(it).expect("it fits the schema"));
         search
     }
 
     fn add_sort(&mut self, search: &mut Search) {
         let id = self.id();
-        let (sort, after_sort) = if self.dice.percent(25) {
-            let seed = *self.dice.pick(&["", "7", "Müller"]);
+        let (sort, after_sort) = if self.rng.percent(25) {
+            let seed = *self.rng.pick(&["", "7", "Müller"]);
             let digest = Sort::sample_digest(seed, id.as_str()).map(|byte| format!("{byte:02x}"));
             (Sort::Sample(seed.to_owned()), Some(Value::Keyword(digest.concat())))
         } else {
-            let name = *self.dice.pick(&["sent", "sent", "family", "matter", "date", "privileged"]);
-            let value = self.value(name).filter(|_| self.dice.percent(80));
-            (Sort::By { attribute: name.to_owned(), descending: self.dice.percent(50) }, value)
+            let name = *self.rng.pick(&["sent", "sent", "family", "matter", "date", "privileged"]);
+            let value = self.value(name).filter(|_| self.rng.percent(80));
+            (Sort::By { attribute: name.to_owned(), descending: self.rng.percent(50) }, value)
         };
         search.query = Ranking::Sorted(sort).into();
-        search.after = self.dice.percent(30).then_some(RankKey { score: Score::ZERO, id });
+        search.after = self.rng.percent(30).then_some(RankKey { score: Score::ZERO, id });
         search.after_sort = after_sort.filter(|_| search.after.is_some());
     }
 
     fn facet(&mut self) -> (String, Facet) {
-        let name = *self.dice.pick(&["sent", "tags", "tags", "family", "matter", "date", "privileged"]);
+        let name = *self.rng.pick(&["sent", "tags", "tags", "family", "matter", "date", "privileged"]);
         let facet = match name {
-            "sent" => Facet::Per(*self.dice.pick(&[Period::Year, Period::Month, Period::Day])),
-            _ => Facet::Top(*self.dice.pick(&[1, 1, 2, 3, Facet::MAX_TOP])),
+            "sent" => Facet::Per(*self.rng.pick(&[Period::Year, Period::Month, Period::Day])),
+            _ => Facet::Top(*self.rng.pick(&[1, 1, 2, 3, Facet::MAX_TOP])),
         };
         (name.to_owned(), facet)
     }
 
     pub(super) fn related(&mut self, depth: u32) -> Filter {
-        let to = match self.dice.below(if depth == 0 { 3 } else { 4 }) {
+        let to = match self.rng.below(if depth == 0 { 3 } else { 4 }) {
             // A few documents, so that not every family is found.
             0 | 1 => {
                 let values = (0..3).map(|_| Value::Keyword(self.id().to_string())).collect();
@@ -63,8 +63,8 @@ impl Adversary {
             2 => self.filter(),
             _ => Filter::And(vec![self.related(depth - 1), self.comparison()]),
         };
-        let related = Filter::related(*self.dice.pick(&["family", "family", "custodian"]), to);
-        match self.dice.below(6) {
+        let related = Filter::related(*self.rng.pick(&["family", "family", "custodian"]), to);
+        match self.rng.below(6) {
             0 => Filter::Not(Box::new(related)),
             1 => Filter::And(vec![self.filter(), related]),
             2 => Filter::Or(vec![related, self.filter()]),

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use script::{CLOSINGS, CONCEPTS, COUNSEL, FILLERS, MATTERS, PEOPLE, ROUTINE, Thread};
 use tideline_model::{AttributeKind, Date, Document, Metric, Schema, Value, analyzer};
 
-use crate::Dice;
+use crate::SeededRng;
 
 /// What the demo calls [`embed`].
 pub const MODEL: &str = "stand-in-word-list";
@@ -59,23 +59,23 @@ struct Envelope {
 
 impl Envelope {
     fn of(message: u64) -> Self {
-        let mut dice = Dice::new(&[message]);
-        let (matter, relevant) = MATTERS[dice.weighted(&[(0, 9), (1, 5), (2, 3), (3, 2), (4, 1)])];
-        let is_relevant = dice.percent(RELEVANT_PERCENT);
-        let thread = if is_relevant { relevant } else { dice.pick(ROUTINE) };
-        let privileged = is_relevant && dice.percent(15);
+        let mut rng = SeededRng::new(&[message]);
+        let (matter, relevant) = MATTERS[rng.weighted(&[(0, 9), (1, 5), (2, 3), (3, 2), (4, 1)])];
+        let is_relevant = rng.percent(RELEVANT_PERCENT);
+        let thread = if is_relevant { relevant } else { rng.pick(ROUTINE) };
+        let privileged = is_relevant && rng.percent(15);
         let mut people = PEOPLE.to_vec();
-        let recipients = dice.weighted(&[(1, 5), (2, 3), (3, 2)]);
-        let mut someone = || people.swap_remove(dice.below(people.len() as u64) as usize);
+        let recipients = rng.weighted(&[(1, 5), (2, 3), (3, 2)]);
+        let mut someone = || people.swap_remove(rng.below(people.len() as u64) as usize);
         let from = someone();
         let mut to: Vec<_> = (0..recipients).map(|_| someone()).collect();
         if privileged {
             to[0] = COUNSEL;
         }
         // Routine mail is spread over eight years, and the misconduct rises and falls within them.
-        let month = if is_relevant { 24 + dice.below(24) + dice.below(24) } else { dice.below(96) };
-        let day = format!("{}-{:02}-{:02}", 2016 + month / 12, 1 + month % 12, 1 + dice.below(28));
-        let sent = format!("{day}T{:02}:{:02}:00Z", 8 + dice.below(11), dice.below(60));
+        let month = if is_relevant { 24 + rng.below(24) + rng.below(24) } else { rng.below(96) };
+        let day = format!("{}-{:02}-{:02}", 2016 + month / 12, 1 + month % 12, 1 + rng.below(28));
+        let sent = format!("{day}T{:02}:{:02}:00Z", 8 + rng.below(11), rng.below(60));
         Self { matter, thread, is_relevant, privileged, from, to, sent }
     }
 
@@ -89,11 +89,11 @@ impl Envelope {
     }
 
     /// A first pass of review has reached some of the documents.
-    fn tags(&self, dice: &mut Dice) -> Vec<String> {
-        let tags: &[&str] = match (dice.percent(30), self.is_relevant) {
+    fn tags(&self, rng: &mut SeededRng) -> Vec<String> {
+        let tags: &[&str] = match (rng.percent(30), self.is_relevant) {
             (false, _) => &[],
             (true, false) => &["not responsive"],
-            (true, true) if dice.percent(30) => &["responsive", "hot"],
+            (true, true) if rng.percent(30) => &["responsive", "hot"],
             (true, true) => &["responsive"],
         };
         tags.iter().map(|&tag| tag.to_owned()).collect()
@@ -103,7 +103,7 @@ impl Envelope {
 /// The number of the message that this document is, or is attached to.
 fn message_of(number: u64) -> u64 {
     let first = number - number % LARGEST_FAMILY;
-    let attachments = Dice::new(&[first, 1]).weighted(&[(0, 4), (1, 3), (2, 2), (3, 1)]);
+    let attachments = SeededRng::new(&[first, 1]).weighted(&[(0, 4), (1, 3), (2, 2), (3, 1)]);
     if number - first <= attachments { first } else { number }
 }
 
@@ -119,15 +119,15 @@ fn address(name: &str) -> String {
 
 /// An email, or a memo that is attached to one. It is not yet admitted.
 pub fn document(number: u64) -> Document {
-    let (message, mut dice) = (message_of(number), Dice::new(&[number, 2]));
+    let (message, mut rng) = (message_of(number), SeededRng::new(&[number, 2]));
     let (envelope, is_attachment) = (Envelope::of(message), message != number);
-    let (topic, body) = compose(envelope.thread, &mut dice);
-    let prefix = if is_attachment { "Memo: " } else { *dice.pick(&["", "", "Re: ", "Fwd: "]) };
+    let (topic, body) = compose(envelope.thread, &mut rng);
+    let prefix = if is_attachment { "Memo: " } else { *rng.pick(&["", "", "Re: ", "Fwd: "]) };
     let subject = format!("{prefix}{topic}");
     let text = if is_attachment {
         format!("MEMORANDUM\n{topic}\n\n{body}")
     } else {
-        envelope.message(&subject, &body, dice.pick::<&str>(CLOSINGS))
+        envelope.message(&subject, &body, rng.pick::<&str>(CLOSINGS))
     };
     let attributes = [
         ("matter", Value::Keyword(envelope.matter.to_owned())),
@@ -140,7 +140,7 @@ pub fn document(number: u64) -> Document {
         ("family", Value::Keyword(id(message))),
         ("is_attachment", Value::Boolean(is_attachment)),
         ("privileged", Value::Boolean(envelope.privileged)),
-        ("tags", Value::Keywords(envelope.tags(&mut dice))),
+        ("tags", Value::Keywords(envelope.tags(&mut rng))),
     ];
     let attributes = attributes.into_iter().filter(|(_, value)| *value != Value::Keywords(Vec::new()));
     Document {
@@ -154,32 +154,33 @@ pub fn document(number: u64) -> Document {
 /// The sum of a random direction for each word and for each word's meaning. It is never zero.
 pub fn embed(text: &str) -> Vec<f32> {
     let mut vector = vec![0.0; DIMENSIONS];
-    let mut add = |mut dice: Dice, weight: f32| vector.iter_mut().for_each(|x| *x += weight * dice.normal());
-    add(Dice::new(&[]), 1.0);
+    let mut add =
+        |mut rng: SeededRng, weight: f32| vector.iter_mut().for_each(|x| *x += weight * rng.normal());
+    add(SeededRng::new(&[]), 1.0);
     analyzer::for_each_token(text, |token, _| {
         if let Some(concept) = CONCEPTS.iter().position(|words| words.contains(&token)) {
-            add(Dice::new(&[concept as u64]), CONCEPT_WEIGHT);
+            add(SeededRng::new(&[concept as u64]), CONCEPT_WEIGHT);
         }
         if token.len() > 3 {
-            add(Dice::new(&token.bytes().map(u64::from).collect::<Vec<_>>()), 1.0);
+            add(SeededRng::new(&token.bytes().map(u64::from).collect::<Vec<_>>()), 1.0);
         }
     });
     vector
 }
 
 /// A subject, and one to three of the thread's sentences, perhaps with an aside.
-fn compose(thread: &Thread, dice: &mut Dice) -> (String, String) {
-    let subject = (*dice.pick(thread.subjects)).to_owned();
+fn compose(thread: &Thread, rng: &mut SeededRng) -> (String, String) {
+    let subject = (*rng.pick(thread.subjects)).to_owned();
     let mut unused = thread.sentences.to_vec();
     let mut sentences: Vec<&str> =
-        (0..=dice.below(3)).map(|_| unused.swap_remove(dice.below(unused.len() as u64) as usize)).collect();
-    if dice.percent(40) {
-        let aside = dice.pick(ROUTINE).sentences;
-        sentences.extend(Some(*dice.pick(aside)).filter(|aside| !sentences.contains(aside)));
+        (0..=rng.below(3)).map(|_| unused.swap_remove(rng.below(unused.len() as u64) as usize)).collect();
+    if rng.percent(40) {
+        let aside = rng.pick(ROUTINE).sentences;
+        sentences.extend(Some(*rng.pick(aside)).filter(|aside| !sentences.contains(aside)));
     }
-    (fill_blanks(subject, dice), fill_blanks(sentences.join(" "), dice))
+    (fill_blanks(subject, rng), fill_blanks(sentences.join(" "), rng))
 }
 
-fn fill_blanks(text: String, dice: &mut Dice) -> String {
-    FILLERS.iter().fold(text, |text, (blank, choices)| text.replace(blank, dice.pick::<&str>(choices)))
+fn fill_blanks(text: String, rng: &mut SeededRng) -> String {
+    FILLERS.iter().fold(text, |text, (blank, choices)| text.replace(blank, rng.pick::<&str>(choices)))
 }

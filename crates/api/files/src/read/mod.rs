@@ -143,7 +143,7 @@ impl Reader {
         let document = self.fields.document(untyped, &self.schema, self.date_order)?;
         ensure!(document.total_bytes() <= MAX_DOCUMENT_BYTES, "it has over {} MiB", MAX_DOCUMENT_BYTES >> 20);
         // A copy, since admission scales the vector, and the node will do that again.
-        self.schema.admit_document(document.clone())?;
+        self.schema.validate_document(document.clone())?;
         Ok(document)
     }
 

@@ -9,11 +9,11 @@ use tideline_state::{ClusterState, ReplicaAssignment};
 use super::Shared;
 use super::health::waiting_for;
 use crate::extract::Path;
-use crate::reply::{Reply, json};
+use crate::reply::{HandlerResult, json};
 
 /// Show nodes, shards and replicas
 #[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterBody)))]
-pub async fn status(State(app): Shared) -> Reply {
+pub async fn status(State(app): Shared) -> HandlerResult {
     let (cluster_state, log) = (app.node.log.cluster_state(), app.node.log.status());
     let held = cluster_state.replicas_by_node();
     let nodes = cluster_state.nodes().map(|node| NodeBody {
@@ -44,7 +44,7 @@ pub async fn status(State(app): Shared) -> Reply {
 ///
 /// Each node is asked for its own. One that doesn't answer within a second is left out.
 #[utoipa::path(get, path = "/v1/cluster/replicas", responses((status = 200, body = ReplicasBody)))]
-pub async fn replicas(State(app): Shared) -> Reply {
+pub async fn replicas(State(app): Shared) -> HandlerResult {
     let (reports, cluster_state) =
         (app.node.replication.replicas_everywhere().await, app.node.log.cluster_state());
     let nodes = reports.into_iter().map(|(node, replicas)| {
@@ -59,7 +59,7 @@ pub async fn replicas(State(app): Shared) -> Reply {
 /// Its replicas and its vote move to other nodes in the background.
 #[utoipa::path(put, path = "/v1/cluster/nodes/{node}/drain", params(("node" = String, Path)),
     responses((status = 200, body = Done)))]
-pub async fn drain(State(app): Shared, Path(node): Path<String>) -> Reply {
+pub async fn drain(State(app): Shared, Path(node): Path<String>) -> HandlerResult {
     app.node.drain_node(&node, true).await?;
     Ok(json(&Done {}))
 }
@@ -67,7 +67,7 @@ pub async fn drain(State(app): Shared, Path(node): Path<String>) -> Reply {
 /// Stop draining a node
 #[utoipa::path(delete, path = "/v1/cluster/nodes/{node}/drain", params(("node" = String, Path)),
     responses((status = 200, body = Done)))]
-pub async fn stop_draining(State(app): Shared, Path(node): Path<String>) -> Reply {
+pub async fn stop_draining(State(app): Shared, Path(node): Path<String>) -> HandlerResult {
     app.node.drain_node(&node, false).await?;
     Ok(json(&Done {}))
 }
@@ -77,7 +77,7 @@ pub async fn stop_draining(State(app): Shared, Path(node): Path<String>) -> Repl
 /// A conflict while it holds a replica.
 #[utoipa::path(delete, path = "/v1/cluster/nodes/{node}", params(("node" = String, Path)),
     responses((status = 200, body = Done)))]
-pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> Reply {
+pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> HandlerResult {
     app.node.remove_node(&node).await?;
     Ok(json(&Done {}))
 }
@@ -87,7 +87,7 @@ pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> Reply 
 /// Lets this voter resume from the best log of a bare majority. If one of them has an old disk,
 /// acknowledged writes may be lost.
 #[utoipa::path(post, path = "/v1/cluster/force-recovery", responses((status = 200, body = Done)))]
-pub async fn force_recovery(State(app): Shared) -> Reply {
+pub async fn force_recovery(State(app): Shared) -> HandlerResult {
     tracing::warn!("an operator forced the log's recovery");
     app.node.log.force_recovery();
     Ok(json(&Done {}))

@@ -10,15 +10,15 @@ use tideline_state::{Collection, CollectionSpec};
 
 use super::Shared;
 use crate::App;
+use crate::auth::Caller;
 use crate::extract::Path;
-use crate::gate::Caller;
-use crate::reply::{Reply, json};
+use crate::reply::{HandlerResult, json};
 
 const MAX_NAME_BYTES: usize = 128;
 
 /// List the key's collections
 #[utoipa::path(get, path = "/v1/collections", responses((status = 200, body = CollectionList)))]
-pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> Reply {
+pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let mut collections = app.node.collections().await?;
     collections.retain(|collection| caller.grant().names(&collection.name));
     Ok(json(&CollectionList {
@@ -36,7 +36,7 @@ pub async fn create(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let read = |json: &[u8]| if json.is_empty() { Ok(CollectionSettings::default()) } else { parse(json) };
     let (settings, _share) = app.other_bodies.read(body, read).await?;
     caller.confirm(&app).await?;
@@ -61,7 +61,7 @@ pub async fn add_attributes(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let (AddAttributes { attributes }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     Ok(json(&described(&app, &*app.node.add_attributes(&name, attributes.0).await?)))
@@ -78,7 +78,7 @@ pub async fn raise_replicas(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let (RaiseReplicas { replicas }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     Ok(json(&described(&app, &*app.node.raise_replicas(&name, replicas).await?)))
@@ -91,14 +91,14 @@ pub async fn describe(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
-) -> Reply {
+) -> HandlerResult {
     Ok(json(&described_to(&caller, &app, &*app.node.collection(&name).await?)))
 }
 
 /// Drop a collection with all its snapshots
 #[utoipa::path(delete, path = "/v1/collections/{name}", params(("name" = String, Path)),
     responses((status = 200, body = Done)))]
-pub async fn remove(State(app): Shared, Path(name): Path<String>) -> Reply {
+pub async fn remove(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
     app.node.drop_collection(&name).await?;
     Ok(json(&Done {}))
 }

@@ -15,10 +15,10 @@ use utoipa::IntoParams;
 
 use super::Shared;
 use crate::App;
-use crate::answers::document_bytes;
-use crate::extract::{Path, Query};
-use crate::gate::Caller;
-use crate::reply::{Reply, at, json, to_json};
+use crate::auth::Caller;
+use crate::extract::{Path, QueryString};
+use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
+use crate::responses::document_bytes;
 
 /// Write documents
 ///
@@ -30,20 +30,24 @@ pub async fn write(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let parse = |json: &[u8]| parse::<WriteRequest>(json)?.into_parts();
     let (((write, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
     caller.confirm(&app).await?;
-    let wall = caller.wall_in(&name, &app.node.log.cluster_state())?;
+    let access_filter = caller.access_filter_in(&name, &app.node.log.cluster_state())?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
         let _held = (share, permit);
-        let writer = WriteTarget { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
+        let writer = WriteTarget {
+            collection: &name,
+            idempotency_key: key.as_deref(),
+            access_filter: access_filter.as_ref(),
+        };
         node.write(writer, write).await
     };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
-    Ok(at(collection, snapshot, json(&WriteResponse { snapshot })))
+    Ok(with_audited_snapshot(collection, snapshot, json(&WriteResponse { snapshot })))
 }
 
 /// Patch every document that passes a filter
@@ -56,50 +60,54 @@ pub async fn patch(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
-    let search_wall = caller.search_wall().cloned();
-    let read = move |json: &[u8]| parse::<PatchRequest>(json)?.into_parts(search_wall.as_ref());
+) -> HandlerResult {
+    let forced_filter = caller.forced_filter().cloned();
+    let read = move |json: &[u8]| parse::<PatchRequest>(json)?.into_parts(forced_filter.as_ref());
     let (((patch, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
-    let candidates = app.answers.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
+    let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     caller.confirm(&app).await?;
-    let wall = caller.wall_in(&name, &app.node.log.cluster_state())?;
+    let access_filter = caller.access_filter_in(&name, &app.node.log.cluster_state())?;
     let (node, collection) = (app.node.clone(), name.clone());
     let task = async move {
         let _held = (share, permit, candidates);
-        let writer = WriteTarget { collection: &name, idempotency_key: key.as_deref(), wall: wall.as_ref() };
+        let writer = WriteTarget {
+            collection: &name,
+            idempotency_key: key.as_deref(),
+            access_filter: access_filter.as_ref(),
+        };
         node.patch_by_filter(writer, patch).await
     };
     let (snapshot, count) =
         joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
-    Ok(at(collection, snapshot, json(&PatchResponse { snapshot, count })))
+    Ok(with_audited_snapshot(collection, snapshot, json(&PatchResponse { snapshot, count })))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub struct At {
+pub struct SnapshotParameter {
     /// The newest if left out.
     snapshot: Option<u64>,
 }
 
 /// Read a document
 #[utoipa::path(get, path = "/v1/collections/{name}/documents/{id}",
-    params(("name" = String, Path), ("id" = String, Path), At), responses((status = 200, body = DocumentBody)))]
+    params(("name" = String, Path), ("id" = String, Path), SnapshotParameter), responses((status = 200, body = DocumentBody)))]
 pub async fn read(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
     Path((name, id)): Path<(String, DocId)>,
-    Query(At { snapshot }): Query<At>,
-) -> Reply {
+    QueryString(SnapshotParameter { snapshot }): QueryString<SnapshotParameter>,
+) -> HandlerResult {
     fetch(&app, &caller, &name, id, snapshot).await
 }
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub struct IdAt {
+pub struct DocumentParameters {
     #[param(value_type = String)]
     id: DocId,
     /// The newest if left out.
@@ -109,19 +117,19 @@ pub struct IdAt {
 /// Read a document with any id
 ///
 /// Most clients can't put `.` or `..` in a path, escaped or not.
-#[utoipa::path(get, path = "/v1/collections/{name}/documents", params(("name" = String, Path), IdAt),
+#[utoipa::path(get, path = "/v1/collections/{name}/documents", params(("name" = String, Path), DocumentParameters),
     responses((status = 200, body = DocumentBody)))]
 pub async fn read_by_query(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
-    Query(IdAt { id, snapshot }): Query<IdAt>,
-) -> Reply {
+    QueryString(DocumentParameters { id, snapshot }): QueryString<DocumentParameters>,
+) -> HandlerResult {
     fetch(&app, &caller, &name, id, snapshot).await
 }
 
 /// A document outside the caller's filter is absent, in the same words as one that is.
-async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> Reply {
+async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> HandlerResult {
     let (asked, scopes) = (snapshot.map(Snapshot), caller.grant().scopes.as_ref());
     let (snapshot, document) = match (app.node.searcher.document(name, id.clone(), asked).await, asked) {
         // It may have been in another scope. Below, the key's own scopes decide the answer.
@@ -131,18 +139,19 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
         (found, _) => found?,
     };
     let schema = app.node.log.cluster_state().collection(name)?.schema.clone();
-    let wall = caller.grant().wall_in(&schema)?;
-    let wall = wall.map(|wall| wall.under(&schema)).transpose()?;
-    let document = document.filter(|document| wall.is_none_or(|wall| wall.admits(document)));
+    let access_filter = caller.grant().access_filter_in(&schema)?;
+    let access_filter = access_filter.map(|access_filter| access_filter.validate(&schema)).transpose()?;
+    let document =
+        document.filter(|document| access_filter.is_none_or(|access_filter| access_filter.allows(document)));
     if let (None, Some(asked), Some(scopes)) = (&document, asked, scopes) {
         check_unpurged(app, name, &schema, scopes, asked).await?;
     }
     let absent = || format!("{name} has no document {:?} at snapshot {snapshot}", id.as_str());
     let document = document.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
-    Ok(at(
+    Ok(with_audited_snapshot(
         name.to_owned(),
         snapshot,
-        app.answers
+        app.responses
             .send(document_bytes(&document), || to_json(&DocumentBody::new(document, Vector::Numbers)))
             .await?,
     ))

@@ -7,9 +7,9 @@ use tideline_scheduler::{Phase, timed};
 
 use super::Shared;
 use crate::App;
+use crate::auth::Caller;
 use crate::extract::Path;
-use crate::gate::Caller;
-use crate::reply::{Reply, json};
+use crate::reply::{HandlerResult, json};
 
 /// Embed texts
 ///
@@ -21,7 +21,7 @@ pub async fn embed(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let (EmbedRequest { texts, role }, _share) = app.other_bodies.read(body, parse).await?;
     let (model, vectors) = embed_for(&app, &caller, &name, &texts, role).await?;
     Ok(json(&EmbedResponse { model, vectors: vectors.into_iter().map(Vector::Packed).collect() }))

@@ -6,11 +6,11 @@ use tideline_model::{Error, ErrorCode};
 use tideline_node::Node;
 
 use super::Shared;
-use crate::reply::{Reply, json};
+use crate::reply::{HandlerResult, json};
 
 /// Whether the process runs
 #[utoipa::path(get, path = "/livez", responses((status = 200, body = Done)))]
-pub async fn live() -> Reply {
+pub async fn live() -> HandlerResult {
     Ok(json(&Done {}))
 }
 
@@ -18,13 +18,13 @@ pub async fn live() -> Reply {
 ///
 /// Every replica on it serves, and it votes if it is a voter.
 #[utoipa::path(get, path = "/readyz", responses((status = 200, body = Done)))]
-pub async fn ready(State(app): Shared) -> Reply {
+pub async fn ready(State(app): Shared) -> HandlerResult {
     waiting_for(&app.node).map_or_else(|| Ok(json(&Done {})), |reason| Err(reason.into()))
 }
 
 /// Metrics in Prometheus's text format
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "text/plain")))]
-pub async fn metrics(State(app): Shared) -> Reply {
+pub async fn metrics(State(app): Shared) -> HandlerResult {
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], app.metrics.render(&app.node)).into_response())
 }
 

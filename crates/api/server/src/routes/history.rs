@@ -15,10 +15,10 @@ use utoipa::IntoParams;
 
 use super::Shared;
 use super::collections::{check_name, described};
-use crate::answers::document_bytes;
-use crate::extract::{Path, Query};
-use crate::gate::Caller;
-use crate::reply::{Reply, json, to_json};
+use crate::auth::Caller;
+use crate::extract::{Path, QueryString};
+use crate::reply::{HandlerResult, json, to_json};
+use crate::responses::document_bytes;
 
 /// A restore moves the whole cluster's numbers above the archive's, and they must stay exact in JSON.
 const MAX_RESTORED_SNAPSHOT: Snapshot = Snapshot(1 << 50);
@@ -28,7 +28,7 @@ const MAX_RESTORED_SNAPSHOT: Snapshot = Snapshot(1 << 50);
 /// A signed statement of its settings and its hash chain, as they are now. A backup begins with it.
 #[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path)),
     responses((status = 200, body = Seal)))]
-pub async fn seal(State(app): Shared, Path(name): Path<String>) -> Reply {
+pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
     app.node.log.read_index().await?;
     let (key, cluster_state) = (app.node.signer.key().await?, app.node.log.cluster_state());
     let collection = cluster_state.collection(&name)?;
@@ -53,7 +53,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> Reply {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub struct Stretch {
+pub struct HistoryParameters {
     after: u64,
     through: u64,
 }
@@ -62,18 +62,22 @@ pub struct Stretch {
 ///
 /// The first few of the writes numbered above `after` and up to `through`, each whole.
 #[utoipa::path(get, path = "/v1/collections/{name}/history", operation_id = "history",
-    params(("name" = String, Path), Stretch), responses((status = 200, body = HistoryBody)))]
-pub async fn read(State(app): Shared, Path(name): Path<String>, Query(stretch): Query<Stretch>) -> Reply {
+    params(("name" = String, Path), HistoryParameters), responses((status = 200, body = HistoryBody)))]
+pub async fn read(
+    State(app): Shared,
+    Path(name): Path<String>,
+    QueryString(range): QueryString<HistoryParameters>,
+) -> HandlerResult {
     let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
     let HistoryPage { writes, through, purged } =
-        app.node.replication.history(&name, Snapshot(stretch.after), Snapshot(stretch.through)).await?;
+        app.node.replication.history(&name, Snapshot(range.after), Snapshot(range.through)).await?;
     let changes = writes.iter().flat_map(|(_, write)| &write.changes);
     let bytes = changes.map(|it| it.id().as_str().len() + it.document().map_or(0, document_bytes)).sum();
     let body = move || {
         let writes = writes.into_iter().map(ArchivedWrite::from).collect();
         to_json(&HistoryBody { writes, through, purged: purged.into_iter().collect() })
     };
-    Ok(app.answers.send(bytes, body).await?)
+    Ok(app.responses.send(bytes, body).await?)
 }
 
 /// Begin a restore
@@ -86,7 +90,7 @@ pub async fn begin_restore(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let (BeginRestore { seal, shards, replicas }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     check_name(&name)?;
@@ -112,7 +116,7 @@ pub async fn restore(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let read = |json: &[u8]| {
         let RestoreRequest { writes, chain } = parse(json)?;
         Ok((writes.into_iter().map(ArchivedWrite::into_parts).collect::<Result<_>>()?, chain.parse()?))

@@ -9,22 +9,22 @@ use tideline_state::ApiKey;
 
 use super::Shared;
 use super::collections::check_name;
+use crate::auth::Caller;
 use crate::extract::Path;
-use crate::gate::Caller;
-use crate::reply::{Reply, json};
+use crate::reply::{HandlerResult, json};
 
 /// Every node holds every key, and a filter travels with each search.
 const MAX_SETTINGS_BYTES: usize = 64 << 10;
 
 /// Describe the key that was sent
 #[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = KeyBody)))]
-pub async fn whoami(Extension(caller): Extension<Caller>) -> Reply {
+pub async fn whoami(Extension(caller): Extension<Caller>) -> HandlerResult {
     Ok(json(&KeyBody::new(caller.name(), caller.grant())))
 }
 
 /// List the keys that are not revoked
 #[utoipa::path(get, path = "/v1/keys", operation_id = "list_keys", responses((status = 200, body = KeyList)))]
-pub async fn list(State(app): Shared) -> Reply {
+pub async fn list(State(app): Shared) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
     Ok(json(&KeyList {
         keys: cluster_state.api_keys().map(|key| KeyBody::new(Some(&key.name), &key.grant)).collect(),
@@ -41,7 +41,7 @@ pub async fn create(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let (grant, _share) = app.other_bodies.read(body, read_grant).await?;
     caller.confirm(&app).await?;
     check_name(&name)?;
@@ -63,7 +63,7 @@ pub async fn create(
 /// Once this has answered, no node lets a request begin with it.
 #[utoipa::path(delete, path = "/v1/keys/{key}", params(("key" = String, Path)),
     responses((status = 200, body = Done)))]
-pub async fn revoke(State(app): Shared, Path(name): Path<String>) -> Reply {
+pub async fn revoke(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
     check_name(&name)?;
     app.node.revoke_key(&name).await?;
     Ok(json(&Done {}))

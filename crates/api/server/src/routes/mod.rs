@@ -3,7 +3,6 @@
 mod cluster;
 mod collections;
 mod console;
-mod custody;
 mod documents;
 mod embed;
 mod health;
@@ -11,6 +10,7 @@ mod history;
 mod keys;
 mod report;
 mod rerun;
+mod retention;
 mod search;
 
 use std::sync::Arc;
@@ -28,10 +28,10 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::App;
+use crate::auth::authorize;
 use crate::body::discard;
-use crate::gate::guard;
 use crate::observe::observe;
-use crate::reply::{Refusal, json};
+use crate::reply::{ErrorResponse, json};
 
 type Shared = axum::extract::State<Arc<App>>;
 
@@ -62,9 +62,9 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(rerun::rerun))
         .routes(routes!(rerun::signers))
         .routes(routes!(rerun::rotate_signers))
-        .routes(routes!(custody::purge))
-        .routes(routes!(custody::preview_purge))
-        .routes(routes!(custody::place_hold, custody::release_hold))
+        .routes(routes!(retention::purge))
+        .routes(routes!(retention::preview_purge))
+        .routes(routes!(retention::place_hold, retention::release_hold))
         .routes(routes!(history::seal))
         .routes(routes!(history::read))
         .routes(routes!(history::begin_restore, history::restore))
@@ -86,7 +86,7 @@ pub fn router(app: Arc<App>) -> Router {
     let description = Arc::new(description);
     router
         .route("/openapi.json", get(move || async move { json(&description) }))
-        .route_layer(middleware::from_fn_with_state(app.clone(), guard))
+        .route_layer(middleware::from_fn_with_state(app.clone(), authorize))
         .merge(console::router())
         .method_not_allowed_fallback(|method, uri, body| refuse(wrong_method(method, uri), body))
         .fallback(move |uri, body| refuse(unknown_route(uri, &patterns), body))
@@ -116,18 +116,18 @@ fn describe_keys(description: &mut openapi::OpenApi) {
 }
 
 /// Reads the body first. A client that was still sending it would see a broken connection, and not the refusal.
-async fn refuse(refusal: Refusal, body: Body) -> Refusal {
+async fn refuse(refusal: ErrorResponse, body: Body) -> ErrorResponse {
     discard(&mut body.into_data_stream()).await;
     refusal
 }
 
 /// Not a 405: every status that a client can get belongs to one of the API's error codes.
-fn wrong_method(method: Method, uri: Uri) -> Refusal {
+fn wrong_method(method: Method, uri: Uri) -> ErrorResponse {
     let message = format!("{} takes no {method}; the Allow header says what it takes", uri.path());
     Error::new(ErrorCode::NotFound, message).into()
 }
 
-fn unknown_route(uri: Uri, patterns: &[String]) -> Refusal {
+fn unknown_route(uri: Uri, patterns: &[String]) -> ErrorResponse {
     let path = uri.path();
     let guesses: Vec<String> = patterns.iter().map(|pattern| filled_from(path, pattern)).collect();
     let hint = match nearest(path, guesses.iter().map(String::as_str)) {

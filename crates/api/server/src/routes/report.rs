@@ -13,9 +13,9 @@ use tideline_search::Options;
 
 use super::Shared;
 use crate::App;
+use crate::auth::Caller;
 use crate::extract::Path;
-use crate::gate::Caller;
-use crate::reply::{Reply, at, to_json};
+use crate::reply::{HandlerResult, to_json, with_audited_snapshot};
 
 /// Explain an expression
 ///
@@ -27,7 +27,7 @@ pub async fn explain(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     report(&app, caller, &name, ReceiptKind::Explain, body).await
 }
 
@@ -41,15 +41,16 @@ pub async fn terms(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     report(&app, caller, &name, ReceiptKind::Terms, body).await
 }
 
-async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: Body) -> Reply {
+async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: Body) -> HandlerResult {
     let asked_at = SystemTime::now();
-    let wall = caller.search_wall().cloned();
+    let access_filter = caller.forced_filter().cloned();
     let read = move |json: &[u8]| {
-        let mut request = wall.iter().try_fold(ReportRequest::parse(kind, json)?, ReportRequest::within)?;
+        let mut request =
+            access_filter.iter().try_fold(ReportRequest::parse(kind, json)?, ReportRequest::within)?;
         Ok((request.take_timeout()?, request.report()?, request))
     };
     let body = app.shed_search(body).await?;
@@ -73,7 +74,7 @@ pub(super) async fn send(
     findings: Findings,
     receipt: Receipt,
     finish: impl FnOnce(Receipt, &Findings) -> Receipt + Send + 'static,
-) -> Reply {
+) -> HandlerResult {
     let collection = receipt.collection.clone();
     let snapshot = receipt.snapshot;
     let bytes = findings.bytes() + 3 * receipt.request.len();
@@ -81,5 +82,5 @@ pub(super) async fn send(
         let receipt = finish(receipt, &findings);
         to_json(&findings.into_response(receipt))
     };
-    Ok(at(collection, snapshot, app.answers.send(bytes, body).await?))
+    Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))
 }

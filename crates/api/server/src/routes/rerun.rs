@@ -8,18 +8,18 @@ use tideline_api::{
     Done, Findings, Receipt, ReportRequest, RerunRequest, RerunResponse, SearchResponse, SignerBody,
     SignerList, parse,
 };
-use tideline_model::{Answer, Digest, Error, ErrorCode, Report, Result, Role, Search};
+use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Report, Result, Search};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
 
 use super::Shared;
 use crate::App;
-use crate::answers::answer_bytes;
-use crate::gate::Caller;
-use crate::reply::{Reply, at, json};
+use crate::auth::Caller;
+use crate::reply::{HandlerResult, json, with_audited_snapshot};
+use crate::responses::answer_bytes;
 
 /// What a receipt was issued for.
-enum Asked {
+enum OriginalRequest {
     Search(Box<Search>),
     Report(Box<(ReportRequest, Report)>),
 }
@@ -29,14 +29,14 @@ enum Asked {
 /// The same hits, order and score bits, or the same figures, as the receipt was issued for, or an error.
 #[utoipa::path(post, path = "/v1/rerun", request_body = RerunRequest,
     responses((status = 200, body = RerunResponse)))]
-pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, body: Body) -> Reply {
+pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, body: Body) -> HandlerResult {
     let body = app.shed_search(body).await?;
     let read = |json: &[u8]| {
         let request = parse::<RerunRequest>(json)?;
         let signer = request.receipt.check()?;
         let asked = match request.receipt.kind {
-            None => Asked::Search(Box::new(request.receipt.search()?)),
-            Some(_) => Asked::Report(Box::new(request.receipt.report()?)),
+            None => OriginalRequest::Search(Box::new(request.receipt.search()?)),
+            Some(_) => OriginalRequest::Report(Box::new(request.receipt.report()?)),
         };
         Ok((signer, asked, request))
     };
@@ -44,7 +44,7 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
         app.other_bodies.read(body, read).await?;
     let cluster_state = app.node.log.read_index().await?;
     caller.is_valid_in(&cluster_state)?;
-    caller.may(Role::Read, &receipt.collection, &cluster_state)?;
+    caller.may(AccessRole::Read, &receipt.collection, &cluster_state)?;
     check_confinement(&caller, &asked)?;
     if !cluster_state.honours(cluster_state.collection(&receipt.collection)?, &signer) {
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
@@ -52,8 +52,8 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     let timeout = timeout_ms.map_or(Options::default().timeout, |ms| Duration::from_millis(ms.into()));
     let options = Options { timeout, ..Options::default() };
     match asked {
-        Asked::Search(search) => rerun_search(&app, receipt, *search, options).await,
-        Asked::Report(asked) => {
+        OriginalRequest::Search(search) => rerun_search(&app, receipt, *search, options).await,
+        OriginalRequest::Report(asked) => {
             let findings = findings_again(&app.node, &receipt, &asked.0, &asked.1, options).await?;
             super::report::send(&app, findings, receipt, |receipt, _| receipt).await
         }
@@ -61,11 +61,16 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
 }
 
 /// A key may rerun only what it could have asked itself.
-fn check_confinement(caller: &Caller, asked: &Asked) -> Result<()> {
-    let wall = caller.search_wall();
+fn check_confinement(caller: &Caller, asked: &OriginalRequest) -> Result<()> {
+    let access_filter = caller.forced_filter();
     let (scope, is_bound) = match asked {
-        Asked::Search(search) => (&search.scope, wall.is_none_or(|wall| wall.binds(search))),
-        Asked::Report(asked) => (&asked.1.scope, wall.is_none_or(|wall| wall.binds_report(&asked.1))),
+        OriginalRequest::Search(search) => {
+            (&search.scope, access_filter.is_none_or(|access_filter| access_filter.is_enforced_in(search)))
+        }
+        OriginalRequest::Report(asked) => (
+            &asked.1.scope,
+            access_filter.is_none_or(|access_filter| access_filter.is_enforced_in_report(&asked.1)),
+        ),
     };
     if !is_bound {
         return Err(Error::new(ErrorCode::Forbidden, "the receipt was not issued under this key's filter"));
@@ -73,16 +78,16 @@ fn check_confinement(caller: &Caller, asked: &Asked) -> Result<()> {
     caller.grant().check_scope(scope.as_ref())
 }
 
-async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Options) -> Reply {
+async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Options) -> HandlerResult {
     let include = search.include;
-    let _candidates = app.answers.reserve(&search)?;
+    let _candidates = app.responses.reserve(&search)?;
     let answer = answer_again(&app.node, &receipt, search, options).await?;
     let (name, snapshot, bytes) =
         (receipt.collection.clone(), receipt.snapshot, answer_bytes(&answer, receipt.request.len()));
-    Ok(at(
+    Ok(with_audited_snapshot(
         name,
         snapshot,
-        app.answers.send(bytes, move || SearchResponse::write(answer, receipt, include, false)).await?,
+        app.responses.send(bytes, move || SearchResponse::write(answer, receipt, include, false)).await?,
     ))
 }
 
@@ -137,7 +142,7 @@ fn check_chain(Receipt { collection, snapshot, chain, .. }: &Receipt, found: Dig
 ///
 /// Someone who verifies a receipt without the cluster must get this list from a source they trust.
 #[utoipa::path(get, path = "/v1/signers", responses((status = 200, body = SignerList)))]
-pub async fn signers(State(app): Shared) -> Reply {
+pub async fn signers(State(app): Shared) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
     let origins = cluster_state.collections().filter_map(|collection| collection.origin.as_ref());
     let inherited = origins.flat_map(|origin| &origin.signers).map(|key| (key, (None, true)));
@@ -154,7 +159,7 @@ pub async fn signers(State(app): Shared) -> Reply {
 ///
 /// Every node makes a new key before it signs again. Old receipts stay good.
 #[utoipa::path(post, path = "/v1/signers/rotate", responses((status = 200, body = Done)))]
-pub async fn rotate_signers(State(app): Shared) -> Reply {
+pub async fn rotate_signers(State(app): Shared) -> HandlerResult {
     app.node.rotate_signers().await?;
     Ok(json(&Done {}))
 }

@@ -10,19 +10,19 @@ use tideline_search::Options;
 
 use super::Shared;
 use super::embed::embed_for;
-use crate::answers::answer_bytes;
+use crate::auth::Caller;
 use crate::extract::Path;
-use crate::gate::Caller;
 use crate::observe::milliseconds_by_phase;
-use crate::reply::{Reply, at, json};
+use crate::reply::{HandlerResult, json, with_audited_snapshot};
+use crate::responses::answer_bytes;
 
-enum Read {
-    Ready(Box<Parts>),
+enum ParsedSearch {
+    Ready(Box<SearchParts>),
     /// The rest of the request, which still lacks its vector.
     BySentence(String, Box<SearchRequest>),
 }
 
-struct Parts {
+struct SearchParts {
     /// As its receipt will have it.
     request: SearchRequest,
     is_watched: bool,
@@ -30,7 +30,7 @@ struct Parts {
     asked: SearchOptions,
 }
 
-impl Parts {
+impl SearchParts {
     fn of(request: SearchRequest) -> Result<Self> {
         let essentials = request.essentials();
         let is_watched = request.watch;
@@ -50,32 +50,32 @@ pub async fn search(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
-) -> Reply {
+) -> HandlerResult {
     let asked_at = SystemTime::now();
     let body = app.shed_search(body).await?;
     let asker = caller.clone();
     let read = move |json: &[u8]| {
-        let mut request = asker.search_wall().into_iter().try_fold(parse(json)?, SearchRequest::within)?;
+        let mut request = asker.forced_filter().into_iter().try_fold(parse(json)?, SearchRequest::within)?;
         let read = match request.take_sentence()? {
-            Some(sentence) => Read::BySentence(sentence, Box::new(request)),
-            None => Read::Ready(Box::new(Parts::of(request)?)),
+            Some(sentence) => ParsedSearch::BySentence(sentence, Box::new(request)),
+            None => ParsedSearch::Ready(Box::new(SearchParts::of(request)?)),
         };
         Ok((read, json.len()))
     };
     let ((read, request_bytes), _share) = app.other_bodies.read(body, read).await?;
-    let Parts { request, is_watched, search, asked } = match read {
-        Read::Ready(parts) => *parts,
-        Read::BySentence(sentence, request) => {
+    let SearchParts { request, is_watched, search, asked } = match read {
+        ParsedSearch::Ready(parts) => *parts,
+        ParsedSearch::BySentence(sentence, request) => {
             let (_, mut vectors) = embed_for(&app, &caller, &name, &[sentence], TextRole::Query).await?;
-            Parts::of(SearchRequest { vector: vectors.pop().map(Vector::Packed), ..*request })?
+            SearchParts::of(SearchRequest { vector: vectors.pop().map(Vector::Packed), ..*request })?
         }
     };
     caller.grant().check_scope(search.scope.as_ref())?;
     let timeout = asked.timeout.unwrap_or(Options::default().timeout);
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let include = search.include;
-    let options = Options { timeout, request_id, is_watched, wall: caller.search_wall().cloned() };
-    let _candidates = app.answers.reserve(&search)?;
+    let options = Options { timeout, request_id, is_watched, access_filter: caller.forced_filter().cloned() };
+    let _candidates = app.responses.reserve(&search)?;
     let mut answer = app.node.searcher.search(&name, search, options).await?;
     if asked.profile {
         answer.profile.ms = milliseconds_by_phase(&RequestContext::current());
@@ -87,7 +87,7 @@ pub async fn search(
         receipt.asked_by = caller.name().map(str::to_owned);
         SearchResponse::write(answer, receipt.signed(&key), include, asked.profile)
     };
-    Ok(at(collection, snapshot, app.answers.send(bytes, body).await?))
+    Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))
 }
 
 /// Cancel a search
@@ -99,7 +99,7 @@ pub async fn cancel(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
     Path(request_id): Path<String>,
-) -> Reply {
+) -> HandlerResult {
     if app.node.searcher.cancel(&caller.scoped(&request_id)).await {
         return Ok(json(&Done {}));
     }

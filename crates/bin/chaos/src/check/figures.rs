@@ -3,16 +3,16 @@
 use tideline_api::{Receipt, ReportRequest, RerunResponse};
 use tideline_model::Report;
 
-use super::writes::Collection;
+use super::writes::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 
-pub fn judge(exchange: &Exchange, request: &ReportRequest, collection: &Collection) -> Verdict {
+pub fn judge(exchange: &Exchange, request: &ReportRequest, collection: &ExpectedCollection) -> Verdict {
     let report = request.report().map_err(|error| wrong(format!("a bad report was answered: {error}")))?;
     compare(exchange, request, report, collection).map(drop)
 }
 
-pub fn judge_rerun(exchange: &Exchange, receipt: &Receipt, collection: &Collection) -> Verdict {
+pub fn judge_rerun(exchange: &Exchange, receipt: &Receipt, collection: &ExpectedCollection) -> Verdict {
     let (request, report) =
         receipt.report().map_err(|error| wrong(format!("a bad receipt was rerun: {error}")))?;
     match compare(exchange, &request, report, collection)? {
@@ -26,7 +26,7 @@ fn compare(
     exchange: &Exchange,
     request: &ReportRequest,
     report: Report,
-    collection: &Collection,
+    collection: &ExpectedCollection,
 ) -> Result<Receipt, (Breach, String)> {
     let answer: RerunResponse = exchange.reply.success().ok_or_else(|| wrong("no answer's shape".into()))?;
     let receipt = answer.receipt();
@@ -42,7 +42,7 @@ fn compare(
     let report = Report { snapshot: Some(snapshot), ..report };
     let names_it = receipt.report().is_ok_and(|(_, named)| named == report);
     let report =
-        collection.schema.admit_report(report).map_err(|error| wrong(format!("a bad report: {error}")))?;
+        collection.schema.validate_report(report).map_err(|error| wrong(format!("a bad report: {error}")))?;
     let expected = request.findings(&report, collection.history.report(&report, snapshot));
     if answer.findings().as_ref() != Some(&expected) {
         return Err(wrong(format!("at snapshot {snapshot}, {answer:?} instead of {expected:?}")));

@@ -16,24 +16,24 @@ use std::path::Path;
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-pub use report::{Breach, Report};
+pub use report::{Breach, CheckReport};
 use tideline_model::{ErrorCode, Search};
 
 use self::overlaps::Overlaps;
-use self::writes::{Truth, Writes};
-use crate::record::{self, Archiving, Entry, Exchange, Outcome, Request, Step};
+use self::writes::{ExpectedCollections, Writes};
+use crate::record::{self, ApiCall, ArchiveOutcome, ArchiveStep, Archiving, Exchange, RecordEntry};
 
 /// A breach, and the evidence for it.
 type Verdict = std::result::Result<(), (Breach, String)>;
 
-pub fn check(path: &Path) -> Result<Report> {
-    let (mut run, mut writes, mut report) = (Run::default(), Writes::default(), Report::default());
+pub fn check(path: &Path) -> Result<CheckReport> {
+    let (mut run, mut writes, mut report) = (Run::default(), Writes::default(), CheckReport::default());
     let mut overlaps = Overlaps::default();
     for entry in record::read(path)? {
         let entry = entry?;
         overlaps.learn(&entry);
         run.learn(&entry, &mut report);
-        if let Entry::Exchange(exchange) = entry {
+        if let RecordEntry::Exchange(exchange) = entry {
             writes.learn(*exchange);
         }
     }
@@ -43,7 +43,7 @@ pub fn check(path: &Path) -> Result<Report> {
     report.overlaps = overlaps.count();
     let report = Mutex::new(report);
     record::read(path)?.par_bridge().try_for_each(|entry| {
-        if let Entry::Exchange(exchange) = entry?
+        if let RecordEntry::Exchange(exchange) = entry?
             && let Err((breach, evidence)) = run.judge(&exchange, &truth)
         {
             let (url, seconds) = (&run.urls[exchange.node], exchange.sent_us as f64 / 1e6);
@@ -72,23 +72,25 @@ struct Run {
 }
 
 impl Run {
-    fn learn(&mut self, entry: &Entry, report: &mut Report) {
+    fn learn(&mut self, entry: &RecordEntry, report: &mut CheckReport) {
         match entry {
-            Entry::Began { urls, collections, .. } => {
+            RecordEntry::Began { urls, collections, .. } => {
                 (self.urls, self.collections) = (urls.clone(), collections.clone());
             }
-            Entry::Healed { at_us } => self.healed_us = Some(*at_us),
-            Entry::Seen(_) => {}
-            Entry::Archiving(archiving) => {
+            RecordEntry::Healed { at_us } => self.healed_us = Some(*at_us),
+            RecordEntry::Seen(_) => {}
+            RecordEntry::Archiving(archiving) => {
                 report.count_archiving(archiving);
-                if let (Step::Restore, Outcome::Reached(_)) = (archiving.step, &archiving.outcome) {
+                if let (ArchiveStep::Restore, ArchiveOutcome::Reached(_)) =
+                    (archiving.step, &archiving.outcome)
+                {
                     self.restored.insert(archiving.collection.clone(), false);
                 }
                 self.archivings.push(archiving.clone());
             }
-            Entry::Exchange(exchange) => {
+            RecordEntry::Exchange(exchange) => {
                 report.count(exchange, self.is_ready.get(&exchange.node) == Some(&false));
-                if let Request::Ready = exchange.request {
+                if let ApiCall::Ready = exchange.request {
                     self.is_ready.insert(exchange.node, exchange.reply.is_success());
                 }
                 if exchange.reply.is_success() {
@@ -98,18 +100,18 @@ impl Run {
         }
     }
 
-    fn learn_from_success(&mut self, exchange: &Exchange, report: &mut Report) {
+    fn learn_from_success(&mut self, exchange: &Exchange, report: &mut CheckReport) {
         let duty = match (&exchange.request, self.healed_us) {
-            (Request::Cancel { request_id }, _) => {
+            (ApiCall::Cancel { request_id }, _) => {
                 self.cancelled.insert(request_id.clone());
                 return;
             }
-            (Request::Ready, Some(healed_us)) => {
+            (ApiCall::Ready, Some(healed_us)) => {
                 report.recovery_us = report.recovery_us.max(exchange.ended_us - healed_us);
                 "become ready".to_owned()
             }
-            (Request::Write { collection, .. }, Some(_)) => format!("write to {collection}"),
-            (Request::Search { collection, body }, Some(_))
+            (ApiCall::Write { collection, .. }, Some(_)) => format!("write to {collection}"),
+            (ApiCall::Search { collection, body }, Some(_))
                 if body.snapshot.is_none() && body.k == Some(Search::MAX_K) =>
             {
                 if let Some(is_listed) = self.restored.get_mut(collection) {
@@ -123,7 +125,7 @@ impl Run {
         self.done.insert((exchange.node, duty));
     }
 
-    fn check_recovery(&self, report: &mut Report) {
+    fn check_recovery(&self, report: &mut CheckReport) {
         if self.healed_us.is_none() {
             return report.breach(Breach::NoRecovery, "the record has no audit".to_owned());
         }
@@ -134,19 +136,19 @@ impl Run {
         }
     }
 
-    fn check_archives(&self, truth: &Truth, report: &mut Report) {
+    fn check_archives(&self, truth: &ExpectedCollections, report: &mut CheckReport) {
         for archiving @ Archiving { collection, step, sent_us, outcome, .. } in &self.archivings {
             let in_audit = self.healed_us.is_some_and(|healed_us| healed_us <= *sent_us);
             let is_fine = match (*step, outcome) {
-                (Step::Verify(_), Outcome::Reached(_)) => true,
-                (Step::Verify(snapshot), Outcome::Failed(why)) => {
+                (ArchiveStep::Verify(_), ArchiveOutcome::Reached(_)) => true,
+                (ArchiveStep::Verify(snapshot), ArchiveOutcome::Failed(why)) => {
                     why.starts_with("snapshot_purged") && purges::reach(&truth[collection], snapshot)
                 }
-                (_, Outcome::Reached(last)) => {
+                (_, ArchiveOutcome::Reached(last)) => {
                     *last >= truth[collection].acknowledged.highest_before(*sent_us)
                 }
-                (_, Outcome::GaveUp) => !in_audit,
-                (_, Outcome::Failed(_)) => false,
+                (_, ArchiveOutcome::GaveUp) => !in_audit,
+                (_, ArchiveOutcome::Failed(_)) => false,
             };
             if !is_fine {
                 report.breach(Breach::BadArchive, format!("{archiving:?}"));
@@ -157,13 +159,13 @@ impl Run {
         }
     }
 
-    fn judge(&self, exchange: &Exchange, truth: &Truth) -> Verdict {
+    fn judge(&self, exchange: &Exchange, truth: &ExpectedCollections) -> Verdict {
         refusals::judge(exchange)?;
         purges::judge(exchange, truth)?;
         let in_audit = self.healed_us.is_some_and(|healed_us| healed_us <= exchange.sent_us);
         let (succeeded, refusal) = (exchange.reply.is_success(), exchange.reply.refusal());
         let verdict = match &exchange.request {
-            Request::Search { collection, body } if succeeded => {
+            ApiCall::Search { collection, body } if succeeded => {
                 reads::judge_search(exchange, body, &truth[collection]).and_then(|()| {
                     match body.request_id.as_ref().filter(|&id| self.cancelled.contains(id)) {
                         Some(id) => Err((Breach::IgnoredCancel, format!("{id} was cancelled, yet answered"))),
@@ -171,21 +173,21 @@ impl Run {
                     }
                 })
             }
-            Request::Rerun { receipt, original } if succeeded => {
+            ApiCall::Rerun { receipt, original } if succeeded => {
                 reads::judge_rerun(exchange, receipt, original, &truth[&receipt.collection])
             }
-            Request::Report { collection, body } if succeeded => {
+            ApiCall::Report { collection, body } if succeeded => {
                 figures::judge(exchange, body, &truth[collection])
             }
-            Request::RerunReport { receipt } if succeeded => {
+            ApiCall::RerunReport { receipt } if succeeded => {
                 figures::judge_rerun(exchange, receipt, &truth[&receipt.collection])
             }
-            Request::Fetch { collection, id, snapshot }
+            ApiCall::Fetch { collection, id, snapshot }
                 if succeeded || refusal == Some(ErrorCode::NotFound) =>
             {
                 reads::judge_fetch(exchange, id, *snapshot, &truth[collection])
             }
-            Request::Write { collection, body } if refusal == Some(ErrorCode::NotFound) => {
+            ApiCall::Write { collection, body } if refusal == Some(ErrorCode::NotFound) => {
                 patches::judge_not_found(exchange, body, &truth[collection])
             }
             _ => Ok(()),

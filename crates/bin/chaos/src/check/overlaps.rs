@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::load::{BULK_CHANGES, DEEP_K};
-use crate::record::{Archiving, Entry, Exchange, Outcome, Reply, Request, Sighting, Step};
+use crate::record::{
+    ApiCall, ApiReply, ArchiveOutcome, ArchiveStep, Archiving, Exchange, NodeObservation, RecordEntry,
+};
 
 /// A node that has answered clients for this long is neither paused nor starting. If it is silent
 /// to its peers, the network is at fault.
@@ -18,7 +20,7 @@ type Spans = Vec<Range<u64>>;
 #[derive(Default)]
 pub struct Overlaps {
     /// Each node's last sighting, and since when they have had no gap.
-    last: BTreeMap<String, (Sighting, u64)>,
+    last: BTreeMap<String, (NodeObservation, u64)>,
     /// Who last claimed to lead, and when.
     leader: Option<(String, u64)>,
     rejoins_during_moves: usize,
@@ -34,13 +36,13 @@ pub struct Overlaps {
 }
 
 impl Overlaps {
-    pub fn learn(&mut self, entry: &Entry) {
+    pub fn learn(&mut self, entry: &RecordEntry) {
         match entry {
-            Entry::Exchange(exchange) => self.learn_exchange(exchange),
-            Entry::Seen(sighting) => self.learn_sighting(sighting),
-            Entry::Archiving(Archiving {
-                step: Step::Backup,
-                outcome: Outcome::Reached(_),
+            RecordEntry::Exchange(exchange) => self.learn_exchange(exchange),
+            RecordEntry::Seen(observation) => self.learn_observation(observation),
+            RecordEntry::Archiving(Archiving {
+                step: ArchiveStep::Backup,
+                outcome: ArchiveOutcome::Reached(_),
                 sent_us,
                 ended_us,
                 ..
@@ -51,11 +53,11 @@ impl Overlaps {
 
     fn learn_exchange(&mut self, Exchange { request, reply, sent_us, ended_us, .. }: &Exchange) {
         let spans = match request {
-            _ if matches!(reply, Reply::NotSent) => return,
-            Request::Write { body, .. } if body.upsert.len() >= BULK_CHANGES / 2 => &mut self.bulk_writes,
-            Request::Search { body, .. } if body.k == Some(DEEP_K) => &mut self.deep_searches,
-            Request::Rerun { receipt, .. } => self.reruns.entry(receipt.collection.clone()).or_default(),
-            Request::Purge { collection, .. } if reply.is_success() => {
+            _ if matches!(reply, ApiReply::NotSent) => return,
+            ApiCall::Write { body, .. } if body.upsert.len() >= BULK_CHANGES / 2 => &mut self.bulk_writes,
+            ApiCall::Search { body, .. } if body.k == Some(DEEP_K) => &mut self.deep_searches,
+            ApiCall::Rerun { receipt, .. } => self.reruns.entry(receipt.collection.clone()).or_default(),
+            ApiCall::Purge { collection, .. } if reply.is_success() => {
                 self.purged_collection.clone_from(collection);
                 &mut self.purges
             }
@@ -64,7 +66,7 @@ impl Overlaps {
         spans.push(*sent_us..*ended_us);
     }
 
-    fn learn_sighting(&mut self, now: &Sighting) {
+    fn learn_observation(&mut self, now: &NodeObservation) {
         let before = self.last.remove(&now.node);
         let before = before.filter(|(before, _)| now.ended_us - before.ended_us < MAX_GAP_US);
         let was_rejoining = before.as_ref().is_some_and(|(before, _)| before.rejoins_moving_shard);
@@ -78,8 +80,8 @@ impl Overlaps {
         self.last.insert(now.node.clone(), (now.clone(), before.map_or(now.ended_us, |(_, since)| since)));
     }
 
-    fn learn_from_leader(&mut self, now: &Sighting) {
-        let is_steady = |(last, since_us): &(Sighting, u64)| {
+    fn learn_from_leader(&mut self, now: &NodeObservation) {
+        let is_steady = |(last, since_us): &(NodeObservation, u64)| {
             last.ended_us + MAX_GAP_US > now.ended_us && last.ended_us - since_us > STEADY_US
         };
         if now.silent.iter().any(|node| self.last.get(node).is_some_and(is_steady)) {

@@ -3,12 +3,12 @@
 use tideline_api::WriteRequest;
 use tideline_model::{DocId, Snapshot};
 
-use super::writes::Collection;
+use super::writes::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 
 /// For a write that was refused as `not_found`.
-pub fn judge_not_found(exchange: &Exchange, body: &WriteRequest, collection: &Collection) -> Verdict {
+pub fn judge_not_found(exchange: &Exchange, body: &WriteRequest, collection: &ExpectedCollection) -> Verdict {
     let key = body.idempotency_key.clone().unwrap_or_default();
     if collection.acknowledged_us.get(&key).is_some_and(|&at_us| at_us < exchange.sent_us) {
         return Err((Breach::RepeatedWrite, format!("write {key} was acknowledged, and then not_found")));
@@ -24,7 +24,7 @@ pub fn judge_not_found(exchange: &Exchange, body: &WriteRequest, collection: &Co
 }
 
 /// Whether a write that began at `began_us` can have found its documents. The history must end just before it.
-pub fn may_have_found(ids: &[DocId], began_us: u64, collection: &Collection) -> bool {
+pub fn may_have_found(ids: &[DocId], began_us: u64, collection: &ExpectedCollection) -> bool {
     collection.snapshots_during(began_us, u64::MAX).any(|at| all_exist(ids, at, collection))
 }
 
@@ -32,6 +32,6 @@ pub fn patched_ids(body: &WriteRequest) -> Vec<DocId> {
     body.patch.iter().map(|patch| patch.id.clone()).collect()
 }
 
-fn all_exist(ids: &[DocId], snapshot: Snapshot, collection: &Collection) -> bool {
+fn all_exist(ids: &[DocId], snapshot: Snapshot, collection: &ExpectedCollection) -> bool {
     ids.iter().all(|id| collection.history.document(id, snapshot).is_some())
 }

@@ -6,9 +6,9 @@
 use tideline_api::{SearchRequest, SearchResponse};
 use tideline_model::{DocId, ErrorCode, Query, Scope, Snapshot};
 
-use super::writes::{Collection, Truth};
+use super::writes::{ExpectedCollection, ExpectedCollections};
 use super::{Breach, Verdict};
-use crate::record::{Exchange, Request};
+use crate::record::{ApiCall, Exchange};
 
 #[derive(Clone, Copy)]
 pub struct Purge {
@@ -17,21 +17,21 @@ pub struct Purge {
     pub acknowledged_us: u64,
 }
 
-pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
-    if exchange.deserves.is_some() {
+pub fn judge(exchange: &Exchange, truth: &ExpectedCollections) -> Verdict {
+    if exchange.expected_error.is_some() {
         return Ok(());
     }
     let answer = || exchange.reply.success::<SearchResponse>();
     match &exchange.request {
-        Request::Search { collection, body } => {
+        ApiCall::Search { collection, body } => {
             let collection = &truth[collection];
             let is_in_scope = |id: &DocId| is_in_scope(id, scope_of(body), body.snapshot, collection);
             judge_read(exchange, collection, body.snapshot, is_in_scope, is_in_scope)
         }
-        Request::Fetch { collection, id, snapshot } => {
+        ApiCall::Fetch { collection, id, snapshot } => {
             judge_read(exchange, &truth[collection], *snapshot, |purged| purged == id, |purged| purged == id)
         }
-        Request::Rerun { receipt, original } => {
+        ApiCall::Rerun { receipt, original } => {
             let collection = &truth[&receipt.collection];
             let is_hit = |id: &DocId| answer().is_some_and(|it| it.hits.iter().any(|hit| hit.id == *id));
             let matters = |id: &DocId| {
@@ -40,14 +40,14 @@ pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
             };
             judge_read(exchange, collection, Some(receipt.snapshot), is_hit, matters)
         }
-        Request::Report { collection, body } => {
+        ApiCall::Report { collection, body } => {
             let Ok(report) = body.report() else { return Ok(()) };
             let collection = &truth[collection];
             let is_in_scope = |id: &DocId| is_in_scope(id, report.scope.clone(), report.snapshot, collection);
             judge_read(exchange, collection, report.snapshot, is_in_scope, is_in_scope)
         }
         // If it is answered, its figures are held against those of the whole snapshot in any case.
-        Request::RerunReport { receipt } => {
+        ApiCall::RerunReport { receipt } => {
             let Ok((_, report)) = receipt.report() else { return Ok(()) };
             let (collection, snapshot) = (&truth[&receipt.collection], Some(receipt.snapshot));
             let is_in_scope = |id: &DocId| is_in_scope(id, report.scope.clone(), snapshot, collection);
@@ -60,7 +60,7 @@ pub fn judge(exchange: &Exchange, truth: &Truth) -> Verdict {
 /// Of the purged documents that the snapshot showed, some `forbid` an answer, and some `excuse` a refusal.
 fn judge_read(
     exchange: &Exchange,
-    collection: &Collection,
+    collection: &ExpectedCollection,
     snapshot: Option<Snapshot>,
     forbids: impl Fn(&DocId) -> bool,
     excuses: impl Fn(&DocId) -> bool,
@@ -88,9 +88,14 @@ fn scope_of(request: &SearchRequest) -> Option<Scope> {
 }
 
 /// Whether a read can see the document at all. A purge from another scope must not disturb it.
-fn is_in_scope(id: &DocId, scope: Option<Scope>, at: Option<Snapshot>, collection: &Collection) -> bool {
+fn is_in_scope(
+    id: &DocId,
+    scope: Option<Scope>,
+    at: Option<Snapshot>,
+    collection: &ExpectedCollection,
+) -> bool {
     let Some((scope, snapshot)) = scope.zip(at) else { return true };
-    let scope = collection.schema.admit_scope(Some(scope)).ok().flatten();
+    let scope = collection.schema.validate_scope(Some(scope)).ok().flatten();
     scope
         .zip(collection.history.document(id, snapshot))
         .is_some_and(|(scope, document)| scope.contains(document))
@@ -98,8 +103,14 @@ fn is_in_scope(id: &DocId, scope: Option<Scope>, at: Option<Snapshot>, collectio
 
 /// A rerun has to survive unless the document was a hit, or may have been counted, fused or followed
 /// to its relatives.
-fn may_matter(id: &DocId, request: &SearchRequest, snapshot: Snapshot, collection: &Collection) -> bool {
-    let search = request.clone().into_parts().and_then(|(search, _)| collection.schema.admit_search(search));
+fn may_matter(
+    id: &DocId,
+    request: &SearchRequest,
+    snapshot: Snapshot,
+    collection: &ExpectedCollection,
+) -> bool {
+    let search =
+        request.clone().into_parts().and_then(|(search, _)| collection.schema.validate_search(search));
     search.is_ok_and(|search| {
         let is_hit = || collection.history.search(&search, snapshot).hits.iter().any(|hit| hit.id == *id);
         let has_related = search.filter.as_ref().is_some_and(|filter| !filter.all_related().is_empty());
@@ -109,6 +120,6 @@ fn may_matter(id: &DocId, request: &SearchRequest, snapshot: Snapshot, collectio
 }
 
 /// Whether any purge reached back into this snapshot.
-pub fn reach(collection: &Collection, snapshot: Snapshot) -> bool {
+pub fn reach(collection: &ExpectedCollection, snapshot: Snapshot) -> bool {
     collection.purges.keys().any(|id| collection.history.document(id, snapshot).is_some())
 }

@@ -4,13 +4,18 @@
 use tideline_api::{DocumentBody, HitBody, Receipt, SearchRequest, SearchResponse};
 use tideline_model::{Answer, DocId, Document, Hit, RankKey, Search, Snapshot, highlights};
 
-use super::writes::Collection;
+use super::writes::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 
-pub fn judge_search(exchange: &Exchange, request: &SearchRequest, collection: &Collection) -> Verdict {
+pub fn judge_search(
+    exchange: &Exchange,
+    request: &SearchRequest,
+    collection: &ExpectedCollection,
+) -> Verdict {
     let wrong = |evidence: String| (Breach::WrongAnswer, evidence);
-    let search = request.clone().into_parts().and_then(|(search, _)| collection.schema.admit_search(search));
+    let search =
+        request.clone().into_parts().and_then(|(search, _)| collection.schema.validate_search(search));
     let search = search.map_err(|error| wrong(format!("a bad search was answered: {error}")))?;
     let answer: SearchResponse = exchange.reply.success().ok_or_else(|| wrong("no answer's shape".into()))?;
     let (snapshot, floor) = (answer.snapshot, collection.acknowledged.highest_before(exchange.sent_us));
@@ -31,7 +36,7 @@ pub fn judge_rerun(
     exchange: &Exchange,
     receipt: &Receipt,
     original: &SearchRequest,
-    collection: &Collection,
+    collection: &ExpectedCollection,
 ) -> Verdict {
     judge_search(exchange, original, collection)?;
     match exchange.reply.success::<SearchResponse>().filter(|answer| answer.receipt != *receipt) {
@@ -42,7 +47,7 @@ pub fn judge_rerun(
     }
 }
 
-fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> Verdict {
+fn compare(search: &Search, answer: SearchResponse, collection: &ExpectedCollection) -> Verdict {
     let expected = collection.history.search(search, answer.snapshot);
     let (got, wanted) = (answer.hits.len(), expected.hits.len());
     if got != wanted {
@@ -50,7 +55,7 @@ fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> 
         return Err((breach, format!("{got} hits instead of {wanted}")));
     }
     let read = Answer::from(answer.clone());
-    let is_receipt_right = vouches_for(&answer.receipt, &read, search, collection);
+    let is_receipt_right = is_receipt_for(&answer.receipt, &read, search, collection);
     for (rank, (hit, key)) in answer.hits.into_iter().zip(&expected.hits).enumerate() {
         let document = collection.history.document(&key.id, answer.snapshot).expect("the reference found it");
         if !is_exact(hit.clone(), key, document, search) {
@@ -73,8 +78,13 @@ fn compare(search: &Search, answer: SearchResponse, collection: &Collection) -> 
 }
 
 /// Whether the receipt is signed, and for this very search and answer. Few are ever rerun.
-fn vouches_for(receipt: &Receipt, answer: &Answer, search: &Search, collection: &Collection) -> bool {
-    let named = receipt.search().and_then(|named| collection.schema.admit_search(named));
+fn is_receipt_for(
+    receipt: &Receipt,
+    answer: &Answer,
+    search: &Search,
+    collection: &ExpectedCollection,
+) -> bool {
+    let named = receipt.search().and_then(|named| collection.schema.validate_search(named));
     receipt.check().is_ok()
         && receipt.is_for_answer(answer)
         && named.is_ok_and(|named| named == Search { snapshot: Some(answer.snapshot), ..search.clone() })
@@ -106,7 +116,7 @@ pub fn judge_fetch(
     exchange: &Exchange,
     id: &DocId,
     asked: Option<Snapshot>,
-    collection: &Collection,
+    collection: &ExpectedCollection,
 ) -> Verdict {
     let got = exchange.reply.success::<DocumentBody>().map(Document::from);
     if exchange.reply.is_success() && got.is_none() {

@@ -5,7 +5,7 @@ use tideline_api::ErrorDetail;
 use tideline_model::ErrorCode::{self, *};
 
 use super::{Breach, Verdict};
-use crate::record::{Exchange, Reply, Request};
+use crate::record::{ApiCall, ApiReply, Exchange};
 
 /// Nothing may stand beside the error, least of all hits.
 #[derive(Deserialize)]
@@ -14,26 +14,26 @@ struct OnlyAnError {
     error: ErrorDetail,
 }
 
-pub fn judge(Exchange { request, deserves, reply, .. }: &Exchange) -> Verdict {
-    let Reply::Answered { status, has_retry_after, body } = reply else { return Ok(()) };
+pub fn judge(Exchange { request, expected_error, reply, .. }: &Exchange) -> Verdict {
+    let ApiReply::Answered { status, has_retry_after, body } = reply else { return Ok(()) };
     let bad = |fault: &str| Err((Breach::BadRefusal, format!("{} {fault}: {status} {body}", request.kind())));
     if *status == 200 {
-        return deserves.map_or(Ok(()), |code| bad(&format!("deserved {code:?}")));
+        return expected_error.map_or(Ok(()), |code| bad(&format!("deserved {code:?}")));
     }
     let Ok(OnlyAnError { error }) = serde_json::from_str(body) else { return bad("got no error's shape") };
     let retryable = [429, 503, 504, 507].contains(status);
     if *status != status_of(error.code) || error.retryable != retryable || *has_retry_after != retryable {
         return bad("got the wrong status or advice on retrying");
     }
-    if error.message.is_empty() || (*deserves != Some(error.code) && !may_get(request, error.code)) {
+    if error.message.is_empty() || (*expected_error != Some(error.code) && !may_get(request, error.code)) {
         return bad("can't fail that way");
     }
     Ok(())
 }
 
 /// `corrupt_data` is never allowed: it says that no intact copy is left, and the faults leave one.
-fn may_get(request: &Request, code: ErrorCode) -> bool {
-    use Request::*;
+fn may_get(request: &ApiCall, code: ErrorCode) -> bool {
+    use ApiCall::*;
     let is_read =
         matches!(request, Search { .. } | Rerun { .. } | Fetch { .. } | Report { .. } | RerunReport { .. });
     match code {

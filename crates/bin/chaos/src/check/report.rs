@@ -4,7 +4,7 @@ use std::fmt;
 use tideline_api::SearchResponse;
 
 use crate::load::DEEP_K;
-use crate::record::{Archiving, Exchange, Outcome, Reply, Request, Step};
+use crate::record::{ApiCall, ApiReply, ArchiveOutcome, ArchiveStep, Archiving, Exchange};
 
 const EXAMPLES_OF_EACH: usize = 5;
 const EXAMPLE_CHARS: usize = 700;
@@ -38,7 +38,7 @@ pub enum Breach {
 /// What a record shows. Besides breaches it counts outcomes, since a run in which nothing was
 /// answered breaches nothing either.
 #[derive(Debug, Default)]
-pub struct Report {
+pub struct CheckReport {
     /// How many there were of each kind, and a few of them.
     pub breaches: BTreeMap<Breach, (u64, Vec<String>)>,
     /// By kind of request, then by outcome.
@@ -54,7 +54,7 @@ pub struct Report {
     pub overlaps: Vec<(&'static str, usize)>,
 }
 
-impl Report {
+impl CheckReport {
     pub(super) fn breach(&mut self, breach: Breach, evidence: String) {
         let (count, examples) = self.breaches.entry(breach).or_default();
         *count += 1;
@@ -65,17 +65,17 @@ impl Report {
 
     pub(super) fn count(&mut self, Exchange { request, reply, .. }: &Exchange, node_is_unready: bool) {
         let outcome = match reply {
-            Reply::Answered { status: 200, .. } => "Ok".to_owned(),
-            Reply::Answered { status, .. } => {
+            ApiReply::Answered { status: 200, .. } => "Ok".to_owned(),
+            ApiReply::Answered { status, .. } => {
                 reply.refusal().map_or(status.to_string(), |code| format!("{code:?}"))
             }
-            Reply::NotSent | Reply::NoAnswer => format!("{reply:?}"),
+            ApiReply::NotSent | ApiReply::NoAnswer => format!("{reply:?}"),
         };
         *self.outcomes.entry(request.kind()).or_default().entry(outcome).or_default() += 1;
-        if node_is_unready && reply.is_success() && matches!(request, Request::Search { .. }) {
+        if node_is_unready && reply.is_success() && matches!(request, ApiCall::Search { .. }) {
             self.answered_while_unready += 1;
         }
-        if matches!(request, Request::Search { body, .. } if body.k == Some(DEEP_K)) {
+        if matches!(request, ApiCall::Search { body, .. } if body.k == Some(DEEP_K)) {
             let hits = reply.success::<SearchResponse>().map(|answer| answer.hits.len());
             self.full_deep_answers += u64::from(hits == Some(DEEP_K as usize));
         }
@@ -83,20 +83,20 @@ impl Report {
 
     pub(super) fn count_archiving(&mut self, Archiving { step, outcome, .. }: &Archiving) {
         let kind = match step {
-            Step::Backup => "backup",
-            Step::Verify(_) => "verify",
-            Step::Restore => "restore",
+            ArchiveStep::Backup => "backup",
+            ArchiveStep::Verify(_) => "verify",
+            ArchiveStep::Restore => "restore",
         };
         let outcome = match outcome {
-            Outcome::Reached(_) => "Ok",
-            Outcome::GaveUp => "GaveUp",
-            Outcome::Failed(_) => "Failed",
+            ArchiveOutcome::Reached(_) => "Ok",
+            ArchiveOutcome::GaveUp => "GaveUp",
+            ArchiveOutcome::Failed(_) => "Failed",
         };
         *self.outcomes.entry(kind).or_default().entry(outcome.to_owned()).or_default() += 1;
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for CheckReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (kind, outcomes) in &self.outcomes {
             let outcomes: Vec<_> =

@@ -12,14 +12,14 @@ use tideline_model::{Change, DocId, ErrorCode, Patch, PatchByFilter, Schema, Sea
 use tideline_reference::History;
 
 use super::purges::Purge;
-use super::{Breach, Report, patches};
-use crate::record::{Exchange, Request};
+use super::{Breach, CheckReport, patches};
+use crate::record::{ApiCall, Exchange};
 
 /// By the collection's name.
-pub type Truth = BTreeMap<String, Collection>;
+pub type ExpectedCollections = BTreeMap<String, ExpectedCollection>;
 
 #[derive(Default)]
-pub struct Collection {
+pub struct ExpectedCollection {
     pub schema: Schema,
     pub history: History,
     pub acknowledged: Acknowledged,
@@ -49,7 +49,7 @@ impl Acknowledged {
 
 #[derive(Default)]
 pub struct Writes {
-    truth: Truth,
+    truth: ExpectedCollections,
     /// By collection and key.
     tries: BTreeMap<(String, String), Tries>,
 }
@@ -70,7 +70,7 @@ enum Body {
     Patch(Box<PatchRequest>),
 }
 
-impl Collection {
+impl ExpectedCollection {
     /// The snapshots that a fresh read between these two times may have had.
     pub fn snapshots_during(&self, sent_us: u64, ended_us: u64) -> impl Iterator<Item = Snapshot> {
         let floor = self.acknowledged.highest_before(sent_us);
@@ -84,7 +84,7 @@ impl Collection {
             Body::Write(body) => body.into_parts()?.0,
             Body::Patch(body) => {
                 let PatchByFilter { listing, edit, .. } = body.into_parts(None)?.0;
-                let listing = self.schema.admit_search(Search { k: Search::MAX_K, ..listing })?;
+                let listing = self.schema.validate_search(Search { k: Search::MAX_K, ..listing })?;
                 let chosen =
                     self.history.search(&listing, listing.snapshot.context("a patch of no snapshot")?);
                 let patches =
@@ -92,32 +92,32 @@ impl Collection {
                 Write { changes: patches.collect() }
             }
         };
-        Ok(self.schema.admit_write(write)?)
+        Ok(self.schema.validate_write(write)?)
     }
 }
 
 impl Writes {
-    pub fn learn(&mut self, Exchange { request, reply, sent_us, ended_us, deserves, .. }: Exchange) {
+    pub fn learn(&mut self, Exchange { request, reply, sent_us, ended_us, expected_error, .. }: Exchange) {
         match request {
-            Request::Create { collection, settings } => {
+            ApiCall::Create { collection, settings } => {
                 self.truth.entry(collection).or_default().schema = settings.into_schema();
             }
             // The load uses them only after this, so a refusal that calls one unknown is a breach.
-            Request::AddAttributes { collection, body } if reply.is_success() => {
+            ApiCall::AddAttributes { collection, body } if reply.is_success() => {
                 self.truth.entry(collection).or_default().schema.attributes.extend(body.attributes.0);
             }
-            Request::Write { collection, body } if deserves.is_none() && !reply.rules_out_effect() => {
+            ApiCall::Write { collection, body } if expected_error.is_none() && !reply.rules_out_effect() => {
                 let tries =
                     self.tries_of(collection, body.idempotency_key.clone(), Body::Write(body), sent_us);
                 tries
                     .acknowledged
                     .extend(reply.success().map(|WriteResponse { snapshot }| (ended_us, snapshot)));
             }
-            Request::Write { collection, body } if reply.refusal() == Some(ErrorCode::NotFound) => {
+            ApiCall::Write { collection, body } if reply.refusal() == Some(ErrorCode::NotFound) => {
                 let key = (collection, body.idempotency_key.unwrap_or_default());
                 self.tries.entry(key).and_modify(|tries| tries.is_too_late = true);
             }
-            Request::Patch { collection, body } if !reply.rules_out_effect() => {
+            ApiCall::Patch { collection, body } if !reply.rules_out_effect() => {
                 let tries = self.tries_of(
                     collection,
                     body.idempotency_key.clone(),
@@ -130,7 +130,7 @@ impl Writes {
                 }
             }
             // The load sends each purge once.
-            Request::Purge { collection, id } if !reply.rules_out_effect() => {
+            ApiCall::Purge { collection, id } if !reply.rules_out_effect() => {
                 let acknowledged_us = if reply.is_success() { ended_us } else { u64::MAX };
                 let purge = Purge { began_us: sent_us, acknowledged_us };
                 self.truth.entry(collection).or_default().purges.insert(id, purge);
@@ -154,7 +154,7 @@ impl Writes {
     }
 
     /// Checks the numbers against each other, and builds each collection's history.
-    pub fn settle(mut self, report: &mut Report) -> Result<Truth> {
+    pub fn settle(mut self, report: &mut CheckReport) -> Result<ExpectedCollections> {
         let anywhere = self.acknowledged(|_| true);
         for name in self.truth.keys().cloned().collect::<Vec<_>>() {
             let acknowledged = self.acknowledged(|collection| collection == name);

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::via::Via;
+use crate::connection::ConnectionArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -14,7 +14,7 @@ pub struct Drain {
     #[arg(long)]
     cancel: bool,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ pub struct Remove {
     /// The node's name
     node: String,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 #[derive(clap::Args)]
@@ -31,11 +31,11 @@ pub struct ForceRecovery {
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
-pub async fn drain(Drain { node, cancel, via }: Drain) -> Result<()> {
-    let client = via.client()?;
+pub async fn drain(Drain { node, cancel, connection }: Drain) -> Result<()> {
+    let client = connection.client()?;
     client.set_draining(&node, !cancel).await?;
     if cancel {
         println!("{node} may be given replicas again");
@@ -50,18 +50,18 @@ pub async fn drain(Drain { node, cancel, via }: Drain) -> Result<()> {
             println!("{node} holds {left} replicas");
         }
     }
-    println!("Next: tideline cluster remove {node} --url {}", via.url);
+    println!("Next: tideline cluster remove {node} --url {}", connection.url);
     Ok(())
 }
 
-pub async fn remove(Remove { node, via }: Remove) -> Result<()> {
-    via.client()?.remove_node(&node).await?;
+pub async fn remove(Remove { node, connection }: Remove) -> Result<()> {
+    connection.client()?.remove_node(&node).await?;
     println!("{node} is removed; stop its process");
     Ok(())
 }
 
-pub async fn force_recovery(ForceRecovery { accept_data_loss, via }: ForceRecovery) -> Result<()> {
-    let client = via.client()?;
+pub async fn force_recovery(ForceRecovery { accept_data_loss, connection }: ForceRecovery) -> Result<()> {
+    let client = connection.client()?;
     let status = client.cluster().await?;
     let reason =
         status.waiting_for.with_context(|| format!("{} is ready, and needs no force", status.node))?;

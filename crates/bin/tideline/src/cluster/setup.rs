@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tideline_launcher::{ClusterFolder, Security, Site};
 
-use crate::via::DEFAULT_PORT;
+use crate::connection::DEFAULT_PORT;
 
 #[derive(clap::Args)]
 pub struct Arguments {

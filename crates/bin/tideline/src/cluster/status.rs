@@ -1,8 +1,8 @@
 use anyhow::Result;
 use tideline_api::{ClusterBody, LocalReplica, ReplicaState, ReplicasBody};
 
+use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
-use crate::via::Via;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -10,16 +10,16 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
-pub async fn run(Arguments { json, via }: Arguments) -> Result<()> {
-    let nodes = via.failover()?;
-    let cluster = nodes.insist(|node| async move { node.cluster().await }).await?;
+pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
+    let nodes = connection.failover()?;
+    let cluster = nodes.with_retries(|node| async move { node.cluster().await }).await?;
     if json {
         return Ok(print_json(&cluster)?);
     }
-    let replicas = nodes.insist(|node| async move { node.replicas().await }).await?;
+    let replicas = nodes.with_retries(|node| async move { node.replicas().await }).await?;
     println!(
         "As {} knows it, at log position {} and cluster version {}",
         cluster.node, cluster.position, cluster.version

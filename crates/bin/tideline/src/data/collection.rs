@@ -5,8 +5,8 @@ use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use tideline_client::{Client, CollectionBody, CollectionSettings};
 use tideline_model::{AttributeKind, Metric, Schema};
 
+use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
-use crate::via::Via;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -44,7 +44,7 @@ pub enum Command {
         #[arg(long)]
         yes: bool,
         #[command(flatten)]
-        via: Via,
+        connection: ConnectionArguments,
     },
 }
 
@@ -82,7 +82,7 @@ pub struct Output {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -91,24 +91,25 @@ pub async fn run(command: Command) -> Result<()> {
         Command::AddAttributes { name, attributes, output } => {
             let (name, attributes) = (&name, &each_once(attributes)?);
             let add = |node: Client| async move { node.add_attributes(name, attributes.clone()).await };
-            output.print(output.via.failover()?.insist(add).await?)
+            output.print(output.connection.failover()?.with_retries(add).await?)
         }
         Command::RaiseReplicas { name, replicas, output } => {
             let name = &name;
             let raise = |node: Client| async move { node.raise_replicas(name, replicas).await };
-            output.print(output.via.failover()?.insist(raise).await?)
+            output.print(output.connection.failover()?.with_retries(raise).await?)
         }
-        Command::List(Output { json, via }) => {
-            let all = via.failover()?.insist(|node| async move { node.collections().await }).await?;
+        Command::List(Output { json, connection }) => {
+            let all =
+                connection.failover()?.with_retries(|node| async move { node.collections().await }).await?;
             Ok(if json { print_json(&all) } else { print_rows(&all) }?)
         }
         Command::Show { name, output } => {
-            let (name, nodes) = (&name, output.via.failover()?);
-            output.print(nodes.insist(|node| async move { node.collection(name).await }).await?)
+            let (name, nodes) = (&name, output.connection.failover()?);
+            output.print(nodes.with_retries(|node| async move { node.collection(name).await }).await?)
         }
-        Command::Drop { name, yes, via } => {
+        Command::Drop { name, yes, connection } => {
             ensure!(yes, "this deletes every snapshot of {name} for good; add --yes if you mean it");
-            via.client()?.drop_collection(&name).await?;
+            connection.client()?.drop_collection(&name).await?;
             println!("{name} is dropped");
             Ok(())
         }
@@ -121,7 +122,7 @@ async fn create(arguments: Create) -> Result<()> {
     let schema = Schema { dimensions, metric, attributes: each_once(attributes)?, cluster_by, model };
     let (name, settings) = (&name, &CollectionSettings::new(schema, shards, replicas));
     let create = |node: Client| async move { node.create_collection(name, settings).await };
-    output.print(output.via.failover()?.insist(create).await?)
+    output.print(output.connection.failover()?.with_retries(create).await?)
 }
 
 fn each_once(attributes: Vec<(String, AttributeKind)>) -> Result<BTreeMap<String, AttributeKind>> {

@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use tideline_api::{ExplainRequest, Receipt};
 
 use super::Remote;
-use super::query::Scope;
+use super::query::FilterArguments;
+use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
-use crate::via::Via;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,12 +19,12 @@ pub struct Arguments {
     #[command(flatten)]
     options: ReportOptions,
     #[command(flatten)]
-    scope: Scope,
+    scope: FilterArguments,
     /// How many of each pattern's commonest words to show, of up to 1,000
     #[arg(short, default_value_t = 20)]
     k: usize,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 /// The flags that `explain` and `terms` share.
@@ -51,8 +51,10 @@ impl ReportOptions {
     }
 }
 
-pub async fn run(Arguments { collection, explained, options, scope, k, via }: Arguments) -> Result<()> {
-    let remote = Remote::open(&via, &collection).await?;
+pub async fn run(
+    Arguments { collection, explained, options, scope, k, connection }: Arguments,
+) -> Result<()> {
+    let remote = Remote::open(&connection, &collection).await?;
     let syntax = scope.syntax();
     let narrowed = scope.request(&remote.schema)?;
     let request = &ExplainRequest {
@@ -64,7 +66,7 @@ pub async fn run(Arguments { collection, explained, options, scope, k, via }: Ar
         timeout_ms: Some(ReportOptions::TIMEOUT_MS),
     };
     let name = &remote.name;
-    let answer = remote.nodes.insist(|node| async move { node.explain(name, request).await }).await?;
+    let answer = remote.nodes.with_retries(|node| async move { node.explain(name, request).await }).await?;
     options.save(&answer.receipt)?;
     if options.json {
         return Ok(print_json(&answer)?);

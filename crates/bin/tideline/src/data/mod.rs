@@ -16,7 +16,7 @@ use tideline_api::{EmbedRequest, SearchRequest, SearchResponse, TextRole, Vector
 use tideline_client::{CollectionBody, Failover};
 use tideline_model::{ErrorCode, Schema};
 
-use crate::via::Via;
+use crate::connection::ConnectionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -57,15 +57,15 @@ struct Remote {
 }
 
 impl Remote {
-    async fn open(via: &Via, name: &str) -> Result<Self> {
+    async fn open(connection: &ConnectionArguments, name: &str) -> Result<Self> {
         let absent =
             || format!("there is no collection named {name}; `tideline collection` has `list` and `create`");
-        Self::find(via, name).await?.with_context(absent)
+        Self::find(connection, name).await?.with_context(absent)
     }
 
-    async fn find(via: &Via, name: &str) -> Result<Option<Self>> {
-        let nodes = via.failover()?;
-        let found = nodes.insist(|node| async move { node.collection(name).await }).await;
+    async fn find(connection: &ConnectionArguments, name: &str) -> Result<Option<Self>> {
+        let nodes = connection.failover()?;
+        let found = nodes.with_retries(|node| async move { node.collection(name).await }).await;
         if found.as_ref().is_err_and(|failure| failure.code() == Some(ErrorCode::NotFound)) {
             return Ok(None);
         }
@@ -76,10 +76,16 @@ impl Remote {
     /// One vector for each text, from the collection's model.
     async fn embed(&self, texts: Vec<String>, role: TextRole) -> tideline_client::Result<Vec<Vector>> {
         let request = &EmbedRequest { texts, role };
-        Ok(self.nodes.insist(|node| async move { node.embed(&self.name, request).await }).await?.vectors)
+        Ok(self
+            .nodes
+            .with_retries(|node| async move { node.embed(&self.name, request).await })
+            .await?
+            .vectors)
     }
 
     async fn search(&self, request: &SearchRequest) -> tideline_client::Result<SearchResponse> {
-        self.nodes.insist(|node| async move { node.search_with_receipt(&self.name, request).await }).await
+        self.nodes
+            .with_retries(|node| async move { node.search_with_receipt(&self.name, request).await })
+            .await
     }
 }

@@ -8,8 +8,8 @@ use tideline_model::{AttributeKind, Change, Edit, Operation, Patch, Schema, Valu
 
 use super::Remote;
 use super::families::Families;
-use super::query::{Scope, attribute};
-use crate::via::Via;
+use super::query::{FilterArguments, attribute};
+use crate::connection::ConnectionArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,11 +19,11 @@ pub struct Arguments {
     #[command(flatten)]
     edit: EditArguments,
     #[command(flatten)]
-    scope: Scope,
+    scope: FilterArguments,
     #[command(flatten)]
     families: Families,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 #[derive(clap::Args)]
@@ -43,8 +43,8 @@ struct EditArguments {
     remove: Vec<String>,
 }
 
-pub async fn run(Arguments { collection, ids, edit, scope, families, via }: Arguments) -> Result<()> {
-    let remote = Remote::open(&via, &collection).await?;
+pub async fn run(Arguments { collection, ids, edit, scope, families, connection }: Arguments) -> Result<()> {
+    let remote = Remote::open(&connection, &collection).await?;
     let edit = edit.into_edit(&remote.schema)?;
     let listing = scope.request(&remote.schema)?;
     // With a key, the patch takes effect once however often it has to be sent.
@@ -58,7 +58,8 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, via }: Argu
             request.snapshot = listing.snapshot;
             request.idempotency_key = Some(key.clone());
             let request = &request;
-            let reply = remote.nodes.insist(|node| async move { node.patch(name, request).await }).await?;
+            let reply =
+                remote.nodes.with_retries(|node| async move { node.patch(name, request).await }).await?;
             (reply.count, reply.snapshot)
         }
         None if !ids.is_empty() && listing.snapshot.is_none() && listing.scope.is_none() => {
@@ -68,7 +69,8 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, via }: Argu
             );
             let patches = ids.iter().map(|id| Change::Patch(Patch::new(id.as_str().into(), edit.clone())));
             let write = &Write { changes: patches.collect() };
-            let number = remote.nodes.insist(|node| async move { node.write(name, write, Some(key)).await });
+            let number =
+                remote.nodes.with_retries(|node| async move { node.write(name, write, Some(key)).await });
             (ids.len() as u64, number.await?)
         }
         _ => bail!(

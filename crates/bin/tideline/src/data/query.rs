@@ -19,7 +19,7 @@ const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
 
 /// A document must meet all of these.
 #[derive(clap::Args)]
-pub struct Scope {
+pub struct FilterArguments {
     /// A Boolean search, such as '"price fixing" AND (bid W/5 rig*)'
     #[arg(long = "match", value_name = "EXPRESSION")]
     expression: Option<String>,
@@ -44,7 +44,7 @@ pub struct Scope {
 }
 
 #[derive(clap::Args)]
-pub struct Query {
+pub struct QueryArguments {
     /// Rank by any of these words. With quotes, operators, wildcards or --syntax dtsearch, it is read as --match is
     text: Option<String>,
     /// Rank by the vector in this file, a JSON array
@@ -69,7 +69,7 @@ pub struct Query {
     #[arg(long, value_name = "SEED", conflicts_with = "sort")]
     sample: Option<String>,
     #[command(flatten)]
-    pub scope: Scope,
+    pub scope: FilterArguments,
     #[command(flatten)]
     families: Families,
 }
@@ -81,7 +81,7 @@ pub struct Plan {
     pub before_families: Option<FilterBody>,
 }
 
-impl Scope {
+impl FilterArguments {
     pub fn syntax(&self) -> SyntaxBody {
         if self.syntax == "dtsearch" { SyntaxBody::DtSearch } else { SyntaxBody::Tideline }
     }
@@ -117,7 +117,7 @@ impl Scope {
     }
 }
 
-impl Query {
+impl QueryArguments {
     pub(super) async fn plan(mut self, remote: &Remote) -> Result<Plan> {
         let expression = self.take_expression()?;
         self.check_ranking()?;
@@ -132,7 +132,8 @@ impl Query {
         }
         if let Some(id) = self.like {
             let (id, at) = (&DocId::from(id), request.snapshot);
-            let like = remote.nodes.insist(|node| async move { node.document(&remote.name, id, at).await });
+            let like =
+                remote.nodes.with_retries(|node| async move { node.document(&remote.name, id, at).await });
             let vector = like.await?.vector.with_context(|| format!("{id} has no vector"))?;
             request.vector = Some(Vector::Packed(vector));
         }

@@ -6,9 +6,9 @@ use tideline_model::{AttributeKind, Period, Schema};
 
 use super::Remote;
 use super::collection::spelled;
-use super::query::Query;
+use super::query::QueryArguments;
+use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_table};
-use crate::via::Via;
 
 const DEFAULT_TOP: u32 = 10;
 const EXCERPT_CHARS: usize = 80;
@@ -18,7 +18,7 @@ const BYTES_BEFORE_HIGHLIGHT: usize = 25;
 pub struct Arguments {
     collection: String,
     #[command(flatten)]
-    query: Query,
+    query: QueryArguments,
     /// How many to show
     #[arg(short, default_value_t = 10)]
     k: u32,
@@ -32,11 +32,13 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
-pub async fn run(Arguments { collection, query, k, facets, receipt, json, via }: Arguments) -> Result<()> {
-    let remote = Remote::open(&via, &collection).await?;
+pub async fn run(
+    Arguments { collection, query, k, facets, receipt, json, connection }: Arguments,
+) -> Result<()> {
+    let remote = Remote::open(&connection, &collection).await?;
     let include = vec![Included::Text, Included::Attributes, Included::Highlights];
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
     let answer = remote

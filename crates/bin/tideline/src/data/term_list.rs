@@ -22,7 +22,7 @@ pub fn read(path: &Path, syntax: Syntax, schema: &Schema) -> Result<Vec<Term>> {
             continue;
         }
         let parsed = Match::parse_as(line, syntax);
-        match parsed.and_then(|expression| expression.admit(schema).map(|_| expression)) {
+        match parsed.and_then(|expression| expression.validate(schema).map(|_| expression)) {
             Ok(expression) => terms.push(Term { written: line.to_owned(), expression }),
             Err(error) => faults.push(format!("{}: line {number}: {error}", path.display())),
         }

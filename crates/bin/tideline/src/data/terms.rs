@@ -10,10 +10,10 @@ use tideline_api::{
 use tideline_files::SafeCsv;
 
 use super::explain::ReportOptions;
-use super::query::Scope;
+use super::query::FilterArguments;
 use super::{Remote, term_list};
+use crate::connection::ConnectionArguments;
 use crate::table::{print_json, print_rows};
-use crate::via::Via;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,14 +35,15 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     #[command(flatten)]
-    scope: Scope,
+    scope: FilterArguments,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { collection, terms: path, families, split, per, options, csv, scope, via } = arguments;
-    let remote = Remote::open(&via, &collection).await?;
+    let Arguments { collection, terms: path, families, split, per, options, csv, scope, connection } =
+        arguments;
+    let remote = Remote::open(&connection, &collection).await?;
     let syntax = scope.syntax();
     let terms = term_list::read(&path, syntax.into(), &remote.schema)?;
     let narrowed = scope.request(&remote.schema)?;
@@ -59,7 +60,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         timeout_ms: Some(ReportOptions::TIMEOUT_MS),
     };
     let name = &remote.name;
-    let answer = remote.nodes.insist(|node| async move { node.terms(name, request).await }).await?;
+    let answer = remote.nodes.with_retries(|node| async move { node.terms(name, request).await }).await?;
     options.save(&answer.receipt)?;
     if options.json {
         return Ok(print_json(&answer)?);

@@ -1,7 +1,7 @@
 //! The first thing that a newcomer runs: a cluster, a sample case, and answers shown to be exact.
 
 mod load;
-mod stand_in;
+mod toy_model;
 
 use std::path::PathBuf;
 use std::pin::pin;
@@ -18,7 +18,7 @@ use tideline_model::{
 use tideline_reference::History;
 
 use crate::cluster::up::supervise;
-use crate::via::DEFAULT_PORT;
+use crate::connection::DEFAULT_PORT;
 
 const NODES: usize = 3;
 const SHARDS: u32 = 12;
@@ -66,7 +66,7 @@ fn suggest(cluster: &LocalCluster) -> Result<()> {
 
 async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
     println!("Starting {NODES} nodes in {}", folder.display());
-    let model = format!("--embeddings={}={}", litigation::MODEL, stand_in::start().await?);
+    let model = format!("--embeddings={}={}", litigation::MODEL, toy_model::start().await?);
     let cluster =
         LocalCluster::found_on(&std::env::current_exe()?, &[&model], &folder, NODES, DEFAULT_PORT).await?;
     for node in cluster.nodes() {
@@ -96,7 +96,7 @@ async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
 fn reference(documents: u64) -> Result<History> {
     let changes = (0..documents).map(|number| Change::Upsert(litigation::document(number))).collect();
     let mut history = History::default();
-    history.apply(Snapshot(0), &litigation::schema().admit_write(Write { changes })?);
+    history.apply(Snapshot(0), &litigation::schema().validate_write(Write { changes })?);
     Ok(history)
 }
 
@@ -130,7 +130,7 @@ async fn show_search(client: &Client, mut search: Search, reference: &History) -
         let excerpt = hit.document.as_deref().map(excerpt).unwrap_or_default();
         println!("  {:>8.4}  {}  {excerpt}", hit.key.score.value(), hit.key.id);
     }
-    let expected = reference.search(&litigation::schema().admit_search(search)?, snapshot).hits;
+    let expected = reference.search(&litigation::schema().validate_search(search)?, snapshot).hits;
     ensure!(hits.iter().map(|hit| &hit.key).eq(&expected), "the answer differs from the reference");
     println!(
         "  ✓ all {} hits equal one machine's brute force: same documents, order and score bits",

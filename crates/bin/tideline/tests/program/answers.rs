@@ -20,7 +20,7 @@ async fn filled(serve: &Serve, adversary: &mut Adversary, name: &str) -> Record 
 
 #[tokio::test]
 async fn searches_and_documents_equal_the_reference_at_every_snapshot() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     for seed in 0..4 {
         let mut adversary = Adversary::with_limits(seed, MEDIUM);
         let record = filled(&serve, &mut adversary, &format!("c{seed}")).await;
@@ -38,7 +38,7 @@ async fn searches_and_documents_equal_the_reference_at_every_snapshot() {
 
 #[tokio::test]
 async fn pages_of_one_snapshot_hold_each_match_once_while_writes_go_on() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     let mut adversary = Adversary::with_limits(7, MEDIUM);
     let mut record = filled(&serve, &mut adversary, "cases").await;
     for turn in 0..24 {
@@ -67,7 +67,7 @@ async fn pages_of_one_snapshot_hold_each_match_once_while_writes_go_on() {
 
 #[tokio::test]
 async fn an_answer_has_the_documented_shape() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     let settings = json!({"dimensions": 2, "metric": "dot", "attributes": {"matter": "keyword"}});
     serve.ok("PUT /v1/collections/cases", settings).await;
     let document =
@@ -98,7 +98,7 @@ async fn an_answer_has_the_documented_shape() {
 
 #[tokio::test]
 async fn a_key_makes_a_write_take_effect_once() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
     let write = json!({"upsert": [{"id": "a"}], "idempotency_key": "k"});
     let first = serve.ok(WRITE, write.clone()).await;
@@ -110,7 +110,7 @@ async fn a_key_makes_a_write_take_effect_once() {
 
 #[tokio::test]
 async fn a_collection_that_is_made_again_refuses_its_old_snapshots() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     let made = serve.ok("PUT /v1/collections/cases", json!({"shards": 2})).await;
     assert_eq!(serve.ok("PUT /v1/collections/cases", json!({"shards": 2})).await, made);
     assert_eq!(serve.ok("GET /v1/collections", json!({})).await, json!({"collections": [made]}));

@@ -72,7 +72,7 @@ async fn state(serve: &Serve) -> [Value; 2] {
 
 #[tokio::test]
 async fn every_bad_request_is_refused_by_name_and_changes_nothing() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     let settings = json!({"dimensions": 2, "attributes": {"matter": "keyword", "date": "integer"}});
     serve.ok("PUT /v1/collections/cases", settings).await;
     serve.ok(WRITE, json!({"upsert": [{"id": "kept", "text": "bid", "vector": [1, 0]}]})).await;
@@ -94,7 +94,7 @@ async fn every_bad_request_is_refused_by_name_and_changes_nothing() {
 
 #[tokio::test]
 async fn a_body_of_exactly_the_limit_is_taken() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
     let (head, tail) = (r#"{"upsert": [{"id": "huge", "text": ""#, r#"end"}]}"#);
     let body = [head, &" ".repeat(MAX_BODY_BYTES - head.len() - tail.len()), tail].concat();

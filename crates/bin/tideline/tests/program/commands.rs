@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tideline_client::Client;
 use tideline_corpus::Adversary;
-use tideline_launcher::{Listing, LocalNode, NodeFile};
+use tideline_launcher::{ClusterListing, LocalNode, NodeFile};
 use tideline_model::ErrorCode;
 
 use crate::support::{PROGRAM, Record, cluster_of, eventually};
@@ -31,7 +31,7 @@ fn run(command: &mut Command) -> Running {
 async fn cluster_up(folder: &Path) -> (Running, Vec<LocalNode>) {
     let launcher = run(Command::new(PROGRAM).args(["cluster", "up", "--nodes", "3", "--data"]).arg(folder));
     let listing = eventually("cluster.json", || async { fs::read(folder.join("cluster.json")).ok() }).await;
-    (launcher, serde_json::from_slice::<Listing>(&listing).unwrap().nodes)
+    (launcher, serde_json::from_slice::<ClusterListing>(&listing).unwrap().nodes)
 }
 
 fn pid(node: &LocalNode) -> Pid {
@@ -131,7 +131,7 @@ async fn only_an_operators_word_brings_back_a_cluster_that_lost_most_of_its_logs
     assert!(!force(0, &[]), "the loss must be accepted");
     let forced = || async {
         (0..2).for_each(|node| _ = force(node, &["--accept-data-loss"]));
-        cluster.client(0).with_patience(Duration::from_secs(1)).collections().await.ok()
+        cluster.client(0).with_timeout(Duration::from_secs(1)).collections().await.ok()
     };
     eventually("the log to resume", forced).await;
     record.write(&cluster.client(1), &adversary.write()).await;

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tideline_client::SearchOptions;
-use tideline_corpus::{Adversary, Dice};
+use tideline_corpus::{Adversary, SeededRng};
 use tideline_model::{ErrorCode, Include, Ranking, Search};
 
-use crate::support::{Record, Serve, insist};
+use crate::support::{Record, Serve, with_retries};
 
 /// A few writes then bring a checkpoint, a merge, a new file of parts and a compaction of the log.
 const SMALL: &[&str] = &["--small-thresholds"];
@@ -28,7 +28,7 @@ async fn sigkill_at_any_moment_loses_no_acknowledged_write() {
     let (folder, mut adversary) = (tempfile::tempdir().unwrap(), Adversary::new(41));
     let mut serve = Serve::spawn(folder.path(), SMALL);
     let mut record = Record::create(&serve.client, "cases", adversary.schema(), 3, 1).await;
-    let mut moments = Dice::new(&[41]);
+    let mut moments = SeededRng::new(&[41]);
     for _ in 0..KILLS {
         let (client, lifetime) = (serve.client.clone(), Duration::from_micros(moments.below(150_000)));
         let killer = std::thread::spawn(move || {
@@ -71,11 +71,11 @@ async fn a_flipped_bit_in_any_file_gives_the_right_answer_or_corrupt_data() {
     let files = files_under(folder.path(), Path::new(""));
     let searches: Vec<_> = std::iter::once(everything()).chain((0..10).map(|_| adversary.search())).collect();
 
-    let (mut dice, mut flips) = (Dice::new(&[42]), Vec::new());
+    let (mut rng, mut flips) = (SeededRng::new(&[42]), Vec::new());
     for (path, bytes) in files.iter().filter(|(_, bytes)| !bytes.is_empty()) {
         let bits = bytes.len() as u64 * 8;
         // Damage at the very end of a log is the easiest to mistake for a write that a crash tore.
-        let places = (1..FLIPS_PER_FILE).map(|_| dice.below(bits)).chain([bits - 1]);
+        let places = (1..FLIPS_PER_FILE).map(|_| rng.below(bits)).chain([bits - 1]);
         flips.extend(places.map(|bit| (path, bit as usize)));
     }
     let trials = futures::stream::iter(flips).map(|flip| search_damaged(&files, flip, &record, &searches));
@@ -102,7 +102,7 @@ async fn search_damaged(
     }
     let (serve, options, mut refused) = (Serve::spawn(folder.path(), SMALL), SearchOptions::default(), 0);
     for search in searches {
-        match insist(|| serve.client.search(&record.name, search, &options)).await {
+        match with_retries(|| serve.client.search(&record.name, search, &options)).await {
             Ok(answer) => record.check(search, &answer, record.latest()),
             Err(failure) if failure.code() == Some(ErrorCode::CorruptData) => refused += 1,
             Err(failure) => panic!("bit {bit} of {}: {failure:?}", damaged.display()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use serde_json::{Value, json};
 
-use crate::support::{Serve, insist};
+use crate::support::{Serve, with_retries};
 
 const MEMORY_LIMIT_KIB: u64 = 400 << 10;
 
@@ -27,7 +27,7 @@ async fn documents_without_vectors_fill_the_memory_only_up_to_its_limit() {
     let folder = tempfile::tempdir().unwrap();
     let flags = ["--memory-limit", &format!("{MEMORY_LIMIT_KIB}KiB")];
     let serve = Serve::spawn(folder.path(), &flags);
-    insist(|| serve.client.ready()).await.unwrap();
+    with_retries(|| serve.client.ready()).await.unwrap();
     serve.ok("PUT /v1/collections/cases", json!({"dimensions": 8192})).await;
     let mut accepted = 0;
     loop {
@@ -45,20 +45,20 @@ async fn documents_without_vectors_fill_the_memory_only_up_to_its_limit() {
 
     drop(serve);
     let serve = Serve::spawn(folder.path(), &flags);
-    insist(|| serve.client.ready()).await.unwrap();
+    with_retries(|| serve.client.ready()).await.unwrap();
     serve.ok("POST /v1/collections/cases/write", json!({"delete": [format!("{:0200}", 0)]})).await;
     assert_eq!(count(&serve).await, accepted - 1);
 
     serve.ok("DELETE /v1/collections/cases", json!(null)).await;
     let settings = tideline_api::CollectionSettings::default();
-    insist(|| serve.client.create_collection("cases", &settings)).await.unwrap();
+    with_retries(|| serve.client.create_collection("cases", &settings)).await.unwrap();
 }
 
 #[tokio::test]
 async fn one_answer_cannot_take_a_node_past_its_memory_limit() {
     let folder = tempfile::tempdir().unwrap();
     let serve = Serve::spawn(folder.path(), &["--memory-limit", &format!("{MEMORY_LIMIT_KIB}KiB")]);
-    insist(|| serve.client.ready()).await.unwrap();
+    with_retries(|| serve.client.ready()).await.unwrap();
     serve.ok("PUT /v1/collections/cases", json!({"attributes": {"note": "keyword"}})).await;
     let documents: Vec<Value> = (0..4000).map(|id| json!({"id": id.to_string()})).collect();
     serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
@@ -77,7 +77,7 @@ async fn one_answer_cannot_take_a_node_past_its_memory_limit() {
 async fn small_collections_take_no_memory_maps() {
     let folder = tempfile::tempdir().unwrap();
     let serve = Serve::spawn(folder.path(), &["--small-thresholds"]);
-    insist(|| serve.client.ready()).await.unwrap();
+    with_retries(|| serve.client.ready()).await.unwrap();
     let documents: Vec<Value> = (0..40).map(|id| json!({"id": id.to_string()})).collect();
     let fill = async |number| {
         serve.ok(&format!("PUT /v1/collections/c{number}"), json!({"shards": 2})).await;

@@ -9,7 +9,7 @@ use tideline_model::{Change, Document, ErrorCode, Ranking, Search, Write};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::support::{Record, Serve, cluster_of, eventually, insist};
+use crate::support::{Record, Serve, cluster_of, eventually, with_retries};
 
 async fn metric(client: &Client, name: &str) -> Option<f64> {
     let page = client.metrics().await.unwrap();
@@ -62,8 +62,8 @@ async fn a_write_goes_on_to_its_end_when_its_client_hangs_up() {
     let record = Record::create(&client, "cases", adversary.schema(), 1, 2).await;
     record.verify(&client, &Search::top(10, Ranking::Listing)).await;
     cluster.pause(1);
-    let impatient = client.clone().with_patience(Duration::from_secs(1));
-    let outcome = impatient.write("cases", &adversary.write(), None).await;
+    let hasty = client.clone().with_timeout(Duration::from_secs(1));
+    let outcome = hasty.write("cases", &adversary.write(), None).await;
     assert!(matches!(outcome, Err(Failure::NoAnswer(_))), "{outcome:?}");
     cluster.resume(1);
     let has_landed =
@@ -87,7 +87,7 @@ async fn a_retryable_refusal_says_when_to_come_back() {
 
 #[tokio::test]
 async fn metrics_count_requests_by_route_and_refusals_by_code() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     for name in ["a", "b"] {
         let raw = serve.send(&format!("GET /v1/collections/{name}"), "").await;
         assert!(raw.headers.contains_key("x-request-id"));
@@ -102,7 +102,7 @@ async fn metrics_count_requests_by_route_and_refusals_by_code() {
 
 #[tokio::test]
 async fn the_description_defines_every_schema_that_it_names() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     let description = serve.ok("GET /openapi.json", json!({})).await;
     assert!(description["paths"]["/v1/collections/{name}/search"]["post"].is_object());
     for reference in description.to_string().split("\"$ref\":\"#").skip(1) {
@@ -113,7 +113,7 @@ async fn the_description_defines_every_schema_that_it_names() {
 
 #[tokio::test]
 async fn sigterm_closes_the_port_and_lets_a_running_request_finish() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
     let (address, body) = (serve.url.trim_start_matches("http://"), r#"{"delete": ["a"]}"#);
     let mut connection = TcpStream::connect(address).await.unwrap();
@@ -135,7 +135,7 @@ async fn sigterm_closes_the_port_and_lets_a_running_request_finish() {
 async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
     let folder = tempfile::tempdir().unwrap();
     let serve = Serve::spawn(folder.path(), &["--small-thresholds"]);
-    insist(|| serve.client.ready()).await.unwrap();
+    with_retries(|| serve.client.ready()).await.unwrap();
     serve.ok("PUT /v1/collections/cases", json!({"shards": 1})).await;
     // With small thresholds an answer may hold 32 MiB. The last text is small, but not its highlights.
     for (id, text) in (0..9).map(|id| (id, " ".repeat(4 << 20))).chain([(9, "a ".repeat(600_000))]) {
@@ -146,7 +146,7 @@ async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
                 ..Document::default()
             })],
         };
-        insist(|| serve.client.write("cases", &write, None)).await.unwrap();
+        with_retries(|| serve.client.write("cases", &write, None)).await.unwrap();
     }
     for body in [json!({"include": ["text"]}), json!({"text": "a", "include": ["highlights"]})] {
         let raw = serve.send("POST /v1/collections/cases/search", body.to_string()).await;
@@ -163,7 +163,7 @@ async fn slow_highlights_leave_threads_for_writes_and_for_quick_ones() {
     const SEARCHES: u32 = 64;
     let folder = tempfile::tempdir().unwrap();
     let serve = Serve::spawn(folder.path(), &["--latency-goal-ms", "600000"]);
-    insist(|| serve.client.ready()).await.unwrap();
+    with_retries(|| serve.client.ready()).await.unwrap();
     serve.ok("PUT /v1/collections/cases", json!({"shards": 1})).await;
     let write = |id, text| {
         serve.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": id, "text": text}]}))
@@ -188,7 +188,7 @@ async fn slow_highlights_leave_threads_for_writes_and_for_quick_ones() {
 
 #[tokio::test]
 async fn highlights_that_prove_slow_halfway_are_whole() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
     let documents = ["x", "y", "z"].map(|id| json!({"id": id, "text": "c ".repeat(600) + "a"}));
     serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
@@ -201,7 +201,7 @@ async fn highlights_that_prove_slow_halfway_are_whole() {
 
 #[tokio::test]
 async fn the_client_fetches_ids_that_a_path_cannot_hold() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
     for id in [".", "..", "a/../b", "%2e", "a+b &c=#?"] {
         serve.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": id}]})).await;

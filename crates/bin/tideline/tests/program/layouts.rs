@@ -3,7 +3,7 @@
 use tideline_corpus::{Adversary, Limits};
 use tideline_model::Search;
 
-use crate::support::{Record, Workload, cluster_of, insist};
+use crate::support::{Record, Workload, cluster_of, with_retries};
 
 const LIMITS: Limits = Limits { ids: 1500, changes_per_write: 200, enormous_words: 2000 };
 
@@ -23,7 +23,7 @@ async fn one_seven_and_sixty_four_shards_give_the_same_bits() {
         let same_searches = async {
             for client in clients.iter().cycle().take(40) {
                 let search = Search { snapshot, ..asker.search() };
-                hits.push(insist(|| client.search(&name, &search, &options)).await.unwrap().hits);
+                hits.push(with_retries(|| client.search(&name, &search, &options)).await.unwrap().hits);
             }
         };
         Workload { record: &mut record, adversary: &mut adversary, clients: &clients }

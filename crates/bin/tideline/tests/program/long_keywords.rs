@@ -8,7 +8,7 @@ const KEYWORD_BYTES: usize = 12 << 20;
 
 #[tokio::test]
 async fn sorts_and_facets_of_long_keywords_are_exact_or_too_large() {
-    let (_folder, serve) = Serve::read_index().await;
+    let (_folder, serve) = Serve::in_new_folder().await;
     let settings = json!({"attributes": {"note": "keyword"}, "shards": 1});
     serve.ok("PUT /v1/collections/cases", settings).await;
     for letter in 'a'..='l' {

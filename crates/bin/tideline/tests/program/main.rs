@@ -4,7 +4,6 @@ mod access;
 mod answers;
 mod bad_input;
 mod commands;
-mod custody;
 mod durability;
 #[cfg(target_os = "linux")]
 mod exhaustion;
@@ -13,4 +12,5 @@ mod layouts;
 mod long_keywords;
 mod membership;
 mod readiness;
+mod records;
 mod support;

@@ -8,7 +8,7 @@ use tideline_client::SearchOptions;
 use tideline_corpus::Adversary;
 use tideline_model::{ErrorCode, Ranking, Search};
 
-use crate::support::{Record, cluster_of, eventually, insist};
+use crate::support::{Record, cluster_of, eventually, with_retries};
 
 /// The fourth node, which has no vote.
 const EMPTIED: usize = 3;
@@ -43,7 +43,7 @@ async fn a_node_is_not_ready_while_one_replica_has_nobody_to_copy_from() {
     assert!(client.ready().await.is_err());
 
     cluster.restart(peer.unwrap()).unwrap();
-    insist(|| client.ready()).await.unwrap();
+    with_retries(|| client.ready()).await.unwrap();
     assert!(client.cluster().await.unwrap().replicas.iter().all(|replica| replica.state == Serving));
     cluster.kill(peer.unwrap());
     record.verify(&client, &listing).await;

@@ -37,7 +37,7 @@ struct Costs {
     /// The search's own task. Decoding frames and the wire are not in it.
     coordinator: Duration,
     cpu: Duration,
-    wall: Duration,
+    access_filter: Duration,
 }
 
 #[tokio::main]
@@ -93,7 +93,7 @@ async fn run(
     costs: &mut Costs,
 ) -> Result<Vec<Answer>> {
     *cluster.channel.write() = channel;
-    let (wall, process) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
+    let (access_filter, process) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
     let search = |it: &Search| cluster.nodes[0].searcher.search(COLLECTION, it.clone(), Options::default());
     let mut answers = pin!(try_join_all(round.iter().map(search)));
     let timed = poll_fn(|context| {
@@ -104,7 +104,7 @@ async fn run(
     });
     let answers = timed.await?;
     costs.cpu += cpu(ClockId::ProcessCPUTime) - process;
-    costs.wall += wall.elapsed() * round.len() as u32;
+    costs.access_filter += access_filter.elapsed() * round.len() as u32;
     costs.profiles.extend(answers.iter().map(|answer| answer.profile.clone()));
     Ok(answers)
 }
@@ -127,7 +127,7 @@ impl std::fmt::Display for Costs {
             mean(|it| 100 * u64::from(it.repairs > 0)),
             ms(self.coordinator),
             ms(self.cpu),
-            ms(self.wall)
+            ms(self.access_filter)
         )
     }
 }

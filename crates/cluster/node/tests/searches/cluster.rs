@@ -173,7 +173,7 @@ impl Cluster {
     pub async fn write(&mut self) {
         let write = self.adversary.write();
         let number = self.nodes[0].replication.write(CASES, write.clone(), None).await.unwrap();
-        self.history.apply(number, &self.adversary.schema().admit_write(write).unwrap());
+        self.history.apply(number, &self.adversary.schema().validate_write(write).unwrap());
         self.snapshots.push(number);
     }
 
@@ -198,7 +198,7 @@ impl Cluster {
     pub async fn check(&self, node: usize, search: &Search) -> Answer {
         let answer = self.search(node, search).await.unwrap();
         let snapshot = search.snapshot.unwrap_or(*self.snapshots.last().unwrap());
-        let admitted = self.adversary.schema().admit_search(search.clone()).unwrap();
+        let admitted = self.adversary.schema().validate_search(search.clone()).unwrap();
         let expected = self.history.search(&admitted, snapshot);
         let keys: Vec<_> = answer.hits.iter().map(|hit| hit.key.clone()).collect();
         assert_eq!((answer.snapshot, keys), (snapshot, expected.hits), "{search:?}");

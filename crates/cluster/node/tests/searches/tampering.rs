@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tideline_model::{Include, Profile, RankKey, Score, Search};
 use tideline_protocol::{AttemptId, Frame, Order, Reply};
 use tideline_transport::encode;
@@ -58,9 +58,9 @@ async fn cutoffs_are_dropped() {
 
 #[tokio::test(start_paused = true)]
 async fn cutoffs_are_delayed_repeated_and_reordered() {
-    let mut dice = Dice::new(&[1]);
+    let mut rng = SeededRng::new(&[1]);
     let thrice = move |_, packet: Packet| {
-        [2, 4, 400].into_iter().flat_map(|ms| packet.after(Duration::from_millis(dice.below(ms)))).collect()
+        [2, 4, 400].into_iter().flat_map(|ms| packet.after(Duration::from_millis(rng.below(ms)))).collect()
     };
     assert_eq!(repairs_when_cutoffs(thrice).await, 0);
 }
@@ -134,11 +134,11 @@ async fn candidates_that_are_far_too_late_are_repaired() {
 
 /// Any frame of any round may be lost, late or repeated.
 fn faulty_network(seed: u64) -> impl FnMut(Packet) -> Deliveries {
-    let mut dice = Dice::new(&[seed]);
+    let mut rng = SeededRng::new(&[seed]);
     move |packet| {
-        let copies = [0, 1, 1, 1, 1, 1, 1, 1, 2, 2][dice.below(10) as usize];
+        let copies = [0, 1, 1, 1, 1, 1, 1, 1, 2, 2][rng.below(10) as usize];
         let mut delay =
-            || Duration::from_millis(if dice.below(10) == 0 { dice.below(300) } else { dice.below(3) });
+            || Duration::from_millis(if rng.below(10) == 0 { rng.below(300) } else { rng.below(3) });
         (0..copies).flat_map(|_| packet.after(delay())).collect()
     }
 }

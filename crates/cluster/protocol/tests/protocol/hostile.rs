@@ -22,33 +22,33 @@ struct FaultRates {
 }
 
 /// Few distinct scores, so that ties are common; now and then every winner is on one shard.
-fn corpus(dice: &mut ChaCha8Rng) -> Corpus {
-    let scores = *[1, 3, 1000].choose(dice).unwrap();
-    let size = if dice.random_ratio(1, 40) { 3000 } else { 40 };
-    let lift = if dice.random() { 0.0 } else { 5000.0 };
-    let shards = (0..dice.random_range(1..=7)).map(|shard| {
+fn corpus(rng: &mut ChaCha8Rng) -> Corpus {
+    let scores = *[1, 3, 1000].choose(rng).unwrap();
+    let size = if rng.random_ratio(1, 40) { 3000 } else { 40 };
+    let lift = if rng.random() { 0.0 } else { 5000.0 };
+    let shards = (0..rng.random_range(1..=7)).map(|shard| {
         let lift = if shard == 0 { lift } else { 0.0 };
-        let id = |dice: &mut ChaCha8Rng, n| format!("{:x}-{shard}-{n}", dice.random::<u8>());
-        let documents = 0..dice.random_range(0..size);
-        documents.map(|n| key(dice.random_range(0..scores) as f32 - 1.0 + lift, &id(dice, n))).collect()
+        let id = |rng: &mut ChaCha8Rng, n| format!("{:x}-{shard}-{n}", rng.random::<u8>());
+        let documents = 0..rng.random_range(0..size);
+        documents.map(|n| key(rng.random_range(0..scores) as f32 - 1.0 + lift, &id(rng, n))).collect()
     });
     let shards = shards.collect();
-    let nodes = dice.random_range(1..=4);
-    let k = *[1, 2, 10, size, 10 * size].choose(dice).unwrap();
+    let nodes = rng.random_range(1..=4);
+    let k = *[1, 2, 10, size, 10 * size].choose(rng).unwrap();
     Corpus {
         shards,
         nodes,
-        replicas: dice.random_range(1..=nodes.min(3)),
+        replicas: rng.random_range(1..=nodes.min(3)),
         k,
         page: size as usize / 3,
-        is_gathered: dice.random_ratio(1, 4),
+        is_gathered: rng.random_ratio(1, 4),
     }
 }
 
-fn forged(corpus: &Corpus, dice: &mut ChaCha8Rng) -> RankKey {
-    let real = corpus.shards.choose(dice).and_then(|shard| shard.choose(dice)).cloned();
-    let absurd = *[f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 1.0, 0.0].choose(dice).unwrap();
-    real.filter(|_| dice.random()).unwrap_or(key(absurd, ""))
+fn forged(corpus: &Corpus, rng: &mut ChaCha8Rng) -> RankKey {
+    let real = corpus.shards.choose(rng).and_then(|shard| shard.choose(rng)).cloned();
+    let absurd = *[f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 1.0, 0.0].choose(rng).unwrap();
+    real.filter(|_| rng.random()).unwrap_or(key(absurd, ""))
 }
 
 /// Frames leave the channel in any order. Returns the world at the end, and all frames delivered.
@@ -56,13 +56,13 @@ fn run(
     mut world: World,
     rates: FaultRates,
     foreign_frames: &[Packet],
-    dice: &mut ChaCha8Rng,
+    rng: &mut ChaCha8Rng,
 ) -> (World, Vec<Packet>) {
     let mut delivered = Vec::new();
     let stride = 1 + world.corpus.shards.concat().len() / 30;
     for _ in 0..MAX_STEPS {
-        let node = NodeId(dice.random_range(0..world.corpus.nodes));
-        match dice.random_range(0..100) {
+        let node = NodeId(rng.random_range(0..world.corpus.nodes));
+        match rng.random_range(0..100) {
             // Even if a `Cancel` is lost, no scan outlives its search for long.
             _ if world.outcome.is_some()
                 && world.task_tables.values().all(|task_table| task_table.is_empty()) =>
@@ -70,26 +70,26 @@ fn run(
                 return (world, delivered);
             }
             0 => world.tick(),
-            1..30 if world.outcome.is_none() => world.scan(node, dice.random_range(0..3), stride),
+            1..30 if world.outcome.is_none() => world.scan(node, rng.random_range(0..3), stride),
             _ if world.in_flight.is_empty() => {}
             _ => {
-                let packet = world.in_flight.swap_remove(dice.random_range(0..world.in_flight.len()));
-                if dice.random_bool(rates.repeat) {
+                let packet = world.in_flight.swap_remove(rng.random_range(0..world.in_flight.len()));
+                if rng.random_bool(rates.repeat) {
                     world.in_flight.push(packet.clone());
                 }
                 if let (to, Frame::Order(attempt, _)) = packet
-                    && dice.random_bool(rates.forgery)
+                    && rng.random_bool(rates.forgery)
                 {
-                    let cutoff = Order::Cutoff(forged(&world.corpus, dice));
+                    let cutoff = Order::Cutoff(forged(&world.corpus, rng));
                     world.in_flight.push((to, Frame::Order(attempt, cutoff)));
                 }
-                if dice.random_bool(rates.foreign) {
-                    world.in_flight.extend(foreign_frames.choose(dice).cloned());
+                if rng.random_bool(rates.foreign) {
+                    world.in_flight.extend(foreign_frames.choose(rng).cloned());
                 }
-                if dice.random_bool(rates.restart) {
-                    world.restart(node, dice.random());
+                if rng.random_bool(rates.restart) {
+                    world.restart(node, rng.random());
                 }
-                if !dice.random_bool(rates.loss) {
+                if !rng.random_bool(rates.loss) {
                     delivered.push(packet.clone());
                     world.deliver(packet);
                 }
@@ -100,11 +100,11 @@ fn run(
 }
 
 /// The replies that the same nodes gave to another search: the one before, or one of an earlier life.
-fn foreign_frames(like: &Corpus, dice: &mut ChaCha8Rng) -> Vec<Packet> {
-    let other = Arc::new(Corpus { nodes: like.nodes, replicas: like.replicas, ..corpus(dice) });
-    let round = if dice.random() { RoundId { boot_id: 6, ..ROUND } } else { RoundId { number: 2, ..ROUND } };
+fn foreign_frames(like: &Corpus, rng: &mut ChaCha8Rng) -> Vec<Packet> {
+    let other = Arc::new(Corpus { nodes: like.nodes, replicas: like.replicas, ..corpus(rng) });
+    let round = if rng.random() { RoundId { boot_id: 6, ..ROUND } } else { RoundId { number: 2, ..ROUND } };
     let (_, mut frames) =
-        run(World::new(other.clone(), round, Some(other.sums())), FaultRates::default(), &[], dice);
+        run(World::new(other.clone(), round, Some(other.sums())), FaultRates::default(), &[], rng);
     frames.retain(|(_, frame)| !matches!(frame, Frame::Order(_, Order::Ask(_))));
     frames
 }
@@ -113,11 +113,11 @@ fn foreign_frames(like: &Corpus, dice: &mut ChaCha8Rng) -> Vec<Packet> {
 fn search_under(rates: FaultRates) -> (u64, u32) {
     let (mut served, mut repairs) = (0, 0);
     for seed in 0..SEEDS {
-        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
-        let corpus = Arc::new(corpus(dice));
-        let foreign_frames = foreign_frames(&corpus, dice);
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let corpus = Arc::new(corpus(rng));
+        let foreign_frames = foreign_frames(&corpus, rng);
         let (world, _) =
-            run(World::new(corpus.clone(), ROUND, Some(corpus.sums())), rates, &foreign_frames, dice);
+            run(World::new(corpus.clone(), ROUND, Some(corpus.sums())), rates, &foreign_frames, rng);
         repairs += world.profile().repairs;
         match world.outcome.unwrap() {
             Ok(ranked) => {

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tideline_model::{
-    CollectionId, NodeId, Profile, RankKey, Result, Score, ShardHits, ShardId, Side, Snapshot, Statistics,
+    CollectionId, NodeId, Profile, RankKey, RankingKind, Result, Score, ShardHits, ShardId, Snapshot,
+    Statistics,
 };
 use tideline_protocol::{
     AttemptId, Frame, Goal, NodeScan, Order, Ranked, Ranker, Reply, Round, RoundId, RoundPlan, RunningTask,
@@ -136,7 +137,7 @@ impl World {
             task,
             targets,
         };
-        let ranker = Ranker::new(plan, Goal { k: corpus.k, sums: sums.clone(), side: Side::Text });
+        let ranker = Ranker::new(plan, Goal { k: corpus.k, sums: sums.clone(), side: RankingKind::Text });
         let task_tables = (0..corpus.nodes).map(|node| (NodeId(node), TaskTable::new(64))).collect();
         let mut world = Self { corpus, sums, ranker, task_tables, in_flight: Vec::new(), outcome: None };
         world.advance();

@@ -5,7 +5,7 @@
 //! as nobody reads them. Most replicas are read rarely, since searches prefer one replica of a shard.
 //! The writes are safe meanwhile: their parts are on disk, and the cluster state names them.
 
-use tideline_index::{CommittedWrite, Shard as Index};
+use tideline_index::{CommittedWrite, ShardStore as Index};
 use tideline_model::{Result, Schema};
 use tideline_runtime::Charge;
 use tideline_state::{Backlog, ChainLink, PendingWrite};

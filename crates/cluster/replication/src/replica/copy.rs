@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tideline_index::{Import, Listing, Shard as Index};
+use tideline_index::{CheckpointImport, FileListing, ShardStore as Index};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::{Charge, Purpose};
 use tideline_state::ShardRef;
@@ -73,7 +73,7 @@ impl ReplicaDriver {
             .ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))
     }
 
-    async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, Listing)> {
+    async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, FileListing)> {
         // The peer may have to write a checkpoint first.
         let (shard, bytes) = (self.replica.shard_ref, self.node.settings.checkpoint_after.bytes / 8);
         let ask = |peer| async move {
@@ -89,19 +89,19 @@ impl ReplicaDriver {
     }
 
     /// Reserves the disk for a whole copy. One that has to wait keeps no half-copied file in the others' way.
-    async fn reserve_space(&self, goal: &Goal, listing: &Listing) -> Result<Charge> {
+    async fn reserve_space(&self, goal: &Goal, listing: &FileListing) -> Result<Charge> {
         let (env, space) = (&self.node.env, self.node.space.clone());
         let (disk, folder, wanted) = (env.disk.clone(), self.replica.folder(), listing.clone());
         let reserve = move || {
-            let bytes = Import::bytes_to_fetch(disk.clone(), &folder, &wanted);
-            space.reserve_disk(bytes).inspect_err(|_| Import::abandon(disk, &folder))
+            let bytes = CheckpointImport::bytes_to_fetch(disk.clone(), &folder, &wanted);
+            space.reserve_disk(bytes).inspect_err(|_| CheckpointImport::abandon(disk, &folder))
         };
         let reserved = env.blocking(reserve).await;
         if reserved.is_err() && self.must_discard_old_files(goal, listing).await? {
             tracing::warn!(shard = %self.replica.shard_ref, "deleting out-of-date files, to make room for a copy");
             self.close().await;
             let (disk, folder) = (env.disk.clone(), self.replica.folder());
-            env.blocking(move || Import::discard_old_files(disk, &folder)).await?;
+            env.blocking(move || CheckpointImport::discard_old_files(disk, &folder)).await?;
         }
         reserved
     }
@@ -109,7 +109,7 @@ impl ReplicaDriver {
     /// Whether the copy fits only in their place, and they are of no use to anyone. The cluster state trims a write only
     /// when a majority have it in their checkpoints, so files that end before it count towards no majority.
     /// Damaged files are never given up like this, since they may be all that is left.
-    async fn must_discard_old_files(&self, goal: &Goal, listing: &Listing) -> Result<bool> {
+    async fn must_discard_old_files(&self, goal: &Goal, listing: &FileListing) -> Result<bool> {
         let outdated = self.replica.index().filter(|index| index.applied() < goal.shard.trimmed.number);
         // Another job that ends, or parts that are collected, may yet free enough.
         let has_waited = self.failures >= FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
@@ -119,10 +119,10 @@ impl ReplicaDriver {
         Ok(old_bytes > 0 && listing.bytes() <= usable_bytes + old_bytes)
     }
 
-    async fn import(&self, from: NodeId, listing: Listing, mut space: Charge) -> Result<()> {
+    async fn import(&self, from: NodeId, listing: FileListing, mut space: Charge) -> Result<()> {
         let (env, folder) = (&self.node.env, self.replica.folder());
         let (disk, total_bytes) = (env.disk.clone(), listing.bytes());
-        let mut import = env.blocking(move || Import::begin(disk, &folder, listing)).await?;
+        let mut import = env.blocking(move || CheckpointImport::begin(disk, &folder, listing)).await?;
         let (mut copied_bytes, mut ahead) = (0, VecDeque::new());
         while let Some((file, offset)) = import.wanted() {
             if self.replica.goal().is_none() {

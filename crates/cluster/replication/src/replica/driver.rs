@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_index::Shard as Index;
+use tideline_index::ShardStore as Index;
 use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{ChainLink, ClusterState, ShardRef};
 use tokio::time::sleep;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tideline_index::Shard as Index;
+use tideline_index::ShardStore as Index;
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::Purpose;
 use tideline_state::{Backlog, ShardState};

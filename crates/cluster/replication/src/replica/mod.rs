@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tideline_index::{Shard as Index, View};
+use tideline_index::{ShardStore as Index, View};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot};
 use tideline_runtime::{Charge, Disk};
 use tideline_state::{Backlog, CheckpointProgress, ClusterState, ShardRef, ShardState};

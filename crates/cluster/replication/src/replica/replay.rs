@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use tideline_index::Shard as Index;
+use tideline_index::ShardStore as Index;
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::PendingWrite;
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use shard::count_terms;
 use tideline_model::{
     Bucket, Error, ErrorCode, Expandable, Expansion, Facet, Figures, Filter, Match, Partition, Ranking,
-    Report, Reported, Result, Search, ShardTerms, Subject, TallyQuery, TallySource, TermReport, TermShare,
-    TermTable, Value,
+    Report, ReportResult, Result, Search, ShardTerms, Subject, TallyQuery, TallySource, TermReport,
+    TermShare, TermTable, Value,
 };
 use tideline_protocol::Task;
 use tideline_runtime::{Charge, Env, Purpose};
@@ -35,8 +35,8 @@ pub(crate) enum ShardAnswer {
 }
 
 impl Coordinator<'_> {
-    pub async fn report(&mut self, report: Report) -> Result<Reported> {
-        let Report { subject, within, scope, .. } = self.collection.schema.admit_report(report)?;
+    pub async fn report(&mut self, report: Report) -> Result<ReportResult> {
+        let Report { subject, within, scope, .. } = self.collection.schema.validate_report(report)?;
         self.scope = scope;
         let figures = async {
             match subject {
@@ -47,7 +47,7 @@ impl Coordinator<'_> {
             }
         };
         let (chain, figures) = futures::try_join!(self.chain(), figures)?;
-        Ok(Reported { snapshot: self.snapshot, chain, figures })
+        Ok(ReportResult { snapshot: self.snapshot, chain, figures })
     }
 
     async fn expansions(&self, expression: &Match, within: Option<Filter>) -> Result<Vec<Expansion>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tideline_index::{SegmentView, TermCounter, TermHits, View};
 use tideline_model::{Result, ShardTerms, TermReport, TermShare, TermTable};
-use tideline_postings::Pace;
+use tideline_postings::Pacer;
 use tideline_runtime::Env;
 use tideline_transport::encode;
 
@@ -81,7 +81,7 @@ async fn counters(
         let asked = asked.clone();
         in_turns(env, async move {
             let ShardTerms { report, within, partition, .. } = &*asked;
-            TermCounter::new(segment, report, within.as_ref(), *partition, &mut Pace::default())
+            TermCounter::new(segment, report, within.as_ref(), *partition, &mut Pacer::default())
                 .await
                 .map(Arc::new)
         })
@@ -94,7 +94,7 @@ async fn count_batch(
     asked: Arc<ShardTerms>,
     first: usize,
 ) -> Result<Vec<TermHits>> {
-    let pace = &mut Pace::default();
+    let pace = &mut Pacer::default();
     let mut hits = Vec::new();
     for (term, expression) in asked.report.terms.iter().enumerate().skip(first).take(TERMS_A_BATCH) {
         hits.push(counter.count(term, expression, pace).await?);
@@ -106,7 +106,7 @@ async fn count_batch(
 type Counted = (Arc<TermCounter>, Vec<(usize, TermHits)>);
 
 async fn share(counted: Vec<Counted>, asked: Arc<ShardTerms>) -> Result<ShardAnswer> {
-    let pace = &mut Pace::default();
+    let pace = &mut Pacer::default();
     let mut share = TermShare { table: TermTable::new(asked.report.terms.len()), segments: Vec::new() };
     for (counter, mut hits) in counted {
         hits.sort_unstable_by_key(|(term, _)| *term);

@@ -29,7 +29,7 @@ enum Class {
 
 /// What the rule needs to know of one character.
 #[derive(Clone, Copy)]
-struct Facts {
+struct CharacterInfo {
     class: Class,
     /// It is a mark, or NFKC makes it one.
     is_attached: bool,
@@ -39,11 +39,12 @@ struct Facts {
     folded: Option<char>,
 }
 
-impl Facts {
+impl CharacterInfo {
     /// The Unicode tables take binary searches, so each page of characters is worked out once.
     fn of(c: char) -> Self {
         const PAGE: u32 = 128;
-        static PAGES: [OnceLock<Box<[Facts]>>; 0x11_0000 / PAGE as usize] = [const { OnceLock::new() }; _];
+        static PAGES: [OnceLock<Box<[CharacterInfo]>>; 0x11_0000 / PAGE as usize] =
+            [const { OnceLock::new() }; _];
         let (page, place) = (u32::from(c) / PAGE, u32::from(c) % PAGE);
         // A page holds either no surrogates or nothing else, so no place shifts.
         let characters = (page * PAGE..(page + 1) * PAGE).filter_map(char::from_u32);
@@ -103,7 +104,7 @@ impl Token<'_, '_> {
         if class != Class::Joining {
             self.finish();
         }
-        match (class, Facts::of(first).folded) {
+        match (class, CharacterInfo::of(first).folded) {
             (Class::Mark | Class::Invisible | Class::Separator, _) => {}
             (_, Some(folded)) if cluster.len() == first.len_utf8() => self.add(folded, &bytes),
             _ => fold(cluster).for_each(|c| self.add(c, &bytes)),
@@ -147,12 +148,12 @@ pub fn fold(cluster: &str) -> impl Iterator<Item = char> {
 }
 
 fn continues_cluster(cluster: &str, c: char) -> bool {
-    let Facts { is_attached, ends_syllable, .. } = Facts::of(c);
+    let CharacterInfo { is_attached, ends_syllable, .. } = CharacterInfo::of(c);
     is_attached || ends_syllable && cluster.starts_with(|base: char| base.script() == Script::Hangul)
 }
 
 fn class(c: char, kept: &[char]) -> Class {
-    if kept.contains(&c) { Class::Joining } else { Facts::of(c).class }
+    if kept.contains(&c) { Class::Joining } else { CharacterInfo::of(c).class }
 }
 
 fn classify(c: char) -> Class {

@@ -12,7 +12,7 @@
 use super::lexer::{Symbol, attribute_prefix, is_space};
 use super::parser::{Parsed, Parser, join};
 use super::words::{self, characters, is_word_character};
-use super::{Refusal, abridged, too_deep};
+use super::{SyntaxError, abridged, too_deep};
 use crate::{Match, Pattern};
 
 const FOREIGN_OPERATORS: [&str; 8] =
@@ -46,7 +46,7 @@ impl Parser<'_> {
             && second.eq_ignore_ascii_case("contains")
         {
             if attribute_prefix(&format!("{name}:")) != Some(name) {
-                return Err(self.refusal("expected the name of a text attribute before `contains`"));
+                return Err(self.error("expected the name of a text attribute before `contains`"));
             }
             self.advance();
             self.advance();
@@ -57,19 +57,19 @@ impl Parser<'_> {
             let found = match self.peek(0) {
                 Symbol::Word(word) => bare(word),
                 Symbol::Quoted(inside) => quoted(inside),
-                _ => return phrase(&patterns).map_err(|refusal| refusal.shifted(start)),
+                _ => return phrase(&patterns).map_err(|error| error.shifted(start)),
             };
             let text_start = self.advance().start_of_text(self.source);
-            patterns.extend(found.map_err(|refusal| refusal.shifted(text_start))?);
+            patterns.extend(found.map_err(|error| error.shifted(text_start))?);
         }
     }
 }
 
-fn bare(word: &str) -> Result<Vec<Pattern>, Refusal> {
+fn bare(word: &str) -> Result<Vec<Pattern>, SyntaxError> {
     let is_among = |names: &[&str], word: &str| names.iter().any(|name| name.eq_ignore_ascii_case(word));
     if word.eq_ignore_ascii_case("contains") {
         let why = "write `subject contains (...)` to search an attribute, or put the word in quotes";
-        return Err(Refusal::at(0, why));
+        return Err(SyntaxError::at(0, why));
     }
     let is_proximity = |(name, reach): (&str, &str)| {
         is_among(&FOREIGN_PROXIMITY, name) || is_among(&SHORT_PROXIMITY, name) && reach.parse::<u64>().is_ok()
@@ -77,24 +77,24 @@ fn bare(word: &str) -> Result<Vec<Pattern>, Refusal> {
     if is_among(&FOREIGN_OPERATORS, word) || word.split_once('/').is_some_and(is_proximity) {
         let word = abridged(word);
         let why = format!("`{word}` has no counterpart here. Use and, or, w/5 or pre/5, or put it in quotes");
-        return Err(Refusal::at(0, why));
+        return Err(SyntaxError::at(0, why));
     }
     if let Some(name) = attribute_prefix(word) {
         let why = "there are no weights, and an attribute is searched with `subject contains (...)`";
-        return Err(Refusal::at(name.len(), why));
+        return Err(SyntaxError::at(name.len(), why));
     }
     words::bare(word)
 }
 
 /// In dtSearch, quotes turn operators into words, but its special characters keep their meaning.
-fn quoted(inside: &str) -> Result<Vec<Pattern>, Refusal> {
+fn quoted(inside: &str) -> Result<Vec<Pattern>, SyntaxError> {
     words::refuse_quoted_operator(inside)?;
     let mut patterns = Vec::new();
     let mut start = 0;
     for piece in inside.split_inclusive(is_space) {
         let word = piece.trim_end_matches(is_space);
         let found = if has_special_character(word) { words::bare(word) } else { words::quoted(word) };
-        patterns.extend(found.map_err(|refusal| refusal.shifted(start))?);
+        patterns.extend(found.map_err(|error| error.shifted(start))?);
         start += piece.len();
     }
     Ok(patterns)
@@ -121,7 +121,7 @@ fn phrase(patterns: &[Pattern]) -> Parsed {
     let mut joined = words::phrase(runs.next().unwrap_or_default().to_vec())?;
     for (depth, run) in runs.enumerate() {
         if depth == Match::MAX_DEPTH {
-            return Err(Refusal::at(0, too_deep()));
+            return Err(SyntaxError::at(0, too_deep()));
         }
         let right = Box::new(words::phrase(run.to_vec())?);
         joined = Match::Before { left: Box::new(joined), right, distance: 1 };

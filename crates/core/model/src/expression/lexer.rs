@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Refusal;
+use super::SyntaxError;
 use super::words::{is_digit_like, is_letter, is_word_character};
 use crate::Match;
 
@@ -47,13 +47,13 @@ impl Lexeme<'_> {
 }
 
 /// The last one is `End`.
-pub(super) fn lexemes(source: &str, dialect: Dialect) -> Result<Vec<Lexeme<'_>>, Refusal> {
+pub(super) fn lexemes(source: &str, dialect: Dialect) -> Result<Vec<Lexeme<'_>>, SyntaxError> {
     let mut lexemes = Vec::new();
     let mut end = 0;
     loop {
         let rest = source[end..].trim_start_matches(is_space);
         let start = source.len() - rest.len();
-        let (symbol, length) = first_symbol(rest, dialect).map_err(|refusal| refusal.shifted(start))?;
+        let (symbol, length) = first_symbol(rest, dialect).map_err(|error| error.shifted(start))?;
         end = start + length;
         lexemes.push(Lexeme { symbol, bytes: start..end });
         if symbol == Symbol::End {
@@ -63,9 +63,9 @@ pub(super) fn lexemes(source: &str, dialect: Dialect) -> Result<Vec<Lexeme<'_>>,
 }
 
 /// The symbol that `rest` starts with, and its length in bytes.
-fn first_symbol(rest: &str, dialect: Dialect) -> Result<(Symbol<'_>, usize), Refusal> {
+fn first_symbol(rest: &str, dialect: Dialect) -> Result<(Symbol<'_>, usize), SyntaxError> {
     if let Some(quoted) = rest.strip_prefix(QUOTES) {
-        let unclosed = || Refusal::at(0, "a quote is never closed; end the phrase with another");
+        let unclosed = || SyntaxError::at(0, "a quote is never closed; end the phrase with another");
         let (inside, after) = quoted.split_once(QUOTES).ok_or_else(unclosed)?;
         return Ok((Symbol::Quoted(inside), rest.len() - after.len()));
     }
@@ -85,7 +85,7 @@ fn first_symbol(rest: &str, dialect: Dialect) -> Result<(Symbol<'_>, usize), Ref
     }
 }
 
-fn operator(word: &str, dialect: Dialect) -> Result<Option<Symbol<'static>>, Refusal> {
+fn operator(word: &str, dialect: Dialect) -> Result<Option<Symbol<'static>>, SyntaxError> {
     for (name, symbol) in [("AND", Symbol::And), ("OR", Symbol::Or), ("NOT", Symbol::Not)] {
         if word == name || dialect == Dialect::DtSearch && word.eq_ignore_ascii_case(name) {
             return Ok(Some(symbol));
@@ -95,7 +95,7 @@ fn operator(word: &str, dialect: Dialect) -> Result<Option<Symbol<'static>>, Ref
     match digits.parse() {
         Ok(distance @ 1..=Match::MAX_DISTANCE) if name == "W" => Ok(Some(Symbol::Within(distance))),
         Ok(distance @ 1..=Match::MAX_DISTANCE) => Ok(Some(Symbol::Before(distance))),
-        _ => Err(Refusal::at(0, format!("the n of {name}/n must be 1 to {}", Match::MAX_DISTANCE))),
+        _ => Err(SyntaxError::at(0, format!("the n of {name}/n must be 1 to {}", Match::MAX_DISTANCE))),
     }
 }
 

@@ -149,7 +149,7 @@ impl Match {
     }
 
     /// Checks that the expression can be searched in a collection, and counts its words.
-    pub fn admit(&self, schema: &Schema) -> Result<usize> {
+    pub fn validate(&self, schema: &Schema) -> Result<usize> {
         let words = self.check()?;
         self.check_fields(schema)?;
         Ok(words)
@@ -234,12 +234,12 @@ fn too_deep() -> String {
 }
 
 /// Why a piece of an expression is refused, and the byte of that piece at which the fault lies.
-struct Refusal {
+struct SyntaxError {
     byte: usize,
     why: String,
 }
 
-impl Refusal {
+impl SyntaxError {
     fn at(byte: usize, why: impl Into<String>) -> Self {
         Self { byte, why: why.into() }
     }

@@ -14,10 +14,10 @@
 use std::ops::Range;
 
 use super::lexer::{Dialect, Lexeme, Symbol, lexemes};
-use super::{NESTED_FIELD, NO_POSITIONS, Position, Refusal, abridged, too_deep, words};
+use super::{NESTED_FIELD, NO_POSITIONS, Position, SyntaxError, abridged, too_deep, words};
 use crate::{Match, Result};
 
-pub(super) type Parsed = Result<Match, Refusal>;
+pub(super) type Parsed = Result<Match, SyntaxError>;
 
 pub(super) fn parse(source: &str, dialect: Dialect) -> Result<Match> {
     let parsed = lexemes(source, dialect).and_then(|lexemes| {
@@ -35,7 +35,7 @@ pub(super) fn parse(source: &str, dialect: Dialect) -> Result<Match> {
         parser.expect(Symbol::End)?;
         Ok(expression)
     });
-    parsed.map_err(|refusal| Position::of(source, refusal.byte).refuse(refusal.why))
+    parsed.map_err(|error| Position::of(source, error.byte).refuse(error.why))
 }
 
 pub(super) struct Parser<'a> {
@@ -84,7 +84,7 @@ impl<'a> Parser<'a> {
             links.push(Link { is_or: operator == Symbol::Or, bytes, operand });
         }
         match links.iter().find(|link| link.is_or != links[0].is_or) {
-            Some(odd) => Err(Refusal::at(odd.bytes.start, self.both_readings(first, &links))),
+            Some(odd) => Err(SyntaxError::at(odd.bytes.start, self.both_readings(first, &links))),
             None if links.iter().any(|link| link.is_or) => Ok(join(parts, Match::Or)),
             None => Ok(join(parts, Match::And)),
         }
@@ -132,7 +132,7 @@ impl<'a> Parser<'a> {
             self.next += 1 + usize::from(is_negated);
             let right = self.operand()?;
             if !left.has_positions() || !right.has_positions() {
-                return Err(Refusal::at(operator, NO_POSITIONS));
+                return Err(SyntaxError::at(operator, NO_POSITIONS));
             }
             left = match (proximity, is_negated, Box::new(left), Box::new(right)) {
                 (Symbol::Within(_), false, left, right) => Match::Near { left, right, distance },
@@ -140,11 +140,11 @@ impl<'a> Parser<'a> {
                 (_, false, left, right) => Match::Before { left, right, distance },
                 (_, true, ..) => {
                     let why = "there is no NOT PRE/n; write `a NOT W/n b`, or `a AND NOT (a PRE/n b)`";
-                    return Err(Refusal::at(operator, why));
+                    return Err(SyntaxError::at(operator, why));
                 }
             };
         }
-        Err(self.refusal(too_deep()))
+        Err(self.error(too_deep()))
     }
 
     pub fn operand(&mut self) -> Parsed {
@@ -160,27 +160,27 @@ impl<'a> Parser<'a> {
                 if self.start() != prefix.bytes.end {
                     let why = "a word, a quoted phrase or `(` must follow at once, as in `subject:word`. \
                                To ignore the `:`, put the word in quotes";
-                    return Err(Refusal::at(prefix.bytes.end - 1, why));
+                    return Err(SyntaxError::at(prefix.bytes.end - 1, why));
                 }
                 self.field(name, prefix.bytes.start)
             }
             Symbol::Word(_) | Symbol::Quoted(_) if self.dialect == Dialect::DtSearch => self.dtsearch_words(),
             Symbol::Word(word) => self.words(words::bare(word)),
             Symbol::Quoted(inside) => self.words(words::quoted(inside)),
-            _ => Err(self.refusal("expected a word, a quoted phrase or `(`")),
+            _ => Err(self.error("expected a word, a quoted phrase or `(`")),
         }
     }
 
-    fn words(&mut self, patterns: Result<Vec<crate::Pattern>, Refusal>) -> Parsed {
+    fn words(&mut self, patterns: Result<Vec<crate::Pattern>, SyntaxError>) -> Parsed {
         let lexeme = self.advance();
-        let patterns = patterns.map_err(|refusal| refusal.shifted(lexeme.start_of_text(self.source)))?;
-        words::phrase(patterns).map_err(|refusal| refusal.shifted(lexeme.bytes.start))
+        let patterns = patterns.map_err(|error| error.shifted(lexeme.start_of_text(self.source)))?;
+        words::phrase(patterns).map_err(|error| error.shifted(lexeme.bytes.start))
     }
 
     /// The next operand, as a search of the attribute whose name was written at `start`.
     pub fn field(&mut self, name: &str, start: usize) -> Parsed {
         if self.is_in_field {
-            return Err(Refusal::at(start, NESTED_FIELD));
+            return Err(SyntaxError::at(start, NESTED_FIELD));
         }
         self.counted_characters += self.source[self.counted_bytes..start].chars().count();
         self.counted_bytes = start;
@@ -193,7 +193,7 @@ impl<'a> Parser<'a> {
 
     fn nested(&mut self, rule: fn(&mut Self) -> Parsed) -> Parsed {
         if self.depth == Match::MAX_DEPTH {
-            return Err(self.refusal(too_deep()));
+            return Err(self.error(too_deep()));
         }
         self.depth += 1;
         let inner = rule(self);
@@ -201,18 +201,18 @@ impl<'a> Parser<'a> {
         inner
     }
 
-    fn expect(&mut self, closer: Symbol) -> Result<(), Refusal> {
+    fn expect(&mut self, closer: Symbol) -> Result<(), SyntaxError> {
         if self.take(closer) {
             return Ok(());
         }
         Err(match (self.peek(0), self.dialect) {
-            (Symbol::End, _) => self.refusal("a `(` is never closed; add a `)`"),
-            (Symbol::Close, _) => self.refusal("this `)` closes nothing; leave it out"),
-            (Symbol::Not, _) => self.refusal("write `and not` or `or not`"),
-            (_, Dialect::DtSearch) => self.refusal("expected and, or, w/n or pre/n; `pre/1` makes a phrase"),
+            (Symbol::End, _) => self.error("a `(` is never closed; add a `)`"),
+            (Symbol::Close, _) => self.error("this `)` closes nothing; leave it out"),
+            (Symbol::Not, _) => self.error("write `and not` or `or not`"),
+            (_, Dialect::DtSearch) => self.error("expected and, or, w/n or pre/n; `pre/1` makes a phrase"),
             // In `spam -filter`, advice on the `-` helps more than advice on operators.
-            (Symbol::Word(word), _) if let Err(refusal) = words::bare(word) => refusal.shifted(self.start()),
-            _ => self.refusal("expected AND, OR, NOT or W/n, in capitals; put a phrase in quotes"),
+            (Symbol::Word(word), _) if let Err(error) = words::bare(word) => error.shifted(self.start()),
+            _ => self.error("expected AND, OR, NOT or W/n, in capitals; put a phrase in quotes"),
         })
     }
 
@@ -242,8 +242,8 @@ impl<'a> Parser<'a> {
         self.lexemes[self.next - 1].bytes.end
     }
 
-    pub fn refusal(&self, why: impl Into<String>) -> Refusal {
-        Refusal::at(self.start(), why)
+    pub fn error(&self, why: impl Into<String>) -> SyntaxError {
+        SyntaxError::at(self.start(), why)
     }
 }
 

@@ -5,7 +5,7 @@ use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
 use super::lexer::{is_space, proximity};
 use super::pattern::WILDCARDS;
-use super::{Refusal, abridged};
+use super::{SyntaxError, abridged};
 use crate::{Match, Pattern, analyzer};
 
 /// They join the tokens of `e-mail`, `AT&T` or `1,000` into a phrase.
@@ -13,37 +13,37 @@ const JOINERS: [char; 9] = ['.', ',', '\'', '’', '-', '_', '@', '/', '&'];
 const QUOTED_WILDCARDS: [char; 2] = ['*', '?'];
 
 /// A word outside quotes. It may be several tokens, as `e-mail` and `東京` are.
-pub(super) fn bare(word: &str) -> Result<Vec<Pattern>, Refusal> {
+pub(super) fn bare(word: &str) -> Result<Vec<Pattern>, SyntaxError> {
     let word = word.strip_suffix('.').filter(|rest| !rest.is_empty()).unwrap_or(word);
     if let Some(stray) = characters(word).find(|character| !character.is_allowed_outside_quotes()) {
-        return Err(Refusal::at(stray.byte, advice_on_stray(word, &stray)));
+        return Err(SyntaxError::at(stray.byte, advice_on_stray(word, &stray)));
     }
     if word.contains(['%', '~']) { Ok(vec![inexact(word)?]) } else { patterns(word, &WILDCARDS) }
 }
 
 /// What stands between quotes, where punctuation only separates tokens.
-pub(super) fn quoted(inside: &str) -> Result<Vec<Pattern>, Refusal> {
+pub(super) fn quoted(inside: &str) -> Result<Vec<Pattern>, SyntaxError> {
     refuse_quoted_operator(inside)?;
     match first_quoted_form(inside) {
-        Some(refusal) => Err(refusal),
+        Some(error) => Err(error),
         None => patterns(inside, &QUOTED_WILDCARDS),
     }
 }
 
 /// Patterns that follow one another.
-pub(super) fn phrase(patterns: Vec<Pattern>) -> Result<Match, Refusal> {
+pub(super) fn phrase(patterns: Vec<Pattern>) -> Result<Match, SyntaxError> {
     if patterns.is_empty() {
-        return Err(Refusal::at(0, "there is no letter or digit here to search for; leave it out"));
+        return Err(SyntaxError::at(0, "there is no letter or digit here to search for; leave it out"));
     }
     if patterns.iter().all(|pattern| *pattern == Pattern::Any) {
-        return Err(Refusal::at(0, LONE_WILDCARD));
+        return Err(SyntaxError::at(0, LONE_WILDCARD));
     }
     Ok(Match::Phrase(patterns))
 }
 
 const LONE_WILDCARD: &str = "a wildcard must be joined to a letter or a digit, as in `rig*`";
 
-fn patterns(text: &str, wildcards: &[char]) -> Result<Vec<Pattern>, Refusal> {
+fn patterns(text: &str, wildcards: &[char]) -> Result<Vec<Pattern>, SyntaxError> {
     let pattern = |(token, bytes): (String, std::ops::Range<usize>)| {
         // In a script without spaces each character is a token, so the `*` of `東*` comes apart from it.
         let touches_word = text[..bytes.start].ends_with(is_word_character)
@@ -52,47 +52,50 @@ fn patterns(text: &str, wildcards: &[char]) -> Result<Vec<Pattern>, Refusal> {
             _ if !token.contains(wildcards) => Ok(Pattern::Term(token)),
             "*" if !touches_word => Ok(Pattern::Any),
             _ if !token.trim_matches(QUOTED_WILDCARDS).is_empty() => {
-                within_limit(token).map(Pattern::Wildcard).map_err(|refusal| refusal.shifted(bytes.start))
+                within_limit(token).map(Pattern::Wildcard).map_err(|error| error.shifted(bytes.start))
             }
-            _ if touches_word => Err(Refusal::at(
+            _ if touches_word => Err(SyntaxError::at(
                 bytes.start,
                 "each character of this script is a word of its own, so leave the wildcard out",
             )),
-            _ => Err(Refusal::at(bytes.start, LONE_WILDCARD)),
+            _ => Err(SyntaxError::at(bytes.start, LONE_WILDCARD)),
         }
     };
     analyzer::tokens_keeping(text, wildcards).into_iter().map(pattern).collect()
 }
 
 /// A word with `%` or `~`, each of which is known to stand where it may.
-fn inexact(word: &str) -> Result<Pattern, Refusal> {
+fn inexact(word: &str) -> Result<Pattern, SyntaxError> {
     let mark = word.find(['%', '~']).unwrap_or(0);
     let unstemmed = word.strip_suffix('~');
     let mut tokens = analyzer::tokens_keeping(unstemmed.unwrap_or(word), &['%']);
     if word.contains(WILDCARDS) || unstemmed.is_some() && word.contains('%') {
-        return Err(Refusal::at(
+        return Err(SyntaxError::at(
             mark,
             "a word with `%` or `~` can have no other pattern; join the two with OR",
         ));
     }
     if let Some((third, _)) = word.match_indices('%').nth(2) {
-        return Err(Refusal::at(third, "a word may have one or two `%`, as in `a%%pply`"));
+        return Err(SyntaxError::at(third, "a word may have one or two `%`, as in `a%%pply`"));
     }
     match tokens.pop() {
         Some((token, _)) if tokens.is_empty() && unstemmed.is_some() => {
             within_limit(token).map(Pattern::Stem)
         }
         Some((token, _)) if tokens.is_empty() => within_limit(token).map(Pattern::Fuzzy),
-        _ => Err(Refusal::at(
+        _ => Err(SyntaxError::at(
             mark,
             "a word with `%` or `~` must be one token; for a phrase write `e PRE/1 mail~`",
         )),
     }
 }
 
-fn within_limit(token: String) -> Result<String, Refusal> {
+fn within_limit(token: String) -> Result<String, SyntaxError> {
     if token.len() > Match::MAX_PATTERN_BYTES {
-        return Err(Refusal::at(0, format!("a pattern is longer than {} bytes", Match::MAX_PATTERN_BYTES)));
+        return Err(SyntaxError::at(
+            0,
+            format!("a pattern is longer than {} bytes", Match::MAX_PATTERN_BYTES),
+        ));
     }
     Ok(token)
 }
@@ -131,7 +134,7 @@ fn advice_on_stray(word: &str, stray: &Character) -> String {
 }
 
 /// Refuses a `w/5` or `pre/5` inside quotes.
-pub(super) fn refuse_quoted_operator(inside: &str) -> Result<(), Refusal> {
+pub(super) fn refuse_quoted_operator(inside: &str) -> Result<(), SyntaxError> {
     let mut start = 0;
     for piece in inside.split_inclusive(|c| !is_word_character(c) && c != '/') {
         let word = piece.trim_end_matches(|c| !is_word_character(c));
@@ -141,7 +144,7 @@ pub(super) fn refuse_quoted_operator(inside: &str) -> Result<(), Refusal> {
                  or a space for the `/` to search for these very words",
                 abridged(word)
             );
-            return Err(Refusal::at(start, why));
+            return Err(SyntaxError::at(start, why));
         }
         start += piece.len();
     }
@@ -149,7 +152,7 @@ pub(super) fn refuse_quoted_operator(inside: &str) -> Result<(), Refusal> {
 }
 
 /// The first thing inside quotes that would be a pattern outside them, or a regular expression.
-pub(super) fn first_quoted_form(inside: &str) -> Option<Refusal> {
+pub(super) fn first_quoted_form(inside: &str) -> Option<SyntaxError> {
     characters(inside).find_map(|it| {
         let why = match it.this {
             '#' if it.before.is_none_or(is_space) && it.after == Some('#') => {
@@ -170,7 +173,7 @@ pub(super) fn first_quoted_form(inside: &str) -> Option<Refusal> {
             }
             _ => return None,
         };
-        Some(Refusal::at(it.byte, why))
+        Some(SyntaxError::at(it.byte, why))
     })
 }
 

@@ -51,12 +51,12 @@ pub struct SegmentFamilies {
     /// The values of the groups from 1 on.
     pub groups: Vec<Option<Value>>,
     /// For each row of the report, the families in which it has a hit.
-    pub hit: Vec<Members>,
+    pub hit: Vec<FamilySet>,
 }
 
 /// A set of numbers, as the varints of the gaps between them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Members(#[serde(with = "serde_bytes")] Vec<u8>);
+pub struct FamilySet(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl Partition {
     pub const WHOLE: Self = Self { remainder: 0, modulus: NonZero::<u32>::MIN };
@@ -86,7 +86,7 @@ impl Partition {
     }
 }
 
-impl Members {
+impl FamilySet {
     /// The numbers must ascend.
     pub fn of(numbers: impl Iterator<Item = u32>) -> Self {
         let mut bytes = Vec::new();
@@ -136,7 +136,7 @@ impl SegmentFamilies {
     /// About what it takes in a message.
     pub fn bytes(&self) -> usize {
         const PAIR_BYTES: usize = 3;
-        let hit: usize = self.hit.iter().map(Members::bytes).sum();
+        let hit: usize = self.hit.iter().map(FamilySet::bytes).sum();
         self.keys.len() + PAIR_BYTES * (self.lengths.len() + self.members.len()) + hit
     }
 }

@@ -7,7 +7,7 @@ mod terms;
 use std::collections::BTreeSet;
 use std::fmt;
 
-pub use families::{Members, Partition, SegmentFamilies, ShardTerms, TermShare};
+pub use families::{FamilySet, Partition, SegmentFamilies, ShardTerms, TermShare};
 use serde::{Deserialize, Serialize};
 pub use terms::{GroupCounts, Split, TermCounts, TermReport, TermTable};
 
@@ -43,7 +43,7 @@ pub type Expansion = Vec<(String, u64)>;
 
 /// A report's complete and exact result.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Reported {
+pub struct ReportResult {
     pub snapshot: Snapshot,
     /// The hash chain of the collection's writes up to the snapshot.
     pub chain: Digest,
@@ -101,10 +101,10 @@ impl Report {
 }
 
 impl Schema {
-    pub fn admit_report(&self, report: Report) -> Result<Report> {
+    pub fn validate_report(&self, report: Report) -> Result<Report> {
         let subject = match report.subject {
             Subject::Expansions(expression) => {
-                expression.admit(self).map_err(|error| error.within("match"))?;
+                expression.validate(self).map_err(|error| error.within("match"))?;
                 if expression.expandables().len() > Report::MAX_PATTERNS {
                     let why =
                         format!("match: up to {} patterns can be explained at once", Report::MAX_PATTERNS);
@@ -112,13 +112,13 @@ impl Schema {
                 }
                 Subject::Expansions(expression)
             }
-            Subject::Terms(terms) => Subject::Terms(self.admit_terms(terms)?),
+            Subject::Terms(terms) => Subject::Terms(self.validate_terms(terms)?),
         };
-        let within = report.within.map(|filter| self.admit_filter(filter)).transpose();
+        let within = report.within.map(|filter| self.validate_filter(filter)).transpose();
         let within = within.map_err(|error| error.within("within"))?;
         if within.as_ref().is_some_and(|filter| !filter.all_related().is_empty()) {
             return Err(Error::invalid("within: it can't hold `related`"));
         }
-        Ok(Report { subject, within, scope: self.admit_scope(report.scope)?, ..report })
+        Ok(Report { subject, within, scope: self.validate_scope(report.scope)?, ..report })
     }
 }

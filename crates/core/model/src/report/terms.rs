@@ -145,8 +145,9 @@ impl From<TermCounts> for [u64; 3] {
 }
 
 impl Schema {
-    pub(super) fn admit_terms(&self, report: TermReport) -> Result<TermReport> {
-        let words: usize = TermReport::each_term(&report.terms, |term| term.admit(self))?.into_iter().sum();
+    pub(super) fn validate_terms(&self, report: TermReport) -> Result<TermReport> {
+        let words: usize =
+            TermReport::each_term(&report.terms, |term| term.validate(self))?.into_iter().sum();
         if !(1..=Filter::MAX_CLAUSES).contains(&words) {
             return Err(Error::invalid(format!(
                 "terms: together they must have 1 to {} words",
@@ -162,7 +163,7 @@ impl Schema {
             self.check_split(split).map_err(|error| error.within("split"))?;
         }
         Ok(TermReport {
-            filter: report.filter.map(|filter| self.admit_filter(filter)).transpose()?,
+            filter: report.filter.map(|filter| self.validate_filter(filter)).transpose()?,
             ..report
         })
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use tideline_corpus::Dice;
+use tideline_corpus::SeededRng;
 use tokio::time::Instant;
 
 use super::REVIEW_INTERVAL;
@@ -68,7 +68,7 @@ impl Search {
 struct World {
     run: Run,
     start: Instant,
-    dice: Dice,
+    rng: SeededRng,
     policies: Vec<Policy<Search>>,
     /// The work that each search has been given so far, in millionths of a mean search.
     given: f64,
@@ -98,7 +98,7 @@ impl World {
         Self {
             run,
             start,
-            dice: Dice::new(&[1]),
+            rng: SeededRng::new(&[1]),
             policies: (0..run.coordinators).map(policy).collect(),
             unadmitted: BTreeSet::new(),
             given: 0.0,
@@ -123,7 +123,7 @@ impl World {
     fn offer(&mut self, second: f64, now: Instant) {
         let coordinator = self.offered % self.policies.len();
         let spread = self.run.spread;
-        let cost = 1e6 * (1.0 - spread + spread * self.dice.exponential());
+        let cost = 1e6 * (1.0 - spread + spread * self.rng.exponential());
         self.offered += 1;
         self.counted += usize::from(second >= LEAD_IN);
         let search = Search {
@@ -237,7 +237,7 @@ fn play(run: Run) -> World {
         let (second, now) = (time.as_secs_f64(), world.start + time);
         while arrival <= second.min(end) {
             world.offer(second, now);
-            arrival += world.dice.exponential() / world.rate(arrival);
+            arrival += world.rng.exponential() / world.rate(arrival);
             if (LEAD_IN - run.quiet..LEAD_IN).contains(&arrival) {
                 arrival = LEAD_IN;
             }

@@ -21,7 +21,7 @@ const HOLDERS_PER_PROBE: usize = 16;
 
 /// An attribute's values at one prefix of its log.
 #[derive(Clone)]
-pub(crate) struct Columns {
+pub(crate) struct PatchedColumns {
     /// `None` stands for the segment's own column, which has the values as they were upserted.
     pub fold: Option<Arc<Column>>,
     /// The documents whose values are in `overlay`, and not in the fold.
@@ -35,7 +35,7 @@ pub(super) struct Cache {
     newest_fold: Option<(usize, Arc<Column>)>,
     /// For searches of an old snapshot, which must not take the newest fold from those of the present.
     old_fold: Option<(usize, Arc<Column>)>,
-    last_asked: Option<(usize, Columns)>,
+    last_asked: Option<(usize, PatchedColumns)>,
 }
 
 pub(super) struct Source<'a> {
@@ -45,7 +45,7 @@ pub(super) struct Source<'a> {
 }
 
 impl Cache {
-    pub fn columns(&mut self, source: &Source, seen: usize, max_unfolded: usize) -> Result<Columns> {
+    pub fn columns(&mut self, source: &Source, seen: usize, max_unfolded: usize) -> Result<PatchedColumns> {
         let folds = [&self.newest_fold, &self.old_fold].into_iter().flatten();
         let folds = folds.map(|(length, fold)| (*length, Some(fold.clone()))).chain([(0, None)]);
         let (length, fold) =
@@ -55,7 +55,8 @@ impl Cache {
             return Ok(columns.clone());
         }
         let overlaid = source.log.lock().changed_between(length, seen);
-        let mut columns = Columns { fold, overlay: Arc::new(source.column_of(&overlaid, seen)?), overlaid };
+        let mut columns =
+            PatchedColumns { fold, overlay: Arc::new(source.column_of(&overlaid, seen)?), overlaid };
         if must_fold {
             columns = self.fold(source, seen, &columns);
         }
@@ -63,7 +64,7 @@ impl Cache {
         Ok(columns)
     }
 
-    fn fold(&mut self, source: &Source, seen: usize, columns: &Columns) -> Columns {
+    fn fold(&mut self, source: &Source, seen: usize, columns: &PatchedColumns) -> PatchedColumns {
         let fold = match columns.fold.as_deref().or(source.upserted()) {
             Some(below) => Arc::new(below.overlaid(&columns.overlaid, &columns.overlay)),
             None => columns.overlay.clone(),
@@ -71,7 +72,7 @@ impl Cache {
         let is_newest = self.newest_fold.as_ref().is_none_or(|newest| newest.0 < seen);
         let slot = if is_newest { &mut self.newest_fold } else { &mut self.old_fold };
         *slot = Some((seen, fold.clone()));
-        Columns { fold: Some(fold), overlaid: DocSet::default(), overlay: Arc::default() }
+        PatchedColumns { fold: Some(fold), overlaid: DocSet::default(), overlay: Arc::default() }
     }
 }
 

@@ -17,7 +17,7 @@ use tideline_model::{Edit, Operation, Result, Snapshot, Value};
 use tideline_postings::DROPPED;
 
 use columns::Cache;
-pub(crate) use columns::Columns;
+pub(crate) use columns::PatchedColumns;
 use log::Log;
 pub(crate) use log::logged_bytes;
 
@@ -109,7 +109,7 @@ impl Segment {
         name: &str,
         snapshot: Snapshot,
         max_unfolded: usize,
-    ) -> Result<Option<Columns>> {
+    ) -> Result<Option<PatchedColumns>> {
         let Some(attribute) = self.patch_log.0.lock().get(name).cloned() else { return Ok(None) };
         let seen = attribute.log.lock().seen_at(snapshot);
         if seen == 0 {

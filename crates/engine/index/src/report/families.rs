@@ -1,7 +1,7 @@
 //! A segment's families, numbered from 0, and how many members of each it has.
 
 use tideline_model::{Error, Partition, Result, SegmentFamilies};
-use tideline_postings::{DocSet, Pace};
+use tideline_postings::{DocSet, Pacer};
 
 use super::groups::Groups;
 use crate::SegmentView;
@@ -26,7 +26,7 @@ impl Families {
         documents: &DocSet,
         partition: Partition,
         groups: &Groups,
-        pace: &mut Pace,
+        pace: &mut Pacer,
     ) -> Result<Self> {
         let first_ordinal = documents.bounds().start;
         let mut table = SegmentFamilies { groups: groups.values().to_vec(), ..SegmentFamilies::default() };

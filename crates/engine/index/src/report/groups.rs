@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tideline_model::{Error, Result, TermReport, Value};
-use tideline_postings::{DocSet, Pace};
+use tideline_postings::{DocSet, Pacer};
 
 use super::DOCUMENT_EFFORT;
 use crate::SegmentView;
@@ -30,7 +30,7 @@ impl Groups {
         view: &SegmentView,
         report: &TermReport,
         documents: &DocSet,
-        pace: &mut Pace,
+        pace: &mut Pacer,
     ) -> Result<Self> {
         let Some(split) = &report.split else { return Ok(Self::default()) };
         let mut values = vec![None];

@@ -10,15 +10,15 @@ mod groups;
 
 use parking_lot::Mutex;
 use tideline_model::{
-    Filter, GroupCounts, Match, Members, Partition, Result, SegmentFamilies, TermReport, TermTable,
+    FamilySet, Filter, GroupCounts, Match, Partition, Result, SegmentFamilies, TermReport, TermTable,
 };
-use tideline_postings::{Condition, DocSet, Matcher, Pace};
+use tideline_postings::{Condition, DocSet, Matcher, Pacer};
 
 use self::families::Families;
 use self::groups::Groups;
 use crate::SegmentView;
 
-/// What it takes to count one document, as [`Pace::spend`] counts it.
+/// What it takes to count one document, as [`Pacer::spend`] counts it.
 const DOCUMENT_EFFORT: usize = 5;
 
 pub struct TermCounter {
@@ -42,7 +42,7 @@ struct Overlap {
 pub struct TermHits {
     /// For each group: all hits, and those that have no family.
     counts: Vec<(u32, u32)>,
-    families: Members,
+    families: FamilySet,
 }
 
 impl TermHits {
@@ -59,7 +59,7 @@ impl TermCounter {
         report: &TermReport,
         within: Option<&Filter>,
         partition: Partition,
-        pace: &mut Pace,
+        pace: &mut Pacer,
     ) -> Result<Self> {
         let visible = view.passing_in_steps(within, pace).await?;
         let passing = view.passing_in_steps(report.filter.as_ref(), pace).await?.and(&visible);
@@ -80,7 +80,7 @@ impl TermCounter {
     }
 
     /// `term` is the expression's place in the report. Each is counted once.
-    pub async fn count(&self, term: usize, expression: &Match, pace: &mut Pace) -> Result<TermHits> {
+    pub async fn count(&self, term: usize, expression: &Match, pace: &mut Pacer) -> Result<TermHits> {
         let mut hits = DocSet::default();
         if !self.searched.is_empty() {
             let matcher = Matcher::new(self.view.postings(), Condition::Match(expression), pace).await?;
@@ -93,7 +93,7 @@ impl TermCounter {
     }
 
     /// Takes the hits of every term, in the report's order. Members of families are not yet in the table.
-    pub async fn finish(&self, mut rows: Vec<TermHits>, pace: &mut Pace) -> (TermTable, SegmentFamilies) {
+    pub async fn finish(&self, mut rows: Vec<TermHits>, pace: &mut Pacer) -> (TermTable, SegmentFamilies) {
         let terms = rows.len();
         let (hit, unique, first_terms) = {
             let mut overlap = self.overlap.lock();
@@ -127,7 +127,7 @@ impl TermCounter {
         (TermTable { whole, split }, SegmentFamilies { hit, ..self.families.table.clone() })
     }
 
-    async fn tally(&self, hits: &DocSet, pace: &mut Pace) -> TermHits {
+    async fn tally(&self, hits: &DocSet, pace: &mut Pacer) -> TermHits {
         let mut counts = vec![(0, 0); self.groups.len()];
         let mut families = Vec::new();
         for ordinal in hits.iter() {
@@ -140,7 +140,7 @@ impl TermCounter {
             pace.spend(DOCUMENT_EFFORT).await;
         }
         // A bitset is the quickest way to sort them and drop the repeats.
-        TermHits { counts, families: Members::of(DocSet::from_iter(families).iter()) }
+        TermHits { counts, families: FamilySet::of(DocSet::from_iter(families).iter()) }
     }
 }
 

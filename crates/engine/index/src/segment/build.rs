@@ -12,10 +12,10 @@ use super::column::{Column, keys_of};
 use super::content::encode_record;
 use super::file::aligned_copy;
 use super::patch_rows::PatchRows;
-use super::{Body, Mark, Rows, Segment};
+use super::{Body, Rows, Segment, Tombstone};
 
 /// A write that is indexed and lacks only its number.
-pub struct Prepared(Option<Segment>, Digest);
+pub struct PreparedWrite(Option<Segment>, Digest);
 
 /// A shard's share of a write that the log has numbered, not yet indexed.
 pub struct CommittedWrite {
@@ -27,9 +27,9 @@ pub struct CommittedWrite {
 
 /// Does all the heavy work of a write. The changes were admitted under `schema`, so no id is there
 /// twice and every vector has its dimensions.
-pub fn prepare(schema: &Schema, changes: &[Change]) -> Prepared {
+pub fn prepare(schema: &Schema, changes: &[Change]) -> PreparedWrite {
     let unnumbered = changes.iter().map(|change| (Snapshot::default(), change));
-    Prepared(build(schema, unnumbered.collect()), Digest::default())
+    PreparedWrite(build(schema, unnumbered.collect()), Digest::default())
 }
 
 /// One segment for all the writes, which are in the order of their numbers and share no id.
@@ -52,7 +52,7 @@ fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>) -> Option<Segme
     });
     let mut rows = Rows::new(schema.dimensions);
     for &(number, change) in &changes {
-        rows.marks.extend(Mark::of(change).map(|mark| (rows.numbers.len() as u32, mark)));
+        rows.tombstones.extend(Tombstone::of(change).map(|tombstone| (rows.numbers.len() as u32, tombstone)));
         rows.push(change.id().as_str(), number, change.digest());
     }
     rows.finish();
@@ -64,7 +64,7 @@ fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>) -> Option<Segme
     Some(Segment::in_memory(rows, body))
 }
 
-impl Prepared {
+impl PreparedWrite {
     /// Stores the collection's hash chain after this write with it, for [`crate::View::chain`].
     pub fn chained(self, chain: Digest) -> Self {
         Self(self.0, chain)

@@ -121,8 +121,8 @@ impl Column {
     }
 
     /// Those of `places` whose value a member of `documents` holds.
-    pub fn held<'a>(&'a self, places: Range<usize>, documents: &'a DocSet) -> Held<'a> {
-        Held { column: self, places, documents }
+    pub fn held<'a>(&'a self, places: Range<usize>, documents: &'a DocSet) -> HeldValues<'a> {
+        HeldValues { column: self, places, documents }
     }
 
     pub fn place_of(&self, key: &[u8]) -> Option<usize> {
@@ -195,20 +195,20 @@ impl Column {
 }
 
 /// Runs along the holders and not the values, so a value that nobody in the set holds costs next to nothing.
-pub(crate) struct Held<'a> {
+pub(crate) struct HeldValues<'a> {
     column: &'a Column,
     places: Range<usize>,
     documents: &'a DocSet,
 }
 
-impl Held<'_> {
+impl HeldValues<'_> {
     /// The place of the value that the holder at this offset among the remaining ones is listed under.
     fn place_at(&self, offset: usize) -> usize {
         self.column.place_of_holder(self.column.start(self.places.start) + offset, self.places.start)
     }
 }
 
-impl Iterator for Held<'_> {
+impl Iterator for HeldValues<'_> {
     type Item = usize;
 
     fn next(&mut self) -> Option<usize> {
@@ -219,7 +219,7 @@ impl Iterator for Held<'_> {
     }
 }
 
-impl DoubleEndedIterator for Held<'_> {
+impl DoubleEndedIterator for HeldValues<'_> {
     fn next_back(&mut self) -> Option<usize> {
         let holders = self.column.holders(self.places.clone());
         let place = self.place_at(holders.iter().rposition(|&holder| self.documents.contains(holder))?);

@@ -58,12 +58,12 @@ pub(crate) trait Sink {
 }
 
 #[derive(Default)]
-pub(crate) struct Memory {
+pub(crate) struct MemorySink {
     sections: Vec<Bytes>,
     current: Vec<u8>,
 }
 
-impl Sink for Memory {
+impl Sink for MemorySink {
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
         self.current.extend_from_slice(bytes);
         Ok(())
@@ -83,7 +83,7 @@ impl Sink for Memory {
 }
 
 /// A file that is being written.
-pub(crate) struct Draft<'a> {
+pub(crate) struct FileSink<'a> {
     disk: &'a dyn Disk,
     path: &'a str,
     file: Box<dyn File>,
@@ -94,7 +94,7 @@ pub(crate) struct Draft<'a> {
     footer: Vec<u8>,
 }
 
-impl<'a> Draft<'a> {
+impl<'a> FileSink<'a> {
     pub fn create(folder: &'a Folder, path: &'a str) -> Result<Self> {
         let file = folder.disk.create(path).map_err(unwritable(path))?;
         let (buffer, whole, synced, section, footer) = Default::default();
@@ -114,7 +114,7 @@ impl<'a> Draft<'a> {
     }
 }
 
-impl Sink for Draft<'_> {
+impl Sink for FileSink<'_> {
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
         for piece in bytes.chunks(WRITE_BYTES) {
             self.section.0 += piece.len();
@@ -186,8 +186,8 @@ impl Mapped {
         self.whole.slice(self.sections[section as usize].0.clone())
     }
 
-    pub(super) fn postings(&self, is_foreign: bool) -> Result<Postings> {
-        let open = if is_foreign { Postings::open_foreign } else { Postings::open_mapped };
+    pub(super) fn postings(&self, is_untrusted: bool) -> Result<Postings> {
+        let open = if is_untrusted { Postings::open_untrusted } else { Postings::open_mapped };
         open(self.unchecked(Section::Postings), self.sections[Section::Postings as usize].1)
     }
 

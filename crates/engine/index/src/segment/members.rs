@@ -8,12 +8,12 @@ const WORD_BITS: usize = u64::BITS as usize;
 
 /// One bit for each holder. Filling it takes no branch that depends on the set, which matters because
 /// the members of a set are scattered at random among a column's holders.
-pub(crate) struct Members {
+pub(crate) struct MembershipBits {
     /// Each word of bits, with the number of members before it. The last word has no members.
     words: Vec<(u64, u64)>,
 }
 
-impl Members {
+impl MembershipBits {
     pub fn new(holders: &[u32], documents: &DocSet) -> Self {
         let set: Vec<u64> =
             (0..documents.bounds().end.div_ceil(u64::BITS)).map(|it| documents.word(it)).collect();
@@ -65,7 +65,7 @@ mod tests {
         let documents = DocSet::from_fn(70..300, |ordinal| ordinal % 7 < 2);
         for length in [0, 1, 63, 64, 128, 200] {
             let holders: Vec<u32> = (0..length).map(|index| index * 37 % 400).collect();
-            let members = Members::new(&holders, &documents);
+            let members = MembershipBits::new(&holders, &documents);
             for start in 0..=holders.len() {
                 let found = || (start..holders.len()).filter(|&index| documents.contains(holders[index]));
                 assert_eq!(members.next_from(start), found().next());

@@ -18,7 +18,7 @@ use super::column::Column;
 use super::content::Blobs;
 use super::file::{Section, Sink};
 use super::patch_rows::PatchRows;
-use super::{Mark, Rows, Segment, Vectors};
+use super::{Rows, Segment, Tombstone, Vectors};
 
 /// A change's place among the inputs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +34,7 @@ pub(crate) struct Merge<'a> {
     sources: Vec<Source>,
     documents: usize,
     /// The upserts and patches that lose their content.
-    erased: BTreeMap<Source, Mark>,
+    erased: BTreeMap<Source, Tombstone>,
     basis: Option<Arc<Basis>>,
     closed: &'a AtomicBool,
 }
@@ -63,7 +63,7 @@ impl<'a> Merge<'a> {
         for &source in purged {
             let erased =
                 self.inputs[source.input].change(source.ordinal)?.erased(self.schema.cluster_by.as_deref());
-            self.erased.insert(source, Mark::of(&erased).expect("only changes with content are erased"));
+            self.erased.insert(source, Tombstone::of(&erased).expect("only changes with content are erased"));
         }
         self.documents -= self.upserts().iter().filter(|source| self.erased.contains_key(source)).count();
         self.sources.retain(|source| !self.erased.contains_key(source));
@@ -114,9 +114,9 @@ impl<'a> Merge<'a> {
             rows.push(old.id(ordinal), old.number(ordinal), old.digests[ordinal as usize]);
             match (new as usize) < self.documents {
                 true => rows.lengths.push(old.lengths[ordinal as usize]),
-                false => rows
-                    .marks
-                    .extend(self.erased.get(source).or(old.marks.get(&ordinal)).map(|it| (new, it.clone()))),
+                false => rows.tombstones.extend(
+                    self.erased.get(source).or(old.tombstones.get(&ordinal)).map(|it| (new, it.clone())),
+                ),
             }
         }
         rows.finish();
@@ -155,7 +155,8 @@ impl<'a> Merge<'a> {
         for &Source { input, ordinal } in self.upserts() {
             check_open(self.closed)?;
             let segment = &self.inputs[input];
-            let bytes = of(&segment.rows).read(&sections[input], ordinal).map_err(|it| segment.blame(it))?;
+            let bytes =
+                of(&segment.rows).read(&sections[input], ordinal).map_err(|it| segment.with_location(it))?;
             blobs.push(&bytes);
             sink.write(&bytes)?;
         }
@@ -179,7 +180,7 @@ impl<'a> Merge<'a> {
             check_open(self.closed)?;
             let segment = &self.inputs[input];
             let read = segment.rows.vectors.read_floats(&sections[input], ordinal, &mut vector);
-            read.map_err(|error| segment.blame(error))?;
+            read.map_err(|error| segment.with_location(error))?;
             let old = readers[input].codes.as_ref().expect("the collection has vectors");
             builder.push_again((!vector.is_empty()).then_some(&vector), old, ordinal, &mut codes);
             sink.write(&codes)?;

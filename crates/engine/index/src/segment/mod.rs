@@ -28,13 +28,13 @@ use tideline_runtime::Disk;
 use tideline_vectors::{Basis, Codes};
 
 pub(crate) use build::build_run;
-pub use build::{CommittedWrite, Prepared, prepare};
+pub use build::{CommittedWrite, PreparedWrite, prepare};
 pub(crate) use clusters::Clusters;
 pub(crate) use column::{Column, keys_of};
-pub(crate) use file::{Draft, Mapped, Memory};
-pub(crate) use members::Members;
+pub(crate) use file::{FileSink, Mapped, MemorySink};
+pub(crate) use members::MembershipBits;
 pub(crate) use merge::{Merge, Source, check_open};
-pub(crate) use rows::{Mark, Rows};
+pub(crate) use rows::{Rows, Tombstone};
 pub(crate) use vectors::Vectors;
 
 use crate::folder::{SegmentFile, decode};
@@ -60,7 +60,7 @@ pub(crate) struct Segment {
     pub id_descents: Box<[u32]>,
     /// Set by the first view, which knows the schema.
     pub clusters: OnceLock<Option<Clusters>>,
-    /// When a basis was last sought for it in vain: see [`crate::Shard::file_to_rotate`].
+    /// When a basis was last sought for it in vain: see [`crate::ShardStore::file_to_rotate`].
     pub basis_round: AtomicU64,
     ids: IdTable,
     vectors: Bytes,
@@ -74,7 +74,7 @@ struct Resident {
     readers: Option<Arc<Readers>>,
     was_asked_for: bool,
     /// This process did not write the file, and has yet to check the shape of its postings and codes.
-    is_foreign: bool,
+    is_untrusted: bool,
 }
 
 /// What a scan reads, already checked.
@@ -138,17 +138,17 @@ impl Segment {
     }
 
     /// Leaves the postings and codes on disk, until [`Self::make_resident`].
-    pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile, is_foreign: bool) -> Result<Self> {
+    pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile, is_untrusted: bool) -> Result<Self> {
         let open = || {
             let file = Mapped::open(disk, path, listed)?;
             // Decoding leaves up to half of each vector spare, and a clone none.
             let rows = decode::<Rows>(&file.copy(disk, path, Section::Rows)?)?.clone();
-            if is_foreign && !rows.are_well_formed() {
+            if is_untrusted && !rows.are_well_formed() {
                 return Err(Error::corrupt("malformed rows"));
             }
             let [vectors, records] = [Section::Vectors, Section::Records].map(|part| file.scattered(part));
             let mut segment = Self::new(rows, vectors, records, listed.length, Some(file));
-            segment.resident.get_mut().is_foreign = is_foreign;
+            segment.resident.get_mut().is_untrusted = is_untrusted;
             Ok(segment)
         };
         open().map_err(|error: Error| error.within(path))
@@ -196,15 +196,15 @@ impl Segment {
     fn copy_history(&self, resident: &mut Resident) -> Result<Arc<Readers>> {
         let file = self.file.as_ref().expect("a segment without a file stays resident");
         let readers = file.codes(&self.rows, None).and_then(|codes| self.load(file, codes, resident));
-        readers.map_err(|error| self.blame(error))
+        readers.map_err(|error| self.with_location(error))
     }
 
     fn load(&self, file: &Mapped, codes: Option<Codes>, resident: &mut Resident) -> Result<Arc<Readers>> {
-        let readers = Readers::new(&self.rows, file.postings(resident.is_foreign)?, codes)?;
-        if resident.is_foreign && readers.codes.as_ref().is_some_and(|codes| !codes.is_well_formed()) {
+        let readers = Readers::new(&self.rows, file.postings(resident.is_untrusted)?, codes)?;
+        if resident.is_untrusted && readers.codes.as_ref().is_some_and(|codes| !codes.is_well_formed()) {
             return Err(Error::corrupt("malformed codes"));
         }
-        resident.is_foreign = false;
+        resident.is_untrusted = false;
         Ok(readers)
     }
 
@@ -224,41 +224,44 @@ impl Segment {
     }
 
     pub fn dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
-        self.rows.vectors.dots(&self.vectors, isa, query, ordinals).map_err(|error| self.blame(error))
+        self.rows.vectors.dots(&self.vectors, isa, query, ordinals).map_err(|error| self.with_location(error))
     }
 
     /// As it was upserted, without any patch.
     pub fn document(&self, ordinal: u32) -> Result<Document> {
         let mut vector = Vec::new();
-        self.rows.vectors.read_floats(&self.vectors, ordinal, &mut vector).map_err(|it| self.blame(it))?;
+        self.rows
+            .vectors
+            .read_floats(&self.vectors, ordinal, &mut vector)
+            .map_err(|it| self.with_location(it))?;
         let vector = Some(vector).filter(|vector| !vector.is_empty());
         let record = self.rows.records.read(&self.records, ordinal);
         let stored = record.and_then(|record| content::decode_record(&record));
-        let (attributes, text) = stored.map_err(|error| self.blame(error))?;
+        let (attributes, text) = stored.map_err(|error| self.with_location(error))?;
         Ok(Document { id: self.rows.id(ordinal).into(), text, vector, attributes })
     }
 
     /// The change as it was written, proven by its digest.
     pub fn change(&self, ordinal: u32) -> Result<Change> {
         let id = self.rows.id(ordinal).into();
-        let change = match self.rows.marks.get(&ordinal) {
+        let change = match self.rows.tombstones.get(&ordinal) {
             None if self.rows.is_upsert(ordinal) => Change::Upsert(self.document(ordinal)?),
             None => match self.rows.patch(ordinal) {
                 Some((edit, salt)) => Change::Patch(Patch { id, salt, edit: edit.clone() }),
                 None => Change::Delete(id),
             },
-            Some(Mark::Purge) => Change::Purge(id),
-            Some(&Mark::Erased(content)) => Change::Erased { id, content, scope: ErasedScope::Unknown },
-            Some(Mark::ErasedFrom(content, value)) => {
+            Some(Tombstone::Purge) => Change::Purge(id),
+            Some(&Tombstone::Erased(content)) => Change::Erased { id, content, scope: ErasedScope::Unknown },
+            Some(Tombstone::ErasedFrom(content, value)) => {
                 Change::Erased { id, content: *content, scope: ErasedScope::Known(value.clone()) }
             }
-            Some(&Mark::ErasedPatch(content)) => Change::ErasedPatch { id, content },
+            Some(&Tombstone::ErasedPatch(content)) => Change::ErasedPatch { id, content },
         };
         let is_intact = change.digest() == self.rows.digests[ordinal as usize];
-        is_intact.then_some(change).ok_or_else(|| self.blame(Error::corrupt("digest mismatch")))
+        is_intact.then_some(change).ok_or_else(|| self.with_location(Error::corrupt("digest mismatch")))
     }
 
-    fn blame(&self, error: Error) -> Error {
+    fn with_location(&self, error: Error) -> Error {
         match &self.file {
             Some(file) => error.within(format_args!("segment {:?}", file.listed.digest)),
             None => error.within("segment in memory"),

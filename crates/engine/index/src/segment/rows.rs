@@ -40,7 +40,8 @@ pub(crate) struct Rows {
     pub vectors: Blobs,
     pub records: Blobs,
     /// The changes without content that are not plain deletes, by ordinal.
-    pub marks: BTreeMap<u32, Mark>,
+    #[serde(rename = "marks")]
+    pub tombstones: BTreeMap<u32, Tombstone>,
     /// Each number here, ascending, with the whole collection's hash chain after that write.
     pub chains: Vec<(Snapshot, Digest)>,
     #[serde(default)]
@@ -48,7 +49,7 @@ pub(crate) struct Rows {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Mark {
+pub(crate) enum Tombstone {
     Purge,
     /// An upsert whose content had this digest, and whose scope is not known.
     Erased(Digest),
@@ -58,16 +59,16 @@ pub(crate) enum Mark {
     ErasedPatch(Digest),
 }
 
-impl Mark {
+impl Tombstone {
     pub fn of(change: &Change) -> Option<Self> {
         match change {
             Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => None,
-            Change::Purge(_) => Some(Mark::Purge),
-            Change::Erased { content, scope: ErasedScope::Unknown, .. } => Some(Mark::Erased(*content)),
+            Change::Purge(_) => Some(Tombstone::Purge),
+            Change::Erased { content, scope: ErasedScope::Unknown, .. } => Some(Tombstone::Erased(*content)),
             Change::Erased { content, scope: ErasedScope::Known(value), .. } => {
-                Some(Mark::ErasedFrom(*content, value.clone()))
+                Some(Tombstone::ErasedFrom(*content, value.clone()))
             }
-            Change::ErasedPatch { content, .. } => Some(Mark::ErasedPatch(*content)),
+            Change::ErasedPatch { content, .. } => Some(Tombstone::ErasedPatch(*content)),
         }
     }
 }
@@ -146,7 +147,7 @@ impl Rows {
             && self.first_number > Snapshot(0)
             && self.numbers.iter().all(|number| (self.first_number..=self.last_number).contains(number))
             && self
-                .marks
+                .tombstones
                 .keys()
                 .all(|ordinal| (self.documents()..self.patch_ordinals().start).contains(ordinal))
             && self.columns.values().all(|column| column.is_well_formed(self.documents()))
@@ -192,14 +193,14 @@ impl Rows {
     /// Whether it is an upsert, or was one before its content was erased.
     pub fn is_version(&self, ordinal: u32) -> bool {
         self.is_upsert(ordinal)
-            || matches!(self.marks.get(&ordinal), Some(Mark::Erased(_) | Mark::ErasedFrom(..)))
+            || matches!(self.tombstones.get(&ordinal), Some(Tombstone::Erased(_) | Tombstone::ErasedFrom(..)))
     }
 
     /// Whether the version at `ordinal` is in the scope, or may have been before it was erased.
     pub fn may_be_in(&self, ordinal: u32, scope: &Scope) -> Result<bool> {
-        Ok(match self.marks.get(&ordinal) {
+        Ok(match self.tombstones.get(&ordinal) {
             None => self.run_of(&scope.attribute, &scope.value.key())?.contains(&ordinal),
-            Some(Mark::ErasedFrom(_, value)) => value.as_ref() == Some(&scope.value),
+            Some(Tombstone::ErasedFrom(_, value)) => value.as_ref() == Some(&scope.value),
             Some(_) => true,
         })
     }
@@ -217,7 +218,7 @@ impl Rows {
     /// Whether it ends the version before it, as every change does but a patch, erased or not.
     pub fn supersedes(&self, ordinal: u32) -> bool {
         ordinal < self.patch_ordinals().start
-            && !matches!(self.marks.get(&ordinal), Some(Mark::ErasedPatch(_)))
+            && !matches!(self.tombstones.get(&ordinal), Some(Tombstone::ErasedPatch(_)))
     }
 
     /// Whether a purge would have anything to erase.

@@ -30,7 +30,7 @@ impl<'a> Vectors<'a> {
             let segment = &self.inputs[input];
             let mut vector = Vec::new();
             let read = segment.rows.vectors.read_floats(&segment.vectors, ordinal, &mut vector);
-            read.map(|()| vector).map_err(|error| segment.blame(error))
+            read.map(|()| vector).map_err(|error| segment.with_location(error))
         };
         (0..count).map(read).collect()
     }

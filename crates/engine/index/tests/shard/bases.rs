@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tideline_corpus::{Corpus, Shape};
-use tideline_index::{Bases, Settings, Shard, prepare};
+use tideline_index::{Bases, Settings, ShardStore, prepare};
 use tideline_model::{Change, Digest, ErrorCode, Snapshot};
 use tideline_runtime::{Disk, MemoryDisk};
 use tideline_vectors::Basis;
@@ -19,12 +19,12 @@ fn corpus(seed: u64, shape: Shape) -> Corpus {
     Corpus::new(tideline_corpus::Settings { seed, documents: 1 << 30, dimensions: 192, words: 1, shape })
 }
 
-fn open(disk: &MemoryDisk, min_vectors_for_basis: usize) -> tideline_model::Result<Shard> {
+fn open(disk: &MemoryDisk, min_vectors_for_basis: usize) -> tideline_model::Result<ShardStore> {
     let settings = Settings { min_vectors_for_basis, max_segment_bytes: 32 << 20, ..Settings::default() };
-    Shard::open(Arc::new(disk.clone()), FOLDER, corpus(0, Shape::Embedding).schema(), settings)
+    ShardStore::open(Arc::new(disk.clone()), FOLDER, corpus(0, Shape::Embedding).schema(), settings)
 }
 
-fn save(shard: &Shard, changes: &[Change]) {
+fn save(shard: &ShardStore, changes: &[Change]) {
     shard
         .apply(Snapshot(shard.applied().0 + 1), prepare(&corpus(0, Shape::Embedding).schema(), changes))
         .unwrap();
@@ -32,7 +32,7 @@ fn save(shard: &Shard, changes: &[Change]) {
 }
 
 /// Each is followed by the merges that are due. These files are too few and too large to be joined.
-fn save_files(shard: &Shard, corpus: &Corpus, files: Range<u64>) {
+fn save_files(shard: &ShardStore, corpus: &Corpus, files: Range<u64>) {
     for file in files {
         save(shard, &corpus.write(file * FILE_DOCUMENTS..(file + 1) * FILE_DOCUMENTS).changes);
         while shard.merge_once().unwrap() {}
@@ -40,12 +40,12 @@ fn save_files(shard: &Shard, corpus: &Corpus, files: Range<u64>) {
 }
 
 /// Of each segment, oldest first.
-fn bases(shard: &Shard) -> Vec<Option<Arc<Basis>>> {
+fn bases(shard: &ShardStore) -> Vec<Option<Arc<Basis>>> {
     let view = shard.view(shard.applied());
     view.segments().unwrap().iter().map(|segment| segment.codes().unwrap().basis().cloned()).collect()
 }
 
-fn digests(shard: &Shard) -> Vec<Option<Digest>> {
+fn digests(shard: &ShardStore) -> Vec<Option<Digest>> {
     bases(shard).iter().map(|basis| basis.as_ref().map(|basis| basis.digest())).collect()
 }
 
@@ -87,11 +87,12 @@ fn a_change_of_model_gets_a_basis_of_its_own() {
 
 #[test]
 fn vectors_without_strong_directions_stay_whole() {
-    let (shard, mut dice) = (open(&MemoryDisk::default(), 1000).unwrap(), tideline_corpus::Dice::new(&[0]));
+    let (shard, mut rng) =
+        (open(&MemoryDisk::default(), 1000).unwrap(), tideline_corpus::SeededRng::new(&[0]));
     let mut changes = corpus(0, Shape::Plain).write(0..2 * FILE_DOCUMENTS).changes;
     for change in &mut changes {
         let Change::Upsert(document) = change else { continue };
-        document.vector.iter_mut().flatten().for_each(|x| *x = dice.normal());
+        document.vector.iter_mut().flatten().for_each(|x| *x = rng.normal());
     }
     save(&shard, &changes);
     assert!(!shard.merge_once().unwrap() && digests(&shard) == [None]);

@@ -1,12 +1,12 @@
 use std::sync::Arc;
 
-use tideline_index::{Export, Import, Listing, SegmentFile};
+use tideline_index::{CheckpointExport, CheckpointImport, FileListing, SegmentFile};
 use tideline_model::{Digest, ErrorCode};
 use tideline_runtime::{DiskFault, MemoryDisk};
 
 use crate::world::{FOLDER, World, assert_no_leftovers, copy, scrub};
 
-fn exported(seed: u64) -> (World, Export) {
+fn exported(seed: u64) -> (World, CheckpointExport) {
     let mut world = World::new(seed);
     let source = world.open(&MemoryDisk::default()).unwrap();
     world.grow(&source, 6);
@@ -16,8 +16,8 @@ fn exported(seed: u64) -> (World, Export) {
     (world, export)
 }
 
-fn begin(export: &Export, disk: &MemoryDisk) -> Import {
-    Import::begin(Arc::new(disk.clone()), FOLDER, export.listing().clone()).unwrap()
+fn begin(export: &CheckpointExport, disk: &MemoryDisk) -> CheckpointImport {
+    CheckpointImport::begin(Arc::new(disk.clone()), FOLDER, export.listing().clone()).unwrap()
 }
 
 #[test]
@@ -80,8 +80,8 @@ fn a_large_file_is_checked_in_steps_that_miss_no_byte() {
     let content = Vec::from_iter((0..20u32 << 20).map(|at| (at / 4099) as u8));
     let file = SegmentFile { digest: Digest(blake3::hash(&content).into()), length: content.len() as u64 };
     for damaged in [None, Some(9), Some(content.len() / 2), Some(content.len() - 1)] {
-        let listing = Listing { files: vec![file], ..Listing::default() };
-        let mut import = Import::begin(Arc::new(MemoryDisk::default()), FOLDER, listing).unwrap();
+        let listing = FileListing { files: vec![file], ..FileListing::default() };
+        let mut import = CheckpointImport::begin(Arc::new(MemoryDisk::default()), FOLDER, listing).unwrap();
         let mut sent = content.clone();
         damaged.into_iter().for_each(|at| sent[at] ^= 1);
         let outcome = sent.chunks(3 << 20).try_for_each(|chunk| import.append(chunk));

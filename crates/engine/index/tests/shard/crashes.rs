@@ -1,4 +1,4 @@
-use tideline_index::{Shard, prepare};
+use tideline_index::{ShardStore, prepare};
 use tideline_model::{ErrorCode, Result};
 use tideline_runtime::{DiskFault, MemoryDisk};
 
@@ -24,7 +24,7 @@ fn crash_everywhere<T>(
     (0..).find(is_last).unwrap()
 }
 
-fn work_through(world: &World, shard: &Shard) -> Result<()> {
+fn work_through(world: &World, shard: &ShardStore) -> Result<()> {
     for writes in world.writes.chunks(2) {
         for (number, write) in writes {
             shard.apply(*number, prepare(world.adversary.schema(), &write.changes))?;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use tideline_index::Shard;
+use tideline_index::ShardStore;
 use tideline_runtime::{Disk, File, MemoryDisk};
 
 use crate::world::World;
@@ -72,7 +72,7 @@ impl Disk for InterruptingDisk {
 }
 
 /// False if `rewrite` ended before that many steps.
-fn interrupt(seed: u64, steps: u32, rewrite: fn(&Shard)) -> bool {
+fn interrupt(seed: u64, steps: u32, rewrite: fn(&ShardStore)) -> bool {
     let disk = Arc::new(InterruptingDisk { disk: MemoryDisk::default(), planned: Mutex::new(None) });
     let mut world = World::new(seed);
     let shard = Arc::new(world.open_on(disk.clone()).unwrap());
@@ -96,7 +96,7 @@ fn interrupt(seed: u64, steps: u32, rewrite: fn(&Shard)) -> bool {
     true
 }
 
-fn interrupt_everywhere(rewrite: fn(&Shard)) {
+fn interrupt_everywhere(rewrite: fn(&ShardStore)) {
     for seed in 0..4 {
         let steps = (0..).take_while(|&steps| interrupt(seed, steps, rewrite)).count();
         assert!(steps > 8, "only {steps} steps");

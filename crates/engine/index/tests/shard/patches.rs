@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use tideline_index::{Settings, Shard, prepare};
+use tideline_index::{Settings, ShardStore, prepare};
 use tideline_model::{Change, Document, Edit, Filter, Operation, Patch, Salt, Schema, Snapshot, Value};
 use tideline_runtime::{Disk, MemoryDisk};
 
 use crate::world::{FOLDER, World};
 
-fn open(disk: &MemoryDisk) -> Shard {
-    Shard::open(Arc::new(disk.clone()), FOLDER, Schema::default(), Settings::small()).unwrap()
+fn open(disk: &MemoryDisk) -> ShardStore {
+    ShardStore::open(Arc::new(disk.clone()), FOLDER, Schema::default(), Settings::small()).unwrap()
 }
 
-fn apply(shard: &Shard, number: u64, change: Change) {
+fn apply(shard: &ShardStore, number: u64, change: Change) {
     shard.apply(Snapshot(number), prepare(&Schema::default(), &[change])).unwrap();
 }
 
@@ -26,7 +26,7 @@ fn amendment(remove: &[&str], add: &[&str]) -> Patch {
     Patch::new("a".into(), Edit::new([("tags".to_owned(), Operation::Amend { remove, add })].into()))
 }
 
-fn holders(shard: &Shard, snapshot: u64, tag: &str) -> u32 {
+fn holders(shard: &ShardStore, snapshot: u64, tag: &str) -> u32 {
     let filter = Filter::In { attribute: "tags".into(), values: vec![Value::Keyword(tag.into())] };
     let view = shard.view(Snapshot(snapshot));
     view.segments().unwrap().iter().map(|it| it.passing(Some(&filter), &|| false).unwrap().len()).sum()
@@ -41,7 +41,7 @@ fn patched_attributes_are_right_in_whatever_order_snapshots_are_searched() {
         world.grow(&shard, 15);
         for _ in 0..150 {
             let view = shard.view(world.any_snapshot());
-            let name = *world.adversary.dice().pick(&["tags", "tags", "custodian", "privileged", "sent"]);
+            let name = *world.adversary.rng().pick(&["tags", "tags", "custodian", "privileged", "sent"]);
             let values = world.adversary.value(name).map(|value| value.members()).unwrap_or_default();
             world.check_filter(&view, &Filter::In { attribute: name.into(), values }).unwrap();
             world.check_filter(&view, &Filter::Exists(name.into())).unwrap();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_index::{Settings, Shard, prepare};
+use tideline_index::{Settings, ShardStore, prepare};
 use tideline_model::{
     Change, DocId, Document, ErrorCode, Ranking, Schema, Search, Snapshot, TextQuery, Write,
 };
@@ -13,7 +13,7 @@ use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use crate::world::{FOLDER, World, assert_no_leftovers};
 
 /// `world` does not know of the purge.
-fn check(world: &mut World, shard: &Shard, purged: &BTreeSet<DocId>) {
+fn check(world: &mut World, shard: &ShardStore, purged: &BTreeSet<DocId>) {
     let (mut whole, mut left) = (History::default(), History::default());
     for (number, write) in &world.writes {
         let changes = write.changes.iter().filter(|change| !purged.contains(change.id())).cloned().collect();
@@ -74,7 +74,7 @@ fn a_purge_is_seen_at_once_and_erased_without_a_change() {
 #[test]
 fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
     let (disk, schema) = (MemoryDisk::default(), Schema::default());
-    let shard = Shard::open(Arc::new(disk.clone()), FOLDER, schema.clone(), Settings::small()).unwrap();
+    let shard = ShardStore::open(Arc::new(disk.clone()), FOLDER, schema.clone(), Settings::small()).unwrap();
     let apply = |number, change| shard.apply(Snapshot(number), prepare(&schema, &[change])).unwrap();
     let version =
         |text: &str| Change::Upsert(Document { id: "a".into(), text: text.into(), ..Document::default() });
@@ -119,7 +119,7 @@ fn an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone() {
     let purge = Snapshot(world.last().0 + 1);
     shard.apply(purge, prepare(world.adversary.schema(), &changes)).unwrap();
     shard.checkpoint().unwrap();
-    let erase = |shard: &Shard| {
+    let erase = |shard: &ShardStore| {
         while shard.erased_through() < purge {
             shard.erase_once()?;
         }

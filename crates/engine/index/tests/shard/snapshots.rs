@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tideline_corpus::Limits;
-use tideline_index::{Settings, Shard, prepare};
+use tideline_index::{Settings, ShardStore, prepare};
 use tideline_model::{Change, Document, ErrorCode, Filter, Schema, Snapshot, Value};
 use tideline_runtime::{MemoryDisk, RealDisk};
 
@@ -13,7 +13,7 @@ fn wander(mut world: World, steps: usize) {
     let mut shard = world.open(&disk).unwrap();
     let mut pinned = shard.view(Snapshot(0));
     for _ in 0..steps {
-        match world.adversary.dice().below(12) {
+        match world.adversary.rng().below(12) {
             0 | 1 => assert_eq!(shard.checkpoint().unwrap(), world.last()),
             2 | 3 => _ = shard.merge_once().unwrap(),
             4 => shard = world.open(&disk).unwrap(),
@@ -83,12 +83,12 @@ fn upsert(number: u64) -> Change {
     Change::Upsert(Document { id: number.to_string().into(), attributes, ..Document::default() })
 }
 
-fn clustered() -> (Schema, tideline_index::Shard) {
+fn clustered() -> (Schema, tideline_index::ShardStore) {
     let attributes = [("matter".to_owned(), tideline_model::AttributeKind::Integer)].into();
     let schema = Schema { attributes, cluster_by: Some("matter".into()), ..Schema::default() };
     let disk = Arc::new(MemoryDisk::default());
     let settings = Settings { fan_in: 2, ..Settings::default() };
-    (schema.clone(), tideline_index::Shard::open(disk, FOLDER, schema, settings).unwrap())
+    (schema.clone(), tideline_index::ShardStore::open(disk, FOLDER, schema, settings).unwrap())
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn a_closed_shard_answers_but_leaves_its_folder_alone() {
 #[test]
 fn text_that_packs_into_nothing_is_not_merged_without_end() {
     let (schema, settings) = (Schema::default(), Settings::small());
-    let shard = Shard::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), settings).unwrap();
+    let shard = ShardStore::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), settings).unwrap();
     for number in 1..=12 {
         let zeros =
             Document { id: number.to_string().into(), text: "0 ".repeat(5000), ..Document::default() };
@@ -176,7 +176,7 @@ fn text_that_packs_into_nothing_is_not_merged_without_end() {
 fn a_file_of_dead_versions_leaves_memory_until_an_old_snapshot_asks_for_it() {
     let schema = Schema::default();
     let shard =
-        Shard::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), Settings::small()).unwrap();
+        ShardStore::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), Settings::small()).unwrap();
     for number in 1..=2 {
         let version = Document { id: "a".into(), text: number.to_string(), ..Document::default() };
         shard.apply(Snapshot(number), prepare(&schema, &[Change::Upsert(version)])).unwrap();

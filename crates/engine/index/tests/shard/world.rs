@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tideline_corpus::{Adversary, Limits};
-use tideline_index::{CommittedWrite, Export, Import, Settings, Shard, View, prepare};
+use tideline_index::{
+    CheckpointExport, CheckpointImport, CommittedWrite, Settings, ShardStore, View, prepare,
+};
 use tideline_kernels::Isa;
 use tideline_model::{Digest, DocId, Filter, Ranking, Result, Search, Snapshot, TextQuery, Write};
 use tideline_reference::{History, passes};
@@ -29,12 +31,12 @@ impl World {
         Self { adversary, settings, writes: Vec::new(), history: History::default() }
     }
 
-    pub fn open(&self, disk: &MemoryDisk) -> Result<Shard> {
+    pub fn open(&self, disk: &MemoryDisk) -> Result<ShardStore> {
         self.open_on(Arc::new(disk.clone()))
     }
 
-    pub fn open_on(&self, disk: Arc<dyn Disk>) -> Result<Shard> {
-        Shard::open(disk, FOLDER, self.adversary.schema().clone(), self.settings)
+    pub fn open_on(&self, disk: Arc<dyn Disk>) -> Result<ShardStore> {
+        ShardStore::open(disk, FOLDER, self.adversary.schema().clone(), self.settings)
     }
 
     pub fn last(&self) -> Snapshot {
@@ -44,8 +46,8 @@ impl World {
     /// Makes up more writes, with gaps between their numbers.
     pub fn invent(&mut self, writes: usize) {
         for _ in 0..writes {
-            let number = Snapshot(self.last().0 + 1 + self.adversary.dice().below(3));
-            let has_patches = self.adversary.dice().percent(50);
+            let number = Snapshot(self.last().0 + 1 + self.adversary.rng().below(3));
+            let has_patches = self.adversary.rng().percent(50);
             let write =
                 if has_patches { self.adversary.write_with_patches() } else { self.adversary.write() };
             self.history.apply(number, &write);
@@ -54,7 +56,7 @@ impl World {
     }
 
     /// Applies what the shard lacks, as after a restart: half of the time as one run, or else write by write.
-    pub fn replay(&self, shard: &Shard) {
+    pub fn replay(&self, shard: &ShardStore) {
         if self.last().0.is_multiple_of(2) {
             let committed = |(number, write): &(Snapshot, Write)| CommittedWrite {
                 number: *number,
@@ -70,7 +72,7 @@ impl World {
     }
 
     /// Writes, checkpoints and merges until there are several files, history among them.
-    pub fn grow(&mut self, shard: &Shard, rounds: usize) {
+    pub fn grow(&mut self, shard: &ShardStore, rounds: usize) {
         for _ in 0..rounds {
             self.invent(3);
             self.replay(shard);
@@ -81,7 +83,7 @@ impl World {
 
     pub fn any_snapshot(&mut self) -> Snapshot {
         let end = self.last().0 + 1;
-        Snapshot(self.adversary.dice().below(end))
+        Snapshot(self.adversary.rng().below(end))
     }
 
     /// Panics at a wrong answer, and returns the first refusal.
@@ -111,7 +113,7 @@ impl World {
     }
 
     /// Reads every version that there ever was.
-    pub fn check_all(&mut self, shard: &Shard) -> Result<()> {
+    pub fn check_all(&mut self, shard: &ShardStore) -> Result<()> {
         let end = shard.applied();
         for at in (0..=end.0).step_by(5).map(Snapshot).chain([end]) {
             self.check(&shard.view(at))?;
@@ -155,20 +157,20 @@ impl World {
     }
 }
 
-pub fn copy(export: &Export, to: &MemoryDisk) -> Result<()> {
-    let mut import = Import::begin(Arc::new(to.clone()), FOLDER, export.listing().clone())?;
+pub fn copy(export: &CheckpointExport, to: &MemoryDisk) -> Result<()> {
+    let mut import = CheckpointImport::begin(Arc::new(to.clone()), FOLDER, export.listing().clone())?;
     while let Some((file, offset)) = import.wanted() {
         import.append(&export.read(file, offset, 5_000)?)?;
     }
     import.install()
 }
 
-pub fn scrub(shard: &Shard) -> Result<()> {
+pub fn scrub(shard: &ShardStore) -> Result<()> {
     while !shard.scrub(3_000)? {}
     Ok(())
 }
 
-pub fn assert_no_leftovers(disk: &MemoryDisk, shard: &Shard) {
+pub fn assert_no_leftovers(disk: &MemoryDisk, shard: &ShardStore) {
     let files = disk.files().into_iter().filter(|(path, _)| !path.ends_with("/manifest"));
     assert_eq!(files.count(), shard.export().listing().files.len(), "{:?}", disk.files());
 }

@@ -8,14 +8,14 @@ use tideline_model::Result;
 
 use super::places::{Places, WORD_BITS};
 use super::word::{LIST_EFFORT, Word};
-use crate::dictionary::Entry;
-use crate::doc_set::{Marks, ones};
-use crate::list::{BLOCK, Block};
+use crate::dictionary::TermEntry;
+use crate::doc_set::{DocSetBuilder, ones};
+use crate::list::{BLOCK, DecodedBlock};
 use crate::packing::RunReader;
 use crate::pages::PageBuffer;
-use crate::{DocSet, Pace, Postings};
+use crate::{DocSet, Pacer, Postings};
 
-/// Efforts, as [`Pace::spend`] counts them: to look into a block, and to read one posting's positions.
+/// Efforts, as [`Pacer::spend`] counts them: to look into a block, and to read one posting's positions.
 const BLOCK_EFFORT: usize = 200;
 const POSTING_EFFORT: usize = 8;
 /// To look a document up in a block costs about as much as to test this many postings.
@@ -24,7 +24,7 @@ const DOCUMENTS_AT_ONCE: usize = 256;
 /// A posting's positions are handled in groups of this many, so that most postings take one.
 const LANES: usize = RunReader::SPARE;
 
-pub struct Batch<'a> {
+pub struct CandidateBatch<'a> {
     postings: &'a Postings,
     pub documents: DocSet,
     /// Ascending.
@@ -70,7 +70,7 @@ impl Default for Buffers {
     }
 }
 
-impl<'a> Batch<'a> {
+impl<'a> CandidateBatch<'a> {
     /// The first of the candidates: as many as fit in about `places`, and at least one if there is any.
     pub fn first_of(postings: &'a Postings, candidates: &DocSet, places: usize) -> Self {
         Isa::best().vectorize(
@@ -141,9 +141,9 @@ impl<'a> Batch<'a> {
             let mask = has_any.rev().fold(0, |mask, has_any| 2 * mask + u64::from(has_any));
             kept.extend(ones(mask, 0).map(|place| ordinals[place as usize]));
         }
-        let mut marks = Marks::new(self.documents.bounds());
-        marks.set_ascending(&kept);
-        marks.into_set()
+        let mut builder = DocSetBuilder::new(self.documents.bounds());
+        builder.set_ascending(&kept);
+        builder.into_set()
     }
 
     /// The ordinal of the document that each place is in, and its position there. The places ascend.
@@ -158,11 +158,11 @@ impl<'a> Batch<'a> {
     }
 
     /// Where the word is in the `wanted` documents, which are some of this batch's.
-    pub async fn places_of(&self, word: &Word, wanted: &DocSet, pace: &mut Pace) -> Result<Places> {
+    pub async fn places_of(&self, word: &Word, wanted: &DocSet, pace: &mut Pacer) -> Result<Places> {
         let (mut places, mut buffers, isa) = (self.no_places(), Box::<Buffers>::default(), Isa::best());
         let wanted =
             Wanted { documents: wanted, share: f64::from(wanted.len()) / wanted.bounds().len() as f64 };
-        let insert = |entry: &Entry| {
+        let insert = |entry: &TermEntry| {
             isa.vectorize(
                 #[inline(always)]
                 || self.insert_term(entry, wanted, &mut places, &mut buffers),
@@ -177,13 +177,13 @@ impl<'a> Batch<'a> {
     #[inline(always)]
     fn insert_term(
         &self,
-        entry: &Entry,
+        entry: &TermEntry,
         wanted: Wanted,
         places: &mut Places,
         buffers: &mut Buffers,
     ) -> Result<usize> {
         let Buffers { lists, positions, totals, found, hits, starts, first_places } = buffers;
-        let mut block = Block::new(self.postings.list_in(entry, lists)?);
+        let mut block = DecodedBlock::new(self.postings.list_in(entry, lists)?);
         let mut effort = LIST_EFFORT;
         let is_sparse =
             wanted.share * self.postings.documents() as f64 * POSTINGS_PER_PROBE < entry.postings as f64;
@@ -230,7 +230,7 @@ impl<'a> Batch<'a> {
 
 /// Lists the places in the block of the wanted documents' postings.
 #[inline(always)]
-fn find_wanted(block: &Block, wanted: &DocSet, is_sparse: bool, hits: &mut Vec<u32>) {
+fn find_wanted(block: &DecodedBlock, wanted: &DocSet, is_sparse: bool, hits: &mut Vec<u32>) {
     let ordinals = block.ordinals();
     hits.clear();
     if is_sparse {

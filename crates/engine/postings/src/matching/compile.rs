@@ -6,7 +6,7 @@ use tideline_model::{Error, Match, Pattern, Result};
 
 use super::word::Word;
 use super::{Arrangement, Condition, Field, Node, Phrase, Side};
-use crate::{DocSet, Pace, Postings};
+use crate::{DocSet, Pacer, Postings};
 
 /// The most terms whose places a matcher remembers, at 40 bytes each. A pattern with more terms than
 /// are left of these walks the dictionary each time that it is read.
@@ -14,7 +14,7 @@ const MAX_LISTED_TERMS: usize = 1 << 16;
 
 pub struct Compiler<'a> {
     postings: &'a Postings,
-    pace: &'a mut Pace,
+    pace: &'a mut Pacer,
     field: Field,
     /// Whether the words are in an attribute of which no document here has a token.
     is_field_empty: bool,
@@ -22,7 +22,7 @@ pub struct Compiler<'a> {
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(postings: &'a Postings, pace: &'a mut Pace) -> Self {
+    pub fn new(postings: &'a Postings, pace: &'a mut Pacer) -> Self {
         Self { postings, pace, field: None, is_field_empty: false, room_for_terms: MAX_LISTED_TERMS }
     }
 

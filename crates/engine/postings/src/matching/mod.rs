@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use tideline_model::{Match, Result};
 
-use crate::{DocSet, Pace, Postings, run_steps};
+use crate::{DocSet, Pacer, Postings, run_steps};
 use compile::Compiler;
 use word::Word;
 
@@ -66,7 +66,7 @@ struct Phrase {
 }
 
 impl Matcher {
-    pub async fn new(postings: &Postings, condition: Condition<'_>, pace: &mut Pace) -> Result<Self> {
+    pub async fn new(postings: &Postings, condition: Condition<'_>, pace: &mut Pacer) -> Result<Self> {
         Compiler::new(postings, pace).condition(condition).await.map(Self)
     }
 
@@ -76,17 +76,17 @@ impl Matcher {
     }
 
     /// Members of `within`, among them all that match. It reads no positions.
-    pub async fn candidates(&self, postings: &Postings, within: DocSet, pace: &mut Pace) -> Result<DocSet> {
+    pub async fn candidates(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         self.0.candidates(postings, within, pace).await
     }
 
     /// Those that match, of some or all of what [`Self::candidates`] gave.
-    pub async fn confirm(&self, postings: &Postings, candidates: DocSet, pace: &mut Pace) -> Result<DocSet> {
+    pub async fn confirm(&self, postings: &Postings, candidates: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         self.0.confirm(postings, candidates, pace).await
     }
 
     /// The members of `within` that match.
-    pub async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pace) -> Result<DocSet> {
+    pub async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         self.0.matching(postings, within, pace).await
     }
 }
@@ -100,7 +100,7 @@ impl Postings {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<DocSet> {
         let work = async {
-            let pace = &mut Pace::default();
+            let pace = &mut Pacer::default();
             let matcher = Matcher::new(self, Condition::Match(expression), pace).await?;
             matcher.matching(self, within.clone(), pace).await
         };
@@ -123,7 +123,7 @@ impl Node {
         }
     }
 
-    async fn candidates(&self, postings: &Postings, within: DocSet, pace: &mut Pace) -> Result<DocSet> {
+    async fn candidates(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         if within.is_empty() {
             return Ok(DocSet::default());
         }
@@ -154,7 +154,7 @@ impl Node {
         }
     }
 
-    async fn confirm(&self, postings: &Postings, candidates: DocSet, pace: &mut Pace) -> Result<DocSet> {
+    async fn confirm(&self, postings: &Postings, candidates: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         if !self.needs_positions() || candidates.is_empty() {
             return Ok(candidates);
         }
@@ -173,7 +173,7 @@ impl Node {
         }
     }
 
-    async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pace) -> Result<DocSet> {
+    async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         match self {
             // A document that one part has settled needs no positions read for the others.
             Node::Or(parts) if self.needs_positions() => {
@@ -195,7 +195,7 @@ impl Node {
     }
 }
 
-/// Of a few passes over the set's bits, as [`Pace::spend`] counts it.
+/// Of a few passes over the set's bits, as [`Pacer::spend`] counts it.
 fn effort_of_pass(set: &DocSet) -> usize {
     100 + set.bounds().len() / 32
 }

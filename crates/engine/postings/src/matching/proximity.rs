@@ -6,11 +6,11 @@
 
 use tideline_model::Result;
 
-use super::batch::Batch;
+use super::batch::CandidateBatch;
 use super::places::Places;
 use super::{Arrangement, Phrase, Side, spans};
-use crate::doc_set::Marks;
-use crate::{DocSet, Pace, Postings};
+use crate::doc_set::DocSetBuilder;
+use crate::{DocSet, Pacer, Postings};
 
 /// The places of a batch, so that a few sets of them fit a second-level cache.
 const LEAST_BATCH_PLACES: usize = 1 << 19;
@@ -22,11 +22,16 @@ const MOST_LISTED_PLACES: usize = 1 << 20;
 
 impl Arrangement {
     /// The candidates in which the words lie so.
-    pub async fn holders(&self, postings: &Postings, candidates: &DocSet, pace: &mut Pace) -> Result<DocSet> {
+    pub async fn holders(
+        &self,
+        postings: &Postings,
+        candidates: &DocSet,
+        pace: &mut Pacer,
+    ) -> Result<DocSet> {
         let places = self.batch_places();
-        let (mut found, mut next) = (Marks::new(candidates.bounds()), 0);
+        let (mut found, mut next) = (DocSetBuilder::new(candidates.bounds()), 0);
         while let Some(first) = candidates.next_from(next) {
-            let batch = Batch::first_of(postings, &candidates.within(first..u32::MAX), places);
+            let batch = CandidateBatch::first_of(postings, &candidates.within(first..u32::MAX), places);
             next = batch.documents.bounds().end;
             pace.spend(2 * batch.words()).await;
             match self {
@@ -70,7 +75,12 @@ impl Side {
     }
 
     /// The last places of the occurrences that begin at one of `starts`, or anywhere if that is `None`.
-    async fn ends(&self, batch: &Batch<'_>, starts: Option<&Places>, pace: &mut Pace) -> Result<Places> {
+    async fn ends(
+        &self,
+        batch: &CandidateBatch<'_>,
+        starts: Option<&Places>,
+        pace: &mut Pacer,
+    ) -> Result<Places> {
         if starts.is_some_and(Places::is_empty) {
             return Ok(batch.no_places());
         }
@@ -98,11 +108,11 @@ impl Side {
 }
 
 async fn ends_in_order(
-    batch: &Batch<'_>,
+    batch: &CandidateBatch<'_>,
     [earlier, later]: [&Operand<'_>; 2],
     distance: u32,
     starts: Option<&Places>,
-    pace: &mut Pace,
+    pace: &mut Pacer,
 ) -> Result<Places> {
     let followers = earlier.ends(batch, starts, pace).await?.followers(distance, &batch.continuations());
     pace.spend(4 * batch.words()).await;
@@ -110,12 +120,17 @@ async fn ends_in_order(
 }
 
 impl<'a> Operand<'a> {
-    async fn new(side: &'a Side, batch: &Batch<'_>, pace: &mut Pace) -> Result<Self> {
+    async fn new(side: &'a Side, batch: &CandidateBatch<'_>, pace: &mut Pacer) -> Result<Self> {
         let Side::Phrase(phrase) = side else { return Ok(Self::Unread(side)) };
         Ok(Self::Found { ends: phrase.ends(batch, None, pace).await?, length: phrase.length() })
     }
 
-    async fn ends(&self, batch: &Batch<'_>, starts: Option<&Places>, pace: &mut Pace) -> Result<Places> {
+    async fn ends(
+        &self,
+        batch: &CandidateBatch<'_>,
+        starts: Option<&Places>,
+        pace: &mut Pacer,
+    ) -> Result<Places> {
         match (self, starts) {
             (Self::Found { ends, .. }, None) => Ok(ends.clone()),
             (Self::Found { ends, length }, Some(starts)) => Ok(starts.clone().advanced(length - 1).and(ends)),
@@ -130,7 +145,12 @@ impl Phrase {
     }
 
     /// As [`Side::ends`]. Each word is read only in the documents where the rarer ones were in place.
-    pub async fn ends(&self, batch: &Batch<'_>, starts: Option<&Places>, pace: &mut Pace) -> Result<Places> {
+    pub async fn ends(
+        &self,
+        batch: &CandidateBatch<'_>,
+        starts: Option<&Places>,
+        pace: &mut Pacer,
+    ) -> Result<Places> {
         let mut ends = starts.map(|starts| starts.clone().advanced(self.length() - 1));
         for (read, (word, following)) in self.words.iter().enumerate() {
             // One word alone rules out no candidate, since all of them have it.

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use tideline_model::Result;
 
 use super::Side;
-use super::batch::Batch;
-use crate::Pace;
+use super::batch::CandidateBatch;
+use crate::Pacer;
 
-/// To handle one [`Ending`], as [`Pace::spend`] counts it.
+/// To handle one [`Ending`], as [`Pacer::spend`] counts it.
 const ENDING_EFFORT: usize = 20;
 
 /// A document's ordinal and a position in it, in one number that sorts by both. Two documents are
@@ -43,11 +43,11 @@ enum Start<'a> {
 /// The ordinals of the documents in which an occurrence of `left` has no other occurrence of `right`
 /// within `distance`, in any order and perhaps more than once.
 pub async fn holders_not_near(
-    batch: &Batch<'_>,
+    batch: &CandidateBatch<'_>,
     left: &Side,
     right: &Side,
     distance: u32,
-    pace: &mut Pace,
+    pace: &mut Pacer,
 ) -> Result<Vec<u32>> {
     let lefts = endings(batch, left, Start::Anywhere, pace).await?;
     if lefts.is_empty() {
@@ -117,7 +117,12 @@ impl Neighbours {
 }
 
 /// Ascending.
-async fn endings(batch: &Batch<'_>, side: &Side, start: Start<'_>, pace: &mut Pace) -> Result<Vec<Ending>> {
+async fn endings(
+    batch: &CandidateBatch<'_>,
+    side: &Side,
+    start: Start<'_>,
+    pace: &mut Pacer,
+) -> Result<Vec<Ending>> {
     let mut found = Vec::new();
     match side {
         _ if matches!(start, Start::After([], _)) => {}

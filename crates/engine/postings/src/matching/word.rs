@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 
 use tideline_model::{Pattern, Result};
 
-use crate::dictionary::Entry;
-use crate::doc_set::Marks;
+use crate::dictionary::TermEntry;
+use crate::doc_set::DocSetBuilder;
 use crate::pages::PageBuffer;
-use crate::{DocSet, Pace, Postings, run_steps};
+use crate::{DocSet, Pacer, Postings, run_steps};
 
-/// Efforts, as [`Pace::spend`] counts them: to test a term against a pattern, and to open its list.
+/// Efforts, as [`Pacer::spend`] counts them: to test a term against a pattern, and to open its list.
 const TEST_EFFORT: usize = 60;
 pub const LIST_EFFORT: usize = 150;
 
 #[derive(Default)]
 pub struct Word {
-    listed: Vec<Entry>,
+    listed: Vec<TermEntry>,
     /// Patterns with too many terms to list.
     unlisted: Vec<Pattern>,
     terms: usize,
@@ -24,7 +24,7 @@ pub struct Word {
 
 impl Word {
     /// Adds the terms that fit. It lists them if there is `room`, which they then use up.
-    pub async fn add(&mut self, postings: &Postings, pattern: &Pattern, room: &mut usize, pace: &mut Pace) {
+    pub async fn add(&mut self, postings: &Postings, pattern: &Pattern, room: &mut usize, pace: &mut Pacer) {
         if let Pattern::Term(term) = pattern {
             if let Some(entry) = postings.dictionary.get(term) {
                 self.count(&entry);
@@ -33,7 +33,7 @@ impl Word {
             return pace.spend(LIST_EFFORT).await;
         }
         let (listed_before, terms_before) = (self.listed.len(), self.terms);
-        let mut add = |_: &str, entry: Entry| {
+        let mut add = |_: &str, entry: TermEntry| {
             self.count(&entry);
             if self.listed.len() - listed_before < *room {
                 self.listed.push(entry);
@@ -51,7 +51,7 @@ impl Word {
         }
     }
 
-    fn count(&mut self, entry: &Entry) {
+    fn count(&mut self, entry: &TermEntry) {
         self.terms += 1;
         self.postings += entry.postings;
     }
@@ -69,8 +69,8 @@ impl Word {
     pub async fn for_each_term(
         &self,
         postings: &Postings,
-        pace: &mut Pace,
-        mut visit: impl FnMut(&Entry) -> Result<usize>,
+        pace: &mut Pacer,
+        mut visit: impl FnMut(&TermEntry) -> Result<usize>,
     ) -> Result<()> {
         for entry in &self.listed {
             let effort = visit(entry)?;
@@ -83,7 +83,7 @@ impl Word {
     }
 
     /// The members of `within` that hold any of the terms.
-    pub async fn holders(&self, postings: &Postings, within: &DocSet, pace: &mut Pace) -> Result<DocSet> {
+    pub async fn holders(&self, postings: &Postings, within: &DocSet, pace: &mut Pacer) -> Result<DocSet> {
         if self.terms == 0 {
             return Ok(DocSet::default());
         }
@@ -92,11 +92,12 @@ impl Word {
         {
             return Ok(within.and(holders));
         }
-        let (mut marks, mut buffer) = (Marks::new(within.bounds()), PageBuffer::default());
-        let mark =
-            |entry: &Entry| Ok(LIST_EFFORT + postings.mark_holders(entry, within, &mut marks, &mut buffer)?);
+        let (mut builder, mut buffer) = (DocSetBuilder::new(within.bounds()), PageBuffer::default());
+        let mark = |entry: &TermEntry| {
+            Ok(LIST_EFFORT + postings.mark_holders(entry, within, &mut builder, &mut buffer)?)
+        };
         self.for_each_term(postings, pace, mark).await?;
-        Ok(marks.into_subset_of(within))
+        Ok(builder.into_subset_of(within))
     }
 }
 
@@ -104,8 +105,8 @@ impl Word {
 async fn for_each_fitting(
     postings: &Postings,
     pattern: &Pattern,
-    pace: &mut Pace,
-    mut visit: impl FnMut(&str, Entry) -> Result<usize>,
+    pace: &mut Pacer,
+    mut visit: impl FnMut(&str, TermEntry) -> Result<usize>,
 ) -> Result<()> {
     let test = pattern.token_test();
     for (term, entry) in postings.dictionary.starting_with(test.prefix().as_bytes()) {
@@ -132,13 +133,13 @@ impl Postings {
     ) -> Result<()> {
         let Some(postings) = attribute.map_or(Some(self), |name| self.attribute(name)) else { return Ok(()) };
         let mut buffer = PageBuffer::default();
-        let count = |token: &str, entry: Entry| {
+        let count = |token: &str, entry: TermEntry| {
             let holding = postings.count_holders(&entry, within, &mut buffer)?;
             if holding > 0 {
                 *counts.entry(token.to_owned()).or_default() += u64::from(holding);
             }
             Ok(LIST_EFFORT + holding as usize)
         };
-        run_steps(for_each_fitting(postings, pattern, &mut Pace::default(), count), is_cancelled)
+        run_steps(for_each_fitting(postings, pattern, &mut Pacer::default(), count), is_cancelled)
     }
 }

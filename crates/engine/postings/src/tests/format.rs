@@ -81,7 +81,7 @@ fn with_attributes(documents: &[[String; 3]]) -> Vec<u8> {
 }
 
 #[test]
-fn foreign_attributes_are_refused_or_safe_to_search() {
+fn untrusted_attributes_are_refused_or_safe_to_search() {
     let bytes =
         with_attributes(&[["a b", "b a", "c"].map(String::from), ["c", "", "a b a"].map(String::from)]);
     let expression = Match::parse("subject:(a W/2 b) OR title:(\"a *\" NOT W/1 c*)").unwrap();
@@ -89,7 +89,7 @@ fn foreign_attributes_are_refused_or_safe_to_search() {
         let mut changed = bytes.clone();
         changed[at] ^= 1 << bit;
         let checksum = crc32fast::hash(&changed);
-        if let Ok(postings) = Postings::open_foreign(changed.into(), checksum) {
+        if let Ok(postings) = Postings::open_untrusted(changed.into(), checksum) {
             postings.matching(&expression, &DocSet::range(0..postings.documents()), &|| false).unwrap();
         }
     }

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tideline_model::{ErrorCode, Match, Pattern, analyzer};
 
 use super::{Corpus, WORDS, random_set, random_text, seeded};
-use crate::{Condition, DocSet, Matcher, Pace, Postings, run_steps};
+use crate::{Condition, DocSet, Matcher, Pacer, Postings, run_steps};
 
 /// The first and last position of every occurrence.
 fn spans(side: &Match, tokens: &[String]) -> BTreeSet<(usize, usize)> {
@@ -133,7 +133,7 @@ proptest! {
         let mut bytes = crate::build(texts.iter().map(String::as_str));
         crate::add_attribute(&mut bytes, "subject", subjects.texts.iter().map(String::as_str));
         let checksum = crc32fast::hash(&bytes);
-        let postings = Postings::open_foreign(bytes.into(), checksum).unwrap();
+        let postings = Postings::open_untrusted(bytes.into(), checksum).unwrap();
         let (inner, all) = (random_expression(rng, 2), DocSet::range(subjects.all()));
         let matching_in = |attribute: &str| {
             let field = Match::Field { attribute: attribute.into(), expression: Box::new(inner.clone()), position: Default::default() };
@@ -162,7 +162,7 @@ proptest! {
 /// Confirms only those candidates that are among `some`.
 fn in_two_phases(postings: &Postings, expression: &Match, within: &DocSet, some: &DocSet) -> DocSet {
     let work = async {
-        let pace = &mut Pace::default();
+        let pace = &mut Pacer::default();
         let matcher = Matcher::new(postings, Condition::Match(expression), pace).await?;
         let candidates = matcher.candidates(postings, within.clone(), pace).await?;
         matcher.confirm(postings, candidates.and(some), pace).await

@@ -7,7 +7,7 @@ use tideline_model::score::{self, Bm25};
 use tideline_model::{Score, Statistics, TextQuery};
 
 use super::{Corpus, WORDS, random_set, seeded};
-use crate::list::{BLOCK, BLOCKS_PER_GROUP, Block, List};
+use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
 use crate::{DocSet, Scored, Scorer, WINDOW, least_units};
 
 /// Under statistics that have nothing to do with the segment's own.
@@ -39,7 +39,7 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
         let Some(list) = found.list().unwrap().filter(List::has_frontiers) else {
             continue;
         };
-        let mut block = Block::new(list);
+        let mut block = DecodedBlock::new(list);
         let mut best_of_blocks = Vec::new();
         for index in 0..block.list.blocks() {
             block.load(index);

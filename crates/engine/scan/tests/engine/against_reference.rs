@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tideline_corpus::{Adversary, Corpus, Dice, Limits, Mix, Shape};
+use tideline_corpus::{Adversary, Corpus, Limits, Mix, SeededRng, Shape};
 use tideline_model::{
     Advisor, Change, DocId, Document, Metric, NoAdvice, RankKey, Ranking, Schema, Score, Search, Snapshot,
     TextQuery, Weights, Write,
@@ -17,13 +17,13 @@ use crate::twin::{Case, Twin, engines};
 /// Answers each question with any of its cutoffs, and notes what it is told.
 struct Fickle {
     cutoffs: Vec<Option<RankKey>>,
-    dice: Mutex<Dice>,
+    rng: Mutex<SeededRng>,
     reported: Mutex<Vec<Score>>,
 }
 
 impl Advisor for Fickle {
     fn cutoff(&self) -> Option<RankKey> {
-        self.dice.lock().pick(&self.cutoffs).clone()
+        self.rng.lock().pick(&self.cutoffs).clone()
     }
 
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32) {
@@ -41,13 +41,13 @@ pub async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, labe
     let expected = case.unadvised();
     assert_eq!(search(Arc::new(NoAdvice)).await.unwrap(), expected, "{label}: {:?}", case.query);
 
-    let mut cutoffs = vec![None; *adversary.dice().pick(&[0, 0, 1, 8])];
-    for _ in 0..=adversary.dice().below(3) {
-        let among = *adversary.dice().pick(&[&case.all.hits[..], &expected.hits, &expected.hits, &[]]);
+    let mut cutoffs = vec![None; *adversary.rng().pick(&[0, 0, 1, 8])];
+    for _ in 0..=adversary.rng().below(3) {
+        let among = *adversary.rng().pick(&[&case.all.hits[..], &expected.hits, &expected.hits, &[]]);
         cutoffs.push(Some(adversary.key_among(among)));
     }
-    let dice = Mutex::new(Dice::new(&[adversary.dice().roll()]));
-    let advisor = Arc::new(Fickle { cutoffs, dice, reported: Mutex::default() });
+    let rng = Mutex::new(SeededRng::new(&[adversary.rng().next_u64()]));
+    let advisor = Arc::new(Fickle { cutoffs, rng, reported: Mutex::default() });
     let answer = search(advisor.clone()).await.unwrap();
     case.check_advised(&answer, label);
 
@@ -76,9 +76,9 @@ pub async fn check_search(
     label: &str,
 ) {
     let Some(case) = twin.case(&search, at) else { return };
-    check(adversary.dice().pick(engines), &case, adversary, label).await;
+    check(adversary.rng().pick(engines), &case, adversary, label).await;
     let search = Search { after: Some(adversary.key_among(&case.all.hits)), ..search };
-    check(adversary.dice().pick(engines), &twin.case(&search, at).unwrap(), adversary, label).await;
+    check(adversary.rng().pick(engines), &twin.case(&search, at).unwrap(), adversary, label).await;
 }
 
 async fn live_through(seeds: Range<u64>, limits: Limits, writes: u64, searches_per_write: u32) {
@@ -88,15 +88,15 @@ async fn live_through(seeds: Range<u64>, limits: Limits, writes: u64, searches_p
         let mut twin = Twin::new(adversary.schema());
         for written in 1..=writes {
             twin.write(&adversary.write());
-            match adversary.dice().below(10) {
+            match adversary.rng().below(10) {
                 0 => twin.reopen(),
                 1..4 => _ = twin.shard.checkpoint().unwrap(),
                 4..8 => _ = twin.shard.merge_once().unwrap(),
                 _ => {}
             }
             for _ in 0..searches_per_write {
-                let old = adversary.dice().below(written + 1);
-                let at = Snapshot(*adversary.dice().pick(&[written, old]));
+                let old = adversary.rng().below(written + 1);
+                let at = Snapshot(*adversary.rng().pick(&[written, old]));
                 let label = format!("seed {seed}, snapshot {at} of {written}");
                 check_search(&engines, &twin, adversary.search(), at, adversary, &label).await;
             }
@@ -123,10 +123,10 @@ async fn lifelike_corpora_in_several_blocks() {
             Corpus::new(tideline_corpus::Settings { seed: 1, documents, dimensions: 48, words: 12, shape });
         let (schema, mut twin) = (corpus.schema(), Twin::new(&corpus.schema()));
         for numbers in [0..documents - 500, documents - 1000..documents] {
-            twin.write(&schema.admit_write(corpus.write(numbers)).unwrap());
+            twin.write(&schema.validate_write(corpus.write(numbers)).unwrap());
         }
         for number in 0..40 {
-            let search = schema.admit_search(corpus.search(&Mix::default(), number).1).unwrap();
+            let search = schema.validate_search(corpus.search(&Mix::default(), number).1).unwrap();
             check_search(&engines, &twin, search, Snapshot(2), adversary, &format!("{shape:?} {number}"))
                 .await;
         }
@@ -171,8 +171,8 @@ async fn among_exact_duplicates_ids_decide() {
 async fn copies_of_a_vector_keep_their_own_text_scores() {
     let schema = Schema { dimensions: Some(8), metric: Metric::Dot, ..Schema::default() };
     let vector = |seed: u64| -> Vec<f32> {
-        let mut dice = Dice::new(&[seed]);
-        (0..8).map(|_| dice.normal()).collect()
+        let mut rng = SeededRng::new(&[seed]);
+        (0..8).map(|_| rng.normal()).collect()
     };
     let copy = |number: u64| {
         let (id, text) = (number.to_string().into(), if number % 7 < 3 { "word" } else { "" }.into());
@@ -193,26 +193,26 @@ async fn copies_of_a_vector_keep_their_own_text_scores() {
 #[tokio::test(start_paused = true)]
 async fn a_wrong_speculative_cutoff_loses_no_hit() {
     let schema = Schema { dimensions: Some(8), metric: Metric::Dot, ..Schema::default() };
-    let (mut twin, mut dice) = (Twin::new(&schema), Dice::new(&[0]));
+    let (mut twin, mut rng) = (Twin::new(&schema), SeededRng::new(&[0]));
     let document = |number: usize| {
-        let vector = (0..8).map(|i| dice.normal() + if i == number / 256 % 8 { 3.0 } else { 0.0 }).collect();
-        let (id, text) = (format!("{number:04}").into(), if dice.percent(30) { "word" } else { "" }.into());
+        let vector = (0..8).map(|i| rng.normal() + if i == number / 256 % 8 { 3.0 } else { 0.0 }).collect();
+        let (id, text) = (format!("{number:04}").into(), if rng.percent(30) { "word" } else { "" }.into());
         Change::Upsert(Document {
             id,
             text,
-            vector: dice.percent(90).then_some(vector),
+            vector: rng.percent(90).then_some(vector),
             ..Document::default()
         })
     };
     twin.write(&Write { changes: (0..4096).map(document).collect() });
     let (engines, adversary) = (engines(), &mut Adversary::new(0));
     for number in 0..120 {
-        let (vector, text) = ((0..8).map(|_| dice.normal()).collect(), TextQuery::new("word"));
+        let (vector, text) = ((0..8).map(|_| rng.normal()).collect(), TextQuery::new("word"));
         let ranking = match number % 2 {
             0 => Ranking::Vector(vector),
             _ => Ranking::Sum { text, vector, weights: Weights { text: 4.0, vector: 1.0 } },
         };
-        let search = Search { count: true, ..Search::top(*dice.pick(&[200, 1000, 2500]), ranking) };
+        let search = Search { count: true, ..Search::top(*rng.pick(&[200, 1000, 2500]), ranking) };
         check_search(&engines, &twin, search, Snapshot(1), adversary, &number.to_string()).await;
     }
     // For one of these the first slice, which has no speculative cutoff yet, holds half the hits.
@@ -229,13 +229,13 @@ async fn a_wrong_speculative_cutoff_loses_no_hit() {
 #[tokio::test(start_paused = true)]
 async fn a_second_block_is_summed_and_counted() {
     let schema = Schema { dimensions: Some(2), metric: Metric::Dot, ..Schema::default() };
-    let (mut twin, mut dice) = (Twin::new(&schema), Dice::new(&[0]));
+    let (mut twin, mut rng) = (Twin::new(&schema), SeededRng::new(&[0]));
     let document = |number: u32| {
-        let (id, text) = (format!("{number:05}").into(), if dice.percent(30) { "word" } else { "" }.into());
+        let (id, text) = (format!("{number:05}").into(), if rng.percent(30) { "word" } else { "" }.into());
         // The best two are in different blocks, and are read together.
         let vector = match number {
             1 | BLOCK_ROWS => Some(vec![6.0, -8.0]),
-            _ => dice.percent(70).then(|| vec![dice.normal(), dice.normal()]),
+            _ => rng.percent(70).then(|| vec![rng.normal(), rng.normal()]),
         };
         Change::Upsert(Document { id, text, vector, ..Document::default() })
     };
@@ -269,7 +269,7 @@ async fn a_shard_scores_by_the_statistics_of_the_whole_corpus() {
             let Some(mut case) = whole.case(&search, Snapshot(12)) else { continue };
             case.view = part.shard.view(Snapshot(12)).within(search.scope.as_ref());
             case.all.hits.retain(|hit| is_here(&hit.id));
-            check(adversary.dice().pick(&engines), &case, adversary, &format!("seed {seed}")).await;
+            check(adversary.rng().pick(&engines), &case, adversary, &format!("seed {seed}")).await;
         }
     }
 }

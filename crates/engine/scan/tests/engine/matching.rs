@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
-use tideline_corpus::{Adversary, Dice};
+use tideline_corpus::{Adversary, SeededRng};
 use tideline_model::{
     Advisor, AttributeKind, Change, Document, ErrorCode, Filter, Match, RankKey, Ranking, Schema, Score,
     Search, Snapshot, TextQuery, Value, Write,
@@ -20,16 +20,16 @@ const DOCUMENTS: u64 = 6000;
 fn twin() -> Twin {
     let attributes = [("matter".to_owned(), AttributeKind::Integer)].into();
     let schema = Schema { attributes, cluster_by: Some("matter".into()), ..Schema::default() };
-    let (mut twin, mut dice) = (Twin::new(&schema), Dice::new(&[1]));
+    let (mut twin, mut rng) = (Twin::new(&schema), SeededRng::new(&[1]));
     for numbers in [0..DOCUMENTS - 300, DOCUMENTS - 400..DOCUMENTS, 0..50] {
         let upsert = |number: u64| {
-            let word = |dice: &mut Dice| match dice.below(400) {
+            let word = |rng: &mut SeededRng| match rng.below(400) {
                 0 => "rare".to_owned(),
-                1..150 => format!("w{}", dice.below(3000)),
-                _ => dice.pick(&["of", "the", "the", "a"]).to_string(),
+                1..150 => format!("w{}", rng.below(3000)),
+                _ => rng.pick(&["of", "the", "the", "a"]).to_string(),
             };
-            let text = Vec::from_iter((0..dice.below(30)).map(|_| word(&mut dice))).join(" ");
-            let attributes = [("matter".to_owned(), Value::Integer(dice.below(4) as i64))].into();
+            let text = Vec::from_iter((0..rng.below(30)).map(|_| word(&mut rng))).join(" ");
+            let attributes = [("matter".to_owned(), Value::Integer(rng.below(4) as i64))].into();
             Change::Upsert(Document { id: number.to_string().into(), text, vector: None, attributes })
         };
         twin.write(&Write { changes: numbers.map(upsert).collect() });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_corpus::{Adversary, Corpus, Dice, Kind, Mix, Shape};
+use tideline_corpus::{Adversary, Corpus, Kind, Mix, SeededRng, Shape};
 use tideline_model::{Change, Document, Filter, Metric, Query, Ranking, Schema, Search, Snapshot, Write};
 use tideline_scan::{Engine, Settings};
 
@@ -25,30 +25,30 @@ fn schema() -> Schema {
 }
 
 /// Some vectors are missing, some are far longer than the rest, and some are noise that lies mostly in the last planes.
-fn spoil(mut write: Write, dice: &mut Dice) -> Write {
+fn spoil(mut write: Write, rng: &mut SeededRng) -> Write {
     for change in &mut write.changes {
         let Change::Upsert(Document { vector, .. }) = change else { continue };
-        match dice.below(1000) {
+        match rng.below(1000) {
             0..50 => *vector = None,
             50 => vector.iter_mut().flatten().for_each(|x| *x *= 1e9),
-            51..70 => vector.iter_mut().flatten().for_each(|x| *x = 0.2 * dice.normal()),
+            51..70 => vector.iter_mut().flatten().for_each(|x| *x = 0.2 * rng.normal()),
             _ => {}
         }
     }
-    schema().admit_write(write).unwrap()
+    schema().validate_write(write).unwrap()
 }
 
 /// The model changes with the third write. The fourth replaces documents, and the last stays in memory.
 fn twin() -> Twin {
-    let (mut twin, mut dice) = (Twin::new(&schema()), Dice::new(&[0]));
-    twin.write(&schema().admit_write(corpus(1).write(0..FILE_DOCUMENTS)).unwrap());
+    let (mut twin, mut rng) = (Twin::new(&schema()), SeededRng::new(&[0]));
+    twin.write(&schema().validate_write(corpus(1).write(0..FILE_DOCUMENTS)).unwrap());
     for (model, first) in [(1, FILE_DOCUMENTS), (2, 2 * FILE_DOCUMENTS), (2, FILE_DOCUMENTS / 2)] {
         twin.shard.checkpoint().unwrap();
         while twin.shard.merge_once().unwrap() {}
-        twin.write(&spoil(corpus(model).write(first..first + FILE_DOCUMENTS), &mut dice));
+        twin.write(&spoil(corpus(model).write(first..first + FILE_DOCUMENTS), &mut rng));
     }
     twin.reopen();
-    twin.write(&spoil(corpus(1).write(0..100), &mut dice));
+    twin.write(&spoil(corpus(1).write(0..100), &mut rng));
     let view = twin.shard.view(Snapshot(WRITES));
     let bases = view.segments().unwrap().iter().filter_map(|it| Some(it.codes()?.basis()?.digest()));
     assert_eq!(BTreeSet::from_iter(bases).len(), 2, "one for each model");
@@ -59,17 +59,17 @@ fn search(number: u64) -> Search {
     let kinds = vec![(Kind::Vector, 1), (Kind::Sum, 1)];
     let depths = vec![(1, 2), (10, 4), (100, 2), (2000, 1)];
     let mix = Mix { kinds, depths, in_one_matter_percent: 15 };
-    let mut dice = Dice::new(&[number]);
-    let mut search = corpus(1 + dice.below(2)).search(&mix, number).1;
+    let mut rng = SeededRng::new(&[number]);
+    let mut search = corpus(1 + rng.below(2)).search(&mix, number).1;
     if let Query::Ranked(Ranking::Sum { weights, .. }) = &mut search.query {
-        weights.text *= dice.pick(&[1e-3, 1.0, 1.0, 5.0, 1e3]);
+        weights.text *= rng.pick(&[1e-3, 1.0, 1.0, 5.0, 1e3]);
     }
-    if dice.percent(25) {
-        let max = 14_610 + dice.pick(&[40, 400, 3000]);
+    if rng.percent(25) {
+        let max = 14_610 + rng.pick(&[40, 400, 3000]);
         search.filter = Some(Filter::Range { attribute: "date".into(), min: 0, max });
     }
-    search.count = dice.percent(20);
-    schema().admit_search(search).unwrap()
+    search.count = rng.percent(20);
+    schema().validate_search(search).unwrap()
 }
 
 #[tokio::test(start_paused = true)]

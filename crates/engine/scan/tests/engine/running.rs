@@ -89,7 +89,7 @@ fn twin() -> Twin {
     });
     let mut twin = Twin::new(&corpus.schema());
     for numbers in [0..4, 4..documents] {
-        twin.write(&corpus.schema().admit_write(corpus.write(numbers)).unwrap());
+        twin.write(&corpus.schema().validate_write(corpus.write(numbers)).unwrap());
     }
     twin
 }

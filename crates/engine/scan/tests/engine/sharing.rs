@@ -21,10 +21,10 @@ fn engine(threads: usize, slice_rows: u32) -> Engine {
 pub async fn run_together(engine: &Engine, cases: &[Case], seed: u64) {
     let run = async |(number, case): (u64, &Case)| {
         let (adversary, label) = (&mut Adversary::new(seed << 16 | number), format!("{seed}/{number}"));
-        let last_report = adversary.dice().below(12) as u32;
+        let last_report = adversary.rng().below(12) as u32;
         let advisor = watcher(move |report| report == last_report);
         let doomed = engine.search(case.view.clone(), case.query.clone(), advisor.clone());
-        match adversary.dice().below(3) {
+        match adversary.rng().below(3) {
             0 => match doomed.await {
                 Ok(answer) => assert!(!advisor.is_cancelled() && answer == case.unadvised(), "{label}"),
                 Err(error) => {
@@ -53,7 +53,7 @@ async fn hostile_histories_searched_all_at_once() {
                     twin.shard.merge_once().unwrap();
                 }
                 for _ in 0..4 {
-                    let at = Snapshot(written - adversary.dice().below(3).min(written));
+                    let at = Snapshot(written - adversary.rng().below(3).min(written));
                     cases.extend(twin.case(&adversary.search(), at));
                 }
             }
@@ -76,10 +76,10 @@ async fn lifelike_corpora_searched_all_at_once() {
         });
         let (schema, mut twin) = (corpus.schema(), Twin::new(&corpus.schema()));
         for numbers in [0..3000, 2500..4000, 100..400] {
-            twin.write(&schema.admit_write(corpus.write(numbers)).unwrap());
+            twin.write(&schema.validate_write(corpus.write(numbers)).unwrap());
         }
         for number in 0..120 {
-            let mut search = schema.admit_search(corpus.search(&mix, number).1).unwrap();
+            let mut search = schema.validate_search(corpus.search(&mix, number).1).unwrap();
             if number % 4 == 0 {
                 let max = 14_610 + 30 * number as i64;
                 search.filter = Some(Filter::Range { attribute: "date".into(), min: 0, max });

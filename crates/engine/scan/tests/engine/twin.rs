@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tideline_index::{Shard, View, prepare};
+use tideline_index::{ShardStore, View, prepare};
 use tideline_kernels::Isa;
 use tideline_model::{Query, RankKey, Schema, Search, ShardHits, ShardQuery, Snapshot, Write};
 use tideline_reference::{Expected, History};
@@ -11,7 +11,7 @@ use tideline_scan::{Engine, Settings};
 
 pub struct Twin {
     pub disk: Arc<MemoryDisk>,
-    pub shard: Shard,
+    pub shard: ShardStore,
     schema: Schema,
     history: History,
 }
@@ -31,8 +31,8 @@ pub fn engines() -> Vec<Engine> {
     Isa::available().flat_map(with).map(Engine::with_settings).collect()
 }
 
-fn open(disk: &Arc<MemoryDisk>, schema: &Schema) -> Shard {
-    Shard::open(disk.clone(), "shard", schema.clone(), tideline_index::Settings::small()).unwrap()
+fn open(disk: &Arc<MemoryDisk>, schema: &Schema) -> ShardStore {
+    ShardStore::open(disk.clone(), "shard", schema.clone(), tideline_index::Settings::small()).unwrap()
 }
 
 impl Twin {

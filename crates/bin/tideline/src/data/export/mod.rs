@@ -13,15 +13,15 @@ use tideline_files::{Columns, Writer};
 use tideline_model::{AttributeKind, ErrorCode, Schema};
 
 use super::Remote;
-use super::query::{Plan, Query, unknown_attribute};
+use super::query::{Plan, QueryArguments, unknown_attribute};
+use crate::connection::ConnectionArguments;
 use crate::table::{print_json, progress_bar};
-use crate::via::Via;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     collection: String,
     #[command(flatten)]
-    query: Query,
+    query: QueryArguments,
     /// Ends in .dat, .csv, .jsonl or .parquet. The receipts go to FILE.receipts.jsonl
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 /// What the file says about each document.
@@ -80,9 +80,9 @@ impl Content {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { collection, query, output, content, all_relatives, limit, page_size, json, via } =
+    let Arguments { collection, query, output, content, all_relatives, limit, page_size, json, connection } =
         arguments;
-    let remote = Remote::open(&via, &collection).await?;
+    let remote = Remote::open(&connection, &collection).await?;
     let attributes = content.attributes(&remote.schema)?;
     let unwanted =
         if all_relatives { Vec::new() } else { relatives::unwanted(&query.scope.conditions, &remote.schema) };

@@ -17,14 +17,14 @@ const STEPS_A_FILE: u64 = 1000;
 
 /// A place in the sequence of good records, with a hash of all that came before it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct ImportPosition {
     pub records: u64,
     pub digest: Digest,
 }
 
-pub struct Batch {
+pub struct ImportBatch {
     pub write: Write,
-    pub end: Mark,
+    pub end: ImportPosition,
 }
 
 pub struct Batches {
@@ -35,7 +35,7 @@ pub struct Batches {
     totals: Totals,
     schema: Schema,
     batch_size: usize,
-    mark: Mark,
+    mark: ImportPosition,
     bar: ProgressBar,
 }
 
@@ -56,16 +56,16 @@ impl Batches {
             totals,
             schema,
             batch_size,
-            mark: Mark::default(),
+            mark: ImportPosition::default(),
             bar,
         }
     }
 
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> ImportPosition {
         self.mark
     }
 
-    pub fn next(&mut self) -> Result<Option<Batch>> {
+    pub fn next(&mut self) -> Result<Option<ImportBatch>> {
         let (mut documents, mut bytes) = (BTreeMap::new(), 0);
         while documents.len() < self.batch_size
             && bytes < BATCH_BYTES
@@ -75,7 +75,7 @@ impl Batches {
             documents.insert(document.id.clone(), Change::Upsert(document));
         }
         let write = Write { changes: documents.into_values().collect() };
-        Ok((!write.changes.is_empty()).then_some(Batch { write, end: self.mark }))
+        Ok((!write.changes.is_empty()).then_some(ImportBatch { write, end: self.mark }))
     }
 
     /// Stops early if the files do.
@@ -116,7 +116,7 @@ impl Batches {
     fn advance_past(&mut self, document: &Document, share_of_file: f64) {
         self.totals.accept(&document.id);
         let digest = Digest::of_fields([&self.mark.digest.0[..], &document.digest().0]);
-        self.mark = Mark { records: self.mark.records + 1, digest };
+        self.mark = ImportPosition { records: self.mark.records + 1, digest };
         let step = ((self.files_done as f64 + share_of_file) * STEPS_A_FILE as f64) as u64;
         if step != self.bar.position() {
             self.bar.set_position(step);

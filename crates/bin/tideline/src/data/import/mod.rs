@@ -16,12 +16,12 @@ use tideline_files::{DateOrder, Fields, Options, Source};
 use tideline_model::{Change, DocId, Document, Snapshot, Write};
 use tokio::task::JoinHandle;
 
-use self::batches::{Batch, Batches, Mark};
-use self::progress::Progress;
+use self::batches::{Batches, ImportBatch, ImportPosition};
+use self::progress::ProgressFile;
 use self::totals::Totals;
 use super::Remote;
+use crate::connection::ConnectionArguments;
 use crate::table::print_json;
-use crate::via::Via;
 
 const WRITES_IN_FLIGHT: usize = 4;
 
@@ -86,7 +86,7 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    via: Via,
+    connection: ConnectionArguments,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -96,7 +96,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if arguments.check {
         while batches.next()?.is_some() {}
     } else {
-        let progress = Progress::resume(arguments.progress_path(), &remote, &mut batches).await?;
+        let progress = ProgressFile::resume(arguments.progress_path(), &remote, &mut batches).await?;
         skipped = batches.mark().records;
         let mut import = Import { remote, progress, in_flight: VecDeque::new() };
         import.send_all(&mut batches).await.inspect_err(|_| import.progress.explain())?;
@@ -200,14 +200,14 @@ async fn embed_missing(remote: &Remote, write: &mut Write) -> tideline_client::R
 
 struct Import {
     remote: Arc<Remote>,
-    progress: Progress,
+    progress: ProgressFile,
     /// Oldest first.
     in_flight: VecDeque<Sent>,
 }
 
 struct Sent {
     ids: BTreeSet<DocId>,
-    end: Mark,
+    end: ImportPosition,
     outcome: JoinHandle<tideline_client::Result<Snapshot>>,
 }
 
@@ -226,7 +226,7 @@ impl Import {
         outcome
     }
 
-    async fn send(&mut self, Batch { mut write, end }: Batch) -> Result<()> {
+    async fn send(&mut self, ImportBatch { mut write, end }: ImportBatch) -> Result<()> {
         let ids: BTreeSet<DocId> = write.changes.iter().map(|change| change.id().clone()).collect();
         // Writes in flight commit in any order, so two of them must not name the same document.
         while self.in_flight.len() == WRITES_IN_FLIGHT
@@ -242,7 +242,7 @@ impl Import {
                 key = format!("{key}-{}", write.digest());
             }
             let (name, write, key) = (&remote.name, &write, &key);
-            remote.nodes.insist(|node| async move { node.write(name, write, Some(key)).await }).await
+            remote.nodes.with_retries(|node| async move { node.write(name, write, Some(key)).await }).await
         });
         self.in_flight.push_back(Sent { ids, end, outcome });
         Ok(())

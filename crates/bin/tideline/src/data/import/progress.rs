@@ -10,50 +10,55 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tideline_model::{DocId, Snapshot, Write};
 
-use super::batches::{Batches, Mark};
+use super::batches::{Batches, ImportPosition};
 use crate::data::Remote;
 
-pub struct Progress {
+pub struct ProgressFile {
     path: PathBuf,
-    note: Note,
+    note: SavedProgress,
     is_saved: bool,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Note {
+struct SavedProgress {
     /// Part of every key, so that a later import of the same file is not taken for a retry.
     run: u64,
-    done: Mark,
+    done: ImportPosition,
     /// A document, and the highest snapshot so far. Another collection of this name won't have both.
-    witness: Option<(DocId, Snapshot)>,
+    #[serde(rename = "witness")]
+    last_written: Option<(DocId, Snapshot)>,
 }
 
-impl Progress {
+impl ProgressFile {
     /// Moves `batches` past what an earlier run has imported.
     pub async fn resume(path: PathBuf, remote: &Remote, batches: &mut Batches) -> Result<Self> {
         let cant_resume = || format!("can't resume; delete {} to import it all again", path.display());
         let note = match std::fs::read(&path) {
             Err(fault) if fault.kind() == ErrorKind::NotFound => {
-                let note = Note { run: rand::random(), done: Mark::default(), witness: None };
+                let note = SavedProgress {
+                    run: rand::random(),
+                    done: ImportPosition::default(),
+                    last_written: None,
+                };
                 return Ok(Self { path, note, is_saved: false });
             }
-            bytes => serde_json::from_slice::<Note>(&bytes?).with_context(cant_resume)?,
+            bytes => serde_json::from_slice::<SavedProgress>(&bytes?).with_context(cant_resume)?,
         };
         note.check(remote, batches).await.with_context(cant_resume)?;
         Ok(Self { path, note, is_saved: true })
     }
 
     /// The run is on the disk before any key that is made from it leaves this process.
-    pub fn key_of(&mut self, write: &Write, end: Mark) -> Result<String> {
+    pub fn key_of(&mut self, write: &Write, end: ImportPosition) -> Result<String> {
         if !self.is_saved {
             self.save()?;
         }
         Ok(format!("import-{:016x}-{}-{}", self.note.run, write.changes.len(), end.digest))
     }
 
-    pub fn advance(&mut self, done: Mark, id: DocId, snapshot: Snapshot) -> Result<()> {
+    pub fn advance(&mut self, done: ImportPosition, id: DocId, snapshot: Snapshot) -> Result<()> {
         let highest = self.snapshot().map_or(snapshot, |earlier| earlier.max(snapshot));
-        (self.note.done, self.note.witness) = (done, Some((id, highest)));
+        (self.note.done, self.note.last_written) = (done, Some((id, highest)));
         self.save()
     }
 
@@ -72,7 +77,7 @@ impl Progress {
     }
 
     fn snapshot(&self) -> Option<Snapshot> {
-        self.note.witness.as_ref().map(|&(_, snapshot)| snapshot)
+        self.note.last_written.as_ref().map(|&(_, snapshot)| snapshot)
     }
 
     fn save(&mut self) -> Result<()> {
@@ -91,13 +96,13 @@ impl Progress {
     }
 }
 
-impl Note {
+impl SavedProgress {
     async fn check(&self, remote: &Remote, batches: &mut Batches) -> Result<()> {
-        let Some((id, snapshot)) = &self.witness else { return Ok(()) };
+        let Some((id, snapshot)) = &self.last_written else { return Ok(()) };
         let read = |node: tideline_client::Client| async move {
             node.document(&remote.name, id, Some(*snapshot)).await
         };
-        if let Err(failure) = remote.nodes.insist(read).await {
+        if let Err(failure) = remote.nodes.with_retries(read).await {
             bail!("{} doesn't show what the last run wrote: {failure}", remote.name);
         }
         eprintln!("Resuming after record {}", self.done.records);

@@ -11,8 +11,8 @@ use crate::data::Remote;
 /// With `--create` it first makes the collection, or adds attributes to it. Without, a collection that
 /// is missing is an error that says what would be made.
 pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
-    let (name, nodes) = (&arguments.collection, arguments.via.failover()?);
-    let known = match Remote::find(&arguments.via, name).await? {
+    let (name, nodes) = (&arguments.collection, arguments.connection.failover()?);
+    let known = match Remote::find(&arguments.connection, name).await? {
         Some(remote) if !arguments.create => return Ok(remote),
         remote => remote.map(|remote| remote.schema),
     };
@@ -42,14 +42,18 @@ pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
             ..schema
         };
         let settings = &CollectionSettings::new(schema, None, None);
-        nodes.insist(|node: Client| async move { node.create_collection(name, settings).await }).await?;
+        nodes
+            .with_retries(|node: Client| async move { node.create_collection(name, settings).await })
+            .await?;
         eprintln!("Created {name} with {}", described(&proposal));
     } else if !attributes.is_empty() {
         let added = &attributes;
-        nodes.insist(|node: Client| async move { node.add_attributes(name, added.clone()).await }).await?;
+        nodes
+            .with_retries(|node: Client| async move { node.add_attributes(name, added.clone()).await })
+            .await?;
         eprintln!("Added to {name}: {}", described(&Proposal { dimensions: None, attributes }));
     }
-    Remote::open(&arguments.via, name).await
+    Remote::open(&arguments.connection, name).await
 }
 
 /// As the options of `collection create`.

@@ -3,7 +3,7 @@ use std::process::{Command, Output};
 use serde_json::json;
 use tideline_client::{Client, Failure};
 
-use super::{Guarded, SEARCH};
+use super::{SEARCH, SecureCluster};
 use crate::support::{PROGRAM, Serve};
 
 fn stdout(output: Output) -> String {
@@ -13,28 +13,28 @@ fn stdout(output: Output) -> String {
 
 #[tokio::test]
 async fn keys_are_made_listed_and_revoked_from_the_command_line() {
-    let guarded = Guarded::start(1).await;
+    let secure = SecureCluster::start(1).await;
     let run = |key: &str, arguments: &str| {
         let mut command = Command::new(PROGRAM);
-        command.env("TIDELINE_URL", &guarded.cluster.nodes()[0].url).env("TIDELINE_KEY", key);
-        command.env("TIDELINE_CA", guarded.folder.path().join("authority.pem"));
+        command.env("TIDELINE_URL", &secure.cluster.nodes()[0].url).env("TIDELINE_KEY", key);
+        command.env("TIDELINE_CA", secure.folder.path().join("authority.pem"));
         command.args(arguments.split(' ')).output().unwrap()
     };
     let create = r#"key create ada --role read --collections cases,x --filter {"eq":{"matter":"m2"}}"#;
-    let key = stdout(run(&guarded.root, create));
-    assert_eq!(guarded.ok(&key, SEARCH, json!({})).await["hits"][0]["id"], "b");
-    assert!(stdout(run(&guarded.root, "key list")).contains(r#""name":"ada""#));
+    let key = stdout(run(&secure.root, create));
+    assert_eq!(secure.ok(&key, SEARCH, json!({})).await["hits"][0]["id"], "b");
+    assert!(stdout(run(&secure.root, "key list")).contains(r#""name":"ada""#));
     assert!(!run(&key, "cluster status").status.success());
     assert!(!stdout(run(&key, "cluster status --help")).contains(&key));
-    stdout(run(&guarded.monitor, "cluster status"));
-    stdout(run(&guarded.root, "key revoke ada"));
-    assert_eq!(stdout(run(&guarded.root, "key list")), "");
+    stdout(run(&secure.monitor, "cluster status"));
+    stdout(run(&secure.root, "key revoke ada"));
+    assert_eq!(stdout(run(&secure.root, "key list")), "");
 }
 
 #[tokio::test]
 async fn the_https_port_speaks_nothing_else_and_is_not_trusted_unasked() {
-    let guarded = Guarded::start(1).await;
-    let url = &guarded.cluster.nodes()[0].url;
+    let secure = SecureCluster::start(1).await;
+    let url = &secure.cluster.nodes()[0].url;
     assert!(matches!(Client::new(url).unwrap().ready().await, Err(Failure::NotSent(_))));
     assert!(Client::new(&url.replace("https:", "http:")).unwrap().ready().await.is_err());
 }
@@ -64,7 +64,7 @@ async fn a_node_that_is_started_without_its_root_key_stays_closed() {
         [(vec![], 200), (vec!["--root-key-hash", &root.hash().to_string()], 401), (vec![], 401)]
     {
         let serve = Serve::spawn(folder.path(), &flags);
-        crate::support::insist(|| serve.client.ready()).await.unwrap();
+        crate::support::with_retries(|| serve.client.ready()).await.unwrap();
         let made = serve.client.clone().with_key(root.clone()).create_key("k", &settings).await;
         assert_eq!(made.is_ok(), !flags.is_empty());
         assert_eq!(serve.send("GET /v1/collections", "").await.status, status);

@@ -1,5 +1,6 @@
 //! Keys, walls, the audit log and TLS, on clusters that were founded with them.
 
+mod access_filter;
 mod audit;
 mod commands;
 mod http2;
@@ -11,7 +12,6 @@ mod revocation;
 mod scopes;
 mod table;
 mod users;
-mod wall;
 
 use std::fs;
 use std::path::Path;
@@ -23,7 +23,7 @@ use tideline_launcher::{LocalCluster, Security};
 use crate::support::{PROGRAM, Raw, eventually};
 
 /// Its collections `cases` and `other` each hold `a` in matter m1 and `b` in matter m2.
-struct Guarded {
+struct SecureCluster {
     cluster: LocalCluster,
     folder: TempDir,
     http: reqwest::Client,
@@ -31,7 +31,7 @@ struct Guarded {
     monitor: String,
 }
 
-impl Guarded {
+impl SecureCluster {
     async fn start(nodes: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let cluster =
@@ -40,14 +40,14 @@ impl Guarded {
         let read = |name| fs::read_to_string(folder.path().join(name)).unwrap().trim().to_owned();
         let authority = reqwest::Certificate::from_pem(read("authority.pem").as_bytes()).unwrap();
         let http = reqwest::Client::builder().no_proxy().add_root_certificate(authority).build().unwrap();
-        let guarded = Self { root: read("root.key"), monitor: read("monitor.key"), cluster, folder, http };
+        let secure = Self { root: read("root.key"), monitor: read("monitor.key"), cluster, folder, http };
         for name in ["cases", "other"] {
-            let (root, path) = (&guarded.root, format!("/v1/collections/{name}"));
-            guarded.ok(root, &format!("PUT {path}"), json!({"attributes": {"matter": "keyword"}})).await;
+            let (root, path) = (&secure.root, format!("/v1/collections/{name}"));
+            secure.ok(root, &format!("PUT {path}"), json!({"attributes": {"matter": "keyword"}})).await;
             let write = json!({"upsert": [document("a", "m1"), document("b", "m2")]});
-            guarded.ok(root, &format!("POST {path}/write"), write).await;
+            secure.ok(root, &format!("POST {path}/write"), write).await;
         }
-        guarded
+        secure
     }
 
     /// `request` is a method and a path. An empty `key` sends none.

@@ -16,10 +16,10 @@ use tideline_transport::tls::{Authority, Credentials};
 use tideline_transport::{Handler, Network, Service, TlsNetwork, decode, encode};
 use tokio::sync::mpsc;
 
-use super::{Guarded, SEARCH};
+use super::{SEARCH, SecureCluster};
 use crate::support::eventually;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Passes on the number of each attempt that a reply comes for.
 struct Listener(mpsc::UnboundedSender<u32>);
@@ -41,7 +41,7 @@ impl Handler for Listener {
 
 /// Says that it is n3 to n1, with a frame that n1 would answer and a call to each service.
 /// Returns how many of the calls were answered.
-async fn knock(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
+async fn impersonate_n3(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
     network.introduce(n1.node.id, &n1.node.peer_address);
     network
         .send(n1.node.id, encode(&Frame::Order(AttemptId { number, ..AttemptId::default() }, Order::Probe)));
@@ -53,16 +53,16 @@ async fn knock(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
     ];
     let mut answered = 0;
     for (service, request) in calls {
-        answered += usize::from(network.call(n1.node.id, service, request, PATIENCE).await.is_ok());
+        answered += usize::from(network.call(n1.node.id, service, request, TIMEOUT).await.is_ok());
     }
     answered
 }
 
 #[tokio::test]
 async fn a_process_without_the_clusters_certificate_is_heard_by_no_node() {
-    let mut guarded = Guarded::start(3).await;
-    guarded.cluster.kill(2);
-    let path = |name: &str| guarded.folder.path().join(name);
+    let mut secure = SecureCluster::start(3).await;
+    secure.cluster.kill(2);
+    let path = |name: &str| secure.folder.path().join(name);
     let [n1, n3] = ["n1/node.toml", "n3/node.toml"].map(|name| NodeFile::load(&path(name)).unwrap());
     let (sender, mut replies) = mpsc::unbounded_channel();
     let start = async |address: &str, credentials| {
@@ -81,16 +81,16 @@ async fn a_process_without_the_clusters_certificate_is_heard_by_no_node() {
         with(read("n3/https.pem"), read("n3/https.key")),
         with(read("n2/node.pem"), read("n2/node.key")),
     ] {
-        assert_eq!(knock(&*start("127.0.0.1:0", credentials).await, &n1, 666).await, 0);
+        assert_eq!(impersonate_n3(&*start("127.0.0.1:0", credentials).await, &n1, 666).await, 0);
     }
 
     let replies = tokio::sync::Mutex::new(&mut replies);
     let heard = || async {
-        assert_eq!(knock(&genuine, &n1, 1).await, 3);
+        assert_eq!(impersonate_n3(&genuine, &n1, 1).await, 3);
         replies.lock().await.try_recv().ok()
     };
     assert_eq!(eventually("a reply to the genuine frame", heard).await, 1);
-    guarded.ok(&guarded.root, SEARCH, json!({})).await;
+    secure.ok(&secure.root, SEARCH, json!({})).await;
     let mut replies = replies.lock().await;
     assert!(std::iter::from_fn(|| replies.try_recv().ok()).all(|number| number != 666));
 }

@@ -2,18 +2,18 @@
 
 use serde_json::{Value, json};
 
-use super::Guarded;
+use super::SecureCluster;
 
 const EXPLAIN: &str = "POST /v1/collections/mail/explain";
 const TERMS: &str = "POST /v1/collections/mail/terms";
 
 /// The families f and g each have a member in m1 and one in m2.
-async fn start() -> Guarded {
-    let guarded = Guarded::start(3).await;
+async fn start() -> SecureCluster {
+    let secure = SecureCluster::start(3).await;
     let attributes = json!({"matter": "keyword", "family": "keyword"});
-    guarded
+    secure
         .ok(
-            &guarded.root,
+            &secure.root,
             "PUT /v1/collections/mail",
             json!({"attributes": attributes, "cluster_by": "matter"}),
         )
@@ -27,68 +27,67 @@ async fn start() -> Guarded {
     let upsert = documents.map(|(id, text, matter, family)| {
         json!({"id": id, "text": text, "attributes": {"matter": matter, "family": family}})
     });
-    guarded.ok(&guarded.root, "POST /v1/collections/mail/write", json!({"upsert": upsert})).await;
-    guarded
+    secure.ok(&secure.root, "POST /v1/collections/mail/write", json!({"upsert": upsert})).await;
+    secure
 }
 
-async fn rerun(guarded: &Guarded, key: &str, answer: &Value) -> (u16, Value) {
-    let raw = guarded.send(key, "POST /v1/rerun", json!({"receipt": answer["receipt"]})).await;
+async fn rerun(secure: &SecureCluster, key: &str, answer: &Value) -> (u16, Value) {
+    let raw = secure.send(key, "POST /v1/rerun", json!({"receipt": answer["receipt"]})).await;
     (raw.status, raw.body)
 }
 
 #[tokio::test]
 async fn no_token_relative_or_value_beyond_the_key_shows() {
-    let guarded = start().await;
-    let scoped = guarded.key("scoped", json!({"role": "read", "scopes": ["m1"]})).await;
-    for (key, scope) in [(guarded.key_for("m1").await, json!(null)), (scoped.clone(), json!("m1"))] {
-        let explained = guarded.ok(&key, EXPLAIN, json!({"match": "bid*", "scope": scope})).await;
+    let secure = start().await;
+    let scoped = secure.key("scoped", json!({"role": "read", "scopes": ["m1"]})).await;
+    for (key, scope) in [(secure.key_for("m1").await, json!(null)), (scoped.clone(), json!("m1"))] {
+        let explained = secure.ok(&key, EXPLAIN, json!({"match": "bid*", "scope": scope})).await;
         assert_eq!(explained["expansions"], json!({"bid*": [{"token": "bid", "count": 1}]}));
 
         let asked =
             json!({"terms": ["bid*"], "families": "family", "split": {"by": "matter"}, "scope": scope});
-        let report = guarded.ok(&key, TERMS, asked).await;
+        let report = secure.ok(&key, TERMS, asked).await;
         let one = json!({"hits": 1, "hits_with_families": 1, "unique_hits": 1});
         assert_eq!(report["split"], json!([{"value": "m1", "documents": 2, "terms": [one], "total": one}]));
 
         let related = json!({"related": {"by": "family", "to": {"match": "bidder"}}});
-        let none =
-            guarded.ok(&key, TERMS, json!({"terms": ["bid"], "filter": related, "scope": scope})).await;
+        let none = secure.ok(&key, TERMS, json!({"terms": ["bid"], "filter": related, "scope": scope})).await;
         assert_eq!(none["documents"], 0);
         for answer in [explained, report, none] {
-            assert_eq!(rerun(&guarded, &key, &answer).await, (200, answer));
+            assert_eq!(rerun(&secure, &key, &answer).await, (200, answer));
         }
 
         // The second has the key's filter where it doesn't keep relatives out.
         let filtered = json!({"terms": ["bid"], "families": "family", "filter": {"eq": {"matter": "m1"}}});
         for (route, asked) in [(EXPLAIN, json!({"match": "bid*"})), (TERMS, filtered)] {
-            let whole = guarded.ok(&guarded.root, route, asked).await;
-            assert_eq!(rerun(&guarded, &key, &whole).await.0, 403);
+            let whole = secure.ok(&secure.root, route, asked).await;
+            assert_eq!(rerun(&secure, &key, &whole).await.0, 403);
         }
     }
-    assert_eq!(guarded.send(&scoped, EXPLAIN, json!({"match": "bid*"})).await.status, 403);
-    assert_eq!(guarded.send(&scoped, TERMS, json!({"terms": ["bid"], "scope": "m2"})).await.status, 403);
+    assert_eq!(secure.send(&scoped, EXPLAIN, json!({"match": "bid*"})).await.status, 403);
+    assert_eq!(secure.send(&scoped, TERMS, json!({"terms": ["bid"], "scope": "m2"})).await.status, 403);
 }
 
 #[tokio::test]
 async fn a_report_reruns_after_the_purge_of_a_document_that_it_did_not_count() {
-    let guarded = start().await;
-    let key = guarded.key_for("m1").await;
-    let explained = guarded.ok(&key, EXPLAIN, json!({"match": "bid*"})).await;
-    let report = guarded.ok(&key, TERMS, json!({"terms": ["bid"], "families": "family"})).await;
+    let secure = start().await;
+    let key = secure.key_for("m1").await;
+    let explained = secure.ok(&key, EXPLAIN, json!({"match": "bid*"})).await;
+    let report = secure.ok(&key, TERMS, json!({"terms": ["bid"], "families": "family"})).await;
     for (id, status) in [("b", 200), ("a", 410)] {
-        guarded.ok(&guarded.root, "POST /v1/collections/mail/purge", json!({"ids": [id]})).await;
+        secure.ok(&secure.root, "POST /v1/collections/mail/purge", json!({"ids": [id]})).await;
         for answer in [&explained, &report] {
-            assert_eq!(rerun(&guarded, &key, answer).await.0, status);
+            assert_eq!(rerun(&secure, &key, answer).await.0, status);
         }
     }
 }
 
 #[tokio::test]
 async fn explain_refuses_a_purged_snapshot_even_if_it_has_nothing_to_count() {
-    let guarded = start().await;
-    let explained = guarded.ok(&guarded.root, EXPLAIN, json!({"match": "bid"})).await;
-    guarded.ok(&guarded.root, "POST /v1/collections/mail/purge", json!({"ids": ["a"]})).await;
+    let secure = start().await;
+    let explained = secure.ok(&secure.root, EXPLAIN, json!({"match": "bid"})).await;
+    secure.ok(&secure.root, "POST /v1/collections/mail/purge", json!({"ids": ["a"]})).await;
     let again = json!({"match": "bid", "snapshot": explained["snapshot"]});
-    assert_eq!(guarded.send(&guarded.root, EXPLAIN, again).await.status, 410);
-    assert_eq!(rerun(&guarded, &guarded.root, &explained).await.0, 200);
+    assert_eq!(secure.send(&secure.root, EXPLAIN, again).await.status, 410);
+    assert_eq!(rerun(&secure, &secure.root, &explained).await.0, 200);
 }

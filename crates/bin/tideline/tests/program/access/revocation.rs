@@ -5,38 +5,38 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{Guarded, SEARCH, WRITE};
-use crate::support::{Serve, insist};
+use super::{SEARCH, SecureCluster, WRITE};
+use crate::support::{Serve, with_retries};
 
 #[tokio::test]
 async fn a_key_works_everywhere_once_made_and_nowhere_once_revoked() {
-    let guarded = Guarded::start(4).await;
+    let secure = SecureCluster::start(4).await;
     for round in 0..8 {
-        let key = guarded.key(&format!("k{round}"), json!({"role": "read"})).await;
+        let key = secure.key(&format!("k{round}"), json!({"role": "read"})).await;
         let body = json!({});
         let everywhere =
-            async || join_all((0..4).map(|node| guarded.send_to(node, &key, SEARCH, &body))).await;
+            async || join_all((0..4).map(|node| secure.send_to(node, &key, SEARCH, &body))).await;
         assert!(everywhere().await.iter().all(|raw| raw.status != 401));
         // Asleep, it can't have heard of the revocation when the search reaches it.
-        guarded.cluster.pause(3);
-        guarded.ok(&guarded.root, &format!("DELETE /v1/keys/k{round}"), json!({})).await;
+        secure.cluster.pause(3);
+        secure.ok(&secure.root, &format!("DELETE /v1/keys/k{round}"), json!({})).await;
         let wake = async {
             tokio::time::sleep(Duration::from_millis(20)).await;
-            guarded.cluster.resume(3);
+            secure.cluster.resume(3);
         };
         let (answers, ()) = tokio::join!(everywhere(), wake);
         assert!(answers.iter().all(|raw| [401, 503].contains(&raw.status)));
     }
-    let again = guarded.send(&guarded.root, "PUT /v1/keys/k0", json!({"role": "read"})).await;
+    let again = secure.send(&secure.root, "PUT /v1/keys/k0", json!({"role": "read"})).await;
     assert_eq!(again.status, 409, "a name is used once");
 }
 
 #[tokio::test]
 async fn a_node_that_is_cut_off_honours_only_the_keys_in_its_configuration() {
-    let guarded = Guarded::start(3).await;
-    let key = guarded.key("k", json!({"role": "admin"})).await;
-    guarded.cluster.pause(1);
-    guarded.cluster.pause(2);
+    let secure = SecureCluster::start(3).await;
+    let key = secure.key("k", json!({"role": "admin"})).await;
+    secure.cluster.pause(1);
+    secure.cluster.pause(2);
 
     let requests = [
         SEARCH,
@@ -48,12 +48,12 @@ async fn a_node_that_is_cut_off_honours_only_the_keys_in_its_configuration() {
     ];
     let body = json!({});
     for (raw, request) in
-        join_all(requests.map(|it| guarded.send_to(0, &key, it, &body))).await.iter().zip(requests)
+        join_all(requests.map(|it| secure.send_to(0, &key, it, &body))).await.iter().zip(requests)
     {
         assert_eq!(raw.body["error"]["code"], "no_quorum", "{request}");
     }
-    guarded.ok(&guarded.root, "GET /v1/cluster", json!({})).await;
-    guarded.ok(&guarded.monitor, "GET /metrics", json!({})).await;
+    secure.ok(&secure.root, "GET /v1/cluster", json!({})).await;
+    secure.ok(&secure.monitor, "GET /metrics", json!({})).await;
 }
 
 #[tokio::test]
@@ -61,7 +61,7 @@ async fn a_request_that_was_held_open_does_not_outlast_its_key() {
     let (folder, root) = (tempfile::tempdir().unwrap(), tideline_client::Secret::generate());
     let serve = Serve::spawn(folder.path(), &["--root-key-hash", &root.hash().to_string()]);
     let (client, body) = (serve.client.clone().with_key(root), r#"{"role": "admin"}"#);
-    insist(|| client.ready()).await.unwrap();
+    with_retries(|| client.ready()).await.unwrap();
     let key = client.create_key("leaver", &serde_json::from_str(body).unwrap()).await.unwrap();
 
     let mut connection = TcpStream::connect(serve.url.trim_start_matches("http://")).await.unwrap();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 
-use super::Guarded;
+use super::SecureCluster;
 
 /// The table's columns. The `cases` keys are for that collection alone, and the `m1` keys for that
 /// matter alone.
@@ -57,7 +57,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/write"),
     ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/patch"),
     ("111 yy yyy yyy yy y y", "DELETE /v1/searches/{request_id}"),
-    // Whose receipts a key may rerun is tested in `wall`.
+    // Whose receipts a key may rerun is tested in `access_filter`.
     ("111 yy yyy yyy yy y y", "POST /v1/rerun"),
     ("111 yy yyy yyy yy y y", "GET /v1/signers"),
     ("111 3y 33y 333 33 3 3", "POST /v1/signers/rotate"),
@@ -73,20 +73,20 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 33y 33 3 3", "DELETE /v1/collections/{name}"),
 ];
 
-async fn secret_of(guarded: &Guarded, key: &str) -> String {
+async fn secret_of(secure: &SecureCluster, key: &str) -> String {
     let (role, scope) = key.split_once('-').unwrap_or((key, ""));
     let settings = match (role, scope) {
         ("none", _) => return String::new(),
         ("unknown", _) => return tideline_client::Secret::generate().expose().to_owned(),
-        ("monitor", _) => return guarded.monitor.clone(),
-        ("root", _) => return guarded.root.clone(),
+        ("monitor", _) => return secure.monitor.clone(),
+        ("root", _) => return secure.root.clone(),
         ("revoked", _) => json!({"role": "admin"}),
         (_, "") => json!({"role": role}),
         (_, "m1") => json!({"role": role, "filter": {"eq": {"matter": "m1"}}}),
         (_, "unfit") => json!({"role": role, "filter": {"not": {"eq": {"mater": "m2"}}}}),
         (_, collection) => json!({"role": role, "collections": [collection]}),
     };
-    guarded.key(key, settings).await
+    secure.key(key, settings).await
 }
 
 fn routes_in(description: &Value) -> BTreeSet<String> {
@@ -99,22 +99,22 @@ fn routes_in(description: &Value) -> BTreeSet<String> {
 
 #[tokio::test]
 async fn every_route_answers_every_kind_of_key_as_the_table_says() {
-    let guarded = Guarded::start(3).await;
-    let routes = routes_in(&guarded.ok("", "GET /openapi.json", json!({})).await);
+    let secure = SecureCluster::start(3).await;
+    let routes = routes_in(&secure.ok("", "GET /openapi.json", json!({})).await);
     let rows: BTreeSet<String> = TABLE.iter().map(|(_, route)| route.to_string()).collect();
     assert_eq!(routes.symmetric_difference(&rows).collect::<Vec<_>>(), [""; 0], "each route needs a row");
 
     let mut secrets = Vec::new();
     for key in KEYS {
-        secrets.push(secret_of(&guarded, key).await);
+        secrets.push(secret_of(&secure, key).await);
     }
-    guarded.ok(&guarded.root, "DELETE /v1/keys/revoked", json!({})).await;
+    secure.ok(&secure.root, "DELETE /v1/keys/revoked", json!({})).await;
 
     for (expected, route) in TABLE {
         let request = route.replace("{name}", "cases").replace("{id}", "a").replace(['{', '}'], "");
         let mut found = String::new();
         for secret in &secrets {
-            found.push(match guarded.send(secret, &request, json!({})).await.status {
+            found.push(match secure.send(secret, &request, json!({})).await.status {
                 401 => '1',
                 403 => '3',
                 _ => 'y',
@@ -126,21 +126,21 @@ async fn every_route_answers_every_kind_of_key_as_the_table_says() {
 
 #[tokio::test]
 async fn another_spelling_of_a_route_is_no_way_round() {
-    let guarded = Guarded::start(1).await;
-    let key = guarded.key("k", json!({"role": "admin", "collections": ["cases"]})).await;
+    let secure = SecureCluster::start(1).await;
+    let key = secure.key("k", json!({"role": "admin", "collections": ["cases"]})).await;
     for request in [
         "HEAD /v1/collections/other",
         "GET /v1/collections/%6fther",
         "GET /v1/collections/cases%2F..%2Fother",
         "GET /v1/collections/%ff",
     ] {
-        assert_eq!(guarded.send(&key, request, json!({})).await.status, 403, "{request}");
+        assert_eq!(secure.send(&key, request, json!({})).await.status, 403, "{request}");
     }
-    let beyond = |name| guarded.send(&key, name, json!({}));
+    let beyond = |name| secure.send(&key, name, json!({}));
     assert_eq!(
         beyond("GET /v1/collections/other").await.body,
         beyond("GET /v1/collections/absent").await.body
     );
-    let listed = guarded.ok(&key, "GET /v1/collections", json!({})).await;
+    let listed = secure.ok(&key, "GET /v1/collections", json!({})).await;
     assert_eq!(listed["collections"].as_array().unwrap().len(), 1);
 }

@@ -12,7 +12,7 @@ use tideline_launcher::LocalCluster;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tideline");
 /// Far beyond what anything takes, so that only a hang reaches it.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The cluster comes last, so that `let (_folder, cluster)` drops it first.
@@ -28,20 +28,20 @@ pub async fn eventually<T, F: Future<Output = Option<T>>>(what: &str, mut probe:
         if let Some(value) = probe().await {
             return value;
         }
-        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+        assert!(began.elapsed() < TIMEOUT, "gave up waiting for {what}");
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
 /// Repeats a request for as long as its failure is retryable.
-pub async fn insist<T, F: Future<Output = Result<T, Failure>>>(
+pub async fn with_retries<T, F: Future<Output = Result<T, Failure>>>(
     mut send: impl FnMut() -> F,
 ) -> Result<T, Failure> {
     let began = Instant::now();
     loop {
         match send().await {
             Err(failure) if failure.is_retryable() => {
-                assert!(began.elapsed() < PATIENCE, "still {failure:?}")
+                assert!(began.elapsed() < TIMEOUT, "still {failure:?}")
             }
             outcome => return outcome,
         }

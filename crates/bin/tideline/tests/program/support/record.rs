@@ -9,7 +9,7 @@ use tideline_model::{
 };
 use tideline_reference::History;
 
-use super::insist;
+use super::with_retries;
 
 /// One collection's acknowledged writes, to hold answers against.
 pub struct Record {
@@ -23,7 +23,7 @@ pub struct Record {
 impl Record {
     pub async fn create(client: &Client, name: &str, schema: &Schema, shards: u32, replicas: u32) -> Self {
         let settings = CollectionSettings::new(schema.clone(), Some(shards), Some(replicas));
-        let created = insist(|| client.create_collection(name, &settings)).await.unwrap().snapshot;
+        let created = with_retries(|| client.create_collection(name, &settings)).await.unwrap().snapshot;
         Self {
             name: name.to_owned(),
             schema: schema.clone(),
@@ -44,7 +44,7 @@ impl Record {
 
     pub async fn write(&mut self, client: &Client, write: &Write) {
         let key = self.next_key();
-        self.acknowledge(insist(|| client.write(&self.name, write, Some(&key))).await.unwrap(), write);
+        self.acknowledge(with_retries(|| client.write(&self.name, write, Some(&key))).await.unwrap(), write);
     }
 
     /// A write whose patches are all of documents that exist.
@@ -63,9 +63,9 @@ impl Record {
         request.idempotency_key = Some(self.next_key());
         let listing = Search { filter: Some(filter), ..Search::top(Search::MAX_K, Ranking::Listing) };
         let chosen = self.history.search(&listing, at.unwrap_or(self.latest())).hits;
-        let reply = insist(|| client.patch(&self.name, &request)).await.unwrap();
+        let reply = with_retries(|| client.patch(&self.name, &request)).await.unwrap();
         assert_eq!(reply.count, chosen.len() as u64, "{request:?}");
-        assert_eq!(insist(|| client.patch(&self.name, &request)).await.unwrap(), reply);
+        assert_eq!(with_retries(|| client.patch(&self.name, &request)).await.unwrap(), reply);
         let patches = chosen.into_iter().map(|key| Change::Patch(Patch::new(key.id, edit.clone())));
         self.acknowledge(reply.snapshot, &Write { changes: patches.collect() });
     }
@@ -76,7 +76,7 @@ impl Record {
 
     fn acknowledge(&mut self, number: Snapshot, write: &Write) {
         assert!(number > self.latest(), "write numbers rise");
-        self.history.apply(number, &self.schema.admit_write(write.clone()).unwrap());
+        self.history.apply(number, &self.schema.validate_write(write.clone()).unwrap());
         self.snapshots.push(number);
     }
 
@@ -91,7 +91,7 @@ impl Record {
     pub fn check(&self, search: &Search, answer: &Answer, owed: Snapshot) {
         let fits = search.snapshot.map_or(answer.snapshot >= owed, |asked| answer.snapshot == asked);
         assert!(fits, "got snapshot {} after write {owed}, for {search:?}", answer.snapshot);
-        let search = self.schema.admit_search(search.clone()).unwrap();
+        let search = self.schema.validate_search(search.clone()).unwrap();
         let expected = self.history.search(&search, answer.snapshot);
         let keys: Vec<_> = answer.hits.iter().map(|hit| hit.key.clone()).collect();
         assert_eq!(keys, expected.hits, "{} at {}: {search:?}", self.name, answer.snapshot);
@@ -109,7 +109,7 @@ impl Record {
 
 async fn ask(client: &Client, collection: &str, search: &Search) -> Result<Answer, Failure> {
     let options = SearchOptions::default();
-    insist(|| client.search(collection, search, &options)).await
+    with_retries(|| client.search(collection, search, &options)).await
 }
 
 fn check_content(hit: &Hit, stored: &Document, search: &Search) {

@@ -8,7 +8,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tideline_client::Client;
 
-use super::{PROGRAM, insist};
+use super::{PROGRAM, with_retries};
 
 /// A `tideline serve` process. Dropping it is SIGKILL.
 pub struct Serve {
@@ -27,10 +27,10 @@ pub struct Raw {
 
 impl Serve {
     /// The process comes last, so that `let (_folder, serve)` drops it first.
-    pub async fn read_index() -> (TempDir, Self) {
+    pub async fn in_new_folder() -> (TempDir, Self) {
         let folder = tempfile::tempdir().unwrap();
         let serve = Self::spawn(folder.path(), &[]);
-        insist(|| serve.client.ready()).await.unwrap();
+        with_retries(|| serve.client.ready()).await.unwrap();
         (folder, serve)
     }
 

@@ -1,0 +1,72 @@
+//! Reruns, purges, holds, and the calls that backups and restores are made of.
+
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use tideline_api::{
+    BeginRestore, CollectionBody, HistoryBody, PurgePreview, PurgeRequest, Receipt, RerunRequest,
+    RerunResponse, RestoreRequest, Seal, SearchResponse, SignerList, WriteResponse,
+};
+use tideline_model::{DocId, Snapshot};
+
+use crate::{Client, Result, perform, read};
+
+impl Client {
+    /// Reruns a search. The node may take as long as this client will wait.
+    pub async fn rerun(&self, receipt: &Receipt) -> Result<SearchResponse> {
+        self.rerun_as(receipt).await
+    }
+
+    /// Reruns a search or a report.
+    pub async fn rerun_any(&self, receipt: &Receipt) -> Result<RerunResponse> {
+        self.rerun_as(receipt).await
+    }
+
+    async fn rerun_as<T: DeserializeOwned>(&self, receipt: &Receipt) -> Result<T> {
+        let body =
+            RerunRequest { receipt: receipt.clone(), timeout_ms: self.timeout.as_millis().try_into().ok() };
+        read(self.request(Method::POST, &["v1", "rerun"]).json(&body)).await
+    }
+
+    pub async fn signers(&self) -> Result<SignerList> {
+        read(self.request(Method::GET, &["v1", "signers"])).await
+    }
+
+    pub async fn rotate_signers(&self) -> Result<()> {
+        perform(self.request(Method::POST, &["v1", "signers", "rotate"])).await
+    }
+
+    pub async fn purge(&self, collection: &str, ids: &[DocId]) -> Result<Snapshot> {
+        let request = self.request(Method::POST, &["v1", "collections", collection, "purge"]);
+        Ok(read::<WriteResponse>(request.json(&PurgeRequest { ids: ids.to_vec() })).await?.snapshot)
+    }
+
+    /// Which snapshots a purge of these documents would make unsearchable.
+    pub async fn preview_purge(&self, collection: &str, ids: &[DocId]) -> Result<PurgePreview> {
+        let request = self.request(Method::POST, &["v1", "collections", collection, "purge", "preview"]);
+        read(request.json(&PurgeRequest { ids: ids.to_vec() })).await
+    }
+
+    /// Places or releases a legal hold.
+    pub async fn set_hold(&self, collection: &str, label: &str, held: bool) -> Result<()> {
+        let method = if held { Method::PUT } else { Method::DELETE };
+        perform(self.request(method, &["v1", "collections", collection, "holds", label])).await
+    }
+
+    pub async fn seal(&self, collection: &str) -> Result<Seal> {
+        read(self.request(Method::GET, &["v1", "collections", collection, "seal"])).await
+    }
+
+    pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryBody> {
+        let request = self.request(Method::GET, &["v1", "collections", collection, "history"]);
+        read(request.query(&[("after", after), ("through", through)])).await
+    }
+
+    pub async fn begin_restore(&self, body: &BeginRestore) -> Result<CollectionBody> {
+        read(self.request(Method::PUT, &["v1", "collections", &body.seal.collection, "restore"]).json(body))
+            .await
+    }
+
+    pub async fn restore(&self, collection: &str, body: &RestoreRequest) -> Result<()> {
+        perform(self.request(Method::POST, &["v1", "collections", collection, "restore"]).json(body)).await
+    }
+}

@@ -1,0 +1,185 @@
+//! Who sent a request, and what they may do.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, header};
+use tideline_api::{Secret, USER_HEADER};
+use tideline_model::{AccessFilter, AccessRole, Error, ErrorCode, Grant, Result};
+use tideline_scheduler::Account;
+use tideline_state::{ApiKey, ClusterState};
+
+use super::permissions::Permission;
+use crate::App;
+
+const MAX_USER_BYTES: usize = 256;
+
+static EVERYTHING: Grant = Grant::EVERYTHING;
+static NO_COLLECTION: Grant = Grant {
+    role: AccessRole::Read,
+    collections: Some(BTreeSet::new()),
+    access_filter: None,
+    scopes: None,
+    weight: None,
+};
+
+#[derive(Clone)]
+pub enum Caller {
+    /// On a node that needs no key.
+    Anyone,
+    /// These two are in the node's configuration, so they work without a quorum.
+    Root,
+    Monitor,
+    Key(Arc<ApiKey>),
+}
+
+impl Caller {
+    pub const RESERVED_NAMES: [&str; 2] = ["root", "monitor"];
+
+    /// By this node's cluster state, which may not know yet that the key is revoked: see [`Self::confirm`].
+    pub(super) async fn identify(app: &App, headers: &HeaderMap) -> Result<Self> {
+        let cluster_state = app.node.log.cluster_state();
+        if app.root_key_hash.is_none() && !cluster_state.has_had_api_keys() {
+            return Ok(Self::Anyone);
+        }
+        // Only hashes are compared, so the time that it takes says nothing about a secret.
+        let hash = bearer(headers).ok_or_else(key_needed)?.hash();
+        if app.root_key_hash == Some(hash) {
+            return Ok(Self::Root);
+        }
+        if app.monitor_key_hash == Some(hash) {
+            return Ok(Self::Monitor);
+        }
+        let cluster_state = if cluster_state.api_key(hash).is_some() {
+            cluster_state
+        } else {
+            app.node.log.read_index().await?
+        };
+        cluster_state.api_key(hash).cloned().map(Self::Key).ok_or_else(key_invalid)
+    }
+
+    /// Fails if the key was revoked before this call, or if this node can't find out.
+    ///
+    /// A handler that changes something calls it again once the body is in, or the holder of a
+    /// key could keep a request open to use after the revocation.
+    pub async fn confirm(&self, app: &App) -> Result<()> {
+        if let Self::Key(_) = self {
+            app.node.log.read_index().await?;
+        }
+        self.is_valid_in(&app.node.log.cluster_state())
+    }
+
+    pub fn is_valid_in(&self, cluster_state: &ClusterState) -> Result<()> {
+        match self {
+            Self::Anyone if cluster_state.has_had_api_keys() => Err(key_needed()),
+            Self::Key(key) if cluster_state.api_key(key.hash).is_none() => Err(key_invalid()),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn meets(
+        &self,
+        permission: Permission,
+        collection: &str,
+        cluster_state: &ClusterState,
+    ) -> Result<()> {
+        let grant = self.grant();
+        let (is_met, needed) = match permission {
+            Permission::Nothing | Permission::AnyKey => return Ok(()),
+            Permission::Collection(role) => return self.may(role, collection, cluster_state),
+            Permission::Overview => (
+                matches!(self, Self::Monitor) || grant.sees_everything(),
+                "the monitor key, or a key for all collections with no filter",
+            ),
+            Permission::ClusterAdmin => (*grant == EVERYTHING, "an admin key for all collections"),
+        };
+        if is_met { Ok(()) } else { Err(Error::new(ErrorCode::Forbidden, format!("this takes {needed}"))) }
+    }
+
+    /// A refusal is the same whether or not a collection beyond the key's exists.
+    pub fn may(&self, role: AccessRole, collection: &str, cluster_state: &ClusterState) -> Result<()> {
+        let grant = self.grant();
+        if !grant.names(collection) {
+            return Err(Error::new(ErrorCode::Forbidden, "this key is not for that collection"));
+        }
+        if grant.role < role {
+            let message = format!("this takes a key with the role {role:?}").to_lowercase();
+            return Err(Error::new(ErrorCode::Forbidden, message));
+        }
+        match cluster_state.collection(collection) {
+            Ok(found) if grant.is_confined() => grant
+                .access_filter_in(&found.schema)?
+                .map_or(Ok(()), |access_filter| access_filter.validate(&found.schema).map(drop)),
+            _ => Ok(()),
+        }
+    }
+
+    /// No two keys ever have the same.
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Self::Anyone => None,
+            Self::Root => Some(Self::RESERVED_NAMES[0]),
+            Self::Monitor => Some(Self::RESERVED_NAMES[1]),
+            Self::Key(key) => Some(&key.name),
+        }
+    }
+
+    /// Who is charged for the request. A key's requests that name no user count as one user's.
+    pub(super) fn account(&self, user: Option<&str>) -> Account {
+        let weight = self.grant().weight.map_or(1, |weight| weight.get().into());
+        Account::new(self.name().unwrap_or_default(), user.unwrap_or_default(), weight)
+    }
+
+    pub fn grant(&self) -> &Grant {
+        match self {
+            Self::Anyone | Self::Root => &EVERYTHING,
+            Self::Monitor => &NO_COLLECTION,
+            Self::Key(key) => &key.grant,
+        }
+    }
+
+    /// What a document of the collection must pass for this caller to fetch or change it.
+    pub fn access_filter_in(
+        &self,
+        collection: &str,
+        cluster_state: &ClusterState,
+    ) -> Result<Option<AccessFilter>> {
+        match self.grant() {
+            grant if grant.is_confined() => {
+                grant.access_filter_in(&cluster_state.collection(collection)?.schema)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The key's filter alone. It confines a search only together with [`Grant::check_scope`].
+    pub fn forced_filter(&self) -> Option<&AccessFilter> {
+        self.grant().access_filter.as_ref()
+    }
+
+    /// A request id, made this caller's own: no key can cancel another's search, or learn of it.
+    pub fn scoped(&self, request_id: &str) -> String {
+        format!("{}/{request_id}", self.name().unwrap_or_default())
+    }
+}
+
+pub(super) fn user_in(headers: &HeaderMap) -> Result<Option<String>> {
+    let Some(value) = headers.get(USER_HEADER).filter(|value| !value.is_empty()) else { return Ok(None) };
+    match str::from_utf8(value.as_bytes()) {
+        Ok(user) if user.len() <= MAX_USER_BYTES => Ok(Some(user.to_owned())),
+        _ => Err(Error::invalid(format!("{USER_HEADER}: expected at most {MAX_USER_BYTES} bytes of UTF-8"))),
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<Secret> {
+    let (scheme, secret) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    secret.parse().ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))
+}
+
+fn key_needed() -> Error {
+    Error::new(ErrorCode::Unauthorized, "send an API key, as `Authorization: Bearer KEY`")
+}
+
+fn key_invalid() -> Error {
+    Error::new(ErrorCode::Unauthorized, "this API key is unknown or revoked")
+}

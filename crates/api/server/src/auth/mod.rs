@@ -1,0 +1,160 @@
+//! The gate before every route: who is asking, whether they may, and the record that they did.
+//!
+//! A revoked key must fail on every node at once, so it is checked against a fresh cluster state. A search
+//! takes one of those for its snapshot anyway. So it alone is let in on the word of the local
+//! cluster state, and checked again on its way out, when that cluster state is as new as the search's own read.
+
+mod caller;
+mod permissions;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::RequestExt;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::http::Method;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use tideline_model::{Error, Result};
+use tideline_scheduler::{Phase, RequestContext, timed};
+
+pub use caller::Caller;
+use caller::user_in;
+use permissions::{Permission, is_search, required_permission};
+
+use crate::App;
+use crate::audit::{AuditEntry, AuditStage};
+use crate::body::discard;
+use crate::listener::Streams;
+use crate::observe::RequestId;
+use crate::reply::ErrorResponse;
+
+/// One request by someone who is known.
+struct AuthenticatedRequest<'a> {
+    app: &'a App,
+    caller: Caller,
+    permission: Permission,
+    /// Empty if the path names none.
+    collection: String,
+    is_search: bool,
+    may_change: bool,
+    entry: AuditEntry,
+}
+
+pub async fn authorize(
+    State(app): State<Arc<App>>,
+    route: MatchedPath,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
+    let (permission, is_search) =
+        (required_permission(method.as_str(), route.as_str()), is_search(route.as_str()));
+    let may_change = method != Method::GET && !is_search;
+    if permission == Permission::Nothing {
+        return next.run(request).await;
+    }
+    let caller = match Caller::identify(&app, request.headers()).await {
+        Ok(caller) => caller,
+        Err(error) => return refuse(request, error).await,
+    };
+    if let Some(streams) = request.extensions().get::<Arc<Streams>>() {
+        streams.mark_authenticated();
+    }
+    let user = match user_in(request.headers()) {
+        Ok(user) => user,
+        Err(error) => return refuse(request, error).await,
+    };
+    let context = RequestContext::new(caller.account(user.as_deref()));
+    let collection = collection_in(&mut request).await;
+    let entry = entry_for(&request, &caller, user);
+    request.extensions_mut().insert(caller.clone());
+    let authenticated =
+        AuthenticatedRequest { app: &app, caller, permission, collection, is_search, may_change, entry };
+    let mut response = context.clone().scope(authenticated.serve(request, next)).await;
+    response.extensions_mut().insert(context);
+    response
+}
+
+impl AuthenticatedRequest<'_> {
+    async fn serve(&self, request: Request, next: Next) -> Response {
+        let response = match self.enter().await {
+            Ok(()) => self.leave(next.run(request).await),
+            Err(error) => refuse(request, error).await,
+        };
+        self.record_end(response).await
+    }
+
+    async fn enter(&self) -> Result<()> {
+        if !self.is_search {
+            self.caller.confirm(self.app).await?;
+        }
+        self.caller.meets(self.permission, &self.collection, &self.app.node.log.cluster_state())?;
+        // Recorded first, so that neither a crash nor a hang-up leaves a change with no trace.
+        if self.may_change { self.record(AuditStage::Begun).await } else { Ok(()) }
+    }
+
+    fn leave(&self, response: Response) -> Response {
+        if !self.is_search {
+            return response;
+        }
+        let cluster_state = self.app.node.log.cluster_state();
+        match self
+            .caller
+            .is_valid_in(&cluster_state)
+            .and_then(|()| self.caller.meets(self.permission, &self.collection, &cluster_state))
+        {
+            Ok(()) => response,
+            Err(error) => ErrorResponse::from(error).into_response(),
+        }
+    }
+
+    async fn record_end(&self, response: Response) -> Response {
+        let (status, accessed) = (response.status(), response.extensions().get().cloned());
+        match self.record(AuditStage::Ended { status: status.as_u16(), accessed }).await {
+            // Nothing is shown that was not recorded. A change has its first line, and can't be undone.
+            Err(error) if status.is_success() && !self.may_change => {
+                ErrorResponse::from(error).into_response()
+            }
+            _ => response,
+        }
+    }
+
+    /// A full disk must not hide the cluster's state, nor lock out the one who can mend it.
+    async fn record(&self, stage: AuditStage) -> Result<()> {
+        let Some(audit) = self.app.audit.as_ref().filter(|_| self.permission != Permission::Overview) else {
+            return Ok(());
+        };
+        match (timed(Phase::Audit, audit.append(&self.entry, stage)).await, &self.caller) {
+            (Ok(()), _) => Ok(()),
+            (Err(error), Caller::Root) => {
+                tracing::warn!(%error, "the root key was used, and the audit log could not record it");
+                Ok(())
+            }
+            (Err(error), _) => Err(error),
+        }
+    }
+}
+
+/// Decoded as the handler will decode it.
+async fn collection_in(request: &mut Request) -> String {
+    let Ok(parameters) = request.extract_parts::<RawPathParams>().await else { return String::new() };
+    parameters.iter().find(|&(key, _)| key == "name").map(|(_, name)| name.to_owned()).unwrap_or_default()
+}
+
+fn entry_for(request: &Request, caller: &Caller, user: Option<String>) -> AuditEntry {
+    let (uri, extensions) = (request.uri(), request.extensions());
+    AuditEntry {
+        key: caller.name().map(str::to_owned),
+        user,
+        from: extensions.get::<SocketAddr>().copied(),
+        request: extensions.get::<RequestId>().map(|id| id.0.clone()).unwrap_or_default(),
+        method: request.method().to_string(),
+        path: uri.path_and_query().map_or(uri.path(), |whole| whole.as_str()).to_owned(),
+    }
+}
+
+async fn refuse(request: Request, error: Error) -> Response {
+    discard(&mut request.into_body().into_data_stream()).await;
+    ErrorResponse::from(error).into_response()
+}

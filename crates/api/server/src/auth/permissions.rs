@@ -1,0 +1,48 @@
+//! What each route asks of a key.
+
+use tideline_model::AccessRole;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Permission {
+    Nothing,
+    /// The handler shows or touches only what is the caller's own.
+    AnyKey,
+    /// It tells of every collection, or of the work done for every key.
+    Overview,
+    /// This role, in the collection that the path names.
+    Collection(AccessRole),
+    /// An admin of all collections.
+    ClusterAdmin,
+}
+
+/// Whether the route reads the log itself before it does anything, and changes nothing.
+pub fn is_search(route: &str) -> bool {
+    matches!(route.strip_prefix("/v1/collections/{name}/"), Some("search" | "explain" | "terms" | "embed"))
+}
+
+/// A route that is not listed is for the cluster's admins, so forgetting one opens nothing.
+pub fn required_permission(method: &str, route: &str) -> Permission {
+    match (method, route) {
+        ("GET", "/livez" | "/readyz" | "/openapi.json") => Permission::Nothing,
+        ("GET", "/v1/whoami" | "/v1/collections") | ("DELETE", "/v1/searches/{request_id}") => {
+            Permission::AnyKey
+        }
+        ("GET", "/v1/signers") | ("POST", "/v1/rerun") => Permission::AnyKey,
+        ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/metrics") => Permission::Overview,
+        ("POST", route) if is_search(route) => Permission::Collection(AccessRole::Read),
+        ("GET", "/v1/collections/{name}")
+        | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {
+            Permission::Collection(AccessRole::Read)
+        }
+        ("POST", "/v1/collections/{name}/write" | "/v1/collections/{name}/patch") => {
+            Permission::Collection(AccessRole::Write)
+        }
+        ("PUT" | "DELETE", "/v1/collections/{name}" | "/v1/collections/{name}/holds/{label}")
+        | ("PATCH", "/v1/collections/{name}")
+        | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")
+        | ("GET", "/v1/collections/{name}/seal" | "/v1/collections/{name}/history") => {
+            Permission::Collection(AccessRole::Admin)
+        }
+        _ => Permission::ClusterAdmin,
+    }
+}

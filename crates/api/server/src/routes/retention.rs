@@ -1,0 +1,66 @@
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{Done, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse};
+use tideline_model::Snapshot;
+use tideline_search::Lifetimes;
+
+use super::Shared;
+use crate::auth::Caller;
+use crate::extract::Path;
+use crate::reply::{HandlerResult, json, with_audited_snapshot};
+
+/// Purge documents
+///
+/// Deletes them and erases every version that they ever had. It can't be undone. From the reply on
+/// no request can read them; the collection's `erasing` names the nodes that may still store them.
+#[utoipa::path(post, path = "/v1/collections/{name}/purge", params(("name" = String, Path)),
+    request_body = PurgeRequest, responses((status = 200, body = WriteResponse)))]
+pub async fn purge(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> HandlerResult {
+    let (request, _share) = app.write_bodies.read(body, parse::<PurgeRequest>).await?;
+    caller.confirm(&app).await?;
+    let snapshot = app.node.purge(&name, request.ids.into_iter().collect()).await?;
+    Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
+}
+
+/// Preview a purge
+///
+/// Names the snapshots that a purge of these documents would make unsearchable. It changes nothing.
+#[utoipa::path(post, path = "/v1/collections/{name}/purge/preview", params(("name" = String, Path)),
+    request_body = PurgeRequest, responses((status = 200, body = PurgePreview)))]
+pub async fn preview_purge(State(app): Shared, Path(name): Path<String>, body: Body) -> HandlerResult {
+    let (PurgeRequest { mut ids }, _share) = app.write_bodies.read(body, parse).await?;
+    ids.sort_unstable();
+    ids.dedup();
+    let Lifetimes { snapshot, documents, stretches } = app.node.searcher.lifetimes(&name, &ids).await?;
+    let range = |(first, end): (Snapshot, Option<Snapshot>)| SnapshotRange {
+        first,
+        last: end.map(|end| Snapshot(end.0.saturating_sub(1))),
+    };
+    let unsearchable = stretches.into_iter().map(range).collect();
+    Ok(with_audited_snapshot(name, snapshot, json(&PurgePreview { snapshot, documents, unsearchable })))
+}
+
+/// Place a legal hold
+///
+/// While a collection has any, it can be neither purged nor dropped.
+#[utoipa::path(put, path = "/v1/collections/{name}/holds/{label}",
+    params(("name" = String, Path), ("label" = String, Path)), responses((status = 200, body = Done)))]
+pub async fn place_hold(State(app): Shared, Path((name, label)): Path<(String, String)>) -> HandlerResult {
+    check_label("label", Some(&label))?;
+    app.node.place_hold(&name, label).await?;
+    Ok(json(&Done {}))
+}
+
+/// Release a legal hold
+#[utoipa::path(delete, path = "/v1/collections/{name}/holds/{label}",
+    params(("name" = String, Path), ("label" = String, Path)), responses((status = 200, body = Done)))]
+pub async fn release_hold(State(app): Shared, Path((name, label)): Path<(String, String)>) -> HandlerResult {
+    app.node.release_hold(&name, label).await?;
+    Ok(json(&Done {}))
+}

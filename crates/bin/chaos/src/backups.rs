@@ -1,0 +1,77 @@
+//! Backs the collections up while the faults last, and has the archive stand in for them afterwards.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tideline_api::Receipt;
+use tideline_archive::{backup, restore, verify, with_retries};
+use tideline_client::Failure;
+use tideline_corpus::SeededRng;
+use tideline_model::Snapshot;
+use tokio::sync::watch::Receiver;
+use tokio::time::timeout;
+
+use crate::Load;
+use crate::record::{ArchiveOutcome, ArchiveStep, Archiving, RecordEntry};
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// No collection of the load has this many.
+const RESTORED_SHARDS: u32 = 5;
+const DEFAULT_REPLICAS: u32 = 3;
+const IDS_IN_MEMORY: NonZero<u64> = NonZero::new(1 << 24).unwrap();
+
+impl Load {
+    /// One at a time, each adding to the last, so the final archive is made of what all of them read.
+    pub(crate) async fn keep_backing_up(&self, mut ended: Receiver<()>) {
+        let mut rng = SeededRng::new(&[self.seed]);
+        while timeout(PAUSE, ended.changed()).await.is_err() {
+            let node = rng.below(self.caller.nodes() as u64) as usize;
+            self.back_up(node, &rng.pick(&self.collections).name).await;
+        }
+    }
+
+    pub(crate) async fn back_up(&self, node: usize, collection: &str) {
+        let work =
+            async { Ok(backup(self.caller.client(node), collection, &self.archive).await?.last_write) };
+        self.record(collection, ArchiveStep::Backup, work).await;
+    }
+
+    pub(crate) async fn verify(&self, receipt: &Receipt) {
+        let work =
+            async { verify(receipt, &self.archive, None, IDS_IN_MEMORY).await.map(|_| receipt.snapshot) };
+        self.record(&receipt.collection, ArchiveStep::Verify(receipt.snapshot), work).await;
+    }
+
+    pub(crate) async fn restore(&self, node: usize, collection: &str) {
+        let client = self.caller.client(node);
+        let work = async {
+            // A run may end in a drain that has no node to move to. Then the default is refused.
+            let nodes = with_retries(|| client.cluster()).await?.nodes;
+            let free = nodes.iter().filter(|node| !node.draining).count() as u32;
+            let asked = (free < DEFAULT_REPLICAS).then_some(free);
+            let restored = restore(client, collection, &self.archive, Some(RESTORED_SHARDS), asked).await?;
+            ensure!(restored.replicas == free.min(DEFAULT_REPLICAS), "it has {} replicas", restored.replicas);
+            Ok(restored.snapshot)
+        };
+        self.record(collection, ArchiveStep::Restore, work).await;
+    }
+
+    async fn record(
+        &self,
+        collection: &str,
+        step: ArchiveStep,
+        work: impl Future<Output = Result<Snapshot>>,
+    ) {
+        let sent_us = self.caller.now_us();
+        let outcome = match work.await {
+            Ok(snapshot) => ArchiveOutcome::Reached(snapshot),
+            Err(error) if error.downcast_ref().is_some_and(Failure::is_retryable) => ArchiveOutcome::GaveUp,
+            Err(error) => ArchiveOutcome::Failed(format!("{error:#}")),
+        };
+        let (collection, ended_us) = (collection.to_owned(), self.caller.now_us());
+        self.caller
+            .note(RecordEntry::Archiving(Archiving { collection, step, sent_us, ended_us, outcome }))
+            .await;
+    }
+}

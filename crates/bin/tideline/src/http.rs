@@ -1,0 +1,45 @@
+//! Opens the HTTP port as `serve` and `node` are told to, or refuses.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use tideline_launcher::Access;
+use tideline_model::Digest;
+use tideline_server::{AuditLog, HttpOptions, Listener};
+
+/// Without a folder of its own, the audit log goes in `home`.
+pub async fn open(listen: &str, access: Access, home: &Path) -> Result<HttpOptions> {
+    let root_key_hash = hash("root_key_hash", access.root_key_hash)?;
+    let monitor_key_hash = hash("monitor_key_hash", access.monitor_key_hash)?;
+    let has_keys = root_key_hash.is_some();
+    ensure!(has_keys || monitor_key_hash.is_none(), "a monitor key needs a root key");
+
+    let cant_listen = || format!("can't listen on {listen}");
+    let address =
+        tokio::net::lookup_host(listen).await.with_context(cant_listen)?.next().with_context(cant_listen)?;
+    let is_private = address.ip().is_loopback();
+    ensure!(
+        is_private || has_keys || access.insecure,
+        "whoever reaches {listen} could read and drop everything. Require keys with --root-key-hash \
+         (`tideline key root` makes one), or accept that with --insecure"
+    );
+    let mut listener = Listener::bind(address).await.with_context(cant_listen)?;
+    match (access.tls_certificate, access.tls_key) {
+        (Some(chain), Some(key)) => {
+            let cant_use = || format!("can't use {} with {}", chain.display(), key.display());
+            listener = listener.with_tls(&chain, &key).with_context(cant_use)?;
+        }
+        (None, None) if is_private => {}
+        (None, None) => tracing::warn!(listen, "no TLS: keys and documents cross the network in the clear"),
+        _ => bail!("a TLS certificate and its key go together"),
+    }
+
+    let audit = access.audit.or_else(|| has_keys.then(|| home.join("audit")));
+    let audit = audit.map(|at| AuditLog::open(&at).with_context(|| format!("can't open {}", at.display())));
+    Ok(HttpOptions { listener, root_key_hash, monitor_key_hash, audit: audit.transpose()? })
+}
+
+/// The error doesn't quote the value, which may be the secret itself by mistake.
+fn hash(setting: &str, hex: Option<String>) -> Result<Option<Digest>> {
+    hex.map(|hex| hex.parse()).transpose().with_context(|| format!("{setting} is not a key's hash"))
+}

@@ -1,0 +1,150 @@
+use std::io::{Write, stdout};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
+use tideline_api::{Receipt, RerunResponse, SearchResponse, SignerList};
+use tideline_archive::Archive;
+
+use crate::connection::ConnectionArguments;
+use crate::table::print_json;
+
+#[derive(clap::Args)]
+pub struct Rerun {
+    /// A file with one or more receipts in JSON, or with the whole replies that held them
+    receipt: PathBuf,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct Verify {
+    /// A file with one or more receipts in JSON, or with the whole replies that held them
+    receipt: PathBuf,
+    /// A folder, or s3://bucket/prefix
+    #[arg(long)]
+    archive: String,
+    /// Accept only the keys in this file, which `tideline signers` prints
+    #[arg(long)]
+    signers: Option<PathBuf>,
+    /// Each takes up to about 60 bytes. A larger archive is read several times
+    #[arg(long, default_value = "100000000")]
+    ids_in_memory: NonZero<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct Signers {
+    /// First retire the keys in use. Old receipts stay good
+    #[arg(long)]
+    rotate: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn rerun(Rerun { receipt, connection }: Rerun) -> Result<()> {
+    let client = connection.client()?;
+    let receipts = read_receipts(&receipt)?;
+    let mut failures = Failures::among(receipts.len());
+    for (place, receipt) in (1..).zip(receipts) {
+        let rerun = async { Ok(client.rerun_any(&receipt?).await?) };
+        if let Some(reply) = failures.note(place, rerun.await) {
+            print_json(&reply)?;
+            let same = if reply.receipt().kind.is_none() { "documents, order and scores" } else { "figures" };
+            eprintln!("The same {same} as at {}", reply.receipt().asked_at);
+        }
+    }
+    failures.into_result()
+}
+
+/// Every receipt gets its verdict, whatever became of those before it.
+pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify) -> Result<()> {
+    let (archive, trusted) = (Archive::open(&archive)?, signers.as_deref().map(read_keys).transpose()?);
+    let receipts = read_receipts(&receipt).context("NOT VERIFIED")?;
+    let count = receipts.len();
+    let mut failures = Failures::among(count);
+    for (place, receipt) in (1..).zip(receipts) {
+        let verify =
+            async { tideline_archive::verify(&receipt?, &archive, trusted.as_deref(), ids_in_memory).await };
+        let verdict = verify.await;
+        let mut out = stdout().lock();
+        if count > 1 {
+            writeln!(out, "Receipt {place} of {count}")?;
+        }
+        match &verdict {
+            Ok(verdict) => writeln!(out, "{verdict}")?,
+            Err(error) if count > 1 => writeln!(out, "NOT VERIFIED: {error:#}\n")?,
+            Err(_) => {}
+        }
+        failures.note(place, verdict);
+    }
+    failures.into_result().context("NOT VERIFIED")
+}
+
+/// The receipts of a file that failed, each with its place in the file.
+struct Failures {
+    receipts: usize,
+    errors: Vec<(usize, anyhow::Error)>,
+}
+
+impl Failures {
+    fn among(receipts: usize) -> Self {
+        Self { receipts, errors: Vec::new() }
+    }
+
+    fn note<T>(&mut self, place: usize, outcome: Result<T>) -> Option<T> {
+        outcome.map_err(|error| self.errors.push((place, error))).ok()
+    }
+
+    fn into_result(mut self) -> Result<()> {
+        if self.receipts == 1 || self.errors.is_empty() {
+            return self.errors.pop().map_or(Ok(()), |(_, error)| Err(error));
+        }
+        let lines: Vec<String> =
+            self.errors.iter().map(|(place, error)| format!("  receipt {place}: {error:#}")).collect();
+        bail!("{} of {} receipts failed\n{}", lines.len(), self.receipts, lines.join("\n"))
+    }
+}
+
+pub async fn signers(Signers { rotate, connection }: Signers) -> Result<()> {
+    let client = connection.client()?;
+    if rotate {
+        client.rotate_signers().await?;
+    }
+    Ok(print_json(&client.signers().await?)?)
+}
+
+fn read_keys(path: &Path) -> Result<Vec<String>> {
+    let list: SignerList = serde_json::from_slice(&read(path)?).context("the list of signers")?;
+    Ok(list.signers.into_iter().map(|signer| signer.key).collect())
+}
+
+/// A receipt that can't be read is an error in its place. Nothing is read after JSON that is broken.
+fn read_receipts(path: &Path) -> Result<Vec<Result<Receipt>>> {
+    let json = read(path)?;
+    let receipts = serde_json::Deserializer::from_slice(&json).into_iter().map(|value| receipt_in(value?));
+    let receipts: Vec<_> = receipts.map(|it| it.with_context(|| path.display().to_string())).collect();
+    ensure!(!receipts.is_empty(), "{} holds no receipt", path.display());
+    Ok(receipts)
+}
+
+/// A reply's hits or figures are not signed themselves, so they must be those that its receipt is for.
+fn receipt_in(json: Value) -> Result<Receipt> {
+    if json["terms"].is_array() || json["expansions"].is_object() {
+        let reply: RerunResponse = serde_json::from_value(json)?;
+        let is_signed = reply.findings().is_some_and(|findings| reply.receipt().is_for_findings(&findings));
+        ensure!(is_signed, "the figures are not those of their receipt");
+        return Ok(reply.receipt().clone());
+    }
+    if !json["hits"].is_array() {
+        return Ok(serde_json::from_value(json.get("receipt").unwrap_or(&json).clone())?);
+    }
+    let reply: SearchResponse = serde_json::from_value(json)?;
+    let receipt = reply.receipt.clone();
+    ensure!(receipt.is_for_answer(&reply.into()), "the hits are not those of their receipt");
+    Ok(receipt)
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("can't read {}", path.display()))
+}

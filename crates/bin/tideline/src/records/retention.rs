@@ -1,0 +1,90 @@
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tideline_api::{PurgePreview, SnapshotRange};
+use tideline_archive::with_retries;
+use tideline_model::DocId;
+
+use crate::connection::ConnectionArguments;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Purge {
+    collection: String,
+    #[arg(required = true)]
+    ids: Vec<String>,
+    /// Really purge, which can't be undone. Without it, only show what would be lost
+    #[arg(long)]
+    yes: bool,
+    /// Return once nobody can read them, without waiting for every node to erase them
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct Hold {
+    collection: String,
+    /// Names this hold among others, such as a case number
+    label: String,
+    #[arg(long)]
+    release: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -> Result<()> {
+    let (client, ids) = (connection.client()?, ids.into_iter().map(DocId::from).collect::<Vec<_>>());
+    let preview = || client.preview_purge(&collection, &ids);
+    if !yes {
+        print_losses(&preview().await?, ids.len(), "would be");
+        bail!("nothing was purged. A purge can't be undone: add --yes to go ahead");
+    }
+    println!("purged by write {}", client.purge(&collection, &ids).await?);
+    // Asked afterwards, so that it covers every version that was written up to the purge.
+    let losses =
+        with_retries(preview).await.context("the purge is done, but its snapshots could not be listed")?;
+    print_losses(&losses, ids.len(), "are now");
+    let mut shown = Vec::new();
+    while let erasing = client.collection(&collection).await?.erasing
+        && !erasing.is_empty()
+    {
+        if erasing != shown {
+            println!("still to be erased on {}", erasing.join(", "));
+        }
+        if no_wait {
+            break;
+        }
+        shown = erasing;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    println!("Next: tideline backup {collection} --archive ..., for each archive that holds them");
+    Ok(())
+}
+
+fn print_losses(preview: &PurgePreview, ids: usize, tense: &str) {
+    println!("{} of the {ids} ids ever had a document", preview.documents);
+    let spelled = |&SnapshotRange { first, last }: &SnapshotRange| match last {
+        Some(last) if last == first => first.to_string(),
+        Some(last) => format!("{first} to {last}"),
+        None => format!("{first} up to the purge"),
+    };
+    let ranges: Vec<String> = preview.unsearchable.iter().map(spelled).collect();
+    if ranges.is_empty() {
+        return println!("no snapshot is affected");
+    }
+    println!("these snapshots {tense} unsearchable: {}", ranges.join(", "));
+    println!("their receipts still rerun, unless they returned, counted or fused one of the documents");
+}
+
+pub async fn hold(Hold { collection, label, release, connection }: Hold) -> Result<()> {
+    let client = connection.client()?;
+    client.set_hold(&collection, &label, !release).await?;
+    match &client.collection(&collection).await?.holds[..] {
+        [] => println!("{collection} is under no hold"),
+        holds => println!("{collection} is held by: {}", holds.join(", ")),
+    }
+    Ok(())
+}

@@ -1,0 +1,210 @@
+//! What a forced filter keeps apart.
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use super::{SEARCH, SecureCluster, WRITE, document};
+use crate::support::{PROGRAM, eventually};
+
+fn ids(answer: &Value) -> Vec<&str> {
+    answer["hits"].as_array().unwrap().iter().map(|hit| hit["id"].as_str().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn no_search_count_or_fetch_reaches_past_the_filter() {
+    let secure = SecureCluster::start(3).await;
+    let key = secure.key_for("m1").await;
+    let m2 = json!({"eq": {"matter": "m2"}});
+    for (filter, expected) in [
+        (json!(null), vec!["a"]),
+        (json!({"or": [m2, {"not": m2}]}), vec!["a"]),
+        (m2.clone(), vec![]),
+        (json!({"match": "m2"}), vec![]),
+    ] {
+        for text in [json!(null), json!("memo m2")] {
+            let include = ["text", "attributes", "highlights"];
+            let search =
+                json!({"text": text, "filter": filter, "count": true, "include": include, "profile": true});
+            let answer = secure.ok(&key, SEARCH, search).await;
+            assert_eq!((ids(&answer), &answer["count"]), (expected.clone(), &json!(expected.len())));
+            assert!(!expected.is_empty() || answer["profile"]["hits_without_cutoff"] == 0, "{answer}");
+        }
+    }
+    for path in ["documents/", "documents?id="] {
+        let fetch =
+            async |id| secure.send(&key, &format!("GET /v1/collections/cases/{path}{id}"), json!({})).await;
+        let (own, hidden, absent) = (fetch("a").await, fetch("b").await, fetch("z").await);
+        assert_eq!((own.status, hidden.status), (200, 404));
+        assert_eq!(hidden.body.to_string(), absent.body.to_string().replace('z', "b"));
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_touches_anything_outside_is_refused_whole() {
+    let secure = SecureCluster::start(3).await;
+    let key = secure.key_for("m1").await;
+    for write in [
+        json!({"upsert": [document("c", "m1"), document("d", "m2")]}),
+        json!({"upsert": [document("c", "m1"), document("b", "m1")]}),
+        json!({"upsert": [document("a", "m2")]}),
+        json!({"upsert": [{"id": "a"}]}),
+        json!({"delete": ["a", "b"]}),
+    ] {
+        assert_eq!(secure.send(&key, WRITE, write.clone()).await.status, 403, "{write}");
+    }
+    assert_eq!(ids(&secure.ok(&secure.root, SEARCH, json!({})).await), ["a", "b"]);
+
+    let write = json!({"upsert": [document("c", "m1")], "delete": ["a", "z"], "idempotency_key": "k"});
+    let first = secure.ok(&key, WRITE, write.clone()).await;
+    assert_eq!(ids(&secure.ok(&secure.root, SEARCH, json!({})).await), ["b", "c"]);
+    // Others can neither collide with its idempotency key nor make its retry fail.
+    let moved = json!({"upsert": [document("c", "m2")], "idempotency_key": "k"});
+    secure.ok(&secure.root, WRITE, moved.clone()).await;
+    secure.ok(&secure.key_for("m2").await, WRITE, moved).await;
+    assert_eq!(secure.ok(&key, WRITE, write).await, first);
+}
+
+/// Each finds the id free, and only the cluster state can keep the later ones from overwriting the first.
+#[tokio::test]
+async fn of_keys_that_race_for_an_id_exactly_one_gets_it() {
+    let secure = SecureCluster::start(3).await;
+    let matters = ["m1", "m2", "m3"];
+    let keys = join_all(matters.map(|matter| secure.key_for(matter))).await;
+    for round in 0..30 {
+        let claim = async |node: usize| {
+            let id = format!("contested-{round}");
+            let write = json!({"upsert": [document(&id, matters[node])], "idempotency_key": id});
+            let settled = || async {
+                Some(secure.send_to(node, &keys[node], WRITE, &write).await.status)
+                    .filter(|&status| status < 429)
+            };
+            eventually("a verdict", settled).await
+        };
+        let mut statuses = join_all([0, 1, 2].map(claim)).await;
+        statuses.sort_unstable();
+        assert_eq!(statuses, [200, 403, 403], "round {round}");
+    }
+}
+
+#[tokio::test]
+async fn a_search_is_cancelled_only_by_the_key_that_sent_it() {
+    // n1 is the only voter, so with n2 paused a search gets its snapshot and then waits for shards.
+    let secure = SecureCluster::start(2).await;
+    let (mine, theirs) = (secure.key_for("m1").await, secure.key_for("m2").await);
+    let settings = json!({"replicas": 1, "attributes": {"matter": "keyword"}});
+    secure.ok(&secure.root, "PUT /v1/collections/thin", settings).await;
+    secure.ok(&mine, "POST /v1/collections/thin/search", json!({})).await;
+    secure.cluster.pause(1);
+
+    let body = json!({"request_id": "r", "timeout_ms": 600_000});
+    let cancel = async |key| secure.send_to(0, key, "DELETE /v1/searches/r", &body).await.status;
+    let cancels = async {
+        let runs = || async { secure.cluster.client(0).metrics().await.ok()?.find("searches_running 1") };
+        eventually("the search to begin", runs).await;
+        (cancel(&theirs).await, cancel(&mine).await)
+    };
+    let search = secure.send_to(0, &mine, "POST /v1/collections/thin/search", &body);
+    let (search, cancels) = tokio::join!(search, cancels);
+    assert_eq!((search.status, cancels), (504, (404, 200)));
+}
+
+#[tokio::test]
+async fn a_receipt_names_its_asker_and_reruns_only_for_those_who_may_see_its_hits() {
+    let secure = SecureCluster::start(3).await;
+    let (m1, m2) = (secure.key_for("m1").await, secure.key_for("m2").await);
+    let colleague =
+        secure.key("colleague", json!({"role": "read", "filter": {"eq": {"matter": "m1"}}})).await;
+    let other = secure.key("other", json!({"role": "admin", "collections": ["other"]})).await;
+    let rerun = async |key, answer: &Value| {
+        secure.send(key, "POST /v1/rerun", json!({"receipt": answer["receipt"]})).await
+    };
+
+    // The second names m2's filter, in a place where it binds nothing.
+    for filter in [json!(null), json!({"or": [{"eq": {"matter": "m2"}}, {"match": "memo"}]})] {
+        let search = json!({"text": "memo m2", "filter": filter});
+        let (own, whole) =
+            (secure.ok(&m1, SEARCH, search.clone()).await, secure.ok(&secure.root, SEARCH, search).await);
+        assert_eq!(
+            (&own["receipt"]["asked_by"], &own["receipt"]["statistics"]["holding"]),
+            (&json!("m1"), &json!([null, 2]))
+        );
+        for key in [&m1, &colleague, &secure.root] {
+            assert_eq!(rerun(key, &own).await.body, own);
+        }
+        for (key, answer) in
+            [(&m2, &own), (&other, &own), (&secure.monitor, &own), (&m1, &whole), (&m2, &whole)]
+        {
+            assert_eq!(rerun(key, answer).await.status, 403);
+        }
+    }
+    secure.ok(&secure.root, "PUT /v1/collections/cases/holds/m2-subpoena", json!({})).await;
+    for request in ["GET /v1/collections", "GET /v1/collections/cases"] {
+        assert!(!secure.ok(&m1, request, json!({})).await.to_string().contains("m2"));
+    }
+}
+
+/// Matter m1 has twelve memos of growing length. Only those of m2 hold the word "merger".
+async fn write_memos(secure: &SecureCluster, collection: &str) {
+    let settings = json!({"dimensions": 2, "metric": "dot", "attributes": {"matter": "keyword"}});
+    secure.ok(&secure.root, &format!("PUT /v1/collections/{collection}"), settings).await;
+    let memo = |matter: &str, word: &str, n: usize| {
+        let text = format!("memo {}{}", "filler ".repeat(n), if n % 3 == 2 { word } else { "" });
+        json!({"id": format!("{matter}-{n:02}"), "text": text, "vector": [12 - n, 1], "attributes": {"matter": matter}})
+    };
+    let memos: Vec<Value> =
+        (0..12).flat_map(|n| [memo("m1", "bid", n), memo("m2", "bid merger", n)]).collect();
+    secure
+        .ok(&secure.root, &format!("POST /v1/collections/{collection}/write"), json!({"upsert": memos}))
+        .await;
+}
+
+async fn run_as_root(secure: &SecureCluster, arguments: &[&str]) -> String {
+    let mut command = tokio::process::Command::new(PROGRAM);
+    command.args(arguments).current_dir(secure.folder.path());
+    command.env("TIDELINE_KEY", &secure.root).env("TIDELINE_CA", "authority.pem");
+    let output = command.output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn a_receipt_survives_the_purge_of_what_it_did_not_return_and_tells_of_no_word_beyond_the_filter() {
+    let secure = SecureCluster::start(3).await;
+    let key = secure.key_for("m1").await;
+    write_memos(&secure, "memos").await;
+    let ask = async |search| secure.ok(&key, "POST /v1/collections/memos/search", search).await;
+    let text = "absent bid memo merger";
+    let first = ask(json!({"text": text, "k": 2})).await;
+    let stated = json!({"documents": 24, "tokens": 168, "holding": [null, 8, 24, null]});
+    assert_eq!(first["receipt"]["statistics"], stated);
+    let after = json!({"score_bits": first["hits"][1]["score_bits"], "id": first["hits"][1]["id"]});
+    let replies = [
+        ask(json!({"text": text, "k": 1, "after": after})).await,
+        ask(json!({"text": text, "k": 2, "vector": [1, 0], "fusion": {"sum": {"text": 1, "vector": 1}}}))
+            .await,
+        ask(json!({"text": text, "k": 2, "vector": [1, 0], "fusion": {"rrf": {"window": 3}}})).await,
+        ask(json!({"text": "memo merger", "filter": {"not": {"match": "bid"}}, "count": true})).await,
+        ask(json!({"text": "merger", "count": true})).await,
+        first,
+    ];
+
+    // The second matches most of the searches, but ranks too low for any of them.
+    secure.ok(&secure.root, "POST /v1/collections/memos/purge", json!({"ids": ["m2-02", "m1-11"]})).await;
+    for reply in &replies {
+        for key in [&key, &secure.root] {
+            assert_eq!(&secure.ok(key, "POST /v1/rerun", json!({"receipt": reply["receipt"]})).await, reply);
+        }
+    }
+    let lines: String = replies.iter().map(|reply| format!("{reply}\n")).collect();
+    std::fs::write(secure.folder.path().join("replies.jsonl"), lines).unwrap();
+    let url = &secure.cluster.nodes()[0].url;
+    run_as_root(&secure, &["backup", "memos", "--archive", "archive", "--url", url]).await;
+    let verdicts = run_as_root(&secure, &["verify", "replies.jsonl", "--archive", "archive"]).await;
+    assert_eq!(verdicts.matches("\nVERIFIED, apart from").count(), replies.len());
+
+    secure.ok(&secure.root, "POST /v1/collections/memos/purge", json!({"ids": ["m1-02"]})).await;
+    assert_eq!(
+        secure.send(&key, "POST /v1/rerun", json!({"receipt": replies[5]["receipt"]})).await.status,
+        410
+    );
+}

@@ -1,0 +1,88 @@
+//! What earlier versions wrote, in `tests/fixtures`. If one of these fails, the change breaks stored
+//! data or old receipts: teach the program to read the old format, and leave the fixture alone.
+
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+use tideline_api::{SearchResponse, Secret};
+use tideline_model::ErrorCode;
+
+use super::{copy_folder, require_reruns, tideline};
+use crate::support::{Serve, with_retries};
+
+fn fixtures() -> Vec<PathBuf> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
+    std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn replies(file: PathBuf) -> Vec<SearchResponse> {
+    std::fs::read_to_string(file).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn serve_with_keys(data: &Path) -> Serve {
+    let root = Secret::generate();
+    let mut serve = Serve::spawn(data, &["--small-thresholds", "--root-key-hash", &root.hash().to_string()]);
+    serve.client = serve.client.clone().with_key(root);
+    serve
+}
+
+async fn require_answers(serve: &Serve, fixture: &Path) {
+    require_reruns(std::slice::from_ref(&serve.client), &replies(fixture.join("replies.jsonl"))).await;
+    for reply in replies(fixture.join("purged.jsonl")) {
+        let refusal = with_retries(|| serve.client.rerun(&reply.receipt)).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(ErrorCode::SnapshotPurged));
+    }
+    assert_eq!(serve.client.collection("cases").await.unwrap().holds, ["27-cv-1"]);
+}
+
+#[tokio::test]
+async fn old_data_folders_open_and_rerun() {
+    for fixture in fixtures() {
+        let data = tempfile::tempdir().unwrap();
+        copy_folder(&fixture.join("data"), data.path());
+        require_answers(&serve_with_keys(data.path()), &fixture).await;
+    }
+}
+
+/// API keys, their filters and the idempotency keys of their writes, from a snapshot of the log and from its journal.
+#[tokio::test]
+async fn old_keys_still_work_and_old_writes_are_not_made_twice() {
+    for fixture in fixtures() {
+        let Ok(requests) = std::fs::read_to_string(fixture.join("requests.jsonl")) else { continue };
+        let data = tempfile::tempdir().unwrap();
+        copy_folder(&fixture.join("data"), data.path());
+        // The second start reads what the first has rewritten in today's format.
+        for _ in 0..2 {
+            let serve = serve_with_keys(data.path());
+            with_retries(|| serve.client.ready()).await.unwrap();
+            for line in requests.lines() {
+                require_same_reply(&serve, line).await;
+            }
+        }
+    }
+}
+
+/// The reply may have gained fields since.
+async fn require_same_reply(serve: &Serve, line: &str) {
+    let (method, path, body, key, old): (String, String, Value, String, Value) =
+        serde_json::from_str(line).unwrap();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = http.request(method.parse().unwrap(), format!("{}{path}", serve.url));
+    let reply: Value = request.bearer_auth(key).json(&body).send().await.unwrap().json().await.unwrap();
+    for (field, value) in old.as_object().unwrap() {
+        assert_eq!(&reply[field], value, "{method} {path}: {reply}");
+    }
+}
+
+#[tokio::test]
+async fn old_archives_verify_restore_and_rerun() {
+    for fixture in fixtures() {
+        let (_folder, serve) = Serve::in_new_folder().await;
+        let copy = tempfile::tempdir().unwrap();
+        copy_folder(&fixture, copy.path());
+        let (folder, url) = (copy.path().display(), &serve.url);
+        tideline(&format!("verify {folder}/replies.jsonl --archive {folder}/archive")).await.unwrap();
+        tideline(&format!("restore --shards 5 --archive {folder}/archive --url {url}")).await.unwrap();
+        require_answers(&serve, &fixture).await;
+    }
+}

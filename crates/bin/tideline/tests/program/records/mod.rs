@@ -1,0 +1,105 @@
+//! What `docs/guides/reruns.md` promises.
+
+mod attributes;
+mod backups;
+mod fixtures;
+mod patches;
+mod purges;
+mod reruns;
+mod tampering;
+
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+use tempfile::TempDir;
+use tideline_api::{SearchRequest, SearchResponse};
+use tideline_client::{Client, SearchOptions};
+use tideline_corpus::Adversary;
+use tideline_launcher::{LocalCluster, Security};
+use tideline_model::Search;
+use tokio::process::Command;
+
+use crate::support::{PROGRAM, Record, with_retries};
+
+/// It merges, checkpoints and pages its history after a few writes.
+async fn small_cluster() -> (TempDir, LocalCluster) {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::start_with(
+        Path::new(PROGRAM),
+        folder.path(),
+        3,
+        Security::Loopback,
+        &["--small-thresholds"],
+    )
+    .await;
+    (folder, cluster.unwrap())
+}
+
+/// What the command printed, or what it complained of. The arguments hold no spaces.
+async fn tideline(arguments: &str) -> Result<String, String> {
+    outcome_of(Command::new(PROGRAM).args(arguments.split(' '))).await
+}
+
+async fn outcome_of(command: &mut Command) -> Result<String, String> {
+    let output = command.env("TIDELINE_LOG", "off").kill_on_drop(true).output().await.unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+async fn ask(client: &Client, search: &Search) -> SearchResponse {
+    let request = SearchRequest::new(search, &SearchOptions::default());
+    with_retries(|| client.search_with_receipt("cases", &request)).await.unwrap()
+}
+
+/// Makes `writes` more writes, and after each a checked search of the newest snapshot and of an old one.
+async fn work(
+    record: &mut Record,
+    adversary: &mut Adversary,
+    clients: &[Client],
+    writes: usize,
+) -> Vec<SearchResponse> {
+    let mut replies = Vec::new();
+    for client in clients.iter().cycle().take(writes) {
+        record.write(client, &adversary.write()).await;
+        for snapshot in [None, Some(*adversary.rng().pick(&record.snapshots))] {
+            let search = Search { snapshot, ..adversary.any_search() };
+            let reply = ask(client, &search).await;
+            record.check(&search, &reply.clone().into(), record.latest());
+            replies.push(reply);
+        }
+    }
+    replies
+}
+
+async fn require_reruns(clients: &[Client], replies: &[SearchResponse]) {
+    for (reply, client) in replies.iter().zip(clients.iter().cycle()) {
+        assert_eq!(json!(with_retries(|| client.rerun(&reply.receipt)).await.unwrap()), json!(reply));
+    }
+}
+
+fn save(folder: &Path, name: &str, body: &impl serde::Serialize) -> String {
+    let path = folder.join(name);
+    std::fs::write(&path, serde_json::to_vec(body).unwrap()).unwrap();
+    path.display().to_string()
+}
+
+async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result<String, String> {
+    tideline(&format!("verify {} --archive {}", save(folder, "reply.json", reply), archive.display())).await
+}
+
+/// In order. Files may come and go meanwhile.
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut files: Vec<_> =
+        entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    for file in files_under(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        std::fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        std::fs::copy(file, copy).unwrap();
+    }
+}

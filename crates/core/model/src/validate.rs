@@ -1,0 +1,261 @@
+//! The one door for requests. What has been admitted is within every limit, and can be scored.
+//!
+//! Admission scales vectors under `cosine`, and scaling again may move a bit, so a write or a
+//! search must be admitted exactly once.
+
+use std::collections::BTreeSet;
+
+use crate::patch::EditValidator;
+use crate::validate_filter::unfit;
+use crate::{
+    AttributeKind, Change, DocId, Document, Error, Metric, Query, Ranking, Result, Rrf, Schema, Search,
+    TextQuery, Weights, Write, score,
+};
+
+impl Schema {
+    pub const MAX_ATTRIBUTES: usize = 256;
+    pub const MAX_NAME_BYTES: usize = 256;
+
+    /// Whether a collection may be made with this schema.
+    pub fn check(&self) -> Result<()> {
+        if let Some(dimensions) = self.dimensions {
+            within_limits("dimensions", dimensions, 1, Self::MAX_DIMENSIONS)?;
+        }
+        if let Some(model) = &self.model {
+            within_limits("model: its length in bytes", model.len(), 1, Self::MAX_NAME_BYTES)?;
+        }
+        within_limits("the number of attributes", self.attributes.len(), 0, Self::MAX_ATTRIBUTES)?;
+        for name in self.attributes.keys() {
+            within_limits("attributes: a name's length in bytes", name.len(), 1, Self::MAX_NAME_BYTES)?;
+        }
+        if let Some(name) = &self.cluster_by {
+            let kind = self.kind_of(name).map_err(|error| error.within("cluster_by"))?;
+            if !matches!(kind, AttributeKind::Keyword | AttributeKind::Integer | AttributeKind::Boolean) {
+                let why = "can't divide a collection; name a keyword, an integer or a boolean";
+                return Err(unfit(name, kind, why).within("cluster_by"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Errors count upserts, patches and deletes apart, as a client sent them: `upsert[3].vector[7]`.
+    pub fn validate_write(&self, mut write: Write) -> Result<Write> {
+        let mut ids = BTreeSet::new();
+        let mut edits = EditValidator::new(self);
+        let [mut upserts, mut patches, mut deletes] = [0; 3];
+        for change in &mut write.changes {
+            match change {
+                Change::Upsert(document) => {
+                    let validated = self.validate_content(document);
+                    validated
+                        .and_then(|()| check_id(&document.id, &mut ids).map_err(|e| e.within("id")))
+                        .map_err(|error| Error::invalid(format!("upsert[{upserts}].{error}")))?;
+                    upserts += 1;
+                }
+                Change::Patch(patch) => {
+                    let validated = edits.validate(&mut patch.edit);
+                    validated
+                        .and_then(|()| check_id(&patch.id, &mut ids).map_err(|e| e.within("id")))
+                        .map_err(|error| Error::invalid(format!("patch[{patches}].{error}")))?;
+                    patches += 1;
+                }
+                Change::Delete(id)
+                | Change::Purge(id)
+                | Change::Erased { id, .. }
+                | Change::ErasedPatch { id, .. } => {
+                    check_id(id, &mut ids)
+                        .map_err(|error| error.within(format_args!("delete[{deletes}]")))?;
+                    deletes += 1;
+                }
+            }
+        }
+        Ok(write)
+    }
+
+    /// Checks a write that was admitted long ago, and leaves its vectors as they are.
+    pub fn revalidate_write(&self, write: Write) -> Result<Write> {
+        Schema { metric: Metric::Dot, ..self.clone() }.validate_write(write)
+    }
+
+    /// Admits a document as a write of it alone would.
+    pub fn validate_document(&self, mut document: Document) -> Result<Document> {
+        self.validate_content(&mut document)?;
+        check_id(&document.id, &mut BTreeSet::new()).map_err(|error| error.within("id"))?;
+        Ok(document)
+    }
+
+    pub fn validate_search(&self, mut search: Search) -> Result<Search> {
+        within_limits("k", search.k, 1, Search::MAX_K)?;
+        search.scope = self.validate_scope(search.scope)?;
+        search.query.text().map_or(Ok(()), TextQuery::check)?;
+        match &mut search.query {
+            Query::Ranked(Ranking::Listing | Ranking::Text(_)) => {}
+            Query::Ranked(Ranking::Sorted(sort)) => {
+                search.after_sort = self.validate_sort(sort, search.after_sort.take())?;
+            }
+            Query::Ranked(Ranking::Vector(vector)) => self.validate_vector(vector)?,
+            Query::Ranked(Ranking::Sum { vector, weights, .. }) => {
+                weights.check()?;
+                self.validate_vector(vector)?;
+            }
+            Query::Rrf(rrf) => {
+                rrf.check(search.k)?;
+                if !search.facets.is_empty() {
+                    let why = "facets: rank fusion matches only its two windows; give `fusion` a `sum`";
+                    return Err(Error::invalid(why));
+                }
+                self.validate_vector(&mut rrf.vector)?;
+            }
+        }
+        if let Some(after) = &search.after {
+            within_limits("after.id: its length in bytes", after.id.as_str().len(), 1, DocId::MAX_BYTES)?;
+        }
+        for (name, &facet) in &search.facets {
+            self.check_facet(name, facet).map_err(|error| error.within("facets"))?;
+        }
+        search.filter = search.filter.map(|filter| self.validate_filter(filter)).transpose()?;
+        Ok(search)
+    }
+
+    /// Whether a shard can score what a peer says was admitted.
+    pub fn check_ranking(&self, ranking: &Ranking) -> Result<()> {
+        ranking.text().map_or(Ok(()), TextQuery::check)?;
+        match ranking {
+            Ranking::Listing | Ranking::Sorted(_) | Ranking::Text(_) => Ok(()),
+            Ranking::Vector(vector) => self.check_vector(vector),
+            Ranking::Sum { vector, weights, .. } => weights.check().and_then(|()| self.check_vector(vector)),
+        }
+    }
+
+    /// Whether a shard can index what a peer says was admitted.
+    pub fn check_changes(&self, changes: &[Change]) -> Result<()> {
+        self.check()?;
+        let mut ids = BTreeSet::new();
+        changes.iter().try_for_each(|change| {
+            change
+                .document()
+                .and_then(|it| it.vector.as_deref())
+                .map_or(Ok(()), |it| self.check_vector(it))?;
+            check_id(change.id(), &mut ids)
+        })
+    }
+
+    fn validate_content(&self, document: &mut Document) -> Result<()> {
+        for (name, value) in std::mem::take(&mut document.attributes) {
+            if let Some(value) = self.validate_value(&name, value).map_err(|it| it.within("attributes"))? {
+                document.attributes.insert(name, value);
+            }
+        }
+        document.vector.as_mut().map_or(Ok(()), |vector| self.validate_vector(vector))
+    }
+
+    fn check_vector(&self, vector: &[f32]) -> Result<()> {
+        let refuse = |why: &str| Err(Error::invalid(why).within("vector"));
+        match self.dimensions {
+            None => return refuse("the collection was made without dimensions"),
+            Some(dimensions) if dimensions as usize != vector.len() => {
+                return refuse(&format!(
+                    "has {} dimensions, but the collection has {dimensions}",
+                    vector.len()
+                ));
+            }
+            Some(_) => {}
+        }
+        if !Document::can_score(vector)
+            && let Some(at) = vector.iter().position(|&x| !Document::can_score(&[x]))
+        {
+            let why = format!("vector[{at}]: {:e} must be finite and at most 1e12 in size", vector[at]);
+            return Err(Error::invalid(why));
+        }
+        Ok(())
+    }
+
+    fn validate_vector(&self, vector: &mut Vec<f32>) -> Result<()> {
+        self.check_vector(vector)?;
+        if self.metric == Metric::Cosine {
+            let why = "vector: the zero vector has no direction, so the cosine metric can't score it";
+            *vector = score::to_unit_length(vector).ok_or_else(|| Error::invalid(why))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn kind_of(&self, name: &str) -> Result<AttributeKind> {
+        self.attributes.get(name).copied().ok_or_else(|| {
+            let name: String = name.chars().take(Self::MAX_NAME_BYTES).collect();
+            let hint = match self.attributes.keys().min_by_key(|known| strsim::osa_distance(known, &name)) {
+                Some(nearest) => format!("did you mean {nearest:?}?"),
+                None => "the collection has none".to_owned(),
+            };
+            Error::invalid(format!("unknown attribute {name:?}; {hint}"))
+        })
+    }
+}
+
+impl Document {
+    /// Keeps every weighted sum of dot products finite in f32.
+    pub const MAX_COMPONENT: f32 = 1e12;
+
+    /// It looks at every component, which is quicker than stopping at the first that fails.
+    pub fn can_score(vector: &[f32]) -> bool {
+        vector.iter().fold(true, |all, x| all & (x.abs() <= Self::MAX_COMPONENT))
+    }
+}
+
+impl TextQuery {
+    fn check(&self) -> Result<()> {
+        let tokens = self.terms.iter().map(|term| term.repeats.max(1) as usize).sum();
+        within_limits("text: the number of tokens", tokens, 0, Self::MAX_TOKENS)
+    }
+}
+
+impl Weights {
+    pub const MAX: f32 = 1e6;
+
+    fn check(self) -> Result<()> {
+        for (side, weight) in [("text", self.text), ("vector", self.vector)] {
+            if weight.is_nan() || weight <= 0.0 || weight > Self::MAX {
+                return Err(Error::invalid(format!(
+                    "fusion.sum.{side} must be above 0 and at most 1e6, not {weight}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Rrf {
+    pub const DEFAULT_WINDOW: u32 = 1_000;
+    pub const MAX_WINDOW: u32 = 100_000;
+    pub const DEFAULT_CONSTANT: u32 = 60;
+    pub const MAX_CONSTANT: u32 = 10_000;
+
+    fn check(&self, k: u32) -> Result<()> {
+        within_limits("fusion.rrf.window", self.window, 1, Self::MAX_WINDOW)?;
+        within_limits("fusion.rrf.constant", self.constant, 0, Self::MAX_CONSTANT)?;
+        if k > self.window {
+            return Err(Error::invalid(format!("k is {k}, but fusion.rrf.window is only {}", self.window)));
+        }
+        Ok(())
+    }
+}
+
+fn check_id<'a>(id: &'a DocId, seen: &mut BTreeSet<&'a DocId>) -> Result<()> {
+    within_limits("an id's length in bytes", id.as_str().len(), 1, DocId::MAX_BYTES)?;
+    if seen.insert(id) {
+        Ok(())
+    } else {
+        Err(Error::invalid(format!("{:?} appears twice in this write", id.as_str())))
+    }
+}
+
+pub(crate) fn within_limits<N: PartialOrd + std::fmt::Display>(
+    what: &str,
+    value: N,
+    min: N,
+    max: N,
+) -> Result<()> {
+    if min <= value && value <= max {
+        return Ok(());
+    }
+    Err(Error::invalid(format!("{what} must be {min} to {max}, not {value}")))
+}
