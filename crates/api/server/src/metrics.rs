@@ -209,7 +209,11 @@ impl Page {
             "The most writes that a replica here has yet to apply",
         );
         self.put("tideline_merges_total", status.merges, "Merges of replicas' files");
-        self.put("tideline_relayed_calls_total", node.log.calls_relayed(), "Calls passed on for other nodes");
+        self.put(
+            "tideline_relayed_calls_total",
+            node.log.router().calls_relayed(),
+            "Calls passed on for other nodes",
+        );
         self.put("tideline_part_log_bytes", status.part_bytes, "The size of the write-ahead log");
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_model::NodeId;
+use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_transport::{Network, NoReply, Service, decode, encode};
 
@@ -12,7 +13,7 @@ use crate::Config;
 use crate::catch_up::CatchUp;
 use crate::liveness::Liveness;
 use crate::message::LogRequest;
-use crate::parcel::Depot;
+
 use crate::tail::LogTail;
 use crate::types::Membership;
 
@@ -28,8 +29,7 @@ pub struct Context {
     pub pulling: tokio::sync::Mutex<()>,
     /// Likewise, through a relay. Two nodes may relay for each other, so one lock would deadlock.
     pub pulling_through: tokio::sync::Mutex<()>,
-    pub depot: Depot,
-    pub network: Arc<dyn Network>,
+    pub router: Arc<Router>,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
 }
@@ -39,7 +39,8 @@ impl Context {
         for (&seed, address) in &config.seeds {
             network.introduce(seed, address);
         }
-        let tail = Arc::new(LogTail::new(network.clone(), &config.settings));
+        let router = Arc::new(Router::new(env.clone(), network, config.settings.direct_nodes));
+        let tail = Arc::new(LogTail::new(router.clone(), &config.settings));
         let contacts = Mutex::new(config.seeds.keys().copied().collect());
         Self {
             me: config.me.id,
@@ -47,11 +48,10 @@ impl Context {
             config,
             tail,
             catch_up: CatchUp::default(),
-            liveness: Liveness::default(),
+            liveness: Liveness::new(router.clone()),
             pulling: Default::default(),
             pulling_through: Default::default(),
-            depot: Depot::new(),
-            network,
+            router,
             contacts,
         }
     }
@@ -64,7 +64,7 @@ impl Context {
         for (&id, node) in membership.nodes() {
             // The cluster state's address is the newer one.
             if self.contacts.lock().insert(id) && self.tail.cluster_state().node(id).is_none() {
-                self.network.introduce(id, &node.addr);
+                self.router.network().introduce(id, &node.addr);
             }
         }
     }
@@ -75,7 +75,7 @@ impl Context {
         request: LogRequest,
         timeout: Duration,
     ) -> Result<Reply, NoReply> {
-        self.network.ask(to, Service::Log, &request, timeout).await
+        self.router.network().ask(to, Service::Log, &request, timeout).await
     }
 
     /// `via` may be `to` itself.
@@ -89,7 +89,7 @@ impl Context {
         if via == to {
             return self.ask(to, request, timeout).await;
         }
-        let reply = self.send_parcel(via, &self.parcel(to, Service::Log, encode(&request), timeout)).await;
+        let reply = self.router.call_via(via, to, Service::Log, encode(&request), timeout).await;
         reply.and_then(|reply| decode(&reply)).ok_or(NoReply::Lost)
     }
 

@@ -4,18 +4,17 @@
 //! that makes up for an old or empty disk. Every node follows the committed commands through a tree
 //! (`follow`, `tail`, `catch_up`), which also carries who leads and who is alive (`announcement`). Any node takes
 //! commits and reads to the leader (`leader_requests`, `routes`), and the leader repairs the cluster (`repair`).
-//! Knowing who is there and who is alive, it also lays a large cluster out (`grid`) and takes any
-//! small call along that (`parcel`).
+//! It tells the node's [`Router`] which nodes there are, and which of them are silent.
 
 mod catch_up;
 mod config;
 mod context;
 mod follow;
-mod grid;
+
 mod leader_requests;
 mod liveness;
 pub mod message;
-mod parcel;
+
 pub mod recovery;
 mod repair;
 mod routes;
@@ -32,6 +31,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tideline_model::{Lineage, NodeId, Snapshot};
+use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_state::{ClusterState, Command};
 use tideline_transport::{Network, decode, encode};
@@ -39,7 +39,6 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use config::{Config, Settings};
-pub use grid::Grid;
 
 use context::Context;
 use liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};
@@ -48,10 +47,7 @@ use voter::Voter;
 
 /// No request is worked on for longer, so those whose senders gave up can't pile up.
 const HANDLING_LIMIT: Duration = Duration::from_secs(120);
-/// A grid's links are made once it has stood this long, one after another with this pause.
-const GRID_SETTLES_IN: Duration = Duration::from_secs(3);
-const LINKING_PAUSE: Duration = Duration::from_millis(100);
-const LINKING_TIMEOUT: Duration = Duration::from_secs(3);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Log {
     context: Arc<Context>,
@@ -82,7 +78,7 @@ impl Log {
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));
         tokio::spawn(log.clone().join());
-        tokio::spawn(log.clone().keep_linking());
+        tokio::spawn(log.clone().keep_connecting());
         tokio::spawn(catch_up::keep_catching_up(context.clone()));
         tokio::spawn(follow::keep_following(context));
         log
@@ -107,8 +103,8 @@ impl Log {
         self.waiting_for().is_none()
     }
 
-    pub fn grid(&self) -> Arc<Grid> {
-        self.context.tail.grid()
+    pub fn router(&self) -> &Router {
+        &self.context.router
     }
 
     pub fn seems_alive(&self, node: NodeId) -> bool {
@@ -177,7 +173,7 @@ impl Log {
                     Some(encode(&(self.relay(request, position).await, self.context.liveness.leader())))
                 }
                 LogRequest::CatchUp(ask) => Some(encode(&catch_up::answer(&self.context, ask).await)),
-                LogRequest::Forward(parcel) => self.context.take_parcel(parcel).await,
+                LogRequest::Forward(call) => self.context.router.handle(call).await,
                 LogRequest::Meet(membership) => {
                     self.context.meet(&membership);
                     Some(encode(&()))
@@ -229,18 +225,14 @@ impl Log {
         }
     }
 
-    /// Left to the first searches, the handshakes of a whole cluster would come at once, and in their way.
-    async fn keep_linking(self: Arc<Self>) {
-        let mut grids = self.context.tail.grids();
-        grids.mark_changed();
-        while grids.changed().await.is_ok() {
-            while timeout(GRID_SETTLES_IN, grids.changed()).await.is_ok() {}
-            for node in self.grid().neighbours().filter(|&node| self.seems_alive(node)) {
-                let request = LogRequest::Pull(self.context.tail.position());
-                _ = self.context.ask::<tail::LogUpdate>(node, request, LINKING_TIMEOUT).await;
-                sleep(LINKING_PAUSE).await;
-            }
-        }
+    /// Has the router connect to its neighbours. A pull is the cheapest call that every node answers.
+    async fn keep_connecting(self: Arc<Self>) {
+        let context = &self.context;
+        let ping = |node| async move {
+            let request = LogRequest::Pull(context.tail.position());
+            _ = context.ask::<tail::LogUpdate>(node, request, PING_TIMEOUT).await;
+        };
+        context.router.keep_connecting(ping).await;
     }
 
     async fn vote_when_needed(self: Arc<Self>) {

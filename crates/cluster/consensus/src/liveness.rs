@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_model::NodeId;
+use tideline_routing::Router;
 use tideline_state::Health;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -49,8 +50,9 @@ impl Announcement {
     }
 }
 
-#[derive(Default)]
 pub struct Liveness {
+    /// It is told which nodes are silent, so that it chooses other relays.
+    router: Arc<Router>,
     pub leader: watch::Sender<Option<Leader>>,
     pub announcement: watch::Sender<Option<Arc<Announcement>>>,
     announced_at: Mutex<Option<Instant>>,
@@ -60,6 +62,17 @@ pub struct Liveness {
 }
 
 impl Liveness {
+    pub fn new(router: Arc<Router>) -> Self {
+        Self {
+            router,
+            leader: watch::Sender::default(),
+            announcement: watch::Sender::default(),
+            announced_at: Mutex::default(),
+            deposed: Mutex::default(),
+            heard_at: Mutex::default(),
+        }
+    }
+
     pub fn leader(&self) -> Option<Leader> {
         *self.leader.borrow()
     }
@@ -103,6 +116,7 @@ impl Liveness {
         if self.announcement().is_none_or(|known| known.edition < announcement.edition) {
             *announced_at = Some(Instant::now());
             self.hear_of_leader(announcement.edition.0);
+            self.router.set_silent_nodes(announcement.missing.keys().copied().collect());
             self.announcement.send_replace(Some(announcement));
         }
     }

@@ -9,11 +9,12 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 use tideline_model::{Error, NodeId, Snapshot};
+use tideline_routing::ForwardedCall;
 use tideline_state::{Command, Outcome};
 
 use crate::catch_up;
 use crate::liveness::{Announcement, Edition};
-use crate::parcel::Parcel;
+
 use crate::recovery::{RecoveryRequest, VoterReport};
 use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
@@ -45,7 +46,7 @@ pub enum LogRequest {
         position: Snapshot,
     },
     /// The sealed reply of the node that it is for.
-    Forward(Parcel),
+    Forward(ForwardedCall),
     /// [`catch_up::CatchUpReply`].
     CatchUp(catch_up::CatchUpRequest),
 }

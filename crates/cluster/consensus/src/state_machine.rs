@@ -119,6 +119,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
 #[cfg(test)]
 mod tests {
+    use tideline_routing::Router;
     use tideline_runtime::MemoryDisk;
     use tideline_transport::LocalHub;
 
@@ -130,7 +131,8 @@ mod tests {
     async fn a_snapshot_is_put_off_until_it_replaces_enough_entries_unless_raft_insists() {
         let env = Env::simulated(Arc::new(MemoryDisk::default()), 0);
         let store = Store::open(&env, env.disk.clone()).await.unwrap();
-        let tail = LogTail::new(LocalHub::default().join(NOBODY), &Settings::small());
+        let router = Router::new(env.clone(), LocalHub::default().join(NOBODY), usize::MAX);
+        let tail = LogTail::new(Arc::new(router), &Settings::small());
         let mut state_machine = StateMachine::new(env, store.clone(), Arc::new(tail));
         assert!(state_machine.try_create_snapshot_builder(false).await.is_some());
 

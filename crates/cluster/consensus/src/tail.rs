@@ -10,12 +10,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Lineage, Snapshot};
+use tideline_routing::Router;
 use tideline_state::{ClusterState, Command};
-use tideline_transport::Network;
+
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::{Grid, Settings};
+use crate::Settings;
 
 /// A command that took effect, and its position.
 pub type AppliedCommand = (Snapshot, Arc<Command>);
@@ -37,10 +38,9 @@ impl LogUpdate {
 }
 
 pub struct LogTail {
-    network: Arc<dyn Network>,
+    /// It is told of every change to the nodes.
+    router: Arc<Router>,
     settings: Settings,
-    /// Of the cluster state's nodes. It is replaced only when it changes.
-    grid: watch::Sender<Arc<Grid>>,
     /// Changed only while `recent` is locked.
     cluster_state: watch::Sender<Arc<ClusterState>>,
     recent: Mutex<Recent>,
@@ -88,17 +88,13 @@ impl Recent {
 }
 
 impl LogTail {
-    pub fn new(network: Arc<dyn Network>, settings: &Settings) -> Self {
-        let (grid, cluster_state, recent) = Default::default();
-        Self { network, settings: settings.clone(), grid, cluster_state, recent }
-    }
-
-    pub fn grid(&self) -> Arc<Grid> {
-        self.grid.borrow().clone()
-    }
-
-    pub fn grids(&self) -> watch::Receiver<Arc<Grid>> {
-        self.grid.subscribe()
+    pub fn new(router: Arc<Router>, settings: &Settings) -> Self {
+        Self {
+            router,
+            settings: settings.clone(),
+            cluster_state: watch::Sender::default(),
+            recent: Mutex::default(),
+        }
     }
 
     pub fn cluster_state(&self) -> Arc<ClusterState> {
@@ -195,7 +191,7 @@ impl LogTail {
         }
         // This comes first, so that no older peer is sent a command that it can't decode.
         if cluster_state.version() > before.version() {
-            self.network.refuse_peers_older_than(cluster_state.version());
+            self.router.network().refuse_peers_older_than(cluster_state.version());
         }
         (recent.lineage, recent.grown_at) = (Some(lineage), Some(Instant::now()));
         if after > before.position() {
@@ -218,14 +214,10 @@ impl LogTail {
         }
         for spec in cluster_state.nodes().map(|node| &node.spec) {
             if before.node(spec.id).is_none_or(|known| known.spec.address != spec.address) {
-                self.network.introduce(spec.id, &spec.address);
+                self.router.network().introduce(spec.id, &spec.address);
             }
         }
-        let nodes = cluster_state.nodes().map(|node| node.spec.id).collect();
-        let grid = Grid::new(self.network.me(), nodes, self.settings.direct_nodes);
-        if *self.grid() != grid {
-            self.grid.send_replace(Arc::new(grid));
-        }
+        self.router.set_nodes(cluster_state.nodes().map(|node| node.spec.id).collect());
     }
 }
 
@@ -234,13 +226,16 @@ mod tests {
     use std::ops::RangeInclusive;
 
     use tideline_model::Version;
+    use tideline_runtime::{Env, MemoryDisk};
     use tideline_transport::LocalHub;
 
     use super::*;
 
     fn tail() -> LogTail {
         let settings = Settings { chunk_bytes: usize::MAX, ..Settings::small() };
-        LogTail::new(LocalHub::default().join(Default::default()), &settings)
+        let env = Env::simulated(Arc::new(MemoryDisk::default()), 0);
+        let router = Router::new(env, LocalHub::default().join(Default::default()), settings.direct_nodes);
+        LogTail::new(Arc::new(router), &settings)
     }
 
     fn ticks(lineage: u32, positions: RangeInclusive<u64>) -> LogUpdate {

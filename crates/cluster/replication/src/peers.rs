@@ -60,7 +60,7 @@ impl Replication {
         let request = self.transcode(bytes, move || encode(&request)).await;
         let reply = match service {
             Service::Replication if all_bytes < BULK_BYTES => {
-                self.log.call(to, service, request, limit).await?
+                self.log.router().call(to, service, request, limit).await?
             }
             _ => self.network.call(to, service, request, limit).await.ok()?,
         };

@@ -206,7 +206,7 @@ impl Searcher {
         (trace.is_watched, trace.tolerates_slow_nodes) = (options.is_watched, self.admission.is_overloaded());
         let access_filter = options.access_filter.take();
         let work = async {
-            self.admission.set_cluster_size(self.log.grid().nodes().len());
+            self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             let mut coordinator = Coordinator::begin(self, &trace, collection, search.snapshot).await?;
             coordinator.salvage = salvage;

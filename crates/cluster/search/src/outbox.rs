@@ -24,7 +24,7 @@ impl Outbox {
 
     pub fn routes(&self) -> MutexGuard<'_, Routes> {
         let mut routes = self.routes.lock();
-        routes.lay_out(self.log.grid());
+        routes.lay_out(self.log.router().grid());
         routes
     }
 

@@ -98,7 +98,9 @@ pub(crate) async fn cancel_everywhere(log: &Arc<Log>, me: NodeId, request_id: &s
     let call = |node| {
         let (log, cancel) = (log.clone(), encode(&Call::Cancel { request_id: request_id.to_owned() }));
         // On its own task, so that the first node to find a search doesn't cut the others short.
-        tokio::spawn(async move { decode(&log.call(node, Service::Search, cancel, CANCEL_TIMEOUT).await?) })
+        tokio::spawn(async move {
+            decode(&log.router().call(node, Service::Search, cancel, CANCEL_TIMEOUT).await?)
+        })
     };
     let cluster_state = log.cluster_state();
     let others = cluster_state.nodes().map(|node| node.spec.id).filter(|&node| node != me);

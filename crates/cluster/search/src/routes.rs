@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_consensus::Grid;
 use tideline_model::NodeId;
 use tideline_protocol::RoundId;
+use tideline_routing::Grid;
 use tokio::time::Instant;
 
 /// How often the usual route is probed while a node is reached by another.

@@ -51,7 +51,7 @@ async fn small_calls_keep_to_rows_and_columns_and_a_large_write_goes_direct() {
     assert_eq!(node.replication.replicas_everywhere().await.len(), NODES as usize);
     assert!(links.lock().iter().all(is_on_the_grid), "{links:?}");
 
-    let relayed = || cluster.nodes.iter().map(|node| node.log.calls_relayed()).sum::<u64>();
+    let relayed = || cluster.nodes.iter().map(|node| node.log.router().calls_relayed()).sum::<u64>();
     let before = relayed();
     write(&cluster, 2 << 20).await.unwrap();
     assert!(before > 0 && relayed() == before);

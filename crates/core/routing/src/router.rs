@@ -1,0 +1,185 @@
+//! A node's three roles in a relayed call: the caller, the relay and the destination.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tideline_model::NodeId;
+use tideline_runtime::Env;
+use tideline_transport::{Network, Service};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::replies::RecentReplies;
+use crate::{ForwardedCall, Grid};
+
+/// How many bytes of unanswered calls a relay may hold. It refuses further calls, which then take another route.
+const MAX_RELAYED_BYTES: usize = 64 << 20;
+/// What a call counts towards that limit besides its request, so that the number of small calls is bounded too.
+const CALL_OVERHEAD_BYTES: usize = 8 << 10;
+/// When a call stops waiting for its first, second and third route alone, as fractions of its timeout. The last
+/// route is a direct connection, and is tried late on purpose. Otherwise a cluster that is merely slow would open
+/// all the connections that the grid exists to avoid.
+const HEAD_STARTS: [f64; 3] = [1.0 / 16.0, 0.5, 1.0];
+
+/// Connections are opened ahead of need once the grid has stayed the same for this long.
+const GRID_SETTLES_IN: Duration = Duration::from_secs(3);
+const PAUSE_BETWEEN_CONNECTIONS: Duration = Duration::from_millis(100);
+
+/// One node's view of the grid, and its share of the relaying.
+pub struct Router {
+    env: Env,
+    network: Arc<dyn Network>,
+    /// A cluster of up to this many nodes uses no relays.
+    direct_nodes: usize,
+    /// It is replaced only when it changes, so users can compare two grids by their address.
+    grid: watch::Sender<Arc<Grid>>,
+    /// The nodes that are not chosen as relays, because nothing has been heard of them lately.
+    silent: Mutex<BTreeSet<NodeId>>,
+    /// Has one permit for each byte of [`MAX_RELAYED_BYTES`].
+    relay_capacity: Semaphore,
+    calls_relayed: AtomicU64,
+    replies: RecentReplies,
+}
+
+impl Router {
+    /// Every call goes direct until [`Self::set_nodes`] names more than `direct_nodes` nodes.
+    pub fn new(env: Env, network: Arc<dyn Network>, direct_nodes: usize) -> Self {
+        Self {
+            env,
+            network,
+            direct_nodes,
+            grid: watch::Sender::default(),
+            silent: Mutex::default(),
+            relay_capacity: Semaphore::new(MAX_RELAYED_BYTES),
+            calls_relayed: AtomicU64::new(0),
+            replies: RecentReplies::default(),
+        }
+    }
+
+    pub fn network(&self) -> &Arc<dyn Network> {
+        &self.network
+    }
+
+    pub fn grid(&self) -> Arc<Grid> {
+        self.grid.borrow().clone()
+    }
+
+    /// How many calls this node has passed on for others since it started.
+    pub fn calls_relayed(&self) -> u64 {
+        self.calls_relayed.load(Relaxed)
+    }
+
+    /// Lays the grid out anew. `nodes` must be in ascending order.
+    pub fn set_nodes(&self, nodes: Vec<NodeId>) {
+        let grid = Grid::new(self.network.me(), nodes, self.direct_nodes);
+        if *self.grid() != grid {
+            self.grid.send_replace(Arc::new(grid));
+        }
+    }
+
+    pub fn set_silent_nodes(&self, nodes: BTreeSet<NodeId>) {
+        *self.silent.lock() = nodes;
+    }
+
+    /// Calls `to` along the grid, or directly if there is no grid. Returns `None` if no reply comes within `limit`.
+    ///
+    /// The request and the reply should each be at most about a megabyte, since they share connections with
+    /// searches. The handler at the destination is not told who the caller was.
+    pub async fn call(&self, to: NodeId, service: Service, request: Bytes, limit: Duration) -> Option<Bytes> {
+        let grid = self.grid();
+        let began = Instant::now();
+        if grid.nodes().is_empty() || to == self.network.me() {
+            return self.network.call(to, service, request, limit).await.ok();
+        }
+        let call = ForwardedCall::new(to, service, request, limit, self.env.random());
+        let relays = grid.relays_to(to).filter(|&relay| !self.is_silent(relay));
+        let routes = Vec::from_iter(relays.chain([to]));
+        let mut replies = FuturesUnordered::new();
+        for (via, head_start) in routes.into_iter().zip(HEAD_STARTS) {
+            replies.push(self.send(via, &call));
+            let next_route_at = began + limit.mul_f64(head_start);
+            if let Ok(Some(Some(reply))) = timeout_at(next_route_at, replies.next()).await {
+                return Some(reply);
+            }
+        }
+        while let Some(reply) = timeout_at(began + limit, replies.next()).await.ok()? {
+            if reply.is_some() {
+                return reply;
+            }
+        }
+        None
+    }
+
+    /// Calls `to` through a relay that the caller has chosen, for example to get around a broken link.
+    pub async fn call_via(
+        &self,
+        via: NodeId,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+        limit: Duration,
+    ) -> Option<Bytes> {
+        self.send(via, &ForwardedCall::new(to, service, request, limit, self.env.random())).await
+    }
+
+    /// Handles a forwarded call that has arrived here, whether this node is its relay or its destination.
+    pub async fn handle(&self, call: ForwardedCall) -> Option<Bytes> {
+        if call.to != self.network.me() {
+            return self.relay(&call).await;
+        }
+        if !call.is_intact() {
+            tracing::warn!("a call was damaged on its way here");
+            return None;
+        }
+        self.replies.get_or_handle(call.checksum, self.deliver(&call)).await
+    }
+
+    /// Opens a connection to each neighbour whenever the grid has changed, by making the cheap call `ping`.
+    ///
+    /// If this were left to the first searches, all the TLS handshakes of a cluster would come at once and delay them.
+    pub async fn keep_connecting<Ping: Future<Output = ()>>(&self, ping: impl Fn(NodeId) -> Ping) {
+        let mut grids = self.grid.subscribe();
+        grids.mark_changed();
+        while grids.changed().await.is_ok() {
+            while timeout(GRID_SETTLES_IN, grids.changed()).await.is_ok() {}
+            for node in self.grid().neighbours().filter(|&node| !self.is_silent(node)) {
+                ping(node).await;
+                sleep(PAUSE_BETWEEN_CONNECTIONS).await;
+            }
+        }
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        self.silent.lock().contains(&node)
+    }
+
+    /// The caller's role. `via` may be the destination itself.
+    async fn send(&self, via: NodeId, call: &ForwardedCall) -> Option<Bytes> {
+        call.decode_reply(&self.send_one_hop(via, call).await?)
+    }
+
+    /// The relay's role. It passes the reply back without looking at it.
+    async fn relay(&self, call: &ForwardedCall) -> Option<Bytes> {
+        let bytes = u32::try_from(call.request.len() + CALL_OVERHEAD_BYTES).ok()?;
+        let _permits = self.relay_capacity.try_acquire_many(bytes).ok()?;
+        self.calls_relayed.fetch_add(1, Relaxed);
+        self.send_one_hop(call.to, call).await
+    }
+
+    /// The destination's role: it calls its own service with the request.
+    async fn deliver(&self, call: &ForwardedCall) -> Option<Bytes> {
+        let reply =
+            self.network.call(call.to, call.service, call.request.clone(), call.timeout).await.ok()?;
+        Some(call.encode_reply(reply))
+    }
+
+    async fn send_one_hop(&self, to: NodeId, call: &ForwardedCall) -> Option<Bytes> {
+        self.network.call(to, Service::Log, call.encode(), call.timeout).await.ok()
+    }
+}
