@@ -26,6 +26,9 @@ pub struct Tuning {
     /// For tests: checkpoint, merge and compact every few writes
     #[arg(long, env = "TIDELINE_SMALL_THRESHOLDS", hide = true)]
     small_thresholds: bool,
+    /// For tests: drop every cutoff that a coordinator sends
+    #[arg(long, hide = true)]
+    lose_cutoffs: bool,
 }
 
 impl Tuning {
@@ -51,6 +54,7 @@ impl Tuning {
         settings.replication.cores = self.threads();
         settings.replication.fit_memory(self.memory_limit());
         settings.search.fit_memory(self.memory_limit());
+        settings.search.loses_cutoffs = self.lose_cutoffs;
         if let Some(goal) = self.latency_goal_ms {
             settings.search.latency_goal = Duration::from_millis(goal.get());
         }

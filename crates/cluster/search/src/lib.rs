@@ -70,6 +70,8 @@ pub struct Settings {
     pub page_hits: usize,
     /// A scan of fewer rows on a node is over too soon to report its progress and get a cutoff.
     pub reporting_rows: u64,
+    /// For tests and measurements: every cutoff is dropped on arrival, as if the network had lost it.
+    pub loses_cutoffs: bool,
     /// How many values each shard first sends for a facet, and how many all shards send in a page.
     pub tally_sizes: TallySizes,
     /// About the most that all shards together send about families in one round of a term report.
@@ -86,6 +88,7 @@ impl Default for Settings {
             content_bytes: 1 << 30,
             page_hits: 1024,
             reporting_rows: 1 << 18,
+            loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
             report_bytes: 128 << 20,
         }

@@ -105,6 +105,9 @@ impl Worker {
     }
 
     pub fn handle_order(self: &Arc<Self>, from: Origin, attempt: AttemptId, order: Order) {
+        if self.settings.loses_cutoffs && matches!(order, Order::Cutoff(_)) {
+            return;
+        }
         // A request's vector is decoded before the lock is taken.
         let task = if let Order::Ask(ask) = &order { decode(&ask.task) } else { None };
         let start = |ask| Some(self.start_job(from, attempt, ask, task?));
