@@ -26,7 +26,7 @@ pub(crate) const WINNING_TOPIC: u64 = TOPICS;
 /// It holds 2% of the documents.
 const WINNING_MATTER: u64 = 8;
 
-/// What a sequence of dice is for, so that no two uses share one.
+/// What a sequence of rng is for, so that no two uses share one.
 pub(crate) enum Purpose {
     Centre,
     Mean,
@@ -158,6 +158,13 @@ impl Corpus {
         self.compose(number, self.rng(Purpose::Document, number))
     }
 
+    /// The text of [`Corpus::document`], which is far quicker to make than its vector.
+    pub fn text_of(&self, number: u64) -> String {
+        let mut rng = self.rng(Purpose::Document, number);
+        let (_, topic) = self.attributes_and_topic(number, &mut rng);
+        self.text(topic, &mut rng)
+    }
+
     pub fn write(&self, numbers: Range<u64>) -> Write {
         Write { changes: numbers.map(|number| Change::Upsert(self.document(number))).collect() }
     }
@@ -177,6 +184,10 @@ impl Corpus {
         number.is_multiple_of(self.revisable_stride())
     }
 
+    pub fn revisable(&self) -> impl Iterator<Item = u64> {
+        (0..self.settings.documents).step_by(self.revisable_stride() as usize)
+    }
+
     fn revisable_stride(&self) -> u64 {
         self.settings.documents.div_ceil(Self::MAX_REVISABLE).max(1)
     }
@@ -186,25 +197,26 @@ impl Corpus {
     }
 
     fn compose(&self, number: u64, mut rng: SeededRng) -> Document {
+        let (attributes, topic) = self.attributes_and_topic(number, &mut rng);
+        let text = self.text(topic, &mut rng);
+        let vector = self.vector(Role::Document, topic, &mut rng);
+        Document { id: Self::id(number), text, vector, attributes }
+    }
+
+    /// For a document that is a copy, `rng` becomes that of its family.
+    fn attributes_and_topic(&self, number: u64, rng: &mut SeededRng) -> (BTreeMap<String, Value>, u64) {
         let Settings { shape, documents, .. } = self.settings;
-        let matter = self.matters.draw(&mut rng);
-        let attributes = self.attributes(matter, &mut rng);
+        let matter = self.matters.draw(rng);
+        let attributes = self.attributes(matter, rng);
         let is_winner = match shape {
             Shape::Plain | Shape::Hard | Shape::Embedding => false,
             Shape::WinnersLast => number >= documents - documents / 50,
             Shape::WinnersInOneMatter => matter == WINNING_MATTER,
         };
         if rng.percent(if shape == Shape::Hard { 50 } else { 10 }) {
-            rng = self.rng(Purpose::Family, self.families.draw(&mut rng));
+            *rng = self.rng(Purpose::Family, self.families.draw(rng));
         }
-        let topic = if is_winner { WINNING_TOPIC } else { self.topics.draw(&mut rng) };
-        let text = self.text(topic, &mut rng);
-        Document {
-            id: Self::id(number),
-            text,
-            vector: self.vector(Role::Document, topic, &mut rng),
-            attributes,
-        }
+        (attributes, if is_winner { WINNING_TOPIC } else { self.topics.draw(rng) })
     }
 
     fn attributes(&self, matter: u64, rng: &mut SeededRng) -> BTreeMap<String, Value> {

@@ -1,27 +1,32 @@
 //! Checks sampled answers against the reference, on a corpus that is generated again and never
-//! held in memory. All samples share each of the reference's two passes.
+//! held in memory. All samples share two passes over it. The first counts terms. In the second, a
+//! [`Screen`] scores every document for every search, and the reference ranks those that could be hits.
 //!
 //! Other machines and earlier runs write too, so only the cluster knows which revisions a snapshot
 //! holds. It is asked for their numbers, and their content is generated here.
 
 use std::collections::BTreeMap;
+use std::iter::zip;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tideline_client::SearchOptions;
 use tideline_corpus::Corpus;
 use tideline_model::{
-    DocId, Document, Filter, Include, RankKey, Ranking, Search, Snapshot, Statistics, Value,
+    Answer, DocId, Document, Filter, Include, RankKey, Ranking, Schema, Search, Snapshot, Statistics, Value,
 };
-use tideline_reference::{Analyzed, Expected, HitCollector, StatisticsCollector};
+use tideline_reference::{Analyzed, HitCollector, StatisticsCollector};
 
+use crate::screen::{Counts, Screen, Vocabulary};
 use crate::traffic::RateStep;
 use crate::{Bench, Target};
 
-/// Each task keeps its own best hits for every sample, so there are only a few for each thread.
-const TASKS_PER_THREAD: u64 = 2;
+const DOCUMENTS_AT_ONCE: u64 = 1024;
+const LISTINGS_AT_ONCE: usize = 8;
 
 /// An answer, with all that it takes to check it once the cluster is gone.
 #[derive(Serialize, Deserialize)]
@@ -35,16 +40,16 @@ pub struct Sample {
 }
 
 pub async fn samples(bench: &Bench, step: &RateStep) -> Result<Vec<Sample>> {
-    let mut samples = Vec::new();
-    for (search, answer) in step.searches.iter().filter_map(|search| search.sample.as_deref()) {
-        samples.push(Sample {
+    let sample = async |(search, answer): &(Search, Answer)| {
+        Ok(Sample {
             search: bench.corpus.schema().validate_search(search.clone())?,
             revisions: revisions(&bench.target, answer.snapshot).await?,
             snapshot: answer.snapshot,
             served: answer.hits.iter().map(|hit| hit.key.clone()).collect(),
-        });
-    }
-    Ok(samples)
+        })
+    };
+    let sampled = step.searches.iter().filter_map(|search| search.sample.as_deref());
+    stream::iter(sampled).map(sample).buffered(LISTINGS_AT_ONCE).try_collect().await
 }
 
 /// Returns how many answers it checked, and fails if one is wrong.
@@ -68,9 +73,9 @@ pub async fn check(corpus: Arc<Corpus>, samples: Vec<Sample>) -> Result<usize> {
     tokio::task::spawn_blocking(compare).await?
 }
 
-fn first_difference(served: &[&RankKey], expected: &Expected) -> Option<String> {
-    let pair = |place| (served.get(place).copied(), expected.hits.get(place));
-    let place = (0..served.len().max(expected.hits.len())).find(|&place| pair(place).0 != pair(place).1)?;
+fn first_difference(served: &[&RankKey], expected: &[RankKey]) -> Option<String> {
+    let pair = |place| (served.get(place).copied(), expected.get(place));
+    let place = (0..served.len().max(expected.len())).find(|&place| pair(place).0 != pair(place).1)?;
     let (served, expected) = pair(place);
     Some(format!("hit {} is {served:?}, but the reference has {expected:?}", place + 1))
 }
@@ -83,7 +88,8 @@ async fn revisions(target: &Target, snapshot: Snapshot) -> Result<BTreeMap<DocId
         ..Search::top(Search::MAX_K, Ranking::Listing)
     };
     let options = SearchOptions::default();
-    let answer = target.with_retries(0, |node| node.search(&target.collection, &listing, &options)).await?;
+    let answer =
+        target.with_retries(snapshot.0, |node| node.search(&target.collection, &listing, &options)).await?;
     let revision = |document: Document| match document.attributes.get(Corpus::REVISION) {
         Some(&Value::Integer(revision)) => Some((document.id, revision as u64)),
         _ => None,
@@ -92,49 +98,71 @@ async fn revisions(target: &Target, snapshot: Snapshot) -> Result<BTreeMap<DocId
     revisions.context("WRONG ANSWER: a listing of revised documents holds one without a revision")
 }
 
-fn expected_answers(corpus: &Corpus, samples: &[Sample]) -> Vec<Expected> {
-    let statistics_collectors: Vec<StatisticsCollector> =
-        samples.iter().map(|sample| StatisticsCollector::new(&sample.search)).collect();
-    let mut sums = vec![Statistics::default(); samples.len()];
-    for shares in pass(corpus, samples, &statistics_collectors, StatisticsCollector::add) {
-        sums.iter_mut().zip(shares).for_each(|(sum, share)| sum.add(&share.statistics));
-    }
-    let mut hit_collectors: Vec<HitCollector> =
-        samples.iter().zip(&sums).map(|(sample, sum)| HitCollector::new(&sample.search, sum)).collect();
-    for shares in pass(corpus, samples, &hit_collectors, HitCollector::add) {
-        hit_collectors.iter_mut().zip(shares).for_each(|(hit_collector, share)| hit_collector.merge(share));
-    }
-    hit_collectors.into_iter().map(HitCollector::finish).collect()
+fn expected_answers(corpus: &Corpus, samples: &[Sample]) -> Vec<Vec<RankKey>> {
+    let searches = Vec::from_iter(samples.iter().map(|sample| &sample.search));
+    let vocabulary = Vocabulary::of(&searches);
+    let count = |counts: &mut Counts, number| vocabulary.count(&corpus.text_of(number), counts);
+    let counts = pass(corpus, &vocabulary.no_counts(), count);
+    let statistics_of = |sample: &Sample| {
+        let mut collector = StatisticsCollector::new(&sample.search);
+        revisable_documents(corpus, sample).for_each(|document| collector.add(&document));
+        counts
+            .iter()
+            .for_each(|counts| collector.statistics.add(&vocabulary.statistics(counts, &sample.search)));
+        collector.statistics
+    };
+    let statistics: Vec<Statistics> = samples.par_iter().map(statistics_of).collect();
+
+    let blank =
+        Vec::from_iter(zip(&searches, &statistics).map(|(search, sum)| HitCollector::new(search, sum)));
+    let schema = corpus.schema();
+    let rank = |(screen, collectors): &mut (Screen, Vec<HitCollector>), number| {
+        let document = validated(&schema, corpus.document(number));
+        let contenders = screen.searches_for(&document);
+        if !contenders.is_empty() {
+            let document = Analyzed::from(document);
+            contenders.into_iter().for_each(|search| collectors[search].add(&document));
+        }
+    };
+    let shares = pass(corpus, &(Screen::new(&vocabulary, &searches, &statistics), blank.clone()), rank);
+    let finish = |(place, mut collector): (usize, HitCollector)| {
+        revisable_documents(corpus, &samples[place]).for_each(|document| collector.add(&document));
+        shares.iter().for_each(|(_, collectors)| collector.merge(collectors[place].clone()));
+        collector.finish().hits
+    };
+    blank.into_par_iter().enumerate().map(finish).collect()
 }
 
-/// Shows every document of each sample's snapshot to one copy of that sample's `blank` tally.
-/// Returns the tallies of each task.
-fn pass<T: Clone + Send + Sync>(
-    corpus: &Corpus,
-    samples: &[Sample],
-    blank: &[T],
-    add: impl Fn(&mut T, &Analyzed) + Sync,
-) -> Vec<Vec<T>> {
+/// The few documents that differ between snapshots, as this sample's snapshot has them.
+fn revisable_documents(corpus: &Corpus, sample: &Sample) -> impl Iterator<Item = Analyzed> {
     let schema = corpus.schema();
-    let analyze =
-        |document| Analyzed::from(schema.validate_document(document).expect("the corpus fits its schema"));
-    let (documents, tasks) =
-        (corpus.settings().documents, rayon::current_num_threads() as u64 * TASKS_PER_THREAD);
-    let task = |index: u64| {
-        let mut tallies = blank.to_vec();
-        for number in documents * index / tasks..documents * (index + 1) / tasks {
-            let original = analyze(corpus.document(number));
-            let is_revisable = corpus.is_revisable(number);
-            for (sample, tally) in samples.iter().zip(&mut tallies) {
-                match is_revisable.then(|| sample.revisions.get(&original.document.id)).flatten() {
-                    Some(&revision) => add(tally, &analyze(corpus.revision(revision))),
-                    None => add(tally, &original),
-                }
+    corpus.revisable().map(move |number| {
+        let revision = sample.revisions.get(&Corpus::id(number));
+        let document = revision.map_or_else(|| corpus.document(number), |&it| corpus.revision(it));
+        Analyzed::from(validated(&schema, document))
+    })
+}
+
+fn validated(schema: &Schema, document: Document) -> Document {
+    schema.validate_document(document).expect("the corpus fits its schema")
+}
+
+/// Gives the number of each document that no write changes to one thread's copy of `blank`, and
+/// returns the copies.
+fn pass<T: Clone + Send + Sync>(corpus: &Corpus, blank: &T, add: impl Fn(&mut T, u64) + Sync) -> Vec<T> {
+    let documents = corpus.settings().documents;
+    let next = AtomicU64::new(0);
+    rayon::broadcast(|_| {
+        let mut tally = blank.clone();
+        loop {
+            let first = next.fetch_add(DOCUMENTS_AT_ONCE, Relaxed);
+            if first >= documents {
+                return tally;
             }
+            let numbers = first..documents.min(first + DOCUMENTS_AT_ONCE);
+            numbers.filter(|&number| !corpus.is_revisable(number)).for_each(|number| add(&mut tally, number));
         }
-        tallies
-    };
-    (0..tasks).into_par_iter().map(task).collect()
+    })
 }
 
 #[cfg(test)]
@@ -165,9 +193,12 @@ mod tests {
                 served: Vec::new(),
             });
         }
-        for ((sample, expected), number) in samples.iter().zip(expected_answers(&corpus, &samples)).zip(1..) {
-            assert_eq!(expected, history.search(&sample.search, Snapshot(number)));
-            let mut served: Vec<&RankKey> = expected.hits.iter().collect();
+        // With few threads, each screen sees enough documents to hold most of them back.
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+        let answers = pool.install(|| expected_answers(&corpus, &samples));
+        for ((sample, expected), number) in samples.iter().zip(answers).zip(1..) {
+            assert_eq!(expected, history.search(&sample.search, Snapshot(number)).hits);
+            let mut served: Vec<&RankKey> = expected.iter().collect();
             assert_eq!(first_difference(&served, &expected), None);
             assert_eq!(served.pop().is_some(), first_difference(&served, &expected).is_some());
         }

@@ -11,6 +11,7 @@ mod rate;
 mod record;
 mod report;
 mod schedule;
+mod screen;
 mod target;
 mod traffic;
 
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use greedy::GreedyWorkload;
-pub use load::load;
+pub use load::{load, numbers_in_shard};
 pub use record::check_records;
 pub use target::Target;
 use tideline_corpus::{Corpus, Mix};

@@ -5,6 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
+use tideline_corpus::Corpus;
 use tideline_model::{Change, Document, Write};
 use tokio::time::Instant;
 
@@ -48,6 +50,11 @@ pub async fn load(
     }
     progress.finish_and_clear();
     Ok(started.elapsed())
+}
+
+/// The numbers of the documents whose ids belong to one of `shards` shards, ascending.
+pub fn numbers_in_shard(documents: u64, shard: u32, shards: u32) -> Vec<u64> {
+    (0..documents).into_par_iter().filter(|&number| Corpus::id(number).shard(shards).0 == shard).collect()
 }
 
 fn batch_size(numbers: Range<u64>, document: impl Fn(u64) -> Document) -> u64 {

@@ -1,7 +1,7 @@
 //! What a run leaves in its `--record` folder, so that a large cluster need not wait for the check:
 //!
 //! ```text
-//! searches.csv   a line for each search of the reported step
+//! searches.csv   a line for each search of the reported step, with its time by phase
 //! samples        the answers to check, encoded by `tideline-codec`
 //! ```
 
@@ -21,14 +21,12 @@ use crate::traffic::{RateStep, SearchRecord};
 
 const SEARCHES: &str = "searches.csv";
 const SAMPLES: &str = "samples";
+/// The columns that say where a search's milliseconds went.
+const PHASES: [&str; 9] =
+    ["admission", "snapshot", "statistics", "scan", "network", "catch_up", "queue", "work", "cpu"];
 
 pub fn save(folder: &Path, step: &RateStep, samples: &[Sample]) -> Result<()> {
-    let mut table = "due_unix_ms,kind,k,in_one_matter,ms,failure\n".to_owned();
-    for SearchRecord { class: Class { kind, k, in_one_matter }, outcome, due, took, .. } in &step.searches {
-        let due = (SystemTime::now() - due.elapsed()).duration_since(UNIX_EPOCH)?.as_millis();
-        let (ms, failure) = (took.as_secs_f64() * 1e3, outcome.as_ref().err().map_or("", String::as_str));
-        writeln!(table, "{due},{},{k},{in_one_matter},{ms:.1},{failure}", kind.name())?;
-    }
+    let table = table_of_searches(&step.searches)?;
     let samples = tideline_codec::encode(samples);
     let write = || {
         fs::create_dir_all(folder)?;
@@ -36,6 +34,23 @@ pub fn save(folder: &Path, step: &RateStep, samples: &[Sample]) -> Result<()> {
         fs::write(folder.join(SAMPLES), samples)
     };
     write().with_context(|| format!("can't write to {}", folder.display()))
+}
+
+fn table_of_searches(searches: &[SearchRecord]) -> Result<String> {
+    let mut table =
+        format!("due_unix_ms,kind,k,in_one_matter,ms,failure,hits,repairs,{}\n", PHASES.join(","));
+    for SearchRecord { class, outcome, due, took, hits, repairs, phases, .. } in searches {
+        let Class { kind, k, in_one_matter } = class;
+        let due = (SystemTime::now() - due.elapsed()).duration_since(UNIX_EPOCH)?.as_millis();
+        let ms = took.as_secs_f64() * 1e3;
+        let failure = outcome.as_ref().err().map_or("", String::as_str);
+        write!(table, "{due},{},{k},{in_one_matter},{ms:.1},{failure},{hits},{repairs}", kind.name())?;
+        for phase in PHASES {
+            write!(table, ",{:.0}", phases.get(phase).unwrap_or(&0.0))?;
+        }
+        table.push('\n');
+    }
+    Ok(table)
 }
 
 /// Checks one in `every` of the samples of runs on one corpus, all in the same two passes over it.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tideline_bench::{Bench, GreedyWorkload, Target, check_records, load};
+use tideline_bench::{Bench, GreedyWorkload, Target, check_records, load, numbers_in_shard};
 use tideline_cli::{Login, server_program, stop_signal};
 use tideline_client::{Client, Protocol};
 use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
@@ -172,8 +172,7 @@ impl CorpusArguments {
         let (corpus, documents) = (self.corpus(), self.documents.get());
         let (index, slices) = self.load_only.unwrap_or((0, 1));
         let (count, took) = if self.by_shard {
-            let is_ours = |number: &u64| u64::from(Corpus::id(*number).shard(slices as u32).0) == index;
-            let numbers: Vec<u64> = (0..documents).filter(is_ours).collect();
+            let numbers = numbers_in_shard(documents, index as u32, slices as u32);
             let count = numbers.len() as u64;
             (count, load(target, 0..count, move |place| corpus.document(numbers[place as usize])).await?)
         } else {
