@@ -1,0 +1,103 @@
+"""Loads a large cluster, and measures it at a fixed rate while machines fail. Nobody needs to attend.
+
+    large_run prepare --folder CLUSTER --voters HOST... --machines HOST... --generators HOST HOST
+    large_run run --folder CLUSTER --host HOST --data FOLDER --out FOLDER --documents N      on every host at once
+    large_run report FETCHED          once each host's --out has been copied to a folder of its own in FETCHED
+    large_run check FETCHED           holds the sampled answers against the reference; it needs no cluster
+    large_run rehearse --work FOLDER --documents 80000 --rate 100 --threads 2       all of it on this machine
+
+`large_run` stands for `python3 benchmarks/large_run`. Every host needs that folder, CLUSTER and the two programs.
+The hosts' clocks must agree to within a fraction of a second, since each follows the timetable by itself.
+"""
+
+import argparse
+from pathlib import Path
+
+import rehearsal
+import report
+from generator import Generator
+from machine import Machine
+from plan import Plan
+
+PROGRAMS = Path(__file__).resolve().parents[2] / "target/release"
+STEPS = ["start", "load", "warm-up", "steady", "faults", "flood", "twice", "no-cutoffs"]
+
+
+def add_run_options(parser):
+    parser.add_argument("--folder", type=Path, required=True, help="as `prepare` wrote it")
+    parser.add_argument("--host", required=True, help="this machine, as `prepare` was given it")
+    parser.add_argument("--data", type=Path, required=True, help="for this machine's nodes")
+    parser.add_argument("--out", type=Path, required=True, help="for its records")
+    parser.add_argument("--documents", type=int, required=True)
+    parser.add_argument("--steps", nargs="+", default=STEPS, choices=[*STEPS, "highest", "stop"])
+    parser.add_argument("--shape", default="embedding")
+    parser.add_argument("--rate", type=float, default=1500, help="searches a second")
+    parser.add_argument("--writes", type=int, default=200, help="a second")
+    parser.add_argument("--checks", type=int, default=200, help="answers to keep of each phase")
+    parser.add_argument("--threads", type=int, help="of a node; by default its share of the machine's cores")
+    parser.add_argument("--steady-seconds", type=int, default=300)
+    parser.add_argument("--short-seconds", type=int, default=30, help="of the flood, the overload and the lost cutoffs")
+    parser.add_argument("--merge-seconds", type=int, default=150, help="the longest wait for merges after the load")
+    parser.add_argument("--copy-seconds", type=int, default=90, help="for the emptied machine's copy")
+    parser.add_argument("--restart-seconds", type=int, default=30, help="for all nodes to start without cutoffs")
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    common = argparse.ArgumentParser(add_help=False)
+    common.add_argument("--program", type=Path, default=PROGRAMS / "tideline")
+    common.add_argument("--generator", type=Path, default=PROGRAMS / "tideline-lab")
+    common.add_argument("--name", default="run", help="each run on one cluster needs its own")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    prepare = commands.add_parser("prepare", parents=[common])
+    prepare.add_argument("--folder", type=Path, required=True)
+    prepare.add_argument("--voters", nargs="+", required=True, help="three or five, which hold no replicas")
+    prepare.add_argument("--machines", nargs="+", required=True)
+    prepare.add_argument("--generators", nargs=2, required=True)
+    prepare.add_argument("--nodes-each", type=int, default=2)
+    prepare.add_argument("--first-port", type=int, default=7700)
+
+    add_run_options(commands.add_parser("run", parents=[common]))
+    for name in ("report", "check"):
+        commands.add_parser(name, parents=[common]).add_argument("fetched", type=Path)
+
+    rehearse = commands.add_parser("rehearse", parents=[common], description="Other options go to `run`.")
+    rehearse.add_argument("--work", type=Path, required=True)
+    rehearse.add_argument("--machines", type=int, default=8)
+    options, others = parser.parse_known_args()
+    if others and options.command != "rehearse":
+        parser.error(f"unknown arguments: {' '.join(others)}")
+    return options, others
+
+
+def rehearse(options, others):
+    rehearsal.isolate()
+    plan = Plan(*rehearsal.hosts(3, options.machines), nodes_each=2, first_port=7700)
+    plan.write(options.work / "cluster", options.program)
+    common = ["--program", options.program, "--generator", options.generator, "--name", options.name]
+    rehearsal.run_everywhere(plan, options, [*common, *others])
+    records = report.Records(options.work / "out", options.name)
+    report.write(records)
+    report.check(records, options.generator)
+
+
+def main():
+    options, others = parse_options()
+    if options.command == "prepare":
+        plan = Plan(options.voters, options.machines, options.generators, options.nodes_each, options.first_port)
+        plan.write(options.folder, options.program)
+    elif options.command == "run":
+        plan = Plan.read(options.folder)
+        host = (Generator if options.host in plan.generators else Machine)(plan, options)
+        host.start_sampling()
+        host.run()
+    elif options.command == "report":
+        report.write(report.Records(options.fetched, options.name))
+    elif options.command == "check":
+        report.check(report.Records(options.fetched, options.name), options.generator)
+    else:
+        rehearse(options, others)
+
+
+main()

@@ -1,0 +1,133 @@
+"""A machine that sends requests. The first also decides when the corpus is loaded, and when the phases begin."""
+
+import json
+import lzma
+import re
+import subprocess
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+
+from host import Host, ask, request, wait_for
+from plan import LEAD_IN_SECONDS, sleep_until, timetable
+
+USERS = 6000
+FLOOD_IN_FLIGHT = 300
+# A node checkpoints 20 s after a write at the latest, and merges after that.
+CHECKPOINT_SECONDS = 21
+# The merges are over once nineteen nodes in twenty use less than this.
+IDLE_CORES = 0.15
+NOTICE_SECONDS = 6
+
+
+class Generator(Host):
+    def __init__(self, plan, options):
+        super().__init__(plan, options)
+        self.urls = plan.urls()
+        self.is_first = options.host == plan.generators[0]
+
+    def run(self):
+        steps = self.options.steps
+        if self.is_first and "start" in steps:
+            self.await_cluster()
+        if self.is_first and "load" in steps:
+            self.await_load()
+            self.await_merges()
+        if timetable(self.options, 0):
+            self.measure()
+        if self.is_first and "highest" in steps:
+            self.send("highest", "--writes", self.options.writes, "--checks", 0).wait()
+        for path in [*self.out.glob("*/searches.csv"), *self.out.glob("*/samples")]:
+            path.with_name(path.name + ".xz").write_bytes(lzma.compress(path.read_bytes(), preset=1))
+            path.unlink()
+        self.note("done")
+
+    def await_cluster(self):
+        def has_formed():
+            nodes = ask(f"{self.urls[0]}/v1/cluster").get("nodes", [])
+            return sum(node["alive"] for node in nodes) == len(self.plan.nodes())
+
+        self.note("started")
+        wait_for(has_formed)
+        self.note("formed")
+
+    def await_load(self):
+        def is_loaded():
+            search = {"k": 1, "count": True}
+            count = ask(f"{self.urls[0]}/v1/collections/{self.collection()}/search", search).get("count")
+            self.note(f"{count} documents")
+            return count == self.options.documents
+
+        # An empty slice only creates the collection.
+        empty = f"0/{2 * self.options.documents}"
+        shards = len(self.plan.data_nodes())
+        assert self.bench(self.urls[:1], "--shards", shards, "--replicas", 3, "--load-only", empty).wait() == 0
+        self.check_placement()
+        wait_for(is_loaded, 8)
+        self.note("loaded")
+
+    def check_placement(self):
+        cluster = ask(f"{self.urls[0]}/v1/cluster")
+        machine = {node["name"]: node["machine"] for node in cluster["nodes"]}
+        for shard in cluster["shards"]:
+            machines = [machine[replica["node"]] for replica in shard["replicas"]]
+            assert len(set(machines)) == len(machines), f"two replicas share a machine: {shard}"
+
+    def await_merges(self):
+        def cpu_seconds(url):
+            found = re.search(r"^process_cpu_seconds_total (\S+)", request(f"{url}/metrics") or "", re.M)
+            return float(found[1]) if found else 0
+
+        def is_idle():
+            with ThreadPoolExecutor(32) as pool:
+                before = list(pool.map(cpu_seconds, self.urls))
+                time.sleep(4)
+                spent = sorted(now - then for now, then in zip(pool.map(cpu_seconds, self.urls), before, strict=True))
+            return spent[len(spent) * 19 // 20] / 4 < IDLE_CORES
+
+        deadline = time.time() + self.options.merge_seconds
+        time.sleep(CHECKPOINT_SECONDS)
+        wait_for(lambda: is_idle() or time.time() > deadline, 0)
+        self.note("merged" if time.time() < deadline else "still merging")
+
+    def measure(self):
+        if self.is_first:
+            self.publish_beginning(self.urls[0], int(time.time()) + NOTICE_SECONDS)
+        phases = timetable(self.options, self.await_beginning(self.urls[0]))
+        settings = {name: getattr(self.options, name) for name in ("documents", "shape", "rate", "writes")}
+        run = settings | {"plan": asdict(self.plan), "phases": [asdict(phase) for phase in phases]}
+        (self.out / "run.json").write_text(json.dumps(run))
+        senders = []
+        for phase in phases:
+            sleep_until(phase.begins)
+            self.note(phase.name)
+            senders.append(self.send_usual(phase) if self.is_first else self.send_extra(phase))
+        for sender in filter(None, senders):
+            sender.wait()
+
+    def send_usual(self, phase):
+        checks = 0 if phase.name == "warm-up" else self.options.checks
+        return self.hold_rate(phase.name, phase.seconds, "--writes", self.options.writes, "--checks", checks)
+
+    def send_extra(self, phase):
+        seconds = phase.seconds - LEAD_IN_SECONDS
+        sleep_until(phase.begins + LEAD_IN_SECONDS)
+        if phase.name == "flood":
+            return self.send("flood-extra", "--clients", FLOOD_IN_FLIGHT, "--greedy", "deep", "--seconds", seconds)
+        if phase.name == "twice":
+            return self.hold_rate("twice-extra", seconds, "--writes", 0, "--checks", 0)
+        return None
+
+    def hold_rate(self, name, seconds, *arguments):
+        return self.send(
+            name, "--rate", self.options.rate, "--seconds", seconds, "--record", self.out / name, *arguments
+        )
+
+    def send(self, name, *arguments):
+        """Each phase of each run has searches of its own."""
+        stream = zlib.crc32(f"{self.options.name} {name}".encode()) & 0xFFFF
+        cores = len(self.plan.data_nodes()) * (self.options.threads or 2)
+        common = ["--skip-load", "--class-ms", 0, "--cores", cores, "--users", USERS, "--stream", stream]
+        with open(self.out / f"{name}.txt", "w") as report:
+            return self.bench(self.urls, *common, *arguments, stdout=report, stderr=subprocess.STDOUT)

@@ -1,0 +1,193 @@
+"""A machine with nodes. It starts them, loads a shard through each, and injects its own faults."""
+
+import contextlib
+import lzma
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from host import Host, ask, request, wait_for
+from plan import FAULT_SECONDS, FAULTS, sleep_until, timetable
+
+LOAD_TRIES = 3
+# A slowed machine's nodes run for a quarter of each period.
+SLOW_PERIOD_SECONDS = 0.04
+LOG_BYTES_KEPT = 600_000
+
+
+class Node:
+    """Its process outlives this script, so that a later run can go on with it."""
+
+    def __init__(self, number, url, options):
+        self.url = url
+        self.name = f"n{number}"
+        self.home = options.data / self.name
+        if not self.home.exists():
+            shutil.copytree(options.folder / self.name, self.home)
+
+    def start(self, program, flags):
+        with open(self.home / "log", "a") as log:
+            command = [program, "node", "--config", self.home / "node.toml", *map(str, flags)]
+            process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+        (self.home / "pid").write_text(str(process.pid))
+
+    def read_proc(self, file):
+        """None unless it is running."""
+        try:
+            folder = Path("/proc", (self.home / "pid").read_text())
+            return (folder / file).read_text() if str(self.home) in (folder / "cmdline").read_text() else None
+        except OSError:
+            return None
+
+    def send(self, signal_number):
+        if self.read_proc("stat"):
+            os.kill(int((self.home / "pid").read_text()), signal_number)
+
+    def usage(self):
+        stat = self.read_proc("stat")
+        pages = self.read_proc("statm")
+        if not (stat and pages):
+            return [0, 0, 0]
+        fields = stat.rpartition(")")[2].split()
+        _, resident, mapped = map(int, pages.split()[:3])
+        return [int(fields[11]) + int(fields[12]), int(fields[9]), resident - mapped]
+
+
+class Machine(Host):
+    def __init__(self, plan, options):
+        super().__init__(plan, options)
+        sites = [(number, host, port) for number, (host, port) in enumerate(plan.nodes(), 1) if host == options.host]
+        self.nodes = [Node(number, f"http://{host}:{port}", options) for number, host, port in sites]
+        self.shards = [shard for shard, (host, _) in enumerate(plan.data_nodes()) if host == options.host]
+
+    def node_usage(self):
+        return map(sum, zip(*(node.usage() for node in self.nodes), strict=True))
+
+    def run(self):
+        steps = self.options.steps
+        if "start" in steps:
+            self.start()
+            self.await_ready()
+        if "load" in steps:
+            self.load()
+        if timetable(self.options, 0):
+            for phase in timetable(self.options, self.await_beginning(self.nodes[0].url)):
+                self.take_part(phase)
+        self.save_logs()
+        if "stop" in steps:
+            self.kill()
+
+    def start(self, *flags):
+        threads = self.options.threads or max(1, len(os.sched_getaffinity(0)) // len(self.nodes))
+        memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // len(self.nodes)
+        os.environ["TIDELINE_MEMORY_LIMIT"] = str(memory)
+        for node in self.nodes:
+            node.start(self.options.program, ["--threads", threads, *flags])
+        self.note("started")
+
+    def await_ready(self, until=float("inf")):
+        def is_ready():
+            return all(request(f"{node.url}/readyz") is not None for node in self.nodes)
+
+        wait_for(lambda: is_ready() or time.time() > until, 0.2)
+        self.note("ready" if is_ready() else "not ready")
+
+    def kill(self):
+        self.send(signal.SIGKILL)
+        wait_for(lambda: not any(node.read_proc("stat") for node in self.nodes), 0.05)
+        # A process gives up its ports a moment after its memory.
+        time.sleep(1)
+
+    def send(self, signal_number):
+        for node in self.nodes:
+            node.send(signal_number)
+
+    def load(self):
+        """Each write goes to one shard, so that parts are large. A load that failed can be run again."""
+        wait_for(lambda: request(f"{self.nodes[0].url}/v1/collections/{self.collection()}"))
+        shards = len(self.plan.data_nodes())
+        left = list(zip(self.nodes, self.shards, strict=False))
+        for _ in range(LOAD_TRIES):
+            loads = [self.bench([node.url], "--load-only", f"{shard}/{shards}", "--by-shard") for node, shard in left]
+            left = [it for it, load in zip(left, loads, strict=True) if load.wait() != 0]
+        self.note("the load failed" if left else "loaded")
+
+    def take_part(self, phase):
+        if phase.name == "faults":
+            self.suffer_faults(phase)
+        if phase.name == "no-cutoffs" and self.shards:
+            sleep_until(phase.begins - self.options.restart_seconds)
+            self.kill()
+            self.start("--lose-cutoffs")
+            self.await_ready(until=phase.begins + phase.seconds)
+        sleep_until(phase.begins + phase.seconds)
+        self.save_metrics(phase.name)
+
+    def suffer_faults(self, phase):
+        faults = dict(zip(FAULTS, [self.killed, self.paused, self.cut_off, self.slowed], strict=True))
+        slots = [*faults.items(), *faults.items(), ("emptied", self.emptied)]
+        *victims, emptied = self.plan.victims()
+        hosts = [*victims, *["leader"] * len(FAULTS), emptied]
+        for slot, (host, (name, fault)) in enumerate(zip(hosts, slots, strict=True)):
+            sleep_until(phase.fault_time(slot))
+            if host == self.options.host or (host == "leader" and self.leads()):
+                self.note(f"fault: {'the leader' if host == 'leader' else 'a machine'} {name}")
+                fault(time.time() + FAULT_SECONDS)
+                if fault in (self.killed, self.emptied):
+                    is_last = slot == len(slots) - 1
+                    self.await_ready(until=phase.begins + phase.seconds if is_last else phase.fault_time(slot + 1) - 1)
+
+    def leads(self):
+        return not self.shards and ask(f"{self.nodes[0].url}/v1/cluster").get("leader") == self.nodes[0].name
+
+    def killed(self, until):
+        self.kill()
+        sleep_until(until)
+        self.start()
+
+    def emptied(self, until):
+        self.kill()
+        for node in self.nodes:
+            shutil.rmtree(node.home / "data")
+        self.killed(until)
+
+    def paused(self, until):
+        self.send(signal.SIGSTOP)
+        sleep_until(until)
+        self.send(signal.SIGCONT)
+
+    def slowed(self, until):
+        while time.time() < until:
+            self.paused(time.time() + SLOW_PERIOD_SECONDS * 3 / 4)
+            time.sleep(SLOW_PERIOD_SECONDS / 4)
+
+    def cut_off(self, until):
+        """Every packet that the nodes send is dropped, acknowledgements included. This needs root."""
+        ports = f"{self.plan.ports().start}-{self.plan.ports().stop - 1}"
+        with contextlib.ExitStack() as undo:
+            for side in ("sport", "dport"):
+                rule = ["ipproto", "tcp", side, ports, "blackhole"]
+                subprocess.run(["ip", "rule", "add", *rule], check=True)
+                undo.callback(subprocess.run, ["ip", "rule", "del", *rule], check=True)
+            # Open connections keep their routes until they are told that one has changed.
+            subprocess.run(["ip", "route", "flush", "cache"], check=True)
+            sleep_until(until)
+
+    def save_metrics(self, phase):
+        with lzma.open(self.out / "metrics.txt.xz", "at") as file:
+            for node in self.nodes:
+                lines = (request(f"{node.url}/metrics") or "").splitlines()
+                counters = [line for line in lines if not line.startswith("#") and "{" not in line]
+                file.writelines(f"{phase} {node.name} {line}\n" for line in counters)
+
+    def save_logs(self):
+        for node in self.nodes:
+            log = (node.home / "log").read_bytes()
+            if len(log) > LOG_BYTES_KEPT:
+                log = log[: LOG_BYTES_KEPT // 2] + b"\n...\n" + log[-LOG_BYTES_KEPT // 2 :]
+            (self.out / f"{node.name}.log.xz").write_bytes(lzma.compress(log))

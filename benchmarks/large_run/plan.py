@@ -1,0 +1,97 @@
+"""What every machine of a run knows beforehand: the hosts, their parts, and the timetable."""
+
+import json
+import subprocess
+import time
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+FAULTS = ["killed", "paused", "cut off", "slowed"]
+FAULT_SECONDS = 10
+# A fault, and as long again without one.
+FAULT_SLOT_SECONDS = 2 * FAULT_SECONDS
+# Each phase begins with the usual traffic alone. This is a whole number of its cycles of bursts.
+LEAD_IN_SECONDS = 10
+# After a phase, the generator asks which writes each sampled answer's snapshot holds.
+GAP_SECONDS = 10
+MACHINES_FOR_EACH_VICTIM = 8
+
+
+@dataclass
+class Plan:
+    voters: list[str]
+    machines: list[str]
+    # The first sends the usual traffic, and the second the flood and the overload.
+    generators: list[str]
+    nodes_each: int
+    first_port: int
+
+    @classmethod
+    def read(cls, folder):
+        return cls(**json.loads((folder / "plan.json").read_text()))
+
+    def write(self, folder, program):
+        """Also writes each node's configuration and certificate."""
+        sites = [f"{host}:{port}" for host, port in self.nodes()]
+        founders = [site + "@no-replicas" for site in sites[: len(self.voters)]]
+        for command in (["init", "--insecure", *founders], ["add", *sites[len(founders) :]]):
+            subprocess.run([program, "cluster", *command, "--folder", folder], check=True, stdout=subprocess.DEVNULL)
+        Path(folder, "plan.json").write_text(json.dumps(asdict(self)))
+
+    def ports(self):
+        """For clients. Other nodes use the port after each."""
+        return range(self.first_port, self.first_port + 2 * self.nodes_each, 2)
+
+    def nodes(self):
+        """Hosts and ports, in the order of the nodes' numbers."""
+        return [(host, self.first_port) for host in self.voters] + self.data_nodes()
+
+    def data_nodes(self):
+        """There is a shard for each of them."""
+        return [(host, port) for host in self.machines for port in self.ports()]
+
+    def victims(self):
+        """The machine that suffers each fault, and then the one that loses its disk. They share no shard."""
+        faults = len(FAULTS) + 1
+        count = max(1, min(faults, len(self.machines) // MACHINES_FOR_EACH_VICTIM))
+        spacing = len(self.machines) // count
+        return [self.machines[fault % count * spacing + spacing // 2] for fault in range(faults)]
+
+    def urls(self):
+        """Victims get no requests from clients, as a load balancer would see to. They still scan and relay."""
+        victims = self.victims()
+        return [f"http://{host}:{port}" for host, port in self.data_nodes() if host not in victims]
+
+
+@dataclass
+class Phase:
+    name: str
+    # When its traffic begins, in Unix seconds, and how long that lasts.
+    begins: float
+    seconds: float
+
+    def fault_time(self, slot):
+        return self.begins + LEAD_IN_SECONDS + slot * FAULT_SLOT_SECONDS
+
+
+def timetable(options, begins):
+    """The phases that `options.steps` names. The others of those steps take as long as they take."""
+    short = LEAD_IN_SECONDS + options.short_seconds
+    lengths = {
+        "warm-up": 2 * LEAD_IN_SECONDS,
+        "steady": options.steady_seconds,
+        "faults": LEAD_IN_SECONDS + 2 * len(FAULTS) * FAULT_SLOT_SECONDS + FAULT_SECONDS + options.copy_seconds,
+        "flood": short,
+        "twice": short,
+        "no-cutoffs": LEAD_IN_SECONDS + short,
+    }
+    phases = []
+    for name in filter(lengths.__contains__, options.steps):
+        begins += options.restart_seconds * (name == "no-cutoffs")
+        phases.append(Phase(name, begins, lengths[name]))
+        begins += lengths[name] + GAP_SECONDS * (name != "warm-up")
+    return phases
+
+
+def sleep_until(unix_seconds):
+    time.sleep(max(0, unix_seconds - time.time()))
