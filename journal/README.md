@@ -51,6 +51,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers; and keeping the link busy in a copy.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
 - [Formats that can change](formats.md): tags by name, frozen types for old data, and a version for the cluster.
+- [The first rolling upgrade](rolling-upgrades.md): more replicas as the new feature, and two real programs in one cluster.
 - [Relays](relays.md): a grid of links that searches share, and a budget of packets.
 - [Relays without timers](relays-without-timers.md): pacing, hubs and direct links against the grid, on one machine and on forty.
 - [Links](links.md): writes join the grid, cold links are acquitted of the stalls, voters idle more cheaply, and queues share a bound.

@@ -63,6 +63,6 @@ leaves the way back open for longer.
 - The first fixture had no API keys, so nothing covered the digest of a key's filter, which is part of stored idempotency keys. There is a second.
 - A test of damaged journals assumed that a frame is under 88 bytes.
 
-## Not shown
+## Later
 
-No two real programs share a version yet. The rolling upgrade is tested with programs that only claim the next one.
+[The first rolling upgrade](rolling-upgrades.md) put two real programs in one cluster, and found a hole in the handshake.

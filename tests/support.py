@@ -66,9 +66,9 @@ def demo(*flags):
 class Cluster:
     """`tideline cluster up`, with keys and HTTPS."""
 
-    def __init__(self, folder, nodes=3):
+    def __init__(self, folder, nodes=3, program=PROGRAM):
         self.folder = folder
-        up = [PROGRAM, "cluster", "up", "--secure", "--nodes", str(nodes), "--data", folder]
+        up = [program, "cluster", "up", "--secure", "--nodes", str(nodes), "--data", folder]
         self._children = [subprocess.Popen(up, stdout=subprocess.DEVNULL)]
         eventually("the cluster", (folder / "cluster.json").exists)
         self.nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
@@ -125,6 +125,12 @@ class Cluster:
         node["pid"] = self._children[-1].pid
         eventually("the node to listen", lambda: self.answers(index, "/livez"))
         return self._children[-1]
+
+    def install(self, index, program):
+        """Stops the node as systemd would, and starts it with another program."""
+        self.stop(index, signal.SIGTERM)
+        self.nodes[index]["command"][0] = program
+        return self.start(index)
 
     def answers(self, index, path):
         try:

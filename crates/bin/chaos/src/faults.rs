@@ -13,6 +13,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use crate::disk;
+use crate::upgrade::Upgrade;
 
 const MAX_GAP_MS: u64 = 1_500;
 const MAX_HOLD_MS: u64 = 2_500;
@@ -59,6 +60,7 @@ pub async fn inject_faults(
     cluster: &mut LocalCluster,
     seed: u64,
     duration: Duration,
+    mut upgrade: Option<&mut Upgrade>,
 ) -> Result<BTreeMap<Fault, u64>> {
     let (founders, end) = (cluster.nodes().len(), Instant::now() + duration);
     let rng = SeededRng::new(&[seed]);
@@ -68,11 +70,20 @@ pub async fn inject_faults(
     while Instant::now() < end {
         sleep(Duration::from_millis(injector.rng.below(MAX_GAP_MS))).await;
         injector.release(Instant::now()).await?;
+        if let Some(upgrade) = &mut upgrade
+            && let Some(node) = upgrade.step_if_due(injector.cluster).await?
+        {
+            injector.kill(node);
+        }
         let (fault, node) = (injector.rng.weighted(&FAULTS), injector.any_node());
         if injector.inject(fault, node).await? {
             tracing::debug!("{fault:?}, aimed at n{}", node + 1);
             *injected.entry(fault).or_default() += 1;
         }
+    }
+    if let Some(upgrade) = upgrade {
+        injector.release_all().await?;
+        upgrade.finish(injector.cluster).await?;
     }
     if injector.inject(Fault::LoneReplica, 0).await? {
         injected.insert(Fault::LoneReplica, 1);

@@ -126,6 +126,10 @@ impl Load {
         Ok(Self { caller, collections, archive, seed })
     }
 
+    pub fn collection_names(&self) -> Vec<String> {
+        self.collections.iter().map(|collection| collection.name.clone()).collect()
+    }
+
     /// Starts `rate` errands a second until `healed` ends, which must be after the last fault has.
     /// Then it audits the cluster and closes the record.
     pub async fn run(self, rate: u32, healed: impl Future<Output = ()>) -> Result<()> {

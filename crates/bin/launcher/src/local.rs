@@ -191,10 +191,16 @@ impl LocalCluster {
         command.args(&node.command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // It would override every node's own port.
         command.env_remove("TIDELINE_LISTEN");
-        let child = command.spawn().with_context(|| format!("can't run {}", self.program.display()))?;
+        let child = command.spawn().with_context(|| format!("can't run {}", node.program().display()))?;
         node.pid = child.id();
         self.processes[index].child = Some(child);
         Ok(())
+    }
+
+    /// From its next start on, the node runs `program`. So do nodes that are added later.
+    pub fn set_program(&mut self, index: usize, program: &Path) {
+        program.clone_into(&mut self.program);
+        program.clone_into(&mut self.nodes[index].command[0]);
     }
 
     /// The nodes that ended by themselves since the last call.
@@ -263,6 +269,10 @@ impl Drop for LocalCluster {
 }
 
 impl LocalNode {
+    pub fn program(&self) -> &Path {
+        &self.command[0]
+    }
+
     /// The end of its log, each line after a line break.
     pub fn log_tail(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tideline_chaos::{Load, inject_faults};
+use tideline_chaos::{Load, Upgrade, inject_faults};
 use tideline_cli::{server_program, stop_signal};
 use tideline_launcher::LocalCluster;
 use tokio::sync::oneshot;
@@ -18,6 +18,9 @@ pub enum Command {
         /// A new folder for the cluster and the record. By default a temporary one, kept on failure
         #[arg(long)]
         folder: Option<PathBuf>,
+        /// Start the nodes with this program of the previous version, and upgrade them during the faults
+        #[arg(long, value_name = "PROGRAM")]
+        upgrade_from: Option<PathBuf>,
         #[command(flatten)]
         load: LoadArguments,
     },
@@ -50,10 +53,12 @@ pub struct LoadArguments {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Run { nodes, folder: Some(folder), load } => run_locally(nodes, &folder, load).await,
-        Command::Run { nodes, folder: None, load } => {
+        Command::Run { nodes, folder: Some(folder), upgrade_from, load } => {
+            run_locally(nodes, &folder, upgrade_from, load).await
+        }
+        Command::Run { nodes, folder: None, upgrade_from, load } => {
             let folder = tempfile::Builder::new().prefix("tideline-chaos-").tempdir()?;
-            let outcome = run_locally(nodes, folder.path(), load).await;
+            let outcome = run_locally(nodes, folder.path(), upgrade_from, load).await;
             outcome.inspect_err(|_| eprintln!("the logs and the record are in {}", folder.keep().display()))
         }
         Command::Record { url, record, load: LoadArguments { seed, seconds, rate } } => {
@@ -65,16 +70,39 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-async fn run_locally(nodes: u16, folder: &Path, load: LoadArguments) -> Result<()> {
-    let (LoadArguments { seed, seconds, rate }, stop) = (load, stop_signal()?);
-    let mut cluster = LocalCluster::start(&server_program()?, folder, nodes.into()).await?;
+async fn run_locally(
+    nodes: u16,
+    folder: &Path,
+    upgrade_from: Option<PathBuf>,
+    load: LoadArguments,
+) -> Result<()> {
+    let LoadArguments { seed, seconds, rate } = load;
+    let duration = Duration::from_secs(seconds);
+    let stop = stop_signal()?;
+    let program = std::path::absolute(server_program()?)?;
+    ensure!(
+        upgrade_from.is_none() || nodes >= Upgrade::MIN_NODES,
+        "an upgrade needs {} nodes",
+        Upgrade::MIN_NODES
+    );
+    let first_program = upgrade_from.as_ref().unwrap_or(&program);
+    let mut cluster = LocalCluster::start(first_program, folder, nodes.into()).await?;
     let urls: Vec<_> = cluster.nodes().iter().map(|node| node.url.clone()).collect();
     let record = folder.join("record.zst");
     let (heal, healed) = oneshot::channel::<()>();
-    let load = tokio::spawn(Load::prepare(&urls, seed, &record).await?.run(rate, async { _ = healed.await }));
+    let load = Load::prepare(&urls, seed, &record).await?;
+    let mut upgrade =
+        upgrade_from.map(|_| Upgrade::new(&cluster, program, load.collection_names(), duration));
+    let load = tokio::spawn(load.run(rate, async { _ = healed.await }));
     let finish = async {
-        let injected = inject_faults(&mut cluster, seed, Duration::from_secs(seconds)).await?;
+        let injected = inject_faults(&mut cluster, seed, duration, upgrade.as_mut()).await?;
         println!("seed {seed}: {} faults, {injected:?}", injected.values().sum::<u64>());
+        if let Some(upgrade) = &upgrade {
+            println!(
+                "all nodes are upgraded; more replicas were refused {} times before that",
+                upgrade.refusals()
+            );
+        }
         drop(heal);
         load.await??;
         cluster.wait_ready().await

@@ -1,0 +1,173 @@
+"""Nodes of the previous version and of this one, in one cluster: the steps of the runbook's rolling upgrade."""
+
+import hashlib
+import json
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+import tideline
+from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually
+
+NO_HISTORY = 3
+
+
+@pytest.fixture(scope="module")
+def previous():
+    """The path of the previous version's program."""
+    if path := os.environ.get("TIDELINE_PREVIOUS_PROGRAM"):
+        return path
+    build = subprocess.run([ROOT / "scripts/build-previous"], stdout=subprocess.PIPE, text=True)
+    if build.returncode == NO_HISTORY:
+        pytest.skip("the history lacks the previous version: set TIDELINE_PREVIOUS_PROGRAM to its program")
+    build.check_returncode()
+    return build.stdout.strip()
+
+
+def status(cluster, index=0):
+    return cluster.http.get(cluster.urls[index] + "/v1/cluster").json()
+
+
+def install(cluster, index, program):
+    cluster.install(index, program)
+    cluster.wait_until_ready()
+
+
+@contextmanager
+def requests_that_must_not_fail(cases, answer):
+    """Three clients write and search until the block ends, and then none of their writes may be missing."""
+    is_over = threading.Event()
+
+    def work(name):
+        written = 0
+        while not is_over.is_set():
+            cases.write([{"id": f"{name}-{written}", "custodian": name}])
+            written += 1
+            assert cases.search(filter={"eq": {"custodian": name}}, count=True).count == written
+            assert cases.search(text="price", snapshot=answer.snapshot).hits == answer.hits
+        return written
+
+    before = cases.ranking().count
+    with ThreadPoolExecutor() as pool:
+        workers = [pool.submit(work, name) for name in "abc"]
+        try:
+            yield
+        finally:
+            is_over.set()
+    assert cases.ranking().count == before + sum(worker.result() for worker in workers)
+
+
+def searches(cases):
+    """One of each kind, so that every message of a search crosses between the programs."""
+    vector = [1, -2, 3, 0, 1, 0, 0, 2]
+    return [
+        cases.search(text="price fixing", count=True),
+        cases.search(vector=vector, k=50, filter={"eq": {"custodian": "c1"}}),
+        cases.search(text="bid", vector=vector, include=["text", "attributes"]),
+        cases.search(filter={"match": "bid W/2 rig*"}, sort={"by": "date"}, facets={"custodian": {"top": 2}}),
+        cases.search(text="gas", filter={"related": {"by": "custodian", "to": {"eq": {"privileged": True}}}}),
+    ]
+
+
+def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", program=previous) as cluster:
+        cases = cluster.client().create_collection("cases", **SCHEMA)
+        cases.upload(*corpus(100))
+        # No node has all of its shards, so its searches need nodes of both programs.
+        spread = cluster.client().create_collection("spread", replicas=1, **SCHEMA)
+        spread.upload(*corpus(300))
+        answers = searches(spread)
+
+        def check_answers():
+            for client in map(cluster.client, cluster.urls):
+                again = searches(client.collection("spread"))
+                assert [it.hits for it in again] == [it.hits for it in answers]
+                assert [client.rerun(it.receipt).hits for it in again + answers] == 2 * [
+                    it.hits for it in answers
+                ]
+
+        with requests_that_must_not_fail(cases, cases.search(text="price")):
+            for index, waiting in [(0, "n2, n3"), (1, "n3")]:
+                install(cluster, index, PROGRAM)
+                check_answers()
+                assert f"Still to be upgraded to version 3: {waiting}\n" in cluster.run(
+                    "status", "--url", cluster.urls[index]
+                )
+                refusal = f"RaiseReplicas: needs cluster version 3: first upgrade or remove {waiting}"
+                with pytest.raises(tideline.Conflict, match=refusal):
+                    cluster.client(cluster.urls[index]).collection("spread").raise_replicas(3)
+            install(cluster, 2, PROGRAM)
+
+            # Requests that change nothing leave the way back open.
+            spread.raise_replicas(1)
+            with pytest.raises(tideline.InvalidRequest):
+                spread.raise_replicas(4)
+            assert status(cluster)["version"] == 2
+            cases.patch(filter={"eq": {"custodian": "c0"}}, set={"privileged": True})
+            for program in [previous, PROGRAM]:
+                for index in range(3):
+                    install(cluster, index, program)
+                check_answers()
+
+            cluster.run("collection", "raise-replicas", "spread", 3)
+            eventually(
+                "the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"])
+            )
+            assert status(cluster)["version"] == 3
+
+        cluster.stop(0)
+        assert [it.hits for it in searches(spread)] == [it.hits for it in answers]
+
+
+def digests_of_files(node):
+    files = (path for path in Path(node["data"]).rglob("*") if path.is_file())
+    return {path: hashlib.sha256(path.read_bytes()).hexdigest() for path in files}
+
+
+@pytest.mark.parametrize("disk", ["kept", "compacted", "empty"])
+def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
+    previous, disk, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("TIDELINE_SMALL_THRESHOLDS", json.dumps(disk == "compacted"))
+    with Cluster(tmp_path / "cluster") as cluster:
+        cases = cluster.client().create_collection("cases", replicas=2, **SCHEMA)
+        cases.upload(*corpus(100))
+        answer = cases.search(text="price")
+        cases.raise_replicas(3)
+        eventually("the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"]))
+        # With small thresholds, these push the new commands out of the log and into its snapshot.
+        for number in range(200):
+            cases.write([{"id": f"later-{number}"}])
+
+        node = cluster.nodes[2]
+        cluster.stop(2)
+        if disk == "empty":
+            cluster.wipe(2)
+            os.mkdir(node["data"])
+        files = digests_of_files(node)
+        node["command"][0] = previous
+        cluster.start(2)
+        log = Path(node["log"])
+        refusal = "the caller supports versions 2-2, and the node it called 3-3"
+        eventually("the refusal", lambda: refusal in log.read_text())
+        if disk == "kept":
+            eventually("the log's refusal", lambda: "a later version of Tideline wrote it" in log.read_text())
+        cases.write([{"id": "meanwhile"}])
+        assert not cluster.answers(2, "/readyz")
+        assert digests_of_files(node).items() >= files.items()
+
+        install(cluster, 2, PROGRAM)
+        cluster.stop(0)
+        assert cluster.client(cluster.urls[2]).rerun(answer.receipt).hits == answer.hits
+        assert cases.ranking().count == 301
+
+
+def test_an_upgrade_amid_faults_keeps_the_promises(previous):
+    command = [PROGRAM, "chaos", "run", "--upgrade-from", previous, "--seed=3", "--seconds=30", "--rate=40"]
+    run = subprocess.run(command, capture_output=True, text=True)
+    assert run.returncode == 0, run.stdout + run.stderr
