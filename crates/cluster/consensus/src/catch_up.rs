@@ -7,17 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Error, ErrorCode, Lineage, NodeId, Result, Snapshot};
-use tideline_runtime::Charge;
-use tideline_state::ClusterState;
-use tideline_transport::{decode, encode};
-use tokio::sync::{Mutex, watch};
+use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
+
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::context::Context;
-use crate::message::LogRequest;
+use crate::export::StateExport;
+use crate::message::{CatchUpReply, CatchUpRequest, LogRequest};
 use crate::tail::LogUpdate;
 
 /// A first call's timeout. It doubles each time that it runs out, for slow links and very large cluster states.
@@ -26,56 +22,18 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(32);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A source keeps an encoded cluster state, and the commands after it, for this long after the last call for them.
 const KEPT_FOR: Duration = Duration::from_secs(40);
-/// Most of a cluster state's bytes are names of fields and repeated digests.
-const ZSTD_LEVEL: i32 = 1;
-
-#[derive(Default)]
-pub struct CatchUp {
-    /// The last node that was found to be ahead of this one, and its position.
-    wanted: watch::Sender<Option<(NodeId, Snapshot)>>,
-    /// All who are behind this node share one.
-    export: Mutex<Option<Export>>,
-}
-
-/// A whole cluster state, encoded and compressed.
-struct Export {
-    position: Snapshot,
-    digest: Digest,
-    bytes: Bytes,
-    used_at: Instant,
-    _memory: Charge,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct CatchUpRequest {
-    position: Snapshot,
-    /// The cluster state that the asker is fetching, and how many of its bytes it has.
-    fetching: Option<(Digest, usize)>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum CatchUpReply {
-    Commands(LogUpdate),
-    /// The next of the cluster state that was asked for, or the first of another.
-    Piece {
-        digest: Digest,
-        total_bytes: usize,
-        offset: usize,
-        bytes: Bytes,
-    },
-}
 
 /// Takes `source`'s update, and waits up to `limit` for the rest if it was only a page. Returns whether this
 /// node has reached the position that `source` had.
 pub async fn accept(context: &Context, source: NodeId, update: LogUpdate, limit: Duration) -> bool {
     let Some(head) = context.tail.accept(update) else { return true };
-    context.catch_up.wanted.send_replace(Some((source, head)));
+    context.catch_up_target.send_replace(Some((source, head)));
     let mut cluster_states = context.tail.changes();
     timeout(limit, cluster_states.wait_for(|cluster_state| cluster_state.position() >= head)).await.is_ok()
 }
 
 pub async fn keep_catching_up(context: Arc<Context>) {
-    let mut wanted = context.catch_up.wanted.subscribe();
+    let mut wanted = context.catch_up_target.subscribe();
     let mut download =
         Download { context: context.clone(), digest: None, bytes: Vec::new(), limit: SHORTEST_TIMEOUT };
     wanted.mark_changed();
@@ -136,11 +94,7 @@ impl Download {
     async fn install(&mut self, digest: Digest) -> Result<()> {
         self.digest = None;
         let bytes = std::mem::take(&mut self.bytes);
-        let open = move || {
-            let bytes = Some(bytes).filter(|bytes| Digest::of(bytes) == digest)?;
-            decode::<(Lineage, ClusterState)>(&zstd::decode_all(&bytes[..]).ok()?)
-        };
-        let opened = self.context.env.blocking(open).await;
+        let opened = self.context.env.blocking(move || StateExport::decode(&bytes, digest)).await;
         let (lineage, cluster_state) =
             opened.ok_or_else(|| Error::corrupt("its cluster state arrived damaged"))?;
         self.context.tail.publish(lineage, &cluster_state, cluster_state.position(), Vec::new());
@@ -157,13 +111,17 @@ pub async fn answer(
     if let Some(update) = context.tail.page_from(position) {
         return CatchUpReply::Commands(update);
     }
-    let mut export = context.catch_up.export.lock().await;
-    let is_asked_for = |export: &Export| fetching.is_some_and(|(digest, _)| digest == export.digest);
+    let mut export = context.export.lock().await;
+    let is_asked_for = |export: &StateExport| fetching.is_some_and(|(digest, _)| digest == export.digest);
     let is_useful =
-        |export: &Export| is_asked_for(export) || context.tail.has_commands_after(export.position);
+        |export: &StateExport| is_asked_for(export) || context.tail.has_commands_after(export.position);
     let export = match export.take().filter(is_useful) {
         Some(useful) => export.insert(useful),
-        None => export.insert(Export::new(context).await),
+        None => {
+            let new = StateExport::new(&context.env, &context.tail).await;
+            tokio::spawn(release_when_idle(context.clone(), new.digest));
+            export.insert(new)
+        }
     };
     export.used_at = Instant::now();
     let total_bytes = export.bytes.len();
@@ -172,25 +130,9 @@ pub async fn answer(
     CatchUpReply::Piece { digest: export.digest, total_bytes, offset, bytes: export.bytes.slice(offset..end) }
 }
 
-impl Export {
-    async fn new(context: &Arc<Context>) -> Self {
-        let (lineage, cluster_state) = context.tail.whole();
-        let position = cluster_state.position();
-        let seal = move || {
-            let bytes = zstd::bulk::compress(&encode(&(lineage, cluster_state)), ZSTD_LEVEL)
-                .expect("zstd takes any bytes");
-            (Digest::of(&bytes), Bytes::from(bytes))
-        };
-        let (digest, bytes) = context.env.blocking(seal).await;
-        tokio::spawn(release_when_idle(context.clone(), digest));
-        let _memory = context.env.memory.charge(bytes.len() as u64);
-        Self { position, digest, bytes, used_at: Instant::now(), _memory }
-    }
-}
-
 async fn release_when_idle(context: Arc<Context>, digest: Digest) {
     loop {
-        let mut export = context.catch_up.export.lock().await;
+        let mut export = context.export.lock().await;
         export.take_if(|export| export.used_at.elapsed() >= KEPT_FOR);
         let Some(used_at) = export.as_ref().filter(|it| it.digest == digest).map(|it| it.used_at) else {
             return;

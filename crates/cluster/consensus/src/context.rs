@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_transport::{Network, NoReply, Service, decode, encode};
+use tokio::sync::watch;
 
 use crate::Config;
-use crate::catch_up::CatchUp;
+use crate::export::StateExport;
 use crate::liveness::Liveness;
 use crate::message::LogRequest;
 
@@ -23,7 +24,10 @@ pub struct Context {
     pub env: Env,
     pub config: Config,
     pub tail: Arc<LogTail>,
-    pub catch_up: CatchUp,
+    /// The last node that was found to be ahead of this one, and its position. The task in `catch_up` watches this.
+    pub catch_up_target: watch::Sender<Option<(NodeId, Snapshot)>>,
+    /// The cluster state that nodes which are far behind are downloading. They all share one export.
+    pub export: tokio::sync::Mutex<Option<StateExport>>,
     pub liveness: Liveness,
     /// Held while commands are pulled, so that many who need them ask once.
     pub pulling: tokio::sync::Mutex<()>,
@@ -47,7 +51,8 @@ impl Context {
             env,
             config,
             tail,
-            catch_up: CatchUp::default(),
+            catch_up_target: watch::Sender::default(),
+            export: Default::default(),
             liveness: Liveness::new(router.clone()),
             pulling: Default::default(),
             pulling_through: Default::default(),
@@ -60,7 +65,7 @@ impl Context {
         self.contacts.lock().clone()
     }
 
-    pub fn meet(&self, membership: &Membership) {
+    pub fn learn_members(&self, membership: &Membership) {
         for (&id, node) in membership.nodes() {
             // The cluster state's address is the newer one.
             if self.contacts.lock().insert(id) && self.tail.cluster_state().node(id).is_none() {

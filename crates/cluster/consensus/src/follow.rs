@@ -27,8 +27,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed {
     context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
-    let (mut cluster_states, mut announcements) =
-        (context.tail.changes(), context.liveness.announcement.subscribe());
+    let mut cluster_states = context.tail.changes();
+    let mut announcements = context.liveness.announcement.subscribe();
     // Stale advice is not passed on, so it must not end the wait either.
     let is_cut_off = context.liveness.recent_announcement(CUT_OFF_AFTER).is_none();
     let stale =
@@ -63,7 +63,7 @@ pub async fn pull(context: &Context, source: NodeId) -> bool {
 
 pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, wanted: Snapshot) {
     let pull = async {
-        let _turn = context.pulling_through.lock().await;
+        let _guard = context.pulling_through.lock().await;
         let request = LogRequest::PullThrough { position: context.tail.position(), wanted, source };
         if let Ok(update) = context.ask(relay, request, PULL_TIMEOUT).await {
             catch_up::accept(context, relay, update, PULL_TIMEOUT).await;
@@ -142,8 +142,8 @@ impl Follower {
         }
         let mut others =
             Vec::from_iter(self.context.contacts().into_iter().filter(|id| !sources.contains(id)));
-        let turn = me.0 as usize % others.len().max(1);
-        others.rotate_left(turn);
+        let offset = me.0 as usize % others.len().max(1);
+        others.rotate_left(offset);
         others.sort_by_key(|&node| (Some(node) == leader, liveness.is_suspect(node)));
         sources.extend(others);
         sources.retain(|source| source != me);
@@ -157,7 +157,8 @@ impl Follower {
         let Context { liveness, tail, .. } = &*self.context;
         let mut heard = Vec::new();
         if self.reported_at.elapsed() >= ANNOUNCE_INTERVAL / 2 {
-            (heard, self.reported_at) = (liveness.recently_heard(), Instant::now());
+            heard = liveness.recently_heard();
+            self.reported_at = Instant::now();
         }
         let edition = liveness.announcement().map(|announcement| announcement.edition);
         let request = LogRequest::Follow(Follow { position: tail.position(), edition, heard });
@@ -169,7 +170,7 @@ impl Follower {
         // Advice is only for a node that has the cluster state that it was issued with.
         let has_caught_up = catch_up::accept(&self.context, source, update, LONG_POLL_HOLD).await;
         if let Some(announcement) = announcement.filter(|_| has_caught_up) {
-            self.context.meet(&announcement.membership);
+            self.context.learn_members(&announcement.membership);
             liveness.accept_announcement(announcement);
             self.last_source = Some(source);
         }
@@ -192,13 +193,13 @@ fn path_to_leader(
     let mut tree: Vec<NodeId> = voters.iter().copied().filter(|&voter| voter != leader).collect();
     let roots = tree.len().max(1);
     tree.extend(nodes.iter().filter(|node| !voters.contains(node)));
-    let mut place = tree.iter().position(|&node| node == me).unwrap_or(tree.len());
+    let mut index = tree.iter().position(|&node| node == me).unwrap_or(tree.len());
     let mut path = Vec::new();
-    while place >= roots {
+    while index >= roots {
         // The first level is dealt out in turn, so that a small cluster uses every voter.
-        let rank = place - roots;
-        place = if rank < roots * fan_out { rank % roots } else { rank / fan_out };
-        path.push(tree[place]);
+        let rank = index - roots;
+        index = if rank < roots * fan_out { rank % roots } else { rank / fan_out };
+        path.push(tree[index]);
     }
     path.push(leader);
     path
@@ -213,7 +214,8 @@ mod tests {
     #[test]
     fn a_thousand_nodes_form_a_shallow_tree_that_spares_the_leader() {
         let nodes: Vec<_> = (1..=1000).map(NodeId).collect();
-        let (leader, voters) = (NodeId(2), nodes[..5].iter().copied().collect());
+        let leader = NodeId(2);
+        let voters = nodes[..5].iter().copied().collect();
         let mut children = BTreeMap::<NodeId, usize>::new();
         for &node in nodes.iter().filter(|&&node| node != leader) {
             let path = path_to_leader(node, leader, &voters, &nodes, 16);

@@ -34,7 +34,7 @@ const BUSY_BATCH: usize = 3;
 const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 pub const MAX_WAITING_READS: usize = 16_384;
 
-pub type Reader = oneshot::Sender<Result<Arc<ClusterState>>>;
+pub type ReadWaiter = oneshot::Sender<Result<Arc<ClusterState>>>;
 
 /// One errand, on all of its ways.
 struct PendingRequest {
@@ -73,7 +73,7 @@ impl Log {
     }
 
     /// One read serves all who were waiting before it began.
-    pub(crate) async fn keep_reading(self: Arc<Self>, mut readers: mpsc::Receiver<Reader>) {
+    pub(crate) async fn keep_reading(self: Arc<Self>, mut readers: mpsc::Receiver<ReadWaiter>) {
         let mut batch = Vec::new();
         while readers.recv_many(&mut batch, MAX_WAITING_READS).await > 0 {
             let began = Instant::now();
@@ -133,12 +133,12 @@ impl Log {
     async fn race(&self, leader: Option<Leader>, pending: &PendingRequest) -> Option<Result<Vec<Outcome>>> {
         if let Some(leader) = leader {
             let head_start = if pending.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START };
-            let try_route = async |(place, route): (u32, NodeId)| {
-                if place > 0 {
-                    timeout_at(pending.ends_at, sleep(head_start * place)).await.ok()?;
+            let try_route = async |(index, route): (u32, NodeId)| {
+                if index > 0 {
+                    timeout_at(pending.ends_at, sleep(head_start * index)).await.ok()?;
                 }
                 let ending = self.keep_attempting(route, leader.node, pending).await?;
-                if place > 0 {
+                if index > 0 {
                     self.routes.prefer(route, leader, &pending.request);
                 }
                 Some(ending)

@@ -9,6 +9,7 @@
 mod catch_up;
 mod config;
 mod context;
+mod export;
 mod follow;
 
 mod leader_requests;
@@ -53,7 +54,7 @@ pub struct Log {
     context: Arc<Context>,
     /// Set once the store has been read, on every node: any may be given a vote.
     voter: OnceLock<Arc<Voter>>,
-    readers: mpsc::Sender<leader_requests::Reader>,
+    readers: mpsc::Sender<leader_requests::ReadWaiter>,
     routes: routes::LeaderRoutes,
 }
 
@@ -73,8 +74,12 @@ impl Log {
     pub fn start(env: Env, network: Arc<dyn Network>, config: Config) -> Arc<Log> {
         let context = Arc::new(Context::new(env, network, config));
         let (readers, waiting) = mpsc::channel(leader_requests::MAX_WAITING_READS);
-        let (voter, routes) = Default::default();
-        let log = Arc::new(Log { context: context.clone(), voter, readers, routes });
+        let log = Arc::new(Log {
+            context: context.clone(),
+            voter: Default::default(),
+            readers,
+            routes: Default::default(),
+        });
         tokio::spawn(log.clone().vote_when_needed());
         tokio::spawn(log.clone().keep_reading(waiting));
         tokio::spawn(log.clone().join());
@@ -118,7 +123,7 @@ impl Log {
 
     /// Fetches what `source` has of the log and this node lacks. It may bring nothing.
     pub async fn pull_from(&self, source: NodeId) {
-        let _turn = self.context.pulling.lock().await;
+        let _guard = self.context.pulling.lock().await;
         follow::pull(&self.context, source).await;
     }
 
@@ -175,7 +180,7 @@ impl Log {
                 LogRequest::CatchUp(ask) => Some(encode(&catch_up::answer(&self.context, ask).await)),
                 LogRequest::Forward(call) => self.context.router.handle(call).await,
                 LogRequest::Meet(membership) => {
-                    self.context.meet(&membership);
+                    self.context.learn_members(&membership);
                     Some(encode(&()))
                 }
                 LogRequest::Recover(ask) => Some(encode(&self.voter.get()?.answer(ask).await?)),

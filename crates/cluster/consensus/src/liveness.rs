@@ -123,7 +123,8 @@ impl Liveness {
 
     /// Each of these nodes was alive that long ago.
     pub fn hear_of_nodes(&self, ages: impl IntoIterator<Item = (NodeId, Duration)>) {
-        let (mut heard_at, now) = (self.heard_at.lock(), Instant::now());
+        let mut heard_at = self.heard_at.lock();
+        let now = Instant::now();
         for (node, at) in ages.into_iter().filter_map(|(node, age)| Some((node, now.checked_sub(age)?))) {
             let known = heard_at.entry(node).or_insert(at);
             *known = at.max(*known);
@@ -131,7 +132,8 @@ impl Liveness {
     }
 
     pub fn recently_heard(&self) -> Vec<(NodeId, Duration)> {
-        let (heard_at, now) = (self.heard_at.lock(), Instant::now());
+        let heard_at = self.heard_at.lock();
+        let now = Instant::now();
         heard_at.iter().map(|(&node, &at)| (node, now - at)).filter(|(_, age)| *age < SILENT_AFTER).collect()
     }
 

@@ -8,11 +8,10 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, NodeId, Snapshot};
+use tideline_model::{Digest, Error, NodeId, Snapshot};
 use tideline_routing::ForwardedCall;
 use tideline_state::{Command, Outcome};
 
-use crate::catch_up;
 use crate::liveness::{Announcement, Edition};
 
 use crate::recovery::{RecoveryRequest, VoterReport};
@@ -47,8 +46,8 @@ pub enum LogRequest {
     },
     /// The sealed reply of the node that it is for.
     Forward(ForwardedCall),
-    /// [`catch_up::CatchUpReply`].
-    CatchUp(catch_up::CatchUpRequest),
+    /// [`CatchUpReply`].
+    CatchUp(CatchUpRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +63,25 @@ pub struct Followed {
     pub update: LogUpdate,
     #[serde(rename = "advice")]
     pub announcement: Option<Arc<Announcement>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CatchUpRequest {
+    pub position: Snapshot,
+    /// The cluster state that the asker is fetching, and how many of its bytes it has.
+    pub fetching: Option<(Digest, usize)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum CatchUpReply {
+    Commands(LogUpdate),
+    /// The next of the cluster state that was asked for, or the first of another.
+    Piece {
+        digest: Digest,
+        total_bytes: usize,
+        offset: usize,
+        bytes: Bytes,
+    },
 }
 
 /// What only the leader can do.

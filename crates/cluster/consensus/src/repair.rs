@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::liveness::Announcement;
+use crate::state_machine::Raft;
 use crate::store::Store;
-use crate::types::{LogId, Proposal, Raft, members};
+use crate::types::{LogId, Proposal, members};
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A learner this close to the end of the log may be given its vote.
@@ -45,7 +46,8 @@ pub async fn keep_repairing(context: &Context, raft: &Raft, store: &Store) {
 impl Repair<'_> {
     async fn round(&mut self, announcement: &Announcement) {
         let cluster_state = self.context.tail.cluster_state();
-        let (tick, moves) = (self.tick(&cluster_state), self.moves(&cluster_state, announcement));
+        let tick = self.tick(&cluster_state);
+        let moves = self.moves(&cluster_state, announcement);
         for command in tick.into_iter().chain(moves) {
             tracing::info!(?command, "upkeep");
             if let Err(error) = self.raft.client_write(Proposal(Arc::new(command))).await {

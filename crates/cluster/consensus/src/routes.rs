@@ -36,8 +36,8 @@ impl LeaderRoutes {
         let is_direct =
             routes.contains(me) || leader.node == *me || matches!(request, LeaderRequest::Commit(_));
         routes.retain(|route| route != me && *route != leader.node);
-        let turn = me.0 as usize % routes.len().max(1);
-        routes.rotate_left(turn);
+        let offset = me.0 as usize % routes.len().max(1);
+        routes.rotate_left(offset);
         routes.insert(if is_direct { 0 } else { routes.len() }, leader.node);
         let detour =
             self.detour(request).lock().filter(|it| it.leader == leader && it.since.elapsed() < DETOUR);

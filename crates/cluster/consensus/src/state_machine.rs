@@ -10,13 +10,16 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use tideline_runtime::Env;
 
 use crate::store::Store;
-use crate::store::snapshot::{self, Contents};
+use crate::store::raft_snapshot::{self, Contents};
 use crate::tail::LogTail;
 use crate::types::{LogId, Membership, Proposal, RaftSnapshot, SnapshotMeta, Types};
 
 /// A day's keys make a snapshot large, so the next is put off until it costs no more than this
 /// for each entry that it replaces.
 const SNAPSHOT_BYTES_PER_ENTRY: u64 = 1024;
+
+/// A running instance of openraft over this state machine.
+pub type Raft = openraft::Raft<Types, StateMachine>;
 
 #[derive(Clone)]
 pub struct StateMachine {
@@ -61,9 +64,12 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         let State { meta, contents: Contents { cluster_state, keys } } = &mut self.state;
-        let (after, mut effective, mut replies) = (cluster_state.position(), Vec::new(), Vec::new());
+        let after = cluster_state.position();
+        let mut effective = Vec::new();
+        let mut replies = Vec::new();
         while let Some((entry, responder)) = entries.try_next().await? {
-            let (at, mut outcome) = (cluster_state.position_of(entry.log_id.index), None);
+            let at = cluster_state.position_of(entry.log_id.index);
+            let mut outcome = None;
             meta.last_log_id = Some(entry.log_id);
             match entry.payload {
                 EntryPayload::Blank => {}
@@ -92,7 +98,7 @@ impl RaftStateMachine<Types> for StateMachine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
         let snapshot = RaftSnapshot { meta: meta.clone(), snapshot: file.clone() };
-        let contents = self.env.blocking(move || snapshot::read_contents(&file)).await?;
+        let contents = self.env.blocking(move || raft_snapshot::read_contents(&file)).await?;
         self.state = State { meta: meta.clone(), contents };
         self.store.save_snapshot(&snapshot).await;
         let cluster_state = &self.state.contents.cluster_state;
@@ -110,7 +116,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
         let state = self.state.clone();
-        let file = self.env.blocking(move || snapshot::seal(&state.meta, &state.contents)).await;
+        let file = self.env.blocking(move || raft_snapshot::seal(&state.meta, &state.contents)).await;
         let snapshot = RaftSnapshot { meta: self.state.meta.clone(), snapshot: file.into() };
         self.store.save_snapshot(&snapshot).await;
         Ok(snapshot)
@@ -137,8 +143,8 @@ mod tests {
         assert!(state_machine.try_create_snapshot_builder(false).await.is_some());
 
         let at = |index| Some(LogId::new(Vote::new(1, NOBODY).leader_id, index));
-        let (meta, bytes) =
-            (SnapshotMeta { last_log_id: at(10), ..SnapshotMeta::default() }, 4 * SNAPSHOT_BYTES_PER_ENTRY);
+        let meta = SnapshotMeta { last_log_id: at(10), ..SnapshotMeta::default() };
+        let bytes = 4 * SNAPSHOT_BYTES_PER_ENTRY;
         store.save_snapshot(&RaftSnapshot { meta, snapshot: vec![0; bytes as usize].into() }).await;
         for (index, force, is_built) in [(13, false, false), (13, true, true), (14, false, true)] {
             state_machine.state.meta.last_log_id = at(index);

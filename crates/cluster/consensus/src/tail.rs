@@ -193,7 +193,8 @@ impl LogTail {
         if cluster_state.version() > before.version() {
             self.router.network().refuse_peers_older_than(cluster_state.version());
         }
-        (recent.lineage, recent.grown_at) = (Some(lineage), Some(Instant::now()));
+        recent.lineage = Some(lineage);
+        recent.grown_at = Some(Instant::now());
         if after > before.position() {
             recent.after = after;
             recent.commands.clear();
@@ -231,7 +232,7 @@ mod tests {
 
     use super::*;
 
-    fn tail() -> LogTail {
+    fn empty_tail() -> LogTail {
         let settings = Settings { chunk_bytes: usize::MAX, ..Settings::small() };
         let env = Env::simulated(Arc::new(MemoryDisk::default()), 0);
         let router = Router::new(env, LocalHub::default().join(Default::default()), settings.direct_nodes);
@@ -255,7 +256,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_follower_gets_each_command_once_or_else_the_whole_cluster_state() {
-        let (tail, ahead) = (tail(), tail());
+        let tail = empty_tail();
+        let ahead = empty_tail();
         [1..=3, 2..=10, 4..=5].into_iter().for_each(|positions| _ = tail.accept(ticks(0, positions)));
         assert_eq!(sent_after(&tail, 1), None);
         assert_eq!(sent_after(&tail, 2), Some(Vec::from_iter(3..=10)));
@@ -273,7 +275,8 @@ mod tests {
 
     #[tokio::test]
     async fn an_ordinary_reply_has_one_page_and_says_what_is_left() {
-        let (tail, ahead) = (tail(), tail());
+        let tail = empty_tail();
+        let ahead = empty_tail();
         ahead.accept(ticks(0, 1..=8));
         assert_eq!(tail.accept(ahead.update_from(Snapshot(0))), Some(Snapshot(8)));
         assert!(tail.position() > Snapshot(0));
@@ -284,12 +287,13 @@ mod tests {
     #[should_panic(expected = "the cluster is at version 99")]
     async fn a_program_that_is_older_than_its_cluster_stops() {
         let commands = vec![(Snapshot(1), Arc::new(Command::RaiseVersion(Version(99))))];
-        tail().accept(LogUpdate { lineage: Lineage(0), commands, head: Snapshot(1) });
+        empty_tail().accept(LogUpdate { lineage: Lineage(0), commands, head: Snapshot(1) });
     }
 
     #[tokio::test]
     async fn news_from_before_a_forced_recovery_is_ignored() {
-        let (tail, stale) = (tail(), tail());
+        let tail = empty_tail();
+        let stale = empty_tail();
         tail.accept(ticks(1, 1..=2));
         stale.accept(ticks(0, 1..=20));
         assert_eq!(

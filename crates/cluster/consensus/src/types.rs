@@ -12,7 +12,6 @@ use tideline_model::NodeId;
 use tideline_state::{Command, Outcome};
 
 use crate::recovery::Tip;
-use crate::state_machine::StateMachine;
 
 /// Election timeouts are drawn from a seed, so that a simulation replays.
 pub type Runtime = DeterministicRng<TokioRuntime>;
@@ -21,7 +20,6 @@ openraft::declare_raft_types!(
     pub Types: D = Proposal, R = Option<Outcome>, NodeId = NodeId, Node = BasicNode, AsyncRuntime = Runtime
 );
 
-pub type Raft = openraft::Raft<Types, StateMachine>;
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;

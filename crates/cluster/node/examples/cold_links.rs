@@ -44,7 +44,8 @@ struct Links {
 
 impl Links {
     fn departure(&mut self, one: NodeId, other: NodeId) -> Instant {
-        let (now, pair) = (Instant::now(), (one.min(other), one.max(other)));
+        let now = Instant::now();
+        let pair = (one.min(other), one.max(other));
         let last = self.busy_at.get(&pair).copied();
         let mut departure = last.unwrap_or(now).max(now);
         if last.is_none_or(|last| now > last + COLD_AFTER) {
@@ -98,7 +99,9 @@ async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [size, percent] = arguments.try_into().ok().context("expected NODES PERCENT")?;
     let links = Links { percent: 0, rng: SeededRng::new(&[0]), busy_at: BTreeMap::new(), wakings: 0 };
-    let (size, hub, links) = (size.parse()?, LocalHub::default(), Arc::new(Mutex::new(links)));
+    let size = size.parse()?;
+    let hub = LocalHub::default();
+    let links = Arc::new(Mutex::new(links));
     let nodes = Vec::from_iter((1..=size).map(|id| start_node(NodeId(id), &hub, links.clone())));
     while !nodes.iter().all(|node| node.is_ready()) {
         sleep(Duration::from_millis(100)).await;
@@ -120,7 +123,8 @@ async fn main() -> Result<()> {
 /// How long the searches took, and the writes. One that failed took for ever.
 async fn run(nodes: &[Arc<Node>], time: Duration) -> [Vec<Duration>; 2] {
     let mut rng = SeededRng::new(&[nodes[0].log.cluster_state().position().0]);
-    let (mut searches, mut writes) = (JoinSet::new(), JoinSet::new());
+    let mut searches = JoinSet::new();
+    let mut writes = JoinSet::new();
     for number in 0..WRITES_A_SECOND * time.as_secs() as u32 {
         let document =
             |id: u64| Document { id: id.to_string().into(), text: "bid".into(), ..Document::default() };
@@ -130,8 +134,8 @@ async fn run(nodes: &[Arc<Node>], time: Duration) -> [Vec<Duration>; 2] {
             async move { node.replication.write("cases", Write { changes }, None).await.is_ok() },
         ));
         if number % WRITES_A_SEARCH == 0 {
-            let (node, search) =
-                (rng.pick(nodes).clone(), Search::top(10, Ranking::Text(TextQuery::new("bid"))));
+            let node = rng.pick(nodes).clone();
+            let search = Search::top(10, Ranking::Text(TextQuery::new("bid")));
             searches.spawn(timed(async move {
                 node.searcher.search("cases", search, Options::default()).await.is_ok()
             }));
@@ -156,7 +160,8 @@ fn start_node(id: NodeId, hub: &LocalHub, links: Arc<Mutex<Links>>) -> Arc<Node>
         engine: Engine::inline(),
         settings: Settings::default(),
     };
-    let (network, env) = (hub.join(id), Env::simulated(Arc::new(MemoryDisk::default()), id.0.into()));
+    let network = hub.join(id);
+    let env = Env::simulated(Arc::new(MemoryDisk::default()), id.0.into());
     let node = Node::start(env, network.clone(), config);
     network.serve(Arc::new(Inbound { id, node: node.clone(), links }));
     node

@@ -71,13 +71,13 @@ impl<'a> Preconditions<'a> {
         let (at, presence) =
             self.node.searcher.presence(&cluster_state, self.collection, &self.ids, filter).await?;
         // A document beyond the wall is absent, in the same words as one that is.
-        if let Some(place) = presence[..self.required].iter().position(|&it| it != Presence::Passes) {
-            let message = format!("{} has no document {:?}", self.collection, self.ids[place].as_str());
-            return Err(Error::new(ErrorCode::NotFound, message).within(format_args!("patch[{place}]")));
+        if let Some(index) = presence[..self.required].iter().position(|&it| it != Presence::Passes) {
+            let message = format!("{} has no document {:?}", self.collection, self.ids[index].as_str());
+            return Err(Error::new(ErrorCode::NotFound, message).within(format_args!("patch[{index}]")));
         }
         let Some(access_filter) = &self.access_filter else { return Ok(None) };
-        if let Some(place) = presence.iter().position(|&it| it == Presence::Fails) {
-            return Err(outside("the current version of", &self.ids[place]));
+        if let Some(index) = presence.iter().position(|&it| it == Presence::Fails) {
+            return Err(outside("the current version of", &self.ids[index]));
         }
         self.require_patched_within(access_filter).await?;
         Ok(Some(Checked { at, attributes: access_filter.attributes() }))

@@ -29,8 +29,14 @@ pub struct ReceiptSigner {
 
 impl ReceiptSigner {
     pub(crate) fn start(env: Env, bootstrap_disk: Arc<dyn Disk>, log: Arc<Log>, me: NodeId) -> Arc<Self> {
-        let (key, replacing) = Default::default();
-        let signer = Arc::new(Self { env, bootstrap_disk, log, me, key, replacing });
+        let signer = Arc::new(Self {
+            env,
+            bootstrap_disk,
+            log,
+            me,
+            key: Default::default(),
+            replacing: Default::default(),
+        });
         tokio::spawn(signer.clone().register_key());
         signer
     }
@@ -59,7 +65,7 @@ impl ReceiptSigner {
 
     /// Takes the saved key, or a new one if that is lost or retired.
     async fn replace(&self) -> Arc<SecretKey> {
-        let _turn = self.replacing.lock().await;
+        let _guard = self.replacing.lock().await;
         if let Some(key) = self.held() {
             return key;
         }
@@ -89,8 +95,8 @@ impl ReceiptSigner {
 
     async fn make(&self) -> Arc<SecretKey> {
         let words: [[u8; 8]; 4] = std::array::from_fn(|_| self.env.random().to_le_bytes());
-        let (bootstrap_disk, seed) =
-            (self.bootstrap_disk.clone(), words.as_flattened().try_into().expect("32 bytes"));
+        let bootstrap_disk = self.bootstrap_disk.clone();
+        let seed = words.as_flattened().try_into().expect("32 bytes");
         let key = Arc::new(SecretKey::from_seed(&seed));
         if let Err(error) = self.env.blocking(move || bootstrap_disk.replace(FILE, &seed)).await {
             tracing::warn!(%error, "can't save the signing key, so the next start will make another");

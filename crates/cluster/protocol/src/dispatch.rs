@@ -310,7 +310,8 @@ impl Dispatch {
             assignment.asked = Some((node, number));
             ask.shard_requests.push(assignment.request.clone());
         }
-        let (open, timeout_ticks) = (shards.into_iter().collect(), SILENCE_TICKS << turns);
+        let open = shards.into_iter().collect();
+        let timeout_ticks = SILENCE_TICKS << turns;
         self.attempts.insert(
             number,
             Attempt { node, open, age_ticks: 0, quiet_ticks: 0, probe_ticks: PROBE_TICKS, timeout_ticks },
@@ -338,9 +339,8 @@ impl Dispatch {
     }
 
     fn abandon(&mut self, should_abandon: impl Fn(&Attempt) -> bool, fault: &AttemptFault) {
-        let exhausted_shards: Vec<_> =
-            self.attempts.extract_if(.., |_, attempt| should_abandon(attempt)).collect();
-        for (number, attempt) in exhausted_shards {
+        let abandoned: Vec<_> = self.attempts.extract_if(.., |_, attempt| should_abandon(attempt)).collect();
+        for (number, attempt) in abandoned {
             // A node that is merely slow should not scan on for nobody. One that is unreachable is
             // left to its lease, since a frame for it would only lose the link again.
             if *fault != AttemptFault::Unreachable {

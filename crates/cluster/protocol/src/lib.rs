@@ -18,7 +18,6 @@
 //! built on it. Only [`prove`] and the floor that [`NodeScan`] ends with decide what is served;
 //! a mistake anywhere else costs time. `docs/explanation/safety/searches.md` has the argument.
 
-mod batch;
 mod cutoff_estimator;
 mod dispatch;
 mod facet;
@@ -26,7 +25,7 @@ mod frame;
 mod fusion;
 mod gather;
 mod key_set;
-mod multicast;
+
 mod node_scan;
 mod proof;
 mod quota;
@@ -34,19 +33,20 @@ mod ranker;
 mod replicas;
 mod task_table;
 
-pub use batch::ReplyBatch;
 pub use dispatch::{Dispatch, Hedge, Round, RoundPlan, ShardTarget, TICK};
 pub use facet::{FacetCount, TallySizes, add_page, first_page};
-pub use frame::{
-    AttemptId, Ending, Frame, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ScanProgress,
-    ScoringBasis, ShardRequest, Spent, Task,
+pub use frame::Frame;
+pub use frame::batch::ReplyBatch;
+pub use frame::message::{
+    AttemptId, Ending, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ScanProgress, ScoringBasis,
+    ShardRequest, Spent, Task,
 };
+pub use frame::multicast::Multicast;
 pub use fusion::fuse;
 pub use gather::Gather;
 pub use key_set::KeySet;
-pub use multicast::Multicast;
 pub use node_scan::NodeScan;
 pub use proof::{ProofFailure, ShardResult, prove};
-pub use ranker::{Goal, Ranked, Ranker};
+pub use ranker::{Ranked, Ranker, RankingGoal};
 pub use replicas::{AttemptFault, name_shards};
 pub use task_table::{RunningTask, TaskTable};

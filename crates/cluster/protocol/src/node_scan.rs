@@ -94,7 +94,8 @@ impl NodeScan {
         }
         hits.truncate(hits.partition_point(|hit| is_within(hit, floor.as_ref())));
         let ending = Ending { attempt: self.attempt, basis, share, floor, hits: hits.len() as u32, count };
-        let (mut hits, mut replies) = (hits.into_iter(), Vec::new());
+        let mut hits = hits.into_iter();
+        let mut replies = Vec::new();
         // A repair is one frame, so it can't fail again for a page that is lost or late.
         while hits.len() > page && matches!(self.pruning, Pruning::Advised { .. }) {
             replies.push(Reply::Hits(shard, hits.by_ref().take(page).collect(), basis));

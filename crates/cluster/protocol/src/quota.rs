@@ -17,7 +17,8 @@ pub(crate) fn quota(k: u32, share: f64) -> u32 {
     // Each count's chance is taken relative to the likeliest, which needs no factorials.
     let likeliest = ((f64::from(k) + 1.0) * share) as u32;
     let step_up = |count: u32| f64::from(k - count) / f64::from(count + 1) * share / (1.0 - share);
-    let (mut total, mut chance) = (1.0, 1.0);
+    let mut total = 1.0;
+    let mut chance = 1.0;
     for count in (0..likeliest).rev() {
         chance /= step_up(count);
         total += chance;
@@ -25,7 +26,8 @@ pub(crate) fn quota(k: u32, share: f64) -> u32 {
             break;
         }
     }
-    let (mut count, mut chance) = (likeliest, 1.0);
+    let mut count = likeliest;
+    let mut chance = 1.0;
     while count < k && chance > NEGLIGIBLE {
         chance *= step_up(count);
         total += chance;

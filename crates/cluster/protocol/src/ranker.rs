@@ -17,7 +17,7 @@ use crate::{
 const OVERTAKEN_TICKS: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Goal {
+pub struct RankingGoal {
     pub k: u32,
     /// What the shards are told to score with. `None`: one node is to work that out.
     pub sums: Option<Statistics>,
@@ -35,7 +35,7 @@ pub enum Ranked {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ranker {
     dispatch: Dispatch,
-    goal: Goal,
+    goal: RankingGoal,
     snapshot: Snapshot,
     results: BTreeMap<ShardId, ShardResult>,
     cutoff_estimator: CutoffEstimator,
@@ -47,7 +47,7 @@ pub struct Ranker {
 }
 
 impl Ranker {
-    pub fn new(plan: RoundPlan, goal: Goal) -> Self {
+    pub fn new(plan: RoundPlan, goal: RankingGoal) -> Self {
         let shards = plan.targets.len() as u32;
         Self {
             cutoff_estimator: CutoffEstimator::new(shards),
@@ -96,7 +96,8 @@ impl Ranker {
         if self.waited_ticks < OVERTAKEN_TICKS && self.results.values().any(ShardResult::lacks_hits) {
             return None;
         }
-        let (k, sums) = (self.goal.k as usize, self.sums());
+        let k = self.goal.k as usize;
+        let sums = self.sums();
         match prove(k, self.snapshot, &sums, &self.results) {
             Ok(hits) => {
                 self.risen_to = hits.last().filter(|_| hits.len() == k).map(|kth| kth.score);

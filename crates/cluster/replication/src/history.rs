@@ -3,29 +3,16 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use tideline_model::{Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Write};
-use tideline_scheduler::{Account, Lane, RequestContext};
-use tideline_state::{ShardRef, ShardState};
+use tideline_scheduler::{Lane, RequestContext};
+use tideline_state::ShardState;
 
 use crate::Replication;
-use crate::messages::Request;
+use crate::messages::{HistoryRange, Request};
 
 const SHARDS_AT_ONCE: usize = 16;
 /// A page is about this many chunks, shared among the shards. A write is never divided.
 const CHUNKS_PER_PAGE: u64 = 8;
-
-/// One shard's share of a page.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct HistoryRange {
-    shard: ShardRef,
-    needs: Snapshot,
-    after: Snapshot,
-    through: Snapshot,
-    bytes: u64,
-    #[serde(default)]
-    pub account: Account,
-}
 
 impl Replication {
     /// The first of the writes above `after` and up to `through`: at least one, if there is any.
@@ -83,8 +70,8 @@ impl Replication {
 /// The shards' pages as one, as far as all of them go.
 fn joined(pages: Vec<HistoryPage>, through: Snapshot) -> HistoryPage {
     let through = pages.iter().map(|page| page.through).fold(through, Snapshot::min);
-    let (mut whole, mut writes) =
-        (HistoryPage { through, ..HistoryPage::default() }, BTreeMap::<Snapshot, Write>::new());
+    let mut whole = HistoryPage { through, ..HistoryPage::default() };
+    let mut writes = BTreeMap::<Snapshot, Write>::new();
     for page in pages {
         whole.purged.extend(page.purged);
         for (number, share) in page.writes.into_iter().take_while(|(number, _)| *number <= through) {

@@ -20,12 +20,14 @@ mod indexing;
 mod messages;
 mod parts;
 mod peers;
+mod prepared;
 mod quorum;
 mod replica;
 mod restore;
 mod serve;
 mod settings;
 mod space;
+mod status;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -48,11 +50,13 @@ use tokio::time::timeout;
 use exports::Exports;
 use in_flight::{InFlightLimit, PeerLimits};
 pub use parts::Lease;
-use parts::{PartStore, PreparedCache};
+use parts::PartStore;
+use prepared::PreparedCache;
+pub use replica::EMPTY_REPLICA_BYTES;
 use replica::Replica;
-pub use replica::{EMPTY_REPLICA_BYTES, ReplicaPhase, ReplicaStatus};
 pub use settings::Settings;
 use space::SpaceReservations;
+pub use status::{ReplicaPhase, ReplicaStatus, ReplicationStatus};
 pub use write::{Check, Checked, IdempotencyKey};
 
 /// One node's share of replication.
@@ -104,17 +108,6 @@ struct WorkLimits {
     tight_checkpoints: Semaphore,
     merges: Semaphore,
     copies: Semaphore,
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct ReplicationStatus {
-    /// `None` until this start is registered.
-    pub incarnation: Option<Incarnation>,
-    pub replicas: Vec<ReplicaStatus>,
-    /// The size of the log of parts.
-    pub part_bytes: u64,
-    /// Merges of files since this start.
-    pub merges: u64,
 }
 
 impl Replication {
@@ -182,7 +175,8 @@ impl Replication {
         wanted: impl Iterator<Item = (ShardRef, Snapshot)>,
         at: Snapshot,
     ) -> Vec<Option<View>> {
-        let (position, replica_table) = (self.log.cluster_state().position(), self.replica_table.borrow());
+        let position = self.log.cluster_state().position();
+        let replica_table = self.replica_table.borrow();
         let view = |(shard_ref, needs): (ShardRef, Snapshot)| {
             let created = Snapshot(shard_ref.collection.0);
             let is_known = position >= needs.max(created) && replica_table.placed_at >= Some(created);
@@ -218,7 +212,8 @@ impl Replication {
 
     /// Whether this start is registered and every replica on the node serves.
     pub fn is_ready(&self) -> bool {
-        let (cluster_state, replica_table) = (self.log.cluster_state(), self.replica_table.borrow());
+        let cluster_state = self.log.cluster_state();
+        let replica_table = self.replica_table.borrow();
         // Neither a move's newcomer nor a new collection's first moments take a node out of service.
         let is_owed = |shard_ref| {
             cluster_state
@@ -308,7 +303,7 @@ impl Replication {
         bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let _turn = work_limits.acquire().await.expect("turns are never closed");
+        let _permit = work_limits.acquire().await.expect("the semaphore is never closed");
         self.env.blocking_on(bytes, work).await
     }
 }

@@ -9,7 +9,6 @@ use tideline_scheduler::Account;
 use tideline_state::ShardRef;
 use tideline_transport::Service;
 
-use crate::history::HistoryRange;
 use crate::parts::Part;
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +44,18 @@ impl Store {
     pub fn bytes(&self) -> u64 {
         self.parts.iter().map(Part::size).sum()
     }
+}
+
+/// One shard's share of a page.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct HistoryRange {
+    pub shard: ShardRef,
+    pub needs: Snapshot,
+    pub after: Snapshot,
+    pub through: Snapshot,
+    pub bytes: u64,
+    #[serde(default)]
+    pub account: Account,
 }
 
 impl Request {

@@ -56,7 +56,8 @@ impl Replication {
     where
         Reply: DeserializeOwned + Send + 'static,
     {
-        let (service, limit) = (request.service(), self.settings.timeout_for(bytes));
+        let service = request.service();
+        let limit = self.settings.timeout_for(bytes);
         let request = self.transcode(bytes, move || encode(&request)).await;
         let reply = match service {
             Service::Replication if all_bytes < BULK_BYTES => {
@@ -85,7 +86,8 @@ pub(crate) async fn first_to_supply<T, Asking>(
 where
     Asking: Future<Output = Supply<T>>,
 {
-    let (mut unasked, mut asking) = (peers.iter(), FuturesUnordered::new());
+    let mut unasked = peers.iter();
+    let mut asking = FuturesUnordered::new();
     let mut verdict = Supply::Absent;
     loop {
         if let Some(&peer) = unasked.next() {

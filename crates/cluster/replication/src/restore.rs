@@ -39,7 +39,9 @@ impl Replication {
         if writes.is_empty() {
             return Ok(());
         }
-        let (id, after, salt) = (collection.id, collection.chain, self.salt());
+        let id = collection.id;
+        let after = collection.chain;
+        let salt = self.salt();
         let divide =
             move || Ok::<_, Error>(ArchivedWrites::new(&collection, writes)?.split(&collection, salt));
         let (split, head, shard_heads) = self.env.compute_in(Lane::Long, divide).await?;

@@ -81,8 +81,8 @@ impl Replication {
     async fn await_space_to_checkpoint(&self, part: &Part, all_bytes: u64) -> Result<()> {
         let Some(replica) = self.replica(part.shard) else { return Ok(()) };
         let unsaved_bytes = replica.await_checkpoints(&self.settings).await + part.size();
-        let (disk, bytes) =
-            (self.env.disk.clone(), self.settings.checkpoint_min_free_bytes() + unsaved_bytes + all_bytes);
+        let disk = self.env.disk.clone();
+        let bytes = self.settings.checkpoint_min_free_bytes() + unsaved_bytes + all_bytes;
         self.env.blocking(move || require_free_space(&*disk, bytes)).await
     }
 

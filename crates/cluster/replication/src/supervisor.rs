@@ -112,8 +112,8 @@ impl Replication {
         keys: impl Iterator<Item = ShardRef>,
     ) {
         self.replica_table.send_modify(|replica_table| {
-            (replica_table.incarnation, replica_table.placed_at) =
-                (Some(incarnation), Some(cluster_state.placed_at()));
+            replica_table.incarnation = Some(incarnation);
+            replica_table.placed_at = Some(cluster_state.placed_at());
             for shard_ref in keys {
                 let is_new = Snapshot(shard_ref.collection.0) > incarnation.0;
                 replica_table
@@ -129,7 +129,8 @@ impl Replication {
         loop {
             self.progressed.notified().await;
             sleep(self.settings.maintenance_interval).await;
-            let (cluster_state, node) = (self.log.cluster_state(), self.me());
+            let cluster_state = self.log.cluster_state();
+            let node = self.me();
             let is_news = |progress: &CheckpointProgress| {
                 let known = cluster_state.shard(progress.shard).and_then(|shard| shard.holder(node));
                 known.is_some_and(|known| {

@@ -42,7 +42,8 @@ fn cluster_state() -> ClusterState {
 
 /// With a purge as write 20, whose part is [`PART`].
 fn cluster_state_after_purge() -> ClusterState {
-    let (mut cluster_state, holders) = (cluster_state(), NODES.map(|node| (node, started(node))).into());
+    let mut cluster_state = cluster_state();
+    let holders = NODES.map(|node| (node, started(node))).into();
     let ids = Default::default();
     let commit = Commit {
         collection: KEY.collection,
@@ -70,15 +71,17 @@ fn cluster_state_after_trim() -> ClusterState {
 
 #[test]
 fn a_part_without_a_commit_is_kept_until_its_expiry() {
-    let (cluster_state, other) = (cluster_state_after_purge(), Digest::default());
+    let cluster_state = cluster_state_after_purge();
+    let other = Digest::default();
     let kept = [19, 20, 21].map(|expires| Until(Snapshot(expires)).reviewed(KEY, other, &cluster_state));
     assert_eq!(kept, [None, None, Some(Until(Snapshot(21)))]);
 }
 
 #[test]
 fn a_committed_part_is_kept_until_it_is_trimmed() {
-    let (lease, pending, trimmed) =
-        (Committed(Snapshot(20)), cluster_state_after_purge(), cluster_state_after_trim());
+    let lease = Committed(Snapshot(20));
+    let pending = cluster_state_after_purge();
+    let trimmed = cluster_state_after_trim();
     assert_eq!(Until(Snapshot(20)).reviewed(KEY, PART, &pending), Some(lease));
     assert_eq!(
         [&pending, &trimmed].map(|cluster_state| lease.reviewed(KEY, PART, cluster_state)),
@@ -88,7 +91,8 @@ fn a_committed_part_is_kept_until_it_is_trimmed() {
 
 #[test]
 fn a_part_of_an_unknown_collection_is_kept_only_if_the_cluster_state_is_too_old_to_know_it() {
-    let (mut cluster_state, lease) = (cluster_state(), Until(Snapshot(0)));
+    let mut cluster_state = cluster_state();
+    let lease = Until(Snapshot(0));
     cluster_state.apply(Snapshot(11), &Command::DropCollection(KEY.collection)).unwrap();
     let review = |id| lease.reviewed(ShardRef { collection: CollectionId(id), ..KEY }, PART, &cluster_state);
     assert_eq!([10, 11, 12].map(review), [None, None, Some(lease)]);
@@ -106,7 +110,8 @@ fn only_parts_that_may_hold_what_was_purged_call_for_another_sweep() {
 
 #[test]
 fn an_overdue_part_has_a_grace_unless_the_disk_is_short_or_it_predates_a_purge() {
-    let (settings, overdue_at) = (Settings::small(), Instant::now());
+    let settings = Settings::small();
+    let overdue_at = Instant::now();
     let expiring = |began: u64, free_bytes, now| {
         let expires = Snapshot(began + settings.part_lifetime);
         let parts = [Uncommitted { shard: KEY, expires, bytes: 100, overdue_at }];

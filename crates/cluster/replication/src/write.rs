@@ -85,7 +85,8 @@ impl Replication {
         };
         let collection = cluster_state.collection(collection)?.clone();
         collection.require_whole()?;
-        let (id, salt) = (collection.id, self.salt());
+        let id = collection.id;
+        let salt = self.salt();
         let split =
             move || Ok::<_, Error>(Split::new(&collection, collection.schema.validate_write(write)?, salt));
         let split = if is_small { split() } else { self.env.compute(bytes, split).await }?;
@@ -222,7 +223,9 @@ impl Replication {
             quorum.record(node, reply.flatten())?;
         }
         let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {
-            let (shard, name, bytes) = (part.shard.shard, part.name, part.size());
+            let shard = part.shard.shard;
+            let name = part.name;
+            let bytes = part.size();
             PartCopies { shard, name, bytes, changes, ids, holders: quorum.holders(shard) }
         });
         Ok(Commit {

@@ -8,7 +8,9 @@ use tideline_model::{
     AccessFilter, Answer, Details, DocId, Error, ErrorCode, Filter, NodeId, Query, RankKey, Ranking, Result,
     Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics, TextQuery,
 };
-use tideline_protocol::{Gather, Goal, Ranked, Ranker, RoundPlan, ShardRequest, ShardTarget, Task, fuse};
+use tideline_protocol::{
+    Gather, Ranked, Ranker, RankingGoal, RoundPlan, ShardRequest, ShardTarget, Task, fuse,
+};
 use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection};
 use tideline_transport::{decode, encode};
@@ -181,7 +183,7 @@ impl<'a> Coordinator<'a> {
             Some(statistics) => Task::Scan(ShardQuery { statistics, ..query.clone() }),
             None => Task::ScanWhole(query.clone()),
         };
-        let goal = Goal { k: query.limit, sums, side: query.ranking.side() };
+        let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let ranker = Ranker::new(self.plan(&task, targets), goal);
         timed(Phase::Scan, self.searcher.rounds.run(self.trace, ranker)).await
     }

@@ -1,31 +1,14 @@
 //! API keys. A key never changes, except that it can be revoked, and its name is never used again.
 //! So a late duplicate can't revive one, and a name in the audit log means one grant for good.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Error, ErrorCode, Grant, Snapshot};
+use tideline_model::{Digest, Error, ErrorCode, Snapshot};
 
-use crate::{ClusterState, Outcome};
+use crate::{ApiKey, ClusterState, Outcome};
 
 /// Every node holds them all. Revoked keys count, though only their names are kept.
 const MAX_KEYS: usize = 100_000;
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ApiKey {
-    pub name: String,
-    /// Of the secret, which is stored nowhere. It has 256 random bits, so no slow hash is needed.
-    pub hash: Digest,
-    pub grant: Grant,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct ApiKeys {
-    valid: BTreeMap<Digest, Arc<ApiKey>>,
-    /// The revoked too.
-    names: BTreeMap<Arc<str>, Digest>,
-}
 
 impl ClusterState {
     /// `None` for a revoked key as for an unknown one.
@@ -42,7 +25,7 @@ impl ClusterState {
         !self.api_keys.names.is_empty()
     }
 
-    pub(crate) fn create_key(&mut self, at: Snapshot, key: &Arc<ApiKey>) -> Outcome {
+    pub(crate) fn create_api_key(&mut self, at: Snapshot, key: &Arc<ApiKey>) -> Outcome {
         let conflict = |message: String| Err(Error::new(ErrorCode::Conflict, message).into());
         match self.api_keys.names.get(&*key.name) {
             Some(&hash) if hash == key.hash => return Ok(self.position),
@@ -58,7 +41,7 @@ impl ClusterState {
         Ok(at)
     }
 
-    pub(crate) fn revoke_key(&mut self, at: Snapshot, name: &str) -> Outcome {
+    pub(crate) fn revoke_api_key(&mut self, at: Snapshot, name: &str) -> Outcome {
         let absent = || Error::new(ErrorCode::NotFound, format!("there is no key named {name}"));
         let &hash = self.api_keys.names.get(name).ok_or_else(absent)?;
         if self.api_key(hash).is_none() {

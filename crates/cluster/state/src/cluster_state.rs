@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Version};
 use tideline_signature::PublicKey;
 
-use crate::access::ApiKeys;
+use crate::credentials::ApiKeys;
 use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
 /// The cluster's state at one position of the log. A clone shares all that doesn't change later.

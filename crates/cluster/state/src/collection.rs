@@ -3,8 +3,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Schema, ShardId, Snapshot};
+use tideline_signature::PublicKey;
 
-use crate::{Origin, ShardRef, ShardState};
+use crate::{ShardRef, ShardState};
 
 /// What a client asks for when it creates a collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -71,4 +72,18 @@ impl Collection {
                 .replicas
                 .is_none_or(|asked| asked == self.replicas || Some(asked) == self.replicas_at_creation)
     }
+}
+
+/// What an archive says of its collection, besides the schema and the writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    /// The position that first created the collection, on whichever cluster that was.
+    pub created: Snapshot,
+    pub last_write: Snapshot,
+    /// The newest snapshot that existed. Later writes must be numbered above it.
+    pub through: Snapshot,
+    pub chain: Digest,
+    /// The keys whose receipts the collection honours.
+    pub signers: BTreeSet<PublicKey>,
+    pub holds: BTreeSet<String>,
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 use tideline_model::{Error, ErrorCode, Snapshot};
 
-use crate::command::shorten;
+use crate::commit::shorten;
 use crate::{ClusterState, Command, Commit, IdempotencyHash, Outcome};
 
 /// The least time between two ticks. A slow or restarted timer only makes keys last longer.

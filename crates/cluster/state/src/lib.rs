@@ -11,6 +11,8 @@ mod access;
 mod cluster_state;
 mod collection;
 mod command;
+mod commit;
+mod credentials;
 mod idempotency;
 mod node;
 mod placement;
@@ -21,15 +23,14 @@ mod rules;
 mod shard;
 mod version;
 
-pub use access::ApiKey;
 pub use cluster_state::ClusterState;
-pub use collection::{Collection, CollectionSpec};
-pub use command::{
-    AttributeBits, CheckpointProgress, Command, Commit, IdBits, IdempotencyHash, Outcome, PartCopies, Refusal,
-};
+pub use collection::{Collection, CollectionSpec, Origin};
+pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch};
+pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, PartCopies};
+pub use credentials::{ApiKey, SignerRecord};
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use node::{Incarnation, NodeSpec, NodeState};
 pub use placement::Placer;
 pub use repair::{Health, plan_moves, plan_voters};
-pub use retention::{Origin, RestoreBatch, SignerRecord};
+
 pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState};

@@ -46,7 +46,8 @@ pub fn plan_voters(
 /// ones, then to shards that have too few replicas, and last from full nodes to empty ones.
 pub fn plan_moves(state: &ClusterState, health: impl Fn(NodeId) -> Health, limit: usize) -> Vec<Command> {
     let mut planner = Planner::new(state, health);
-    let (mut commands, mut under_way) = (Vec::new(), 0);
+    let mut commands = Vec::new();
+    let mut under_way = 0;
     for (shard_ref, shard) in state.shards() {
         let Some(moving) = shard.moving else { continue };
         if planner.should_cancel(shard, moving) {
@@ -191,7 +192,7 @@ mod tests {
         state.apply(Snapshot(state.position().0 + 1), &command).unwrap();
     }
 
-    /// NodeState `n` is on machine `n % 3`.
+    /// Node `n` is on machine `n % 3`.
     fn add_nodes(state: &mut ClusterState, ids: impl Iterator<Item = u32>) {
         for id in ids {
             let spec = NodeSpec { id: NodeId(id), machine: (id % 3).to_string(), ..NodeSpec::default() };
@@ -322,7 +323,8 @@ mod tests {
 
     #[test]
     fn a_vote_moves_to_a_machine_that_has_none() {
-        let (state, ids) = (cluster(6), |ids: &[u32]| ids.iter().copied().map(NodeId).collect());
+        let state = cluster(6);
+        let ids = |ids: &[u32]| ids.iter().copied().map(NodeId).collect();
         assert_eq!(plan_voters(&state, with(Health::Dead, &[3]), &ids(&[1, 2, 3]), 3), ids(&[1, 2, 6]));
         assert_eq!(
             plan_voters(&state, with(Health::Dead, &[3, 4, 5, 6]), &ids(&[1, 2, 3]), 5),

@@ -3,47 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Snapshot};
 use tideline_signature::PublicKey;
 
 use crate::placement::PlacementOrder;
-use crate::{ChainLink, ClusterState, Collection, CollectionSpec, Commit, Outcome, Refusal};
+use crate::{ClusterState, Collection, CollectionSpec, Origin, Outcome, Refusal, RestoreBatch, SignerRecord};
 
 const MAX_HOLDS: usize = 1024;
-
-/// The owner of a signing key.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SignerRecord {
-    pub node: String,
-    pub since: Snapshot,
-}
-
-/// What an archive says of its collection, besides the schema and the writes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Origin {
-    /// The position that first created the collection, on whichever cluster that was.
-    pub created: Snapshot,
-    pub last_write: Snapshot,
-    /// The newest snapshot that existed. Later writes must be numbered above it.
-    pub through: Snapshot,
-    pub chain: Digest,
-    /// The keys whose receipts the collection honours.
-    pub signers: BTreeSet<PublicKey>,
-    pub holds: BTreeSet<String>,
-}
-
-/// A run of an archive's writes, under their old numbers. Each part holds its share of all of them.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RestoreBatch {
-    pub commit: Commit,
-    /// The collection's chain before the run, so that it takes effect once and in its turn.
-    pub after: Digest,
-    /// The collection's chain after the run.
-    pub head: ChainLink,
-    /// The same for the shard of each part.
-    pub shard_heads: Vec<ChainLink>,
-}
 
 impl Collection {
     pub fn require_whole(&self) -> Result<(), Error> {
@@ -65,7 +31,8 @@ impl Collection {
 
     fn end_restore_if_whole(&mut self) {
         if let Some(origin) = self.origin.as_ref().filter(|origin| origin.chain == self.chain) {
-            (self.last_write, self.is_restoring) = (origin.last_write, false);
+            self.last_write = origin.last_write;
+            self.is_restoring = false;
         }
     }
 }
@@ -131,7 +98,8 @@ impl ClusterState {
         self.skip_past(at, origin.through);
         let collection = self.collection_mut(CollectionId(at.0));
         collection.holds = Arc::new(origin.holds.iter().map(|label| (label.clone(), at)).collect());
-        (collection.origin, collection.is_restoring) = (Some(Arc::new(origin.clone())), true);
+        collection.origin = Some(Arc::new(origin.clone()));
+        collection.is_restoring = true;
         collection.last_write = origin.created;
         collection.end_restore_if_whole();
         Ok(at)
@@ -148,7 +116,8 @@ impl ClusterState {
         }
         self.check_commit(commit)?;
         let collection = self.collection_mut(commit.collection);
-        (collection.last_write, collection.chain) = (head.number, head.chain);
+        collection.last_write = head.number;
+        collection.chain = head.chain;
         for (part, &link) in commit.parts.iter().zip(shard_heads) {
             let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
             shard.append(link, head.chain, part, commit);

@@ -70,8 +70,8 @@ impl ClusterState {
             }
             Command::AddSigner { key, node } => self.add_signer(at, *key, *node),
             Command::RotateSigners { seen } => Ok(self.rotate_signers(at, *seen)),
-            Command::CreateKey(key) => self.create_key(at, key),
-            Command::RevokeKey(name) => self.revoke_key(at, name),
+            Command::CreateKey(key) => self.create_api_key(at, key),
+            Command::RevokeKey(name) => self.revoke_api_key(at, name),
         }?;
         self.position = self.position.max(effective);
         Ok(effective)
@@ -139,9 +139,9 @@ impl ClusterState {
         node.incarnation = Some(Incarnation(at));
         node.nonce = nonce;
         node.supports = supports;
-        let held: Vec<ShardRef> = self.shards_on(id).map(|(key, _)| key).collect();
-        for key in held {
-            self.shard_mut(key).holder_mut(id).expect("the node holds this shard").durable = None;
+        let held: Vec<ShardRef> = self.shards_on(id).map(|(shard_ref, _)| shard_ref).collect();
+        for shard_ref in held {
+            self.shard_mut(shard_ref).holder_mut(id).expect("the node holds this shard").durable = None;
         }
         Ok(at)
     }
@@ -193,7 +193,8 @@ impl ClusterState {
     ) -> Outcome {
         let collection = self.collection_by_id(id)?;
         collection.require_whole()?;
-        let (old, new) = (collection.schema.clone(), collection.schema.with_attributes(attributes)?);
+        let old = collection.schema.clone();
+        let new = collection.schema.with_attributes(attributes)?;
         if *old == new {
             return Ok(self.position);
         }
@@ -224,7 +225,8 @@ impl ClusterState {
         self.collections.remove(&id);
         Arc::make_mut(&mut self.names).remove(&*collection.name);
         Arc::make_mut(&mut self.dropped).insert(collection.name.to_string(), at);
-        (self.placed_at, self.discarded_at) = (at, at);
+        self.placed_at = at;
+        self.discarded_at = at;
         Ok(at)
     }
 
@@ -305,12 +307,12 @@ impl ClusterState {
             return Err(Refusal::Outdated);
         }
         let mut effective = self.position;
-        for &CheckpointProgress { shard: key, since, durable } in progress {
-            let replica = self.shard(key).and_then(|shard| shard.holder(node));
+        for &CheckpointProgress { shard: shard_ref, since, durable } in progress {
+            let replica = self.shard(shard_ref).and_then(|shard| shard.holder(node));
             if !replica.is_some_and(|replica| replica.since == since && replica.durable < Some(durable)) {
                 continue;
             }
-            let shard = self.shard_mut(key);
+            let shard = self.shard_mut(shard_ref);
             shard.holder_mut(node).expect("the node holds this shard").durable = Some(durable);
             shard.try_to_end_move(at);
             let was_trimmed = shard.trimmed.number;
@@ -330,24 +332,27 @@ impl ClusterState {
     fn start_move(
         &mut self,
         at: Snapshot,
-        key: ShardRef,
+        shard_ref: ShardRef,
         placed_at: Snapshot,
         from: NodeId,
         to: NodeId,
     ) -> Outcome {
-        let shard = self.placed_shard(key, placed_at)?;
+        let shard = self.placed_shard(shard_ref, placed_at)?;
         self.known_node(to)?;
         let is_replica = |node| shard.replicas.iter().any(|replica| replica.node == node);
         if !is_replica(from) || is_replica(to) {
-            return Err(Error::invalid(format!("{key} can't move from node {from} to node {to}")).into());
+            return Err(
+                Error::invalid(format!("{shard_ref} can't move from node {from} to node {to}")).into()
+            );
         }
         let to = ReplicaAssignment { node: to, since: at, durable: None };
-        Ok(self.set_move(at, key, Some(Move { from: Some(from), to, through: shard.last_write() })))
+        Ok(self.set_move(at, shard_ref, Some(Move { from: Some(from), to, through: shard.last_write() })))
     }
 
-    pub(crate) fn set_move(&mut self, at: Snapshot, key: ShardRef, moving: Option<Move>) -> Snapshot {
-        let shard = self.shard_mut(key);
-        (shard.moving, shard.placed_at) = (moving, at);
+    pub(crate) fn set_move(&mut self, at: Snapshot, shard_ref: ShardRef, moving: Option<Move>) -> Snapshot {
+        let shard = self.shard_mut(shard_ref);
+        shard.moving = moving;
+        shard.placed_at = at;
         self.placed_at = at;
         at
     }
@@ -362,10 +367,10 @@ impl ClusterState {
 
     pub(crate) fn placed_shard(
         &self,
-        key: ShardRef,
+        shard_ref: ShardRef,
         placed_at: Snapshot,
     ) -> Result<&Arc<ShardState>, Refusal> {
-        self.shard(key).filter(|shard| shard.placed_at == placed_at).ok_or(Refusal::Outdated)
+        self.shard(shard_ref).filter(|shard| shard.placed_at == placed_at).ok_or(Refusal::Outdated)
     }
 
     pub(crate) fn known_node(&self, id: NodeId) -> Result<&NodeState, Error> {
@@ -380,7 +385,7 @@ impl ClusterState {
         Arc::make_mut(self.collections.get_mut(&id).expect("the collection was looked up"))
     }
 
-    fn shard_mut(&mut self, key: ShardRef) -> &mut ShardState {
-        Arc::make_mut(&mut self.collection_mut(key.collection).shards[key.shard.0 as usize])
+    fn shard_mut(&mut self, shard_ref: ShardRef) -> &mut ShardState {
+        Arc::make_mut(&mut self.collection_mut(shard_ref.collection).shards[shard_ref.shard.0 as usize])
     }
 }

@@ -94,8 +94,14 @@ impl ShardState {
     pub(crate) fn new(nodes: Vec<NodeId>, at: Snapshot) -> Self {
         let replicas =
             nodes.into_iter().map(|node| ReplicaAssignment { node, since: at, durable: None }).collect();
-        let (trimmed, pending, last_purge) = Default::default();
-        Self { replicas, moving: None, placed_at: at, trimmed, pending, last_purge }
+        Self {
+            replicas,
+            moving: None,
+            placed_at: at,
+            trimmed: Default::default(),
+            pending: Default::default(),
+            last_purge: Default::default(),
+        }
     }
 
     pub fn head(&self) -> ChainLink {
@@ -188,7 +194,8 @@ impl ShardState {
         if caught_up(&moving.to) && self.has_majority_after(&moving, caught_up) {
             self.replicas.retain(|replica| Some(replica.node) != moving.from);
             self.replicas.push(moving.to);
-            (self.moving, self.placed_at) = (None, at);
+            self.moving = None;
+            self.placed_at = at;
         }
     }
 

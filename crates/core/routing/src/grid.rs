@@ -12,15 +12,15 @@ pub struct Grid {
     /// Row by row, ascending.
     nodes: Vec<NodeId>,
     width: usize,
-    my_place: usize,
+    my_index: usize,
 }
 
 impl Grid {
     /// `nodes` ascend. A cluster of no more than `direct_nodes` gets no grid.
     pub fn new(me: NodeId, nodes: Vec<NodeId>, direct_nodes: usize) -> Self {
         match nodes.binary_search(&me) {
-            Ok(my_place) if nodes.len() > direct_nodes => {
-                Self { width: (nodes.len() - 1).isqrt() + 1, nodes, my_place }
+            Ok(my_index) if nodes.len() > direct_nodes => {
+                Self { width: (nodes.len() - 1).isqrt() + 1, nodes, my_index }
             }
             _ => Self::default(),
         }
@@ -33,15 +33,15 @@ impl Grid {
 
     /// The others in this node's row and column.
     pub fn neighbours(&self) -> impl Iterator<Item = NodeId> {
-        let (before, after) = self.nodes.split_at(self.my_place);
+        let (before, after) = self.nodes.split_at(self.my_index);
         let others = after.iter().skip(1).chain(before).copied();
         others.filter(|&node| self.relays_to(node).next().is_none())
     }
 
     /// Along this node's row and then down a column, and the other way round. A neighbour needs none.
     pub fn relays_to(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
-        let cell = |place: usize| (place / self.width, place % self.width);
-        let ends = self.nodes.binary_search(&node).ok().map(|place| (cell(self.my_place), cell(place)));
+        let cell = |index: usize| (index / self.width, index % self.width);
+        let ends = self.nodes.binary_search(&node).ok().map(|index| (cell(self.my_index), cell(index)));
         let far = ends.filter(|(mine, its)| mine.0 != its.0 && mine.1 != its.1);
         let corners = far.into_iter().flat_map(|(mine, its)| [(mine.0, its.1), (its.0, mine.1)]);
         // The last row may be short of a corner.

@@ -84,7 +84,8 @@ impl MemoryDisk {
 
     /// A separate disk with what this one would hold if the power failed now.
     pub fn after_power_loss(&self, seed: u64) -> MemoryDisk {
-        let (state, mut rng) = (self.0.lock(), ChaCha8Rng::seed_from_u64(seed));
+        let state = self.0.lock();
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut files = state.synced_files.clone();
         let mut stopped_folders = Vec::new();
         for change in &state.unsynced {

@@ -12,13 +12,14 @@ use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::outbound::{
-    CONNECTION_WINDOW_BYTES, HTTP2_FRAME_BYTES, Links, SENDER_HEADER, STREAM_WINDOW_BYTES,
-};
+use crate::links::Links;
 use crate::proto::peer_server::{Peer, PeerServer};
 use crate::proto::{Batch, CallRequest, Reply};
 use crate::tls::{self, Credentials};
-use crate::{Handler, MAX_MESSAGE_BYTES, Service, dispatch};
+use crate::{
+    CONNECTION_WINDOW_BYTES, HTTP2_FRAME_BYTES, Handler, MAX_MESSAGE_BYTES, SENDER_HEADER,
+    STREAM_WINDOW_BYTES, Service, dispatch,
+};
 
 /// Only frees the connections of peers that vanished; callers notice silence themselves.
 const TCP_KEEPALIVE: Duration = Duration::from_secs(120);
@@ -84,7 +85,8 @@ impl Peer for Inbound {
         &self,
         request: Request<Streaming<Batch>>,
     ) -> Result<Response<Self::FramesStream>, Status> {
-        let (from, handler) = (sender(&self.links, &request)?, self.handler.clone());
+        let from = sender(&self.links, &request)?;
+        let handler = self.handler.clone();
         let (end, batches) = self.links.accept(from);
         tokio::spawn(async move { end.listen(from, async { Ok(request.into_inner()) }, &*handler).await });
         Ok(Response::new(batches.map(Ok).boxed()))

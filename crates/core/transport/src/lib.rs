@@ -3,6 +3,7 @@
 
 mod handshake;
 mod inbound;
+mod links;
 mod local;
 mod outbound;
 mod stream;
@@ -27,6 +28,14 @@ pub use outbound::TlsNetwork;
 
 /// The largest call, reply or batch. A 64 MiB write must fit, with room for its encoding.
 const MAX_MESSAGE_BYTES: usize = 512 << 20;
+/// The HTTP/2 flow-control windows, which both ends of a connection use.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// Each HTTP/2 frame is a write of its own, so a batch should fit in one.
+const HTTP2_FRAME_BYTES: u32 = 256 << 10;
+
+/// The request header in which a caller names itself. The receiver checks it against the certificate.
+const SENDER_HEADER: &str = "tideline-sender";
 
 /// Who answers a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -48,7 +48,9 @@ impl LocalNetwork {
         self: &Arc<Self>,
         intercept: impl Fn(&Arc<Self>, NodeId, Bytes) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (plain, hub, runtime) = (self.clone(), self.hub.clone(), self.runtime.clone());
+        let plain = self.clone();
+        let hub = self.hub.clone();
+        let runtime = self.runtime.clone();
         let intercept = Box::new(move |to, frame| intercept(&plain, to, frame));
         Arc::new(Self { me: self.me, hub, runtime, intercept: Some(intercept) })
     }

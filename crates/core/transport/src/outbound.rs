@@ -1,48 +1,37 @@
 //! The calling half of the real network: tonic over mutual TLS, connected on first use and closed when idle.
 
-use std::collections::HashMap;
 use std::error::Error;
 use std::io;
-use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::Stream;
 use parking_lot::Mutex;
 use tideline_model::{NodeId, Version, VersionRange};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Response, Status};
 
 use crate::handshake::Handshake;
 use crate::inbound::{self, Inbound};
+use crate::links::{Connection, Links, Peer, connection_index};
+use crate::proto::CallRequest;
 use crate::proto::peer_client::PeerClient;
-use crate::proto::{Batch, CallRequest};
 use crate::stream::StreamEnd;
 use crate::tls::Credentials;
-use crate::{Handler, MAX_MESSAGE_BYTES, Network, NoReply, Service, dispatch, handshake};
-
-pub(crate) const SENDER_HEADER: &str = "tideline-sender";
-pub(crate) const STREAM_WINDOW_BYTES: u32 = 4 << 20;
-pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// Each HTTP/2 frame is a write of its own, so a batch should fit in one.
-pub(crate) const HTTP2_FRAME_BYTES: u32 = 256 << 10;
+use crate::{
+    CONNECTION_WINDOW_BYTES, HTTP2_FRAME_BYTES, Handler, MAX_MESSAGE_BYTES, Network, NoReply, SENDER_HEADER,
+    STREAM_WINDOW_BYTES, Service, dispatch, handshake,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A busy connection that stays silent is pinged and then replaced. Left to itself, TCP backs off
 /// for minutes after a partition.
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
-/// A connection is idle once it has been unused for this long. They are looked over as often.
-const IDLE_AFTER: Duration = Duration::from_secs(20);
-/// Idle connections for urgent messages stay open, unless there are more than this in all. A node's
-/// usual links are fewer, also among thousands, so the rest were made to get round failures.
-const KEPT_CONNECTIONS: usize = 128;
-const URGENT_CONNECTION: usize = 0;
 
 pub struct TlsNetwork {
     me: NodeId,
@@ -53,77 +42,6 @@ pub struct TlsNetwork {
     links: Arc<Links>,
 }
 
-/// What the two halves share.
-pub(crate) struct Links {
-    peers: Mutex<HashMap<NodeId, Peer>>,
-    queued_bytes: Arc<AtomicUsize>,
-    pub handshake: Handshake,
-}
-
-#[derive(Default)]
-struct Peer {
-    address: String,
-    /// By [`connection_index`].
-    connections: [Option<Connection>; 3],
-    /// Our ends of the latest streams that we opened, and that it did.
-    ours: Option<Arc<StreamEnd>>,
-    theirs: Option<Arc<StreamEnd>>,
-    has_refused_us: bool,
-}
-
-struct Connection {
-    client: PeerClient<Channel>,
-    used_at: Instant,
-}
-
-impl Peer {
-    /// If both have opened a stream, both use that of the lower id, and the other falls idle.
-    fn stream(&self, has_lower_id: bool) -> Option<&Arc<StreamEnd>> {
-        let ours = || self.ours.as_ref().filter(|end| end.is_open());
-        let theirs = || self.theirs.as_ref().filter(|end| end.is_trusted());
-        if has_lower_id { theirs().or_else(ours) } else { ours().or_else(theirs) }
-    }
-}
-
-impl Links {
-    /// Our end of a stream that `from` has opened, and what we send on it.
-    pub fn accept(&self, from: NodeId) -> (Arc<StreamEnd>, impl Stream<Item = Batch> + use<>) {
-        let end = StreamEnd::new(self.queued_bytes.clone());
-        self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
-        (end.clone(), end.batches())
-    }
-
-    /// A call that is under way keeps its connection open until it ends.
-    fn close_idle(&self, now: Instant) {
-        let mut peers = self.peers.lock();
-        let urgent = peers.values().filter(|peer| peer.connections[URGENT_CONNECTION].is_some()).count();
-        for peer in peers.values_mut() {
-            let is_kept = urgent <= KEPT_CONNECTIONS || peer.ours.as_ref().is_some_and(|end| end.is_open());
-            for (connection_index, slot) in peer.connections.iter_mut().enumerate() {
-                slot.take_if(|it| {
-                    now >= it.used_at + IDLE_AFTER && !(connection_index == URGENT_CONNECTION && is_kept)
-                });
-            }
-        }
-    }
-
-    async fn keep_closing_idle(self: Arc<Self>) {
-        loop {
-            sleep(IDLE_AFTER).await;
-            self.close_idle(Instant::now());
-        }
-    }
-}
-
-/// Which connection a service uses. Small urgent messages never wait behind a bulk load or a copy.
-fn connection_index(service: Service) -> usize {
-    match service {
-        Service::Log | Service::Search => URGENT_CONNECTION,
-        Service::Replication => 1,
-        Service::Copy => 2,
-    }
-}
-
 impl TlsNetwork {
     /// Takes the port. Peers get no answer until [`serve`](Self::serve).
     pub async fn bind(me: NodeId, listen: &str, credentials: Credentials) -> io::Result<Arc<Self>> {
@@ -131,7 +49,8 @@ impl TlsNetwork {
     }
 
     pub fn on(me: NodeId, listener: TcpListener, credentials: Credentials) -> Arc<Self> {
-        let (listener, runtime) = (Mutex::new(Some(listener)), Handle::current());
+        let listener = Mutex::new(Some(listener));
+        let runtime = Handle::current();
         let handshake = Handshake::new(VersionRange::SUPPORTED);
         let links = Arc::new(Links { peers: Mutex::default(), queued_bytes: Arc::default(), handshake });
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
@@ -200,7 +119,8 @@ impl TlsNetwork {
 
     /// Starts the task that keeps a stream to `to` until it breaks or falls idle.
     fn open_stream(&self, to: NodeId, peer: &mut Peer) -> Option<Arc<StreamEnd>> {
-        let (handler, end) = (self.handler.get()?.clone(), StreamEnd::new(self.links.queued_bytes.clone()));
+        let handler = self.handler.get()?.clone();
+        let end = StreamEnd::new(self.links.queued_bytes.clone());
         let its_end = end.clone();
         if to == self.me {
             self.runtime.spawn(async move { its_end.loop_back(to, &*handler).await });
@@ -270,6 +190,7 @@ impl Network for TlsNetwork {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::links::{IDLE_AFTER, KEPT_CONNECTIONS};
     use crate::tls::Authority;
 
     #[tokio::test]

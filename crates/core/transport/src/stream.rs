@@ -141,9 +141,11 @@ impl StreamEnd {
 
     fn take(&self) -> Vec<Bytes> {
         let mut queue = self.queue.lock();
-        let (mut count, mut bytes) = (0, 0);
+        let mut count = 0;
+        let mut bytes = 0;
         while let Some(frame) = queue.frames.get(count).filter(|_| bytes < BATCH_BYTES) {
-            (count, bytes) = (count + 1, bytes + weight(frame));
+            count += 1;
+            bytes += weight(frame);
         }
         queue.bytes -= bytes;
         self.all_bytes.fetch_sub(bytes, Relaxed);
@@ -171,7 +173,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_frames_of_ready_tasks_share_a_batch_and_no_time_passes() {
-        let (end, began) = (StreamEnd::new(Arc::default()), Instant::now());
+        let end = StreamEnd::new(Arc::default());
+        let began = Instant::now();
         let mut batches = Box::pin(end.clone().batches());
         for _ in 0..1000 {
             end.push(Bytes::new()).unwrap();
@@ -184,7 +187,8 @@ mod tests {
 
     #[test]
     fn a_peer_that_takes_nothing_costs_bounded_memory() {
-        let (end, frame) = (StreamEnd::new(Arc::default()), Bytes::from(vec![0; 1 << 20]));
+        let end = StreamEnd::new(Arc::default());
+        let frame = Bytes::from(vec![0; 1 << 20]);
         (0..1000).for_each(|_| end.push(frame.clone()).unwrap());
         assert_eq!(end.queue.lock().frames.len(), MAX_QUEUED_BYTES / 2 / frame.len());
         assert_eq!(end.take().len(), 1);
@@ -194,7 +198,8 @@ mod tests {
 
     #[test]
     fn many_such_peers_share_one_bound_leave_room_for_others_and_give_it_back_when_their_streams_break() {
-        let (all_bytes, frame) = (Arc::<AtomicUsize>::default(), Bytes::from(vec![0; 64 << 10]));
+        let all_bytes = Arc::<AtomicUsize>::default();
+        let frame = Bytes::from(vec![0; 64 << 10]);
         let mut streams = Vec::new();
         let ends = Vec::from_iter((0..100).map(|_| StreamEnd::new(all_bytes.clone())));
         for end in &ends {

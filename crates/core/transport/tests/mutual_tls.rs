@@ -47,14 +47,16 @@ struct End {
 async fn start(me: NodeId, credentials: Credentials) -> End {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let (network, (sender, heard)) = (TlsNetwork::on(me, listener, credentials), mpsc::unbounded_channel());
+    let network = TlsNetwork::on(me, listener, credentials);
+    let (sender, heard) = mpsc::unbounded_channel();
     network.serve(Arc::new(Echo(sender))).unwrap();
     End { network, address, heard }
 }
 
 /// Node 1 with the given credentials, introduced to an honest node 2.
 async fn pair(authority: &Authority, of_one: Credentials) -> (End, End) {
-    let (one, two) = (start(ONE, of_one).await, start(TWO, authority.issue(TWO).unwrap()).await);
+    let one = start(ONE, of_one).await;
+    let two = start(TWO, authority.issue(TWO).unwrap()).await;
     one.network.introduce(TWO, &two.address);
     (one, two)
 }

@@ -12,7 +12,10 @@ fn ids(count: u32) -> BTreeSet<NodeId> {
 }
 
 fn report(voters: u32, integrity: Integrity, index: u64) -> VoterReport {
-    let (reserved, fenced, configs, learners) = (Era(1), Era(1), vec![ids(voters)], BTreeSet::new());
+    let reserved = Era(1);
+    let fenced = Era(1);
+    let configs = vec![ids(voters)];
+    let learners = BTreeSet::new();
     VoterReport {
         committed_membership: tip(0),
         integrity,

@@ -47,10 +47,11 @@ impl BootstrapState {
             return Ok(());
         }
         // The turn goes with the work, which may outlast this call and must not undo a later one.
-        let (turn, disk, saved) =
-            (self.writing.clone().lock_owned().await, self.disk.clone(), self.saved.clone());
+        let guard = self.writing.clone().lock_owned().await;
+        let disk = self.disk.clone();
+        let saved = self.saved.clone();
         let write = move || {
-            let _turn = turn;
+            let _guard = guard;
             let tip = saved.lock().map_or(tip, |saved| saved.max(tip));
             disk.replace(FILE, &frame::seal(0, &encode(&tip)))?;
             *saved.lock() = Some(tip);

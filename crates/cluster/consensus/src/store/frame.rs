@@ -15,10 +15,10 @@ const HEADER_BYTES: usize = 28;
 const END: u8 = 0xff;
 const SECTOR_BYTES: usize = 512;
 
-pub fn seal(place: u64, payload: &[u8]) -> Vec<u8> {
+pub fn seal(sequence: u64, payload: &[u8]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(HEADER_BYTES + payload.len() + 1);
     frame.extend(MAGIC);
-    frame.extend(place.to_le_bytes());
+    frame.extend(sequence.to_le_bytes());
     frame.extend((payload.len() as u64).to_le_bytes());
     frame.extend(crc32fast::hash(payload).to_le_bytes());
     frame.extend(crc32fast::hash(&frame).to_le_bytes());
@@ -28,34 +28,34 @@ pub fn seal(place: u64, payload: &[u8]) -> Vec<u8> {
 }
 
 struct Header {
-    place: u64,
+    sequence: u64,
     length: usize,
     checksum: u32,
 }
 
 fn header(bytes: &[u8]) -> Option<Header> {
-    let (place, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (sequence, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let is_intact = u32::from_le_bytes(*rest.first_chunk()?) == crc32fast::hash(&bytes[..HEADER_BYTES - 4]);
     is_intact.then(|| Header {
-        place: u64::from_le_bytes(*place),
+        sequence: u64::from_le_bytes(*sequence),
         length: u64::from_le_bytes(*length) as usize,
         checksum: u32::from_le_bytes(*checksum),
     })
 }
 
 /// The payload of the frame that `bytes` begins with, and what follows that frame.
-pub fn open(place: u64, bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let header = header(bytes).filter(|header| header.place == place)?;
+pub fn open(sequence: u64, bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let header = header(bytes).filter(|header| header.sequence == sequence)?;
     let (payload, rest) = bytes[HEADER_BYTES..].split_at_checked(header.length)?;
     (crc32fast::hash(payload) == header.checksum).then_some((payload, rest.strip_prefix(&[END])?))
 }
 
-/// Whether a power loss explains `tail`, which fails to [`open`] at `place`. A frame is synced
+/// Whether a power loss explains `tail`, which fails to [`open`] at `sequence`. A frame is synced
 /// before the next is begun, so only the last can be torn: cut short, or with sectors left zero.
-pub fn is_torn(place: u64, tail: &[u8]) -> bool {
-    let is_other_frame = |at| header(&tail[at..]).is_some_and(|header| header.place != place);
+pub fn is_torn(sequence: u64, tail: &[u8]) -> bool {
+    let is_other_frame = |at| header(&tail[at..]).is_some_and(|header| header.sequence != sequence);
     let length = header(tail).map_or(0, |header| header.length);
     let is_short = tail.len() <= HEADER_BYTES + length;
     let has_zeros = tail.starts_with(&[0])

@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::{DecodeError, v1};
 
-use super::{frame, open_raft_snapshot};
+use super::frame;
+use super::raft_snapshot::open_raft_snapshot;
 use crate::recovery::Era;
 use crate::types::{Entry, LogId, Membership, RaftSnapshot, Vote};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Record {
+pub enum JournalRecord {
     Vote(Vote),
     Reserve(Era),
     /// The log has reached a floor, so the store no longer counts as empty.
@@ -27,7 +28,7 @@ pub enum Record {
     Purge(LogId),
 }
 
-impl Stored for Record {
+impl Stored for JournalRecord {
     type V1 = v1::log::Record;
 }
 
@@ -55,32 +56,34 @@ impl Image {
         is_intact &= covered >= image.purged;
         // The snapshot is written first, so a crash may leave a log that doesn't lead up to it.
         if covered != image.purged && !image.entries.iter().any(|entry| Some(entry.log_id) == covered) {
-            (image.entries, image.purged) = (VecDeque::new(), covered);
+            image.entries = VecDeque::new();
+            image.purged = covered;
         }
         image.whole &= is_intact;
         Ok((image, is_intact))
     }
 
     fn replay(&mut self, mut journal: &[u8]) -> Result<bool, DecodeError> {
-        let mut place = 0;
-        while let Some((payload, rest)) = frame::open(place, journal) {
-            stored::decode::<Vec<Record>>(payload)?.into_iter().for_each(|record| self.apply(record));
-            (place, journal) = (place + 1, rest);
+        let mut sequence = 0;
+        while let Some((payload, rest)) = frame::open(sequence, journal) {
+            stored::decode::<Vec<JournalRecord>>(payload)?.into_iter().for_each(|record| self.apply(record));
+            sequence += 1;
+            journal = rest;
         }
-        Ok(frame::is_torn(place, journal))
+        Ok(frame::is_torn(sequence, journal))
     }
 
-    pub fn apply(&mut self, record: Record) {
+    pub fn apply(&mut self, record: JournalRecord) {
         match record {
-            Record::Vote(vote) => self.vote = Some(vote),
-            Record::Reserve(era) => self.reserved = self.reserved.max(era),
-            Record::Whole => self.whole = true,
-            Record::Entry(entry) => {
+            JournalRecord::Vote(vote) => self.vote = Some(vote),
+            JournalRecord::Reserve(era) => self.reserved = self.reserved.max(era),
+            JournalRecord::Whole => self.whole = true,
+            JournalRecord::Entry(entry) => {
                 self.entries.truncate(self.before(entry.log_id.index));
                 self.entries.push_back(entry);
             }
-            Record::Truncate(index) => self.entries.truncate(self.before(index)),
-            Record::Purge(last) => {
+            JournalRecord::Truncate(index) => self.entries.truncate(self.before(index)),
+            JournalRecord::Purge(last) => {
                 self.entries.drain(..self.before(last.index + 1));
                 self.purged = self.purged.max(Some(last));
             }
@@ -88,14 +91,14 @@ impl Image {
     }
 
     /// The shortest journal that loads as this image.
-    pub fn records(&self) -> Vec<Record> {
+    pub fn records(&self) -> Vec<JournalRecord> {
         let head = [
-            self.vote.map(Record::Vote),
-            Some(Record::Reserve(self.reserved)),
-            self.purged.map(Record::Purge),
-            self.whole.then_some(Record::Whole),
+            self.vote.map(JournalRecord::Vote),
+            Some(JournalRecord::Reserve(self.reserved)),
+            self.purged.map(JournalRecord::Purge),
+            self.whole.then_some(JournalRecord::Whole),
         ];
-        head.into_iter().flatten().chain(self.entries.iter().cloned().map(Record::Entry)).collect()
+        head.into_iter().flatten().chain(self.entries.iter().cloned().map(JournalRecord::Entry)).collect()
     }
 
     /// How many entries come before `index`.

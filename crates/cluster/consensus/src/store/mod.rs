@@ -1,7 +1,7 @@
 //! A voter's vote, log and snapshot: all in memory, and made durable by one writing task.
 //!
-//! Both files are made of [`frame`]s. One is the [`snapshot`]. The other, `log/journal`, has a frame for each
-//! sync, holding a stored list of [`Record`]s.
+//! Both files are made of [`frame`]s. One is the [`raft_snapshot`]. The other, `log/journal`, has a frame for each
+//! sync, holding a stored list of [`JournalRecord`]s.
 //! The journal is written anew from memory after a start, a purge or any failure, so
 //! nothing relies on a file whose sync once failed. While the disk fails, writers just wait.
 
@@ -9,7 +9,7 @@ mod bootstrap;
 pub mod frame;
 mod image;
 mod raft;
-pub mod snapshot;
+pub mod raft_snapshot;
 
 use std::io;
 use std::sync::Arc;
@@ -24,8 +24,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
 pub use bootstrap::BootstrapState;
-pub use image::{Image, Record};
-pub use snapshot::open_raft_snapshot;
+pub use image::{Image, JournalRecord};
+pub use raft_snapshot::open_raft_snapshot;
 
 use crate::recovery::{Era, Tip};
 use crate::types::RaftSnapshot;
@@ -50,7 +50,7 @@ type Waiter = Box<dyn FnOnce() + Send>;
 #[derive(Default)]
 struct State {
     image: Image,
-    unwritten: Vec<Record>,
+    unwritten: Vec<JournalRecord>,
     /// What the mark must say before the journal is next written.
     membership_to_record: Option<Tip>,
     waiters: Vec<Waiter>,
@@ -73,8 +73,13 @@ impl Store {
         let disk = env.disk.clone();
         let image = env.blocking(move || load(&*disk)).await?;
         let state = Mutex::new(State { image, ..State::default() });
-        let (work, saving_snapshot) = Default::default();
-        let store = Store(Arc::new(Shared { env: env.clone(), bootstrap, state, work, saving_snapshot }));
+        let store = Store(Arc::new(Shared {
+            env: env.clone(),
+            bootstrap,
+            state,
+            work: Default::default(),
+            saving_snapshot: Default::default(),
+        }));
         tokio::spawn(store.clone().keep_writing());
         Ok(store)
     }
@@ -89,7 +94,7 @@ impl Store {
     }
 
     /// Records become durable in the order of their writing; see [`Store::flush`].
-    pub fn write(&self, records: impl IntoIterator<Item = Record>) {
+    pub fn write(&self, records: impl IntoIterator<Item = JournalRecord>) {
         let mut state = self.0.state.lock();
         for record in records {
             state.note_change_of_members(&record);
@@ -133,13 +138,14 @@ impl Store {
 
     /// Returns once this snapshot or a newer one is durable.
     pub async fn save_snapshot(&self, snapshot: &RaftSnapshot) {
-        let _turn = self.0.saving_snapshot.lock().await;
+        let _guard = self.0.saving_snapshot.lock().await;
         let saved = self.read(|image| image.snapshot.as_ref()?.meta.last_log_id);
         if saved >= snapshot.meta.last_log_id {
             return;
         }
         loop {
-            let (disk, bytes) = (self.0.env.disk.clone(), snapshot.snapshot.clone());
+            let disk = self.0.env.disk.clone();
+            let bytes = snapshot.snapshot.clone();
             match self.0.env.blocking(move || disk.replace(SNAPSHOT, &bytes)).await {
                 Ok(()) => break,
                 Err(error) => self
@@ -176,7 +182,9 @@ impl Store {
             if records.is_empty() && state.failure.is_none() {
                 return Ok(());
             }
-            match journal.take().filter(|_| !records.iter().any(|record| matches!(record, Record::Purge(_))))
+            match journal
+                .take()
+                .filter(|_| !records.iter().any(|record| matches!(record, JournalRecord::Purge(_))))
             {
                 Some(open) => (Some(open), records, state.membership_to_record),
                 None => (None, state.image.records(), state.membership_to_record),
@@ -198,11 +206,11 @@ impl Store {
 impl State {
     /// A change is proposed only once the one before it is committed. That one is marked before this
     /// one is acknowledged, so by the time that a voter is out, most who stay can't forget it.
-    fn note_change_of_members(&mut self, record: &Record) {
-        if let Record::Entry(entry) = record
+    fn note_change_of_members(&mut self, record: &JournalRecord) {
+        if let JournalRecord::Entry(entry) = record
             && let EntryPayload::Membership(_) = entry.payload
         {
-            self.image.apply(Record::Truncate(entry.log_id.index));
+            self.image.apply(JournalRecord::Truncate(entry.log_id.index));
             self.membership_to_record =
                 self.membership_to_record.max(self.image.membership().log_id().map(Tip::from));
         }
@@ -210,15 +218,15 @@ impl State {
 }
 
 impl Journal {
-    fn replace(disk: &dyn Disk, records: &[Record]) -> io::Result<Self> {
+    fn replace(disk: &dyn Disk, records: &[JournalRecord]) -> io::Result<Self> {
         // The empty frame after the first shows that damage to the first is no torn write.
         let mut content = frame::seal(0, &encode(&records));
-        content.extend(frame::seal(1, &encode(&Vec::<Record>::new())));
+        content.extend(frame::seal(1, &encode(&Vec::<JournalRecord>::new())));
         disk.replace(JOURNAL, &content)?;
         Ok(Self { file: disk.reopen(JOURNAL, content.len() as u64)?, frames: 2 })
     }
 
-    fn append(mut self, records: &[Record]) -> io::Result<Self> {
+    fn append(mut self, records: &[JournalRecord]) -> io::Result<Self> {
         self.file.append(&frame::seal(self.frames, &encode(&records)))?;
         self.file.sync()?;
         self.frames += 1;
@@ -227,7 +235,8 @@ impl Journal {
 }
 
 fn load(disk: &dyn Disk) -> io::Result<Image> {
-    let (journal, snapshot) = (disk.read(JOURNAL)?, disk.read(SNAPSHOT)?);
+    let journal = disk.read(JOURNAL)?;
+    let snapshot = disk.read(SNAPSHOT)?;
     let loaded = Image::load(journal.as_deref().unwrap_or_default(), snapshot.clone());
     // Taken for damage, it would be cut off on every voter that went back to this program.
     let (image, is_intact) =

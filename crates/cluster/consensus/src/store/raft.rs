@@ -9,7 +9,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use tokio::time::Instant;
 
-use super::{Record, Store};
+use super::{JournalRecord, Store};
 use crate::types::{Entry, LogId, NOBODY, Proposal, Types, Vote};
 
 const APPEND_BYTES: usize = 512 << 10;
@@ -58,7 +58,7 @@ impl RaftLogStorage<Types> for Store {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let began = Instant::now();
         self.0.state.lock().voted_at = Some(began);
-        self.write([Record::Vote(*vote)]);
+        self.write([JournalRecord::Vote(*vote)]);
         self.flush().await;
         if vote.leader_id.node_id != NOBODY {
             let sync = began.elapsed().min(SLOWEST_SYNC);
@@ -71,18 +71,18 @@ impl RaftLogStorage<Types> for Store {
     where
         I: IntoIterator<Item = Entry, IntoIter: Send> + Send,
     {
-        self.write(entries.into_iter().map(Record::Entry));
+        self.write(entries.into_iter().map(JournalRecord::Entry));
         self.when_durable(move || callback.io_completed(Ok(())));
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.write([Record::Truncate(last.next_index())]);
+        self.write([JournalRecord::Truncate(last.next_index())]);
         Ok(())
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        self.write([Record::Purge(last)]);
+        self.write([JournalRecord::Purge(last)]);
         self.when_durable(|| ());
         Ok(())
     }

@@ -14,8 +14,8 @@ fn log_id(index: u64) -> LogId {
     LogId::new(Vote::new(1, NodeId(1)).leader_id, index)
 }
 
-fn entry(index: u64) -> Record {
-    Record::Entry(Entry { log_id: log_id(index), payload: EntryPayload::Blank })
+fn entry(index: u64) -> JournalRecord {
+    JournalRecord::Entry(Entry { log_id: log_id(index), payload: EntryPayload::Blank })
 }
 
 async fn open(disk: &MemoryDisk) -> Store {
@@ -29,7 +29,7 @@ async fn save_snapshot(store: &Store, last: u64) {
 
 async fn compact(store: &Store, last: u64) {
     save_snapshot(store, last).await;
-    store.write([Record::Purge(log_id(last))]);
+    store.write([JournalRecord::Purge(log_id(last))]);
     store.flush().await;
 }
 
@@ -37,7 +37,7 @@ async fn compact(store: &Store, last: u64) {
 async fn filled() -> (MemoryDisk, Store) {
     let disk = MemoryDisk::default();
     let store = open(&disk).await;
-    store.write([Record::Whole]);
+    store.write([JournalRecord::Whole]);
     for index in 0..ENTRIES {
         store.write([entry(index)]);
         store.flush().await;
@@ -93,7 +93,8 @@ async fn a_torn_last_frame_is_dropped_without_complaint() {
 async fn a_damaged_or_missing_snapshot_makes_the_store_count_as_empty() {
     let (disk, store) = filled().await;
     compact(&store, 50).await;
-    let (flipped, missing) = (disk.copy(), disk.copy());
+    let flipped = disk.copy();
+    let missing = disk.copy();
     flipped.flip_bit(SNAPSHOT, 240);
     missing.remove(SNAPSHOT).unwrap();
     for damaged in [flipped, missing] {
@@ -141,7 +142,8 @@ async fn a_flush_waits_until_the_disk_works_again() {
 
 #[test]
 fn a_journal_of_a_later_version_is_refused_and_left_alone() {
-    let (disk, unknown_record) = (MemoryDisk::default(), frame::seal(0, &[1, 99]));
+    let disk = MemoryDisk::default();
+    let unknown_record = frame::seal(0, &[1, 99]);
     disk.replace(JOURNAL, &unknown_record).unwrap();
     assert!(load(&disk).is_err());
     assert_eq!(disk.read(JOURNAL).unwrap().unwrap(), unknown_record);
@@ -150,7 +152,8 @@ fn a_journal_of_a_later_version_is_refused_and_left_alone() {
 #[tokio::test(start_paused = true)]
 async fn what_raft_saves_truncates_and_purges_survives_a_power_loss() {
     let (disk, mut store) = filled().await;
-    let (length, vote) = (disk.length(JOURNAL).unwrap(), Vote::new(Era(1 << 24).first_term(), NodeId(2)));
+    let length = disk.length(JOURNAL).unwrap();
+    let vote = Vote::new(Era(1 << 24).first_term(), NodeId(2));
     save_snapshot(&store, 50).await;
     save_snapshot(&store, 40).await;
     store.purge(log_id(50)).await.unwrap();
@@ -178,12 +181,13 @@ async fn a_log_is_kept_only_if_it_leads_up_to_the_snapshot() {
 
 #[tokio::test(start_paused = true)]
 async fn a_change_of_members_is_recorded_when_the_next_is_written() {
-    let (disk, bootstrap_disk) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryDisk::default()));
+    let disk = Arc::new(MemoryDisk::default());
+    let bootstrap_disk = Arc::new(MemoryDisk::default());
     let env = Env::simulated(disk, 0);
     let store = Store::open(&env, bootstrap_disk.clone()).await.unwrap();
     let change = |index| {
         let payload = EntryPayload::Membership(BTreeMap::from([(NodeId(1), BasicNode::default())]).into());
-        Record::Entry(Entry { log_id: log_id(index), payload })
+        JournalRecord::Entry(Entry { log_id: log_id(index), payload })
     };
     for (record, recorded) in
         [(change(0), None), (entry(1), None), (change(2), Some(0)), (change(3), Some(2))]

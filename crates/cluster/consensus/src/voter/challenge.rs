@@ -68,8 +68,9 @@ impl Voter {
     }
 
     /// `None` if the leader answers in time, or if this voter could not take its place.
-    pub(super) async fn suspicion(&self) -> Option<Suspicion> {
-        let (leader, raft) = (self.context.liveness.leader()?, self.raft()?);
+    pub(super) async fn check_leader(&self) -> Option<Suspicion> {
+        let leader = self.context.liveness.leader()?;
+        let raft = self.raft()?;
         self.read_is_late.notify_one();
         let leads = match self.has_found_sluggish(leader) {
             true => Err(NoReply::Lost),
@@ -79,15 +80,16 @@ impl Voter {
         let may_only_be_busy = vote.committed && leads == Err(NoReply::Lost);
         let grace = if may_only_be_busy { LEADER_GRACE } else { ELECTION_GRACE };
         let objects = self.store.has_voted_within(grace) || self.store.is_voting() || raft.is_leader();
-        let suspicions = leads != Ok(true) && self.may_support(last);
-        if suspicions && !objects {
+        let suspects = leads != Ok(true) && self.may_support(last);
+        if suspects && !objects {
             self.pause_appends_from(vote);
         }
-        suspicions.then_some(Suspicion { vote, last, objects })
+        suspects.then_some(Suspicion { vote, last, objects })
     }
 
     fn pause_appends_from(&self, leader: Vote) {
-        let (append_pause, now) = (&mut self.state.lock().append_pause, Instant::now());
+        let append_pause = &mut self.state.lock().append_pause;
+        let now = Instant::now();
         let going_on = append_pause.filter(|it| it.leader == leader && now < it.period_began + PAUSE_PERIOD);
         let period_began = going_on.map_or(now, |it| it.period_began);
         let until = (now + APPEND_PAUSE).min(period_began + MAX_PAUSED_PER_PERIOD);
@@ -109,7 +111,7 @@ impl Voter {
         let ask = async |&voter: &NodeId| {
             let request = LogRequest::Raft(RaftRequest::Suspect);
             let suspicion = match voter == self.context.me {
-                true => self.suspicion().await,
+                true => self.check_leader().await,
                 false => self.context.ask(voter, request, POLL_TIMEOUT).await.ok()?,
             };
             Some((voter, suspicion?))

@@ -40,7 +40,8 @@ impl Confirmations {
             if let Some(end) = last.rest_until.filter(|_| last.was_shared || !is_alone) {
                 crate::pause_until(end).await;
             }
-            let (number, began) = (self.begun.fetch_add(1, SeqCst) + 1, Instant::now());
+            let number = self.begun.fetch_add(1, SeqCst) + 1;
+            let began = Instant::now();
             let is_confirmed = round.await;
             let rest = LONGEST_REST.min(began.elapsed() * REST_FACTOR);
             *last =
@@ -58,7 +59,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn reads_share_a_round_but_never_one_that_began_before_them() {
-        let (confirmations, start) = (Confirmations::default(), Instant::now());
+        let confirmations = Confirmations::default();
+        let start = Instant::now();
         let read = async |at_ms| {
             sleep(Duration::from_millis(at_ms)).await;
             confirmations

@@ -6,8 +6,9 @@ use tideline_transport::encode;
 
 use super::{Voter, metrics};
 use crate::message::{Appended, Chunk, RaftRequest};
+use crate::state_machine::Raft;
 use crate::store::open_raft_snapshot;
-use crate::types::{Raft, Types};
+use crate::types::Types;
 
 impl Voter {
     pub async fn handle(&self, request: RaftRequest) -> Option<Bytes> {
@@ -36,7 +37,7 @@ impl Voter {
             RaftRequest::Transfer(transfer) => encode(&raft.handle_transfer_leader(transfer).await.ok()?),
             RaftRequest::Campaign => encode(&raft.trigger().elect(true).await.ok()?),
             RaftRequest::Leads => encode(&raft.is_leader()),
-            RaftRequest::Suspect => encode(&self.suspicion().await),
+            RaftRequest::Suspect => encode(&self.check_leader().await),
         })
     }
 

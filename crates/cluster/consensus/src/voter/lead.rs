@@ -17,7 +17,8 @@ use crate::context::Context;
 use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER, Edition, Leader};
 use crate::message::{LeaderError, LeaderRequest};
 use crate::repair;
-use crate::types::{Proposal, Raft};
+use crate::state_machine::Raft;
+use crate::types::Proposal;
 
 /// Beyond this many entries that a majority has not taken, commits are refused.
 const MAX_UNCOMMITTED: u64 = 8192;
@@ -85,7 +86,8 @@ impl Voter {
     }
 
     async fn keep_announcing(&self, raft: &Raft, leader: Leader) {
-        let (mut listening_since, mut confirmed_at) = (Instant::now(), Instant::now());
+        let mut listening_since = Instant::now();
+        let mut confirmed_at = Instant::now();
         for number in 0.. {
             if was_lately_confirmed(raft).await {
                 // Silence means nothing while this node is itself paused or cut off.
@@ -105,7 +107,8 @@ impl Voter {
     fn announce(&self, raft: &Raft, edition: Edition, listened: Duration) {
         let Context { me, liveness, tail, config, .. } = &*self.context;
         liveness.hear_of_nodes([(*me, Duration::ZERO)]);
-        let (cluster_state, membership) = (tail.cluster_state(), metrics(raft).committed_membership_config);
+        let cluster_state = tail.cluster_state();
+        let membership = metrics(raft).committed_membership_config;
         let nodes = cluster_state.nodes().map(|node| node.spec.id).chain(membership.voter_ids());
         let judged = nodes.map(|node| (node, liveness.judge(node, listened, config.settings.dead_after)));
         let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
@@ -115,7 +118,8 @@ impl Voter {
     /// To a voter that has saved what this one could not, if the others have committed it. If they
     /// can't either, this one stays, so that reads go on.
     async fn hand_over(&self, raft: &Raft) {
-        let (now, last) = (metrics(raft), self.store.read(|image| image.last()));
+        let now = metrics(raft);
+        let last = self.store.read(|image| image.last());
         let has_all =
             |node: &NodeId| now.replication.as_ref().is_some_and(|matched| matched.get(node) == Some(&last));
         let mut others = now.membership_config.voter_ids().filter(|&node| node != self.context.me);

@@ -23,9 +23,9 @@ use crate::context::Context;
 use crate::liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER, Leader};
 use crate::message::RaftRequest;
 use crate::recovery::{RecoveryTarget, Tip};
-use crate::state_machine::StateMachine;
-use crate::store::{Record, Store};
-use crate::types::{LogId, Raft, Runtime, Types, members};
+use crate::state_machine::{Raft, StateMachine};
+use crate::store::{JournalRecord, Store};
+use crate::types::{LogId, Runtime, Types, members};
 
 /// They are most of what an idle leader does. Three in a row must be lost to start an election.
 const HEARTBEAT_MS: u64 = 300;
@@ -67,7 +67,7 @@ struct State {
 impl Voter {
     pub async fn open(context: Arc<Context>) -> io::Result<Arc<Self>> {
         let store = Store::open(&context.env, context.config.bootstrap_disk.clone()).await?;
-        context.meet(&store.read(|image| image.membership()));
+        context.learn_members(&store.read(|image| image.membership()));
         Ok(Arc::new(Self {
             context,
             store,
@@ -151,8 +151,8 @@ impl Voter {
         let _changing = self.changing.lock().await;
         let Context { me, env, config, tail, .. } = &*self.context;
         let state_machine = StateMachine::new(env.clone(), self.store.clone(), tail.clone());
-        let (config, peers) =
-            (raft_config(config.settings.raft_snapshot_entries), outbound::Peers(self.clone()));
+        let config = raft_config(config.settings.raft_snapshot_entries);
+        let peers = outbound::Peers(self.clone());
         // Raft takes all that it reads from the store to be durable.
         self.store.flush().await;
         let start = Raft::new(*me, config, peers, self.store.clone(), state_machine);
@@ -166,7 +166,8 @@ impl Voter {
         let _changing = self.changing.lock().await;
         {
             let mut state = self.state.lock();
-            (state.raft, state.recovering) = (None, None);
+            state.raft = None;
+            state.recovering = None;
         }
         if let Err(error) = raft.shutdown().await {
             tracing::warn!(%error, "Raft did not stop cleanly");
@@ -175,12 +176,13 @@ impl Voter {
 
     /// Passes on who leads, until Raft fails or this node is no longer a member.
     async fn watch(&self, raft: &Raft) {
-        let (liveness, mut changes, mut outside_since) =
-            (&self.context.liveness, raft.server_metrics(), None);
+        let liveness = &self.context.liveness;
+        let mut changes = raft.server_metrics();
+        let mut outside_since = None;
         let mut announcements = liveness.announcement.subscribe();
         loop {
             let RaftMetrics { vote, membership_config, .. } = metrics(raft);
-            self.context.meet(&membership_config);
+            self.context.learn_members(&membership_config);
             if vote.committed {
                 liveness.hear_of_leader(Leader { term: vote.leader_id.term, node: vote.leader_id.node_id });
             }
@@ -204,7 +206,9 @@ impl Voter {
     }
 
     async fn reach_target(self: &Arc<Self>, raft: &Raft) {
-        let (mut changes, mut stall_timeout, mut led_at) = (raft.data_metrics(), STALL, Instant::now());
+        let mut changes = raft.data_metrics();
+        let mut stall_timeout = STALL;
+        let mut led_at = Instant::now();
         while !self.may_support(self.store.read(|image| image.last())) {
             // A recovery deposes the leader, so it is done again only when there is none.
             if self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some()
@@ -215,14 +219,16 @@ impl Voter {
                 if let Some(best) = self.recover().await {
                     self.tell(best, RaftRequest::Campaign);
                 }
-                (stall_timeout, led_at) = (LONGEST_STALL.min(stall_timeout * 2), Instant::now());
+                stall_timeout = LONGEST_STALL.min(stall_timeout * 2);
+                led_at = Instant::now();
             }
             _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
         }
-        self.store.write([Record::Whole]);
+        self.store.write([JournalRecord::Whole]);
         self.store.flush().await;
         let mut state = self.state.lock();
-        (state.target, state.is_verified) = (None, true);
+        state.target = None;
+        state.is_verified = true;
     }
 }
 

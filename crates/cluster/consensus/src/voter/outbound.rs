@@ -67,7 +67,8 @@ impl Peer {
         let via = self.choose_route().unwrap_or(self.node);
         let reply = self.voter.context.ask_via(via, self.node, LogRequest::Raft(request), timeout).await;
         if reply.is_err() {
-            (self.failures, self.failed_at) = (self.failures + 1, Instant::now());
+            self.failures += 1;
+            self.failed_at = Instant::now();
         }
         reply.map_err(|_| unreachable("no reply"))
     }
@@ -94,7 +95,8 @@ impl Peer {
         let mut offset = 0;
         loop {
             let end = file.len().min(offset + self.voter.context.config.settings.chunk_bytes);
-            let (bytes, is_last) = (file.slice(offset..end), end == file.len());
+            let bytes = file.slice(offset..end);
+            let is_last = end == file.len();
             let installing = if is_last { file.len() / INSTALLED_BYTES_PER_SECOND + 1 } else { 0 };
             let timeout = CHUNK_TIMEOUT + Duration::from_secs(installing as u64);
             let mut reply: Reply<SnapshotResponse<Types>> = Err(unreachable("not sent"));

@@ -18,7 +18,7 @@ use crate::message::{LogRequest, RaftRequest, RecoveryReply};
 use crate::recovery::{
     Era, Integrity, Recovery, RecoveryRequest, RecoveryStep, Tip, VoterReport, VoterReports,
 };
-use crate::store::{DISK_RETRY, Record};
+use crate::store::{DISK_RETRY, JournalRecord};
 use crate::types::{Entry, LogId, NOBODY, Vote, members};
 
 /// A survey writes nothing; the other rounds wait for a few syncs of a slow disk.
@@ -48,7 +48,8 @@ impl Voter {
             }
         };
         let mut state = self.state.lock();
-        (state.recovering, state.is_forced) = (None, false);
+        state.recovering = None;
+        state.is_forced = false;
         best
     }
 
@@ -68,17 +69,19 @@ impl Voter {
 
     async fn round(&self, ask: RecoveryRequest) -> (Option<RecoveryStep>, VoterReports) {
         let Context { me, config, .. } = &*self.context;
-        let (seeds, forced) = (config.seeds.keys().copied().collect(), self.state.lock().is_forced);
+        let seeds = config.seeds.keys().copied().collect();
+        let forced = self.state.lock().is_forced;
         let recovery = Recovery { me: *me, seeds, forced };
         let limit = if ask == RecoveryRequest::Survey { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let mut asked = self.context.contacts();
         asked.insert(*me);
         let mut answers: FuturesUnordered<_> =
             asked.into_iter().map(|node| self.ask(node, ask, limit)).collect();
-        let (mut reports, mut deadline) = (VoterReports::new(), Instant::now() + limit);
+        let mut reports = VoterReports::new();
+        let mut deadline = Instant::now() + limit;
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             let Some((node, RecoveryReply { report, membership })) = answer else { continue };
-            self.context.meet(&membership);
+            self.context.learn_members(&membership);
             reports.insert(node, report);
             if recovery.next(ask, &reports).is_some() {
                 deadline = deadline.min(Instant::now() + GRACE);
@@ -136,8 +139,8 @@ impl Voter {
         let membership = nodes.collect::<std::collections::BTreeMap<_, _>>().into();
         let log_id = LogId::new(Vote::new(0, NOBODY).leader_id, 0);
         self.store.write([
-            Record::Entry(Entry { log_id, payload: EntryPayload::Membership(membership) }),
-            Record::Whole,
+            JournalRecord::Entry(Entry { log_id, payload: EntryPayload::Membership(membership) }),
+            JournalRecord::Whole,
         ]);
         self.store.flush().await;
     }
@@ -198,7 +201,7 @@ impl Voter {
             RecoveryRequest::Survey => {}
             _ if self.store.failure().is_some() => return None,
             RecoveryRequest::Reserve(era) if self.store.read(|image| image.reserved < era) => {
-                self.store.write([Record::Reserve(era)])
+                self.store.write([JournalRecord::Reserve(era)])
             }
             RecoveryRequest::Reserve(_) => {}
             RecoveryRequest::Fence(era) => timeout(ROUND_TIMEOUT, self.fence(era)).await.ok()??,
@@ -216,7 +219,7 @@ impl Voter {
             return Some(());
         }
         let Some(raft) = self.raft() else {
-            self.store.write([Record::Vote(vote)]);
+            self.store.write([JournalRecord::Vote(vote)]);
             return Some(());
         };
         // openraft has no call for this. But it grants its vote, even under a leader's lease, to a

@@ -14,7 +14,7 @@ use super::*;
 use crate::liveness::Announcement;
 use crate::message::Chunk;
 use crate::recovery::{Era, Recovery, RecoveryRequest, RecoveryStep};
-use crate::store::snapshot;
+use crate::store::raft_snapshot;
 use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
 use crate::{Config, Settings};
 
@@ -24,7 +24,8 @@ fn log_id(index: u64) -> LogId {
 
 /// Node 1, on an empty disk, with itself as the only seed.
 async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
-    let (me, disk) = (NodeId(1), MemoryDisk::default());
+    let me = NodeId(1);
+    let disk = MemoryDisk::default();
     let config = Config {
         me: NodeSpec { id: me, ..NodeSpec::default() },
         seeds: [(me, String::new())].into(),
@@ -39,12 +40,13 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
 
 /// It runs Raft on a log of one entry, by which it leads, and has learnt that another voter's goes up to entry 7.
 async fn forgetful_voter() -> (Arc<Voter>, MemoryDisk) {
-    let (me, (voter, disk)) = (NodeId(1), new_voter().await);
+    let me = NodeId(1);
+    let (voter, disk) = new_voter().await;
     let nodes = BTreeMap::from([1, 2, 3].map(|id| (NodeId(id), BasicNode::default())));
-    voter.store.write([Record::Vote(Vote::new_committed(1, me))]);
-    let (first, payload) =
-        (LogId::new(Vote::new(0, NOBODY).leader_id, 0), EntryPayload::Membership(nodes.clone().into()));
-    voter.store.write([Record::Entry(Entry { log_id: first, payload }), Record::Whole]);
+    voter.store.write([JournalRecord::Vote(Vote::new_committed(1, me))]);
+    let first = LogId::new(Vote::new(0, NOBODY).leader_id, 0);
+    let payload = EntryPayload::Membership(nodes.clone().into());
+    voter.store.write([JournalRecord::Entry(Entry { log_id: first, payload }), JournalRecord::Whole]);
 
     let mut report = voter.answer(RecoveryRequest::Survey).await.unwrap().report;
     report.tip = Some(log_id(7).into());
@@ -104,7 +106,7 @@ async fn a_voter_whose_disk_fails_takes_no_part_but_says_how_it_stands() {
     let (voter, disk) = forgetful_voter().await;
     voter.store.bootstrap_state().raise(Tip::FIRST).await.unwrap();
     disk.set_fault(DiskFault::Full);
-    voter.store.write([Record::Whole]);
+    voter.store.write([JournalRecord::Whole]);
     _ = timeout(ANNOUNCE_INTERVAL, voter.store.flush()).await;
     let is_answered = async |ask| timeout(ANNOUNCE_INTERVAL, voter.answer(ask)).await.unwrap().is_some();
     assert!(
@@ -118,9 +120,10 @@ async fn a_voter_whose_disk_fails_takes_no_part_but_says_how_it_stands() {
 async fn a_snapshot_is_taken_only_without_gaps_and_from_the_latest_leader() {
     let (voter, _) = forgetful_voter().await;
     let meta = SnapshotMeta { last_log_id: Some(log_id(9)), ..SnapshotMeta::default() };
-    let file = Bytes::from(snapshot::seal(&meta, &snapshot::Contents::default()));
+    let file = Bytes::from(raft_snapshot::seal(&meta, &raft_snapshot::Contents::default()));
     let send = async |term, offset, end| {
-        let (vote, bytes) = (Vote::new_committed(term, NodeId(3)), file.slice(offset..end));
+        let vote = Vote::new_committed(term, NodeId(3));
+        let bytes = file.slice(offset..end);
         let chunk = Chunk { vote, offset, bytes, is_last: end == file.len() };
         let reply: SnapshotResponse<Types> = decode(&voter.handle(RaftRequest::Snapshot(chunk)).await?)?;
         Some(reply.vote.leader_id.term)

@@ -13,7 +13,8 @@ use crate::{A_WHILE, SEEDS, others};
 /// Reads on `nodes` for two seconds, while the last of them commits. Every read must succeed and see
 /// what was acknowledged before it. Returns the longest that one took.
 async fn longest_read(cluster: &Cluster, nodes: &[u32]) -> Duration {
-    let (end, acknowledged) = (Instant::now() + Duration::from_secs(2), Cell::new(Snapshot(0)));
+    let end = Instant::now() + Duration::from_secs(2);
+    let acknowledged = Cell::new(Snapshot(0));
     let write = async |number: u32| {
         sleep_until(end - Duration::from_millis(20) * number).await;
         let created = cluster.create(nodes[nodes.len() - 1], number).await.unwrap_or_default();
@@ -22,7 +23,8 @@ async fn longest_read(cluster: &Cluster, nodes: &[u32]) -> Duration {
     let read = async |&node: &u32| {
         let mut longest = Duration::ZERO;
         while Instant::now() < end {
-            let (began, least) = (Instant::now(), acknowledged.get());
+            let began = Instant::now();
+            let least = acknowledged.get();
             assert!(cluster.log(node).read_index().await.unwrap().position() >= least);
             longest = longest.max(began.elapsed());
             sleep(Duration::from_millis(node.into())).await;
@@ -108,7 +110,8 @@ async fn a_leader_that_is_no_slower_than_the_others_stays() {
 async fn challenges_do_not_go_on_slowing_commits_where_all_nodes_are_far_apart() {
     let cluster = settled(3, 4, 0).await;
     (1..=4).for_each(|node| cluster.delay(node, Duration::from_millis(60)));
-    let (began, commits) = (Instant::now(), 30);
+    let began = Instant::now();
+    let commits = 30;
     let write = async {
         for number in 0..commits {
             cluster.create(4, number).await.unwrap();
@@ -150,7 +153,8 @@ async fn steady_commits_cost_nodes_deep_in_the_tree_no_more_calls_and_a_lone_one
     let cluster = settled(3, 8, 0).await;
     // A node that has just started follows a seed for a while.
     sleep(A_WHILE).await;
-    let (before, mut numbers) = (cluster.calls_by(8).len(), Vec::new());
+    let before = cluster.calls_by(8).len();
+    let mut numbers = Vec::new();
     let mut pace = tokio::time::interval(Duration::from_millis(50));
     for name in 0..200 {
         pace.tick().await;

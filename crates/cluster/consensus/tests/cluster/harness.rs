@@ -102,15 +102,14 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(founders: u32, seed: u64) -> Self {
-        let (network_state, disks, bootstrap_disk) = Default::default();
         Self {
-            network_state,
+            network_state: Default::default(),
             founders,
             voters: founders as usize,
             settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
-            disks,
-            bootstrap_disk,
+            disks: Default::default(),
+            bootstrap_disk: Default::default(),
             draw: seed << 16,
         }
     }
@@ -124,7 +123,8 @@ impl Cluster {
 
     pub fn start(&mut self, node: u32) {
         self.draw += 1;
-        let (id, name) = (NodeId(node), format!("n{node}"));
+        let id = NodeId(node);
+        let name = format!("n{node}");
         let config = Config {
             me: NodeSpec { id, machine: name.clone(), name, ..NodeSpec::default() },
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),

@@ -41,7 +41,8 @@ async fn a_lost_leader_is_replaced_within_two_simulated_seconds() {
     for seed in 0..SEEDS {
         let cluster = Cluster::ready(3, 6, seed).await;
         sleep(Duration::from_millis(1000 + 70 * seed)).await;
-        let (leader, began) = (cluster.leader(), Instant::now());
+        let leader = cluster.leader();
+        let began = Instant::now();
         cluster.cut_off(&[leader]);
         for node in others(6, leader) {
             cluster.log(node).read_index().await.unwrap();

@@ -14,7 +14,8 @@ async fn install(cluster: &mut Cluster, node: u32, newest: Version) {
     cluster.versions.newest = newest;
     cluster.start(node);
     cluster.wait_ready().await;
-    let (log, node) = (cluster.log(node), NodeId(node));
+    let log = cluster.log(node);
+    let node = NodeId(node);
     let replaces = log.read_index().await.unwrap().incarnation(node);
     log.commit(Command::Register { node, replaces, nonce: 0, supports: newest }).await.unwrap().unwrap();
 }

@@ -95,7 +95,8 @@ impl Node {
 
     pub fn settle(&mut self) {
         if self.is_reached_by(self.store.tip()) {
-            (self.target, self.store.whole) = (None, true);
+            self.target = None;
+            self.store.whole = true;
         }
     }
 
@@ -114,7 +115,8 @@ impl Node {
     }
 
     pub fn answer(&mut self, ask: RecoveryRequest, scope: &Scope) -> VoterReport {
-        let (mut claimed_reserve, mut claimed_fence) = (Era(0), Era(0));
+        let mut claimed_reserve = Era(0);
+        let mut claimed_fence = Era(0);
         match ask {
             RecoveryRequest::Survey if !scope.keeps(Rule::ReadLogsAfterFence) => {
                 self.surveyed_tip = self.store.tip()

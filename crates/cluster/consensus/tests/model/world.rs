@@ -110,7 +110,9 @@ impl Scope {
 
     fn send(&self, world: &mut World, from: usize, to: usize) -> Option<()> {
         let [sender, receiver] = world.nodes.get_disjoint_mut([from, to]).ok()?;
-        let (vote, tip, stage) = (sender.store.vote, sender.store.tip(), sender.store.stage());
+        let vote = sender.store.vote;
+        let tip = sender.store.tip();
+        let stage = sender.store.stage();
         if !receiver.is_running() || receiver.store.vote > vote {
             return None;
         }
@@ -178,8 +180,14 @@ impl Model for Scope {
 
     fn init_states(&self) -> Vec<World> {
         let nodes = vec![Node::new(Store::founded(), Tip::FIRST, Role::Follower); self.node_count()];
-        let (elected, committed) = Default::default();
-        vec![World { nodes, restarts: 0, campaigns: 0, elected, committed, has_recovered: false }]
+        vec![World {
+            nodes,
+            restarts: 0,
+            campaigns: 0,
+            elected: Default::default(),
+            committed: Default::default(),
+            has_recovered: false,
+        }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {

@@ -36,10 +36,14 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(size: u32, corpus: &Corpus) -> Result<Self> {
-        let (hub, engine, folder) = (LocalHub::default(), Engine::new(SCAN_THREADS), tempfile::tempdir()?);
-        let (mut nodes, channel) = (Vec::new(), Arc::new(RwLock::new(Channel::PLAIN)));
+        let hub = LocalHub::default();
+        let engine = Engine::new(SCAN_THREADS);
+        let folder = tempfile::tempdir()?;
+        let mut nodes = Vec::new();
+        let channel = Arc::new(RwLock::new(Channel::PLAIN));
         for id in (1..=size).map(NodeId) {
-            let (env, channel) = (Env::real(folder.path().join(id.to_string()))?, channel.clone());
+            let env = Env::real(folder.path().join(id.to_string()))?;
+            let channel = channel.clone();
             let network =
                 hub.join(id).intercepted(move |plain, to, frame| channel.read().carry(plain, to, frame));
             let node = Node::start(env, network.clone(), config(id, engine.clone()));
@@ -49,7 +53,8 @@ impl Cluster {
         while !nodes.iter().all(|node| node.is_ready()) {
             tokio::time::sleep(RETRY).await;
         }
-        let (name, schema) = (COLLECTION.into(), corpus.schema());
+        let name = COLLECTION.into();
+        let schema = corpus.schema();
         nodes[0]
             .create_collection(CollectionSpec { name, schema, shards: Some(size), replicas: Some(1) })
             .await?;
@@ -74,7 +79,8 @@ async fn wait_for_merges(nodes: u32) {
 }
 
 async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Result<()> {
-    let (key, corpus) = (numbers.start.to_string(), corpus.clone());
+    let key = numbers.start.to_string();
+    let corpus = corpus.clone();
     let write = tokio::task::spawn_blocking(move || corpus.write(numbers)).await?;
     loop {
         match node.replication.write(COLLECTION, write.clone(), Some(&key)).await {
@@ -85,7 +91,8 @@ async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Re
 }
 
 fn config(id: NodeId, engine: Engine) -> Config {
-    let (name, mut settings) = (format!("n{id}"), Settings::default());
+    let name = format!("n{id}");
+    let mut settings = Settings::default();
     // The channel acts on plain orders, and relays would not change what is in them.
     settings.log.direct_nodes = usize::MAX;
     // Even these small shards get cutoffs, so that their cost is seen.

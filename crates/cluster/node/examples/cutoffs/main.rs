@@ -46,7 +46,8 @@ async fn main() -> Result<()> {
     let at_once = std::env::args().nth(6).map_or(Ok(1), |it| it.parse())?;
     let [nodes, documents, dimensions, shape, searches] =
         arguments.try_into().ok().context("expected NODES DOCUMENTS DIMENSIONS SHAPE SEARCHES [AT_ONCE]")?;
-    let (documents, dimensions) = (documents.parse()?, dimensions.parse()?);
+    let documents = documents.parse()?;
+    let dimensions = dimensions.parse()?;
     let corpus = Corpus::new(Settings {
         documents,
         dimensions,
@@ -93,7 +94,8 @@ async fn run(
     costs: &mut Costs,
 ) -> Result<Vec<Answer>> {
     *cluster.channel.write() = channel;
-    let (access_filter, process) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
+    let access_filter = Instant::now();
+    let process = cpu(ClockId::ProcessCPUTime);
     let search = |it: &Search| cluster.nodes[0].searcher.search(COLLECTION, it.clone(), Options::default());
     let mut answers = pin!(try_join_all(round.iter().map(search)));
     let timed = poll_fn(|context| {

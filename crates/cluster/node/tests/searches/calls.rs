@@ -45,7 +45,8 @@ fn watch_calls(cluster: &Cluster) -> Arc<Mutex<BTreeSet<(u32, u32)>>> {
 #[tokio::test(start_paused = true)]
 async fn small_calls_keep_to_rows_and_columns_and_a_large_write_goes_direct() {
     let cluster = Cluster::of(NODES, 1, 3).await;
-    let (links, node) = (watch_calls(&cluster), &cluster.nodes[COORDINATOR]);
+    let links = watch_calls(&cluster);
+    let node = &cluster.nodes[COORDINATOR];
     write(&cluster, 10_000).await.unwrap();
     assert!(!node.searcher.cancel("nothing").await);
     assert_eq!(node.replication.replicas_everywhere().await.len(), NODES as usize);
@@ -109,7 +110,8 @@ async fn a_relay_that_repeats_calls_late_changes_no_answer() {
 #[tokio::test(start_paused = true)]
 async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
     for nodes in [3, NODES] {
-        let (mut cluster, mut failovers) = (Cluster::of(nodes, 1, 3).await, 0);
+        let mut cluster = Cluster::of(nodes, 1, 3).await;
+        let mut failovers = 0;
         for starved in [2, 3].map(NodeId) {
             cluster.decide_calls(move |call| {
                 let is_for_parts = is_forwarded(call) || call.service != Service::Log;
@@ -120,7 +122,8 @@ async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
                 }
             });
             cluster.write().await;
-            let (search, began) = (Search::top(10, Ranking::Text(TextQuery::new("bid"))), Instant::now());
+            let search = Search::top(10, Ranking::Text(TextQuery::new("bid")));
+            let began = Instant::now();
             failovers += cluster.check(starved.0 as usize - 1, &search).await.profile.failovers;
             assert!(began.elapsed() < Duration::from_millis(300), "{nodes} nodes: {:?}", began.elapsed());
             cluster.decide_calls(|_| Delivery::Arrives);

@@ -150,7 +150,9 @@ impl Cluster {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         let adversary = Adversary::with_limits(seed, Limits { enormous_words: 200, ..Limits::LARGE });
-        let (schema, shards, replicas) = (adversary.schema().clone(), Some(shards), Some(replicas));
+        let schema = adversary.schema().clone();
+        let shards = Some(shards);
+        let replicas = Some(replicas);
         nodes[0]
             .create_collection(CollectionSpec { name: CASES.into(), schema, shards, replicas })
             .await

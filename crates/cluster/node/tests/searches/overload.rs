@@ -22,7 +22,8 @@ async fn narrow_cluster() -> Cluster {
 }
 
 fn narrow(cluster: &Cluster, is_lost: impl Fn(&Packet) -> bool + Send + 'static) {
-    let (mut free_at, mut charged) = (Instant::now(), Vec::new());
+    let mut free_at = Instant::now();
+    let mut charged = Vec::new();
     cluster.tamper(move |packet| {
         if is_lost(&packet) {
             return Vec::new();
@@ -44,7 +45,8 @@ async fn flood(cluster: &Cluster, search: &Search, searches: u32) -> Vec<(Durati
     let expected = &cluster.check(0, search).await.hits;
     let one = async |number: u32| {
         sleep(SERVICE * number / 3).await;
-        let (began, answer) = (Instant::now(), cluster.search(number as usize % NODES, search).await);
+        let began = Instant::now();
+        let answer = cluster.search(number as usize % NODES, search).await;
         let failure = answer.map(|answer| assert_eq!(&answer.hits, expected)).err();
         (began.elapsed(), failure.map(|error| error.code))
     };
@@ -76,7 +78,8 @@ async fn the_cluster_serves_what_it_can_in_time_and_refuses_the_rest() {
 #[tokio::test(start_paused = true)]
 async fn a_node_that_falls_silent_in_an_overload_holds_up_few_searches() {
     let mut cluster = Cluster::of(NODES as u32, 1, 3).await;
-    let (search, began) = (cluster.vector_search(), Instant::now());
+    let search = cluster.vector_search();
+    let began = Instant::now();
     // Every 2 s another node answers nobody for a second.
     narrow(&cluster, move |packet| {
         let second = began.elapsed().as_secs();
@@ -96,7 +99,8 @@ async fn a_search_that_waits_for_room_can_be_cancelled() {
     let waiting = || searcher.counters().waiting_searches;
     let cancelled = async {
         await_queue(searcher).await;
-        let (before, options) = (waiting(), Options { request_id: Some("r".into()), ..Options::default() });
+        let before = waiting();
+        let options = Options { request_id: Some("r".into()), ..Options::default() };
         let cancel = async {
             assert_eq!(waiting(), before + 1);
             assert!(searcher.cancel("r").await);
@@ -117,7 +121,9 @@ async fn a_deadline_runs_while_a_search_waits_for_room() {
     let waiting = || searcher.counters().waiting_searches;
     let hasty = async {
         await_queue(searcher).await;
-        let (before, began, timeout) = (waiting(), Instant::now(), Duration::from_millis(1));
+        let before = waiting();
+        let began = Instant::now();
+        let timeout = Duration::from_millis(1);
         let answer = searcher.search(CASES, search.clone(), Options { timeout, ..Options::default() });
         let (answer, ()) = futures::join!(answer, async { assert_eq!(waiting(), before + 1) });
         assert_eq!((answer.unwrap_err().code, began.elapsed()), (ErrorCode::Incomplete, timeout));

@@ -37,7 +37,8 @@ pub fn is_on_the_grid(&(from, to): &(u32, u32)) -> bool {
 
 /// How long a checked search takes on the paused clock, and how many shards it moves.
 async fn timed(cluster: &mut Cluster) -> (Duration, u32) {
-    let (search, began) = (cluster.vector_search(), Instant::now());
+    let search = cluster.vector_search();
+    let began = Instant::now();
     let failovers = cluster.check(COORDINATOR, &search).await.profile.failovers;
     (began.elapsed(), failovers)
 }
@@ -75,7 +76,8 @@ async fn a_silent_relay_is_gone_round_until_it_is_back() {
 #[tokio::test(start_paused = true)]
 async fn a_slow_relay_delays_one_search() {
     let mut cluster = Cluster::of(NODES, 1, 3).await;
-    let (slow, delay) = (NodeId(15), Duration::from_millis(200));
+    let slow = NodeId(15);
+    let delay = Duration::from_millis(200);
     cluster.tamper(move |packet| if packet.from == slow { packet.after(delay) } else { packet.pass() });
     assert!(timed(&mut cluster).await.0 < delay);
     let mut hedged = 0;
@@ -109,7 +111,8 @@ async fn a_broken_link_costs_no_wait_on_either_side_of_the_relay() {
 
 #[tokio::test(start_paused = true)]
 async fn a_false_report_that_a_node_is_unreachable_changes_no_answer() {
-    let (mut cluster, mut failovers) = (Cluster::of(NODES, 1, 3).await, 0);
+    let mut cluster = Cluster::of(NODES, 1, 3).await;
+    let mut failovers = 0;
     for accused in (1..=NODES).map(NodeId) {
         // Each relay says so just before it passes on its first reply.
         let mut liars = BTreeSet::new();

@@ -30,7 +30,8 @@ impl MidScan {
 
     async fn reach_among(nodes: u32, options: Options) -> Self {
         let mut cluster = Cluster::of(nodes, 1, 3).await;
-        let (begin, endings) = (Instant::now() + HELD, Arc::new(AtomicU32::new(0)));
+        let begin = Instant::now() + HELD;
+        let endings = Arc::new(AtomicU32::new(0));
         let counter = endings.clone();
         cluster.tamper(move |packet| {
             counter.fetch_add(
@@ -43,7 +44,8 @@ impl MidScan {
                 _ => packet.pass(),
             }
         });
-        let (node, search) = (cluster.nodes[0].clone(), cluster.vector_search());
+        let node = cluster.nodes[0].clone();
+        let search = cluster.vector_search();
         let search = tokio::spawn(async move { node.searcher.search(CASES, search, options).await });
         sleep_until(begin + MS).await;
         assert_eq!(cluster.running_scans(), SHARDS as usize);

@@ -104,7 +104,8 @@ async fn cutoffs_are_forged_infinite() {
 #[tokio::test(start_paused = true)]
 async fn cutoffs_are_forged_nan() {
     let nan = |attempt, packet: Packet| {
-        let (frame, key) = (cutoff(attempt, f32::INFINITY), encode(&(f32::NAN.to_bits(), "")));
+        let frame = cutoff(attempt, f32::INFINITY);
+        let key = encode(&(f32::NAN.to_bits(), ""));
         let forged = [&frame[..frame.len() - key.len()], &key].concat();
         [now(forged.into()), packet.pass()].concat()
     };

@@ -12,15 +12,14 @@ fn at(score: u8) -> RankKey {
 }
 
 fn scan(pruning: Pruning, advice: &[u8]) -> NodeScan {
-    let (lineage, collection, task) = Default::default();
     let ask = NodeRequest {
         scope: None,
         client: Default::default(),
-        lineage,
+        lineage: Default::default(),
         is_watched: false,
-        collection,
+        collection: Default::default(),
         snapshot: SNAPSHOT,
-        task,
+        task: Default::default(),
         pruning,
         shard_requests: vec![ShardRequest::default()],
     };

@@ -111,7 +111,8 @@ fn foreign_frames(like: &Corpus, rng: &mut ChaCha8Rng) -> Vec<Packet> {
 
 /// Returns how many searches were served, and how many repairs they took.
 fn search_under(rates: FaultRates) -> (u64, u32) {
-    let (mut served, mut repairs) = (0, 0);
+    let mut served = 0;
+    let mut repairs = 0;
     for seed in 0..SEEDS {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let corpus = Arc::new(corpus(rng));

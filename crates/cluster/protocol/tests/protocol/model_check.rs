@@ -92,7 +92,10 @@ impl Protocol {
             (self.without, &mut frame)
         {
             match rule {
-                Rule::Attempt => (attempt.round, ending.attempt.round) = (ROUND, ROUND),
+                Rule::Attempt => {
+                    attempt.round = ROUND;
+                    ending.attempt.round = ROUND;
+                }
                 Rule::AllHits => ending.hits = 0,
                 Rule::Shares if shard.0 == 0 => ending.share = sums.clone(),
                 Rule::Shares => ending.share = Statistics::default(),
@@ -125,8 +128,8 @@ impl Protocol {
             }
             Fault::ForeignEnding => {
                 let attempt = AttemptId { round: RoundId { boot_id: 6, ..ROUND }, number: 0 };
-                let (basis, count) =
-                    (ScoringBasis::new(SNAPSHOT, &world.sums.clone().unwrap_or(self.corpus.sums())), Some(2));
+                let basis = ScoringBasis::new(SNAPSHOT, &world.sums.clone().unwrap_or(self.corpus.sums()));
+                let count = Some(2);
                 let share = Statistics { documents: 2, ..Statistics::default() };
                 let ending = Ending { attempt, basis, share, hits: 1, count, ..Ending::default() };
                 let reply = Reply::Ended(ShardId(0), vec![key(9.0, "z")], ending);

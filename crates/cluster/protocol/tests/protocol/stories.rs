@@ -187,16 +187,15 @@ fn a_node_forgets_a_coordinator_that_went_quiet() {
 
 #[test]
 fn a_full_task_table_refuses() {
-    let (collection, task, shard_requests) =
-        (Default::default(), Default::default(), vec![ShardRequest::default()]);
+    let shard_requests = vec![ShardRequest::default()];
     let ask = NodeRequest {
         scope: None,
         client: Default::default(),
         lineage: Default::default(),
         is_watched: false,
-        collection,
+        collection: Default::default(),
         snapshot: SNAPSHOT,
-        task,
+        task: Default::default(),
         pruning: Pruning::Proven(None),
         shard_requests,
     };

@@ -9,8 +9,8 @@ use tideline_model::{
     Statistics,
 };
 use tideline_protocol::{
-    AttemptId, Frame, Goal, NodeScan, Order, Ranked, Ranker, Reply, Round, RoundId, RoundPlan, RunningTask,
-    ScoringBasis, ShardRequest, ShardTarget, TaskTable,
+    AttemptId, Frame, NodeScan, Order, Ranked, Ranker, RankingGoal, Reply, Round, RoundId, RoundPlan,
+    RunningTask, ScoringBasis, ShardRequest, ShardTarget, TaskTable,
 };
 
 pub const COORDINATOR: NodeId = NodeId(100);
@@ -71,7 +71,8 @@ impl RunningTask for Scan {
 
 impl Scan {
     fn step(&mut self, documents: usize, page: usize) -> Vec<Reply> {
-        let (all, from) = (self.candidates.len(), self.position);
+        let all = self.candidates.len();
+        let from = self.position;
         self.position = all.min(from + documents);
         let cutoff = self.end.cutoff().cloned();
         let mut found = self.candidates[from..self.position].to_vec();
@@ -126,7 +127,8 @@ impl World {
                 .collect(),
         };
         let targets = (0..corpus.shards.len() as u32).map(target).collect();
-        let (collection, task) = (CollectionId(1), Default::default());
+        let collection = CollectionId(1);
+        let task = Default::default();
         let plan = RoundPlan {
             scope: None,
             round,
@@ -137,7 +139,8 @@ impl World {
             task,
             targets,
         };
-        let ranker = Ranker::new(plan, Goal { k: corpus.k, sums: sums.clone(), side: RankingKind::Text });
+        let ranker =
+            Ranker::new(plan, RankingGoal { k: corpus.k, sums: sums.clone(), side: RankingKind::Text });
         let task_tables = (0..corpus.nodes).map(|node| (NodeId(node), TaskTable::new(64))).collect();
         let mut world = Self { corpus, sums, ranker, task_tables, in_flight: Vec::new(), outcome: None };
         world.advance();

@@ -122,7 +122,8 @@ impl PartFiles {
         let needed_bytes = self.catalog.lock().review(cluster_state);
         let files = self.catalog.lock().file_lengths.clone();
         let must_sweep = self.catalog.lock().swept_at < cluster_state.discarded_at();
-        let (mut sparse, mut tainted) = (None, Vec::new());
+        let mut sparse = None;
+        let mut tainted = Vec::new();
         for (number, length) in files {
             match needed_bytes.get(&number) {
                 None => self.remove(tail, number)?,
@@ -180,10 +181,12 @@ impl PartFiles {
             Some(file) => file,
             None => self.begin_file(tail)?,
         };
-        let (mut records, mut entries) = (Vec::new(), Vec::new());
+        let mut records = Vec::new();
+        let mut entries = Vec::new();
         for (part, lease) in parts {
             records.extend(header(part));
-            let (offset, length) = (tail.length + records.len() as u64, part.bytes.len());
+            let offset = tail.length + records.len() as u64;
+            let length = part.bytes.len();
             entries.push((
                 part.name,
                 Entry { shard: part.shard, file: tail.number, offset, length, lease: *lease, overdue_at },
@@ -194,7 +197,8 @@ impl PartFiles {
         self.catalog.lock().file_lengths.insert(tail.number, tail.length + records.len() as u64);
         file.append(&records)?;
         file.sync()?;
-        (tail.file, tail.length) = (Some(file), tail.length + records.len() as u64);
+        tail.file = Some(file);
+        tail.length += records.len() as u64;
         let mut catalog = self.catalog.lock();
         for (name, entry) in entries {
             let old = catalog.entries.get(&name).copied().unwrap_or(entry);
@@ -207,7 +211,8 @@ impl PartFiles {
     }
 
     fn begin_file(&self, tail: &mut Tail) -> io::Result<Box<dyn File>> {
-        (tail.number, tail.length) = (tail.number + 1, 0);
+        tail.number += 1;
+        tail.length = 0;
         self.catalog.lock().file_lengths.insert(tail.number, 0);
         let file = self.disk.create(&path_of(tail.number))?;
         self.disk.sync_folder(FOLDER)?;
@@ -270,7 +275,8 @@ fn parse_header(bytes: &[u8]) -> Option<(ShardRef, Digest, usize)> {
 
 /// A file's records. Damage costs only the records that it touches.
 fn scan(file: u64, content: &[u8]) -> Vec<(Digest, Entry)> {
-    let (mut entries, mut at) = (Vec::new(), 0);
+    let mut entries = Vec::new();
+    let mut at = 0;
     while at < content.len() {
         let Some((shard, name, length)) = parse_header(&content[at..]) else {
             at += 1;

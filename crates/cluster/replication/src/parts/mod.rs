@@ -3,7 +3,7 @@
 mod abandoned;
 mod files;
 mod lease;
-mod prepared;
+
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
 pub use lease::Lease;
-pub(crate) use prepared::PreparedCache;
+
 pub(crate) use store::PartStore;
 
 /// One shard's share of a write.
@@ -85,7 +85,9 @@ pub(crate) struct Split {
 
 impl Split {
     pub fn new(collection: &Collection, write: Write, salt: u128) -> Self {
-        let (purges, mut parts, mut all_digests) = (write.purges(), Vec::new(), Vec::new());
+        let purges = write.purges();
+        let mut parts = Vec::new();
+        let mut all_digests = Vec::new();
         let patched = patched_attributes(&write);
         for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();

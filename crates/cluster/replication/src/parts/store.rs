@@ -30,7 +30,8 @@ struct Append {
 
 impl PartStore {
     pub async fn open(env: Env, settings: &Settings) -> io::Result<Self> {
-        let (disk, file_bytes) = (env.disk.clone(), settings.part_file_bytes);
+        let disk = env.disk.clone();
+        let file_bytes = settings.part_file_bytes;
         let min_free_bytes = settings.reserve_bytes / 4;
         let files = Arc::new(env.blocking(move || PartFiles::open(disk, file_bytes, min_free_bytes)).await?);
         let (queue, appends) = mpsc::channel(QUEUE_LENGTH);
@@ -87,7 +88,9 @@ async fn append_in_groups(
     while appends.recv_many(&mut group, QUEUE_LENGTH).await > 0 {
         let leased =
             group.iter().flat_map(|append| append.parts.iter().map(|part| (part.clone(), append.lease)));
-        let (disk, files, parts): (_, _, Vec<_>) = (env.disk.clone(), files.clone(), leased.collect());
+        let parts: Vec<_> = leased.collect();
+        let disk = env.disk.clone();
+        let files = files.clone();
         let bytes = parts.iter().map(|(part, _)| part.size()).sum();
         let room_bytes = settings.reserve_bytes + bytes;
         let overdue_at = Instant::now() + settings.timeout_for(bytes);

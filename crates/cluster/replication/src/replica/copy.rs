@@ -35,7 +35,7 @@ impl ReplicaDriver {
         // from the same, whose files it has: starting over each time, it might never catch up.
         let is_damaged = self.replica.state.borrow().is_damaged;
         self.rotation += usize::from(std::mem::take(&mut self.holds_copy) && is_damaged);
-        let _turn = node.work_limits.copies.acquire().await.expect("turns are never closed");
+        let _permit = node.work_limits.copies.acquire().await.expect("the semaphore is never closed");
         // How much memory a peer's files will take is not known before they are here.
         drop(
             node.env
@@ -64,9 +64,10 @@ impl ReplicaDriver {
             self.rotation += usize::from(got_nothing || error.code == ErrorCode::CorruptData);
             return Err(held_up(error));
         }
-        self.replica
-            .state
-            .send_modify(|state| (state.phase, state.is_damaged) = (ReplicaPhase::Rejoining, false));
+        self.replica.state.send_modify(|state| {
+            state.phase = ReplicaPhase::Rejoining;
+            state.is_damaged = false;
+        });
         self.holds_copy = true;
         self.open(goal, Files::JustChecked)
             .await?
@@ -75,7 +76,8 @@ impl ReplicaDriver {
 
     async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, FileListing)> {
         // The peer may have to write a checkpoint first.
-        let (shard, bytes) = (self.replica.shard_ref, self.node.settings.checkpoint_after.bytes / 8);
+        let shard = self.replica.shard_ref;
+        let bytes = self.node.settings.checkpoint_after.bytes / 8;
         let ask = |peer| async move {
             self.node.ask(peer, Request::Export { shard, through }, bytes).await.unwrap_or(Supply::Unknown)
         };
@@ -90,8 +92,11 @@ impl ReplicaDriver {
 
     /// Reserves the disk for a whole copy. One that has to wait keeps no half-copied file in the others' way.
     async fn reserve_space(&self, goal: &Goal, listing: &FileListing) -> Result<Charge> {
-        let (env, space) = (&self.node.env, self.node.space.clone());
-        let (disk, folder, wanted) = (env.disk.clone(), self.replica.folder(), listing.clone());
+        let env = &self.node.env;
+        let space = self.node.space.clone();
+        let disk = env.disk.clone();
+        let folder = self.replica.folder();
+        let wanted = listing.clone();
         let reserve = move || {
             let bytes = CheckpointImport::bytes_to_fetch(disk.clone(), &folder, &wanted);
             space.reserve_disk(bytes).inspect_err(|_| CheckpointImport::abandon(disk, &folder))
@@ -100,7 +105,8 @@ impl ReplicaDriver {
         if reserved.is_err() && self.must_discard_old_files(goal, listing).await? {
             tracing::warn!(shard = %self.replica.shard_ref, "deleting out-of-date files, to make room for a copy");
             self.close().await;
-            let (disk, folder) = (env.disk.clone(), self.replica.folder());
+            let disk = env.disk.clone();
+            let folder = self.replica.folder();
             env.blocking(move || CheckpointImport::discard_old_files(disk, &folder)).await?;
         }
         reserved
@@ -114,16 +120,20 @@ impl ReplicaDriver {
         // Another job that ends, or parts that are collected, may yet free enough.
         let has_waited = self.failures >= FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
         let Some(index) = outdated.filter(|_| has_waited) else { return Ok(false) };
-        let (old_bytes, space) = (index.export().listing().bytes(), self.node.space.clone());
+        let old_bytes = index.export().listing().bytes();
+        let space = self.node.space.clone();
         let usable_bytes = self.node.env.blocking(move || space.usable_bytes()).await?;
         Ok(old_bytes > 0 && listing.bytes() <= usable_bytes + old_bytes)
     }
 
     async fn import(&self, from: NodeId, listing: FileListing, mut space: Charge) -> Result<()> {
-        let (env, folder) = (&self.node.env, self.replica.folder());
-        let (disk, total_bytes) = (env.disk.clone(), listing.bytes());
+        let env = &self.node.env;
+        let folder = self.replica.folder();
+        let disk = env.disk.clone();
+        let total_bytes = listing.bytes();
         let mut import = env.blocking(move || CheckpointImport::begin(disk, &folder, listing)).await?;
-        let (mut copied_bytes, mut ahead) = (0, VecDeque::new());
+        let mut copied_bytes = 0;
+        let mut ahead = VecDeque::new();
         while let Some((file, offset)) = import.wanted() {
             if self.replica.goal().is_none() {
                 return Err(Error::new(ErrorCode::NotFound, "the replica is no longer wanted"));
@@ -145,7 +155,8 @@ impl ReplicaDriver {
             let chunk_bytes = chunk.len() as u64;
             copied_bytes += chunk_bytes;
             // Writes don't heed reservations, so they may have taken the room meanwhile.
-            let (disk, needed_bytes) = (env.disk.clone(), self.node.settings.reserve_bytes + chunk_bytes);
+            let disk = env.disk.clone();
+            let needed_bytes = self.node.settings.reserve_bytes + chunk_bytes;
             let append = move || {
                 require_free_space(&*disk, needed_bytes).and_then(|()| import.append(&chunk)).map(|()| import)
             };

@@ -69,7 +69,8 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
 
 /// Deals a node's shards of one collection out to their other holders, so that its copies burden each alike.
 fn first_rotation(cluster_state: &ClusterState, shard_ref: ShardRef, me: NodeId) -> usize {
-    let (mut dealt, mut rotation) = (BTreeMap::<NodeId, usize>::new(), 0);
+    let mut dealt = BTreeMap::<NodeId, usize>::new();
+    let mut rotation = 0;
     let shards = (0..=shard_ref.shard.0)
         .filter_map(|shard| cluster_state.shard(ShardRef { shard: ShardId(shard), ..shard_ref }));
     for shard in shards.filter(|shard| shard.holder(me).is_some()) {
@@ -139,8 +140,10 @@ impl ReplicaDriver {
         if self.replica.index().is_some() || self.replica.state.borrow().is_damaged {
             return Ok(self.replica.index());
         }
-        let (disk, folder) = (self.node.env.disk.clone(), self.replica.folder());
-        let (schema, settings) = ((*goal.schema).clone(), self.node.settings.index);
+        let disk = self.node.env.disk.clone();
+        let folder = self.replica.folder();
+        let schema = (*goal.schema).clone();
+        let settings = self.node.settings.index;
         let bases = self.node.bases_of(self.replica.shard_ref.collection);
         let open = move || {
             let index = Index::open(disk, &folder, schema, settings)?.sharing(bases);
@@ -177,7 +180,8 @@ impl ReplicaDriver {
         }
         self.replica.state.send_modify(|state| {
             if !state.is_suspect {
-                (state.phase, state.since) = (ReplicaPhase::Serving, Some(goal.since));
+                state.phase = ReplicaPhase::Serving;
+                state.since = Some(goal.since);
             }
         });
         self.node.progressed.notify_one();
@@ -200,12 +204,14 @@ impl ReplicaDriver {
     }
 
     async fn retire(&self) -> Result<()> {
-        let (cluster_state, shard_ref) = (self.node.log.read_index().await?, self.replica.shard_ref);
+        let cluster_state = self.node.log.read_index().await?;
+        let shard_ref = self.replica.shard_ref;
         if cluster_state.shard(shard_ref).is_some_and(|shard| shard.holder(self.replica.me).is_some()) {
             return Err(Error::new(ErrorCode::Conflict, "the replica is wanted again"));
         }
         self.close().await;
-        let (disk, folder) = (self.node.env.disk.clone(), self.replica.folder());
+        let disk = self.node.env.disk.clone();
+        let folder = self.replica.folder();
         let removed = self.node.env.blocking(move || disk.remove(&folder)).await;
         removed.map_err(|error| Error::disk("deleting the replica", &error))
     }
@@ -214,7 +220,9 @@ impl ReplicaDriver {
     pub(super) async fn close(&self) {
         let mut index = None;
         self.replica.state.send_modify(|state| {
-            (index, state.is_suspect, state.since) = (state.index.take(), false, None);
+            index = state.index.take();
+            state.is_suspect = false;
+            state.since = None;
             state.phase = ReplicaPhase::Rejoining;
         });
         if let Some(index) = index {
@@ -230,7 +238,8 @@ impl ReplicaDriver {
     }
 
     async fn pause_after(&mut self, error: Error) {
-        let (shard, is_lost) = (self.replica.shard_ref, error.code == ErrorCode::CorruptData);
+        let shard = self.replica.shard_ref;
+        let is_lost = error.code == ErrorCode::CorruptData;
         match self.replica.phase() {
             ReplicaPhase::Lost(_) if is_lost => {}
             _ if is_lost => {

@@ -45,13 +45,18 @@ impl Replication {
         let (_memory, _alone) = match self.env.memory.reserve(index.unsaved_bytes(), Purpose::Maintenance) {
             Ok(memory) => (memory, None),
             Err(_) => {
-                let alone =
-                    self.work_limits.tight_checkpoints.acquire().await.expect("turns are never closed");
+                let alone = self
+                    .work_limits
+                    .tight_checkpoints
+                    .acquire()
+                    .await
+                    .expect("the semaphore is never closed");
                 (self.env.memory.charge(index.unsaved_bytes()), Some(alone))
             }
         };
-        let (disk, index, min_free_bytes) =
-            (self.env.disk.clone(), index.clone(), self.settings.checkpoint_min_free_bytes());
+        let disk = self.env.disk.clone();
+        let index = index.clone();
+        let min_free_bytes = self.settings.checkpoint_min_free_bytes();
         let bytes = index.unsaved_bytes();
         let save = move || {
             require_free_space(&*disk, min_free_bytes + index.unsaved_bytes())
@@ -81,7 +86,8 @@ impl Replication {
                 self.erase(replica, index).await;
                 continue;
             }
-            let (bytes, space) = (index.export().listing().bytes(), self.space.clone());
+            let bytes = index.export().listing().bytes();
+            let space = self.space.clone();
             let merge = move || index.merge_once_within(|needs| space.reserve(needs));
             if !self.run_limited(&self.work_limits.merges, bytes, merge).await? {
                 break;
@@ -138,7 +144,8 @@ impl Replica {
     /// Holds a load back while it outruns the disk. If it were let in, applying would have to stop
     /// later, when its writes are committed and every search waits for them. Returns the bytes still unsaved.
     pub(crate) async fn await_checkpoints(&self, settings: &Settings) -> u64 {
-        let (mut states, deadline) = (self.state.subscribe(), Instant::now() + settings.call_timeout);
+        let mut states = self.state.subscribe();
+        let deadline = Instant::now() + settings.call_timeout;
         let limit = settings.checkpoint_after.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD;
         let unsaved_bytes = || self.index().map_or(0, |index| index.unsaved_bytes());
         while unsaved_bytes() > limit && timeout_at(deadline, states.changed()).await.is_ok() {}
@@ -155,7 +162,8 @@ impl Replica {
 
 /// Whether much is unsaved, or a move or a purge waits for it, or the cluster state no longer names it for a replay.
 fn is_checkpoint_due(shard: &ShardState, durable: Snapshot, applied: Snapshot, limit: Backlog) -> bool {
-    let (since_checkpoint, ahead) = (shard.backlog_after(durable), shard.backlog_after(applied));
+    let since_checkpoint = shard.backlog_after(durable);
+    let ahead = shard.backlog_after(applied);
     let unsaved = Backlog {
         writes: since_checkpoint.writes.saturating_sub(ahead.writes),
         bytes: since_checkpoint.bytes.saturating_sub(ahead.bytes),

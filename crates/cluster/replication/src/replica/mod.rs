@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+
 use tideline_index::{ShardStore as Index, View};
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Schema, ShardId, Snapshot};
 use tideline_runtime::{Charge, Disk};
@@ -20,8 +20,8 @@ use tideline_state::{Backlog, CheckpointProgress, ClusterState, ShardRef, ShardS
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::Replication;
 use crate::messages::Supply;
+use crate::{ReplicaPhase, ReplicaStatus, Replication};
 
 const FOLDER: &str = "shards";
 /// The memory of a replica's tasks and state, before it holds anything.
@@ -29,32 +29,6 @@ pub const EMPTY_REPLICA_BYTES: u64 = 8 << 10;
 /// How long a search waits for a replica that has to get a part from its peers, and so can ask two of
 /// them. After that it is better off with one of the majority that stored the part.
 const PART_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReplicaPhase {
-    /// Of a collection that has just been created. Searches wait the moment that it takes.
-    Starting,
-    /// Checking its files, replaying the log, or comparing its content with the cluster state's chain.
-    Rejoining,
-    Copying {
-        from: NodeId,
-        copied_bytes: u64,
-        total_bytes: u64,
-    },
-    Serving,
-    /// What it needs is damaged or missing on every replica. It keeps asking.
-    Lost(Error),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaStatus {
-    pub shard: ShardRef,
-    pub phase: ReplicaPhase,
-    pub applied: Snapshot,
-    pub durable: Snapshot,
-    /// The writes that it knows of and has yet to apply.
-    pub lag: Backlog,
-}
 
 pub(crate) struct Replica {
     pub shard_ref: ShardRef,
@@ -93,12 +67,6 @@ struct State {
     sought: BTreeSet<Snapshot>,
 }
 
-impl ReplicaPhase {
-    pub fn takes_searches(&self) -> bool {
-        matches!(self, ReplicaPhase::Starting | ReplicaPhase::Serving)
-    }
-}
-
 impl Replica {
     pub fn start(
         node: Arc<Replication>,
@@ -120,7 +88,8 @@ impl Replica {
             disk_error: None,
             sought: BTreeSet::new(),
         };
-        let (goal, state) = (watch::Sender::new(None), watch::Sender::new(state));
+        let goal = watch::Sender::new(None);
+        let state = watch::Sender::new(state);
         let wanted = watch::Sender::default();
         let memory = Mutex::new(node.env.memory.charge(EMPTY_REPLICA_BYTES));
         let replica =
@@ -197,7 +166,8 @@ impl Replica {
         self.state.send_if_modified(|state| {
             let was_serving = state.phase == ReplicaPhase::Serving;
             if was_serving {
-                (state.phase, state.is_suspect) = (ReplicaPhase::Rejoining, true);
+                state.phase = ReplicaPhase::Rejoining;
+                state.is_suspect = true;
             }
             was_serving
         });

@@ -45,7 +45,8 @@ impl ReplicaDriver {
     /// Applies the goal's writes as far as their parts can be found.
     pub(super) async fn replay(&mut self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
         let writes: Vec<PendingWrite> = goal.shard.pending_after(index.applied()).copied().collect();
-        let (this, mut supplier) = (&*self, None);
+        let this = &*self;
+        let mut supplier = None;
         let find = |write| async move { (write, this.find(goal, write).await) };
         let mut found = stream::iter(writes).map(find).buffered(READ_AHEAD);
         let mut batch = ApplyBatch::default();
@@ -79,7 +80,8 @@ impl ReplicaDriver {
             }
         };
         // More would not fit the cache, and would take room on the disk that the copy may need.
-        let (room, mut bytes) = (self.node.settings.memory_bytes / COPIES_AT_ONCE as u64, 0);
+        let room = self.node.settings.memory_bytes / COPIES_AT_ONCE as u64;
+        let mut bytes = 0;
         let fits = |write: &PendingWrite| {
             bytes += write.bytes;
             bytes <= room
@@ -97,7 +99,8 @@ impl ReplicaDriver {
             node.checkpoint(index).await?;
             self.replica.grown.notify_one();
         }
-        let (index, schema) = (index.clone(), goal.schema.clone());
+        let index = index.clone();
+        let schema = goal.schema.clone();
         let reserved =
             node.run_limited(&node.work_limits.applying, 0, move || batch.apply_to(&index, &schema)).await?;
         self.replica.update_memory();
@@ -135,7 +138,8 @@ impl ReplicaDriver {
     }
 
     async fn seek(&self, goal: &Goal, write: PendingWrite) -> Supply<(NodeId, Part)> {
-        let (state, number) = (&self.replica.state, write.link.number);
+        let state = &self.replica.state;
+        let number = write.link.number;
         state.send_modify(|state| _ = state.sought.insert(number));
         let supply = first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await;
         if let Supply::Here(_) = supply {

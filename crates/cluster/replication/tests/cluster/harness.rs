@@ -65,7 +65,8 @@ impl Network for TestNetwork {
         let peer = self.network_state.processes.lock().get(&to.0).cloned();
         let peer = peer.filter(|_| !self.is_dead.load(Relaxed)).ok_or(NoReply::NotSent)?;
         *self.network_state.calls.lock().entry((self.me, service)).or_default() += 1;
-        let (from, network_state) = (self.me(), self.network_state.clone());
+        let from = self.me();
+        let network_state = self.network_state.clone();
         let delivery = tokio::spawn(async move {
             _ = network_state
                 .held
@@ -132,8 +133,8 @@ impl Cluster {
         });
         let settings = tideline_consensus::Settings { concurrent_moves: 0, ..Default::default() };
         let me = NodeSpec { id: NodeId(node), name: node.to_string(), ..NodeSpec::default() };
-        let (seeds, bootstrap_disk) =
-            ([(NodeId(VOTER), String::new())].into(), Arc::new(MemoryDisk::default()));
+        let seeds = [(NodeId(VOTER), String::new())].into();
+        let bootstrap_disk = Arc::new(MemoryDisk::default());
         let log = Log::start(
             env.clone(),
             network.clone(),
@@ -203,7 +204,8 @@ impl Cluster {
     }
 
     pub async fn create(&self, name: &str, shards: u32, replicas: u32) {
-        let (shards, replicas) = (Some(shards), Some(replicas));
+        let shards = Some(shards);
+        let replicas = Some(replicas);
         let spec = CollectionSpec { name: name.into(), shards, replicas, ..CollectionSpec::default() };
         self.commit(Command::CreateCollection {
             spec,

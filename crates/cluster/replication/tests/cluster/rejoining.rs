@@ -101,7 +101,8 @@ async fn a_copy_goes_on_where_a_restart_stopped_it() {
     cluster.kill(1);
     cluster.start(1, MemoryDisk::default());
     until("most is copied", || cluster.copied_bytes() > whole + whole * 2 / 3).await;
-    let (before, disk) = (cluster.copied_bytes(), cluster.node(1).disk.copy());
+    let before = cluster.copied_bytes();
+    let disk = cluster.node(1).disk.copy();
     cluster.replace_disk(1, disk).await;
     assert!(cluster.copied_bytes() - before < whole * 2 / 3);
     cluster.check().await;
@@ -158,7 +159,8 @@ async fn a_peers_damaged_file_is_not_copied() {
 async fn sound_files_with_the_wrong_content_are_replaced() {
     let cluster = with_checkpoints(Settings::small(), 3).await;
     let disk = cluster.kill(1);
-    let (wrong, right) = (folder(&cluster, 1), folder(&cluster, 0));
+    let wrong = folder(&cluster, 1);
+    let right = folder(&cluster, 0);
     disk.remove(&right).unwrap();
     for name in disk.list(&wrong).unwrap() {
         let content = disk.read(&format!("{wrong}/{name}")).unwrap().unwrap();
@@ -172,7 +174,8 @@ async fn sound_files_with_the_wrong_content_are_replaced() {
 async fn the_only_copy_is_kept_when_it_is_damaged() {
     let cluster = with_checkpoints(Settings::small(), 1).await;
     let disk = cluster.node(1).disk.clone();
-    let (path, files) = (damage(&cluster, &disk), disk.files());
+    let path = damage(&cluster, &disk);
+    let files = disk.files();
     cluster.node(1).replication.report_damage(cluster.shard(0));
     cluster.await_phase(1, |phase| matches!(phase, ReplicaPhase::Lost(_))).await;
     assert_eq!((refusal(&cluster, 1).await, disk.files()), (ErrorCode::CorruptData, files));

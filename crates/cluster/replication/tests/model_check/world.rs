@@ -250,8 +250,9 @@ impl World {
             Some(Rule::KeysAreRemembered) => self.keys = IdempotencyTable::default(),
             _ => {}
         }
-        let (digest, key, before) =
-            (name(write), IdempotencyHash::drawn(write.into()), self.cluster_state.clone());
+        let digest = name(write);
+        let key = IdempotencyHash::drawn(write.into());
+        let before = self.cluster_state.clone();
         let parts = vec![PartCopies {
             shard: SHARD.shard,
             name: digest,
@@ -295,7 +296,8 @@ impl World {
     fn replay(&mut self, scenario: &Scenario, id: NodeId) -> Option<()> {
         self.active(id)?;
         let next = *self.shard().pending_after(self.nodes[&id].applied).next()?;
-        let (number, write) = (next.link.number, next.part.0[0]);
+        let number = next.link.number;
+        let write = next.part.0[0];
         let is_found =
             self.shard().holders().any(|holder| self.nodes[&holder.node].parts.contains_key(&write));
         if !is_found || self.nodes[&id].applied < self.shard().trimmed.number {
@@ -316,7 +318,8 @@ impl World {
         self.active(to)?;
         let durable = Some(self.nodes[&from].durable).filter(|&durable| durable > self.nodes[&to].applied)?;
         let node = self.node(to);
-        (node.applied, node.durable) = (durable, durable);
+        node.applied = durable;
+        node.durable = durable;
         Some(())
     }
 
@@ -325,7 +328,8 @@ impl World {
         let shard = cluster_state.shard(SHARD).filter(|shard| shard.holder(id).is_some())?;
         let node = self.node(id);
         (node.applied >= shard.last_write() || scenario.lacks(Rule::ReplayBeforeServing)).then_some(())?;
-        (node.serves, node.has_failed) = (true, false);
+        node.serves = true;
+        node.has_failed = false;
         Some(())
     }
 
@@ -369,7 +373,9 @@ impl World {
     fn crash(&mut self, id: NodeId) {
         self.failures += 1;
         let node = self.node(id);
-        (node.incarnation, node.applied, node.serves) = (None, node.durable, false);
+        node.incarnation = None;
+        node.applied = node.durable;
+        node.serves = false;
         node.parts.values_mut().for_each(|lease| *lease = Lease::Until(Snapshot(0)));
     }
 
@@ -384,7 +390,8 @@ impl World {
     }
 
     fn plan_move(&mut self, scenario: &Scenario, starts: bool) -> Option<()> {
-        let (shard, placed_at) = (SHARD, self.shard().placed_at);
+        let shard = SHARD;
+        let placed_at = self.shard().placed_at;
         (self.moves < scenario.moves && starts == self.shard().moving.is_none()).then_some(())?;
         self.shard().holder(LEAVER)?;
         self.moves += u8::from(starts);
@@ -400,7 +407,9 @@ impl World {
         let is_hasty = is_leaving && scenario.lacks(Rule::DeleteOnlyWhenTold);
         (self.shard().holder(id).is_none() || is_hasty).then_some(())?;
         let node = self.node(id);
-        (node.applied, node.durable, node.serves) = (Snapshot(0), Snapshot(0), false);
+        node.applied = Snapshot(0);
+        node.durable = Snapshot(0);
+        node.serves = false;
         Some(())
     }
 

@@ -61,7 +61,8 @@ fn a_write_is_checked_against_the_queue_if_nothing_newer_has_left_it() {
 #[test]
 fn a_node_that_is_added_again_changes_only_what_is_said_of_it() {
     let mut story = Story::new();
-    let (known, position) = (story.state.node(NodeId(1)).unwrap().clone(), story.state.position());
+    let known = story.state.node(NodeId(1)).unwrap().clone();
+    let position = story.state.position();
     assert_eq!(story.log(&Command::AddNodes(vec![known.spec.clone()])), Ok(position));
     let moved = NodeSpec { address: "elsewhere".into(), ..known.spec };
     story.log(&Command::AddNodes(vec![moved.clone()])).unwrap();
@@ -103,7 +104,8 @@ fn stragglers_are_waited_for_up_to_a_number_of_bytes() {
 #[test]
 fn a_replica_moves_from_a_node_that_has_it_to_one_that_has_not() {
     let mut story = Story::new();
-    let (shard, placed_at) = (story.key(), story.shard().placed_at);
+    let shard = story.key();
+    let placed_at = story.shard().placed_at;
     for [from, to] in [[1, 2], [4, 4]].map(|nodes| nodes.map(NodeId)) {
         let error = Error::from(story.log(&Command::MoveReplica { shard, placed_at, from, to }).unwrap_err());
         assert_eq!(error.code, ErrorCode::InvalidRequest);

@@ -26,7 +26,8 @@ impl Story {
     fn with_nodes(places: impl IntoIterator<Item = (u32, u32)>) -> Self {
         let mut story = Story::default();
         for (id, (machine, zone)) in (1..).zip(places) {
-            let (machine, zone) = (machine.to_string(), zone.to_string());
+            let machine = machine.to_string();
+            let zone = zone.to_string();
             let spec = NodeSpec { id: NodeId(id), machine, zone, ..NodeSpec::default() };
             story.log(&Command::AddNodes(vec![spec])).unwrap();
             story.restart(id);
@@ -77,7 +78,8 @@ impl Story {
 
     fn commit_on(&self, nodes: &[u32]) -> Commit {
         let holders = nodes.iter().map(|&id| (NodeId(id), self.state.incarnation(NodeId(id)).unwrap()));
-        let (digest, holders) = (Digest::of(&self.length.to_le_bytes()), holders.collect());
+        let digest = Digest::of(&self.length.to_le_bytes());
+        let holders = holders.collect();
         let parts = vec![PartCopies {
             shard: ShardId(0),
             name: digest,
@@ -86,8 +88,8 @@ impl Story {
             ids: Default::default(),
             holders,
         }];
-        let (key, expires) =
-            (IdempotencyHash::drawn(self.length.into()), Snapshot(self.state.position().0 + 3));
+        let key = IdempotencyHash::drawn(self.length.into());
+        let expires = Snapshot(self.state.position().0 + 3);
         Commit { collection: self.key().collection, key, digest, expires, parts, ..Commit::default() }
     }
 
@@ -100,7 +102,8 @@ impl Story {
     }
 
     fn report_of(&self, node: u32, durable: Snapshot, keep: Backlog) -> Command {
-        let (node, shard) = (NodeId(node), self.key());
+        let node = NodeId(node);
+        let shard = self.key();
         let progress =
             vec![CheckpointProgress { shard, since: self.shard().holder(node).unwrap().since, durable }];
         Command::Report { node, incarnation: self.state.incarnation(node).unwrap(), progress, keep }
@@ -223,7 +226,8 @@ fn an_empty_write_gets_a_number() {
 fn writes_are_trimmed_by_all_or_by_a_majority_once_there_are_many() {
     let mut story = Story::new();
     let numbers: Vec<Snapshot> = (0..5).map(|_| story.write_on(&[1, 2]).unwrap()).collect();
-    let (head, keep_two) = (story.shard().head(), Backlog { writes: 2, ..KEEP_ALL });
+    let head = story.shard().head();
+    let keep_two = Backlog { writes: 2, ..KEEP_ALL };
     story.log(&story.report_of(1, numbers[4], keep_two)).unwrap();
     assert_eq!(story.shard().pending.len(), 5);
     story.log(&story.report_of(2, numbers[4], keep_two)).unwrap();
@@ -290,8 +294,10 @@ fn creating_again_is_fine_only_with_the_same_settings() {
 #[test]
 fn a_collection_made_again_is_another() {
     let mut story = Story::new();
-    let (number, late_creation) = (story.write_on(&[1, 2]).unwrap(), story.creation(None, None));
-    let (late_commit, drop) = (story.commit_on(&[1, 2]), Command::DropCollection(story.cases().id));
+    let number = story.write_on(&[1, 2]).unwrap();
+    let late_creation = story.creation(None, None);
+    let late_commit = story.commit_on(&[1, 2]);
+    let drop = Command::DropCollection(story.cases().id);
     story.log(&drop).unwrap();
     assert_eq!(story.log(&late_creation), Err(Refusal::Outdated));
     let created = story.create(Some(1), None).unwrap();

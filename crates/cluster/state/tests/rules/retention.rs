@@ -10,7 +10,8 @@ fn signing_key(seed: u8) -> PublicKey {
 }
 
 fn api_key(name: &str, secret: &str) -> Command {
-    let (name, hash) = (name.into(), Digest::of(secret.as_bytes()));
+    let name = name.into();
+    let hash = Digest::of(secret.as_bytes());
     Command::CreateKey(ApiKey { name, hash, grant: Grant::EVERYTHING }.into())
 }
 
@@ -21,7 +22,8 @@ fn beginning(story: &Story, origin: Origin) -> Command {
 
 /// Of an archive whose writes are numbered 101 to 103, each with its number's digest for a chain.
 fn origin() -> Origin {
-    let (signers, holds) = ([signing_key(9)].into(), BTreeSet::new());
+    let signers = [signing_key(9)].into();
+    let holds = BTreeSet::new();
     let ChainLink { number, chain } = link(103);
     Origin { created: Snapshot(100), last_write: number, through: number, chain, signers, holds }
 }
@@ -73,8 +75,10 @@ fn expiring_refuses_older_commits_for_good_and_leaves_room_for_new_ones() {
 #[test]
 fn a_late_release_does_not_lift_a_newer_hold() {
     let mut story = Story::new();
-    let (collection, label) = (story.key().collection, "27-cv-1".to_owned());
-    let (place, purge) = (Command::PlaceHold { collection, label: label.clone() }, story.commit_on(&[1, 2]));
+    let collection = story.key().collection;
+    let label = "27-cv-1".to_owned();
+    let place = Command::PlaceHold { collection, label: label.clone() };
+    let purge = story.commit_on(&[1, 2]);
     let release = Command::ReleaseHold { collection, label, placed_at: story.log(&place).unwrap() };
     assert_eq!(code(story.commit(&Commit { purges: true, ..purge })), ErrorCode::Conflict);
     story.log(&release).unwrap();
@@ -87,7 +91,8 @@ fn a_late_release_does_not_lift_a_newer_hold() {
 fn a_restore_over_a_dropped_collection_knows_only_the_archives_snapshots() {
     let mut story = Story::new();
     let origin = story.state.origin_for(story.cases());
-    let (archived, lost) = (origin.through, story.write_on(&[1, 2]).unwrap());
+    let archived = origin.through;
+    let lost = story.write_on(&[1, 2]).unwrap();
     let seen = story.log(&Command::DropCollection(story.key().collection)).unwrap();
     let spec = CollectionSpec { name: "cases".into(), ..CollectionSpec::default() };
     story.log(&Command::BeginRestore { spec, seen, origin }).unwrap();
@@ -139,7 +144,8 @@ fn a_rotation_retires_the_keys_before_it_and_a_late_one_no_others() {
 
 #[test]
 fn a_late_duplicate_does_not_revive_a_revoked_key() {
-    let (mut story, creation) = (Story::new(), api_key("k", "secret"));
+    let mut story = Story::new();
+    let creation = api_key("k", "secret");
     let state = |state: &ClusterState| {
         let is_valid = state.api_key(Digest::of(b"secret")).is_some();
         (is_valid, state.api_keys().count(), state.has_had_api_keys())

@@ -70,7 +70,8 @@ fn one_needed_part_does_not_pin_a_file_nor_is_it_lost_on_the_way_out() {
 
 /// Collection 20 has been dropped, and 99 is yet to come.
 fn after_a_drop() -> ClusterState {
-    let (mut cluster_state, spec) = (ClusterState::default(), CollectionSpec::default());
+    let mut cluster_state = ClusterState::default();
+    let spec = CollectionSpec::default();
     let commands = [
         Command::AddNodes(vec![NodeSpec::default()]),
         Command::CreateCollection { spec, seen: Snapshot(0) },
@@ -84,7 +85,8 @@ fn after_a_drop() -> ClusterState {
 
 #[test]
 fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
-    let (disk, cluster_state) = (MemoryDisk::default(), after_a_drop());
+    let disk = MemoryDisk::default();
+    let cluster_state = after_a_drop();
     let files = open(&disk);
     files.append(&[part(0, 99)], Instant::now()).unwrap();
     for fill in [1, 2] {
@@ -96,7 +98,8 @@ fn a_discarded_part_leaves_a_file_that_is_still_needed_even_if_it_came_late() {
 
 #[test]
 fn a_sweep_that_cannot_read_a_needed_part_keeps_its_file() {
-    let (disk, cluster_state) = (MemoryDisk::default(), after_a_drop());
+    let disk = MemoryDisk::default();
+    let cluster_state = after_a_drop();
     let files = open(&disk);
     files.append(&[part(0, 99), part(1, 20)], Instant::now()).unwrap();
     disk.set_fault(DiskFault::NoDescriptors);

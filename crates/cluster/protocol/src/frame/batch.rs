@@ -34,7 +34,8 @@ impl ReplyBatch {
         if replies.len() < LEAST_BATCHED {
             return replies.into_iter().map(|reply| Frame::Reply(attempt, reply)).collect();
         }
-        let (mut frames, mut size) = (Vec::new(), 0);
+        let mut frames = Vec::new();
+        let mut size = 0;
         for reply in replies {
             let own_size = if let Reply::Ended(_, hits, _) = &reply { hits.len().max(1) } else { 1 };
             let has_room = size + own_size <= page;
@@ -142,25 +143,26 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn unpacking_gives_what_was_packed(choices in vec((0..30u8, 0..5u8), 0..40), page in 4..20usize) {
-            let (attempt, replies) = (AttemptId::default(), Vec::from_iter((0..).zip(choices).map(reply)));
-            let mut unpacked = Vec::new();
-            for frame in ReplyBatch::pack(attempt, replies.clone(), page) {
-                match frame {
-                    Frame::Reply(_, reply) => unpacked.push(reply),
-                    Frame::Batch(attempt, batch) => {
-                        if let ReplyBatch::Endings { shards, .. } = &batch {
-                            prop_assert!(shards.iter().map(|it| it.1.len().max(1)).sum::<usize>() <= page);
+            #[test]
+            fn unpacking_gives_what_was_packed(choices in vec((0..30u8, 0..5u8), 0..40), page in 4..20usize) {
+                let attempt = AttemptId::default();
+    let replies = Vec::from_iter((0..).zip(choices).map(reply));
+                let mut unpacked = Vec::new();
+                for frame in ReplyBatch::pack(attempt, replies.clone(), page) {
+                    match frame {
+                        Frame::Reply(_, reply) => unpacked.push(reply),
+                        Frame::Batch(attempt, batch) => {
+                            if let ReplyBatch::Endings { shards, .. } = &batch {
+                                prop_assert!(shards.iter().map(|it| it.1.len().max(1)).sum::<usize>() <= page);
+                            }
+                            batch.unpack(attempt, |reply| unpacked.push(reply));
                         }
-                        batch.unpack(attempt, |reply| unpacked.push(reply));
+                        other => unreachable!("{other:?}"),
                     }
-                    other => unreachable!("{other:?}"),
                 }
+                prop_assert_eq!(unpacked, replies);
             }
-            prop_assert_eq!(unpacked, replies);
         }
-    }
 
     #[test]
     fn endings_that_are_alike_take_one_frame() {

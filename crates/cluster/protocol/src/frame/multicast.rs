@@ -51,15 +51,14 @@ mod tests {
     #[test]
     fn each_node_gets_its_own_order_back() {
         let ask = |shard| {
-            let (lineage, collection, snapshot, task) = Default::default();
             let pruning = Pruning::Advised { cutoff: None, shards: 2 };
             let shard_requests = vec![ShardRequest { shard: ShardId(shard), ..ShardRequest::default() }];
             Order::Ask(NodeRequest {
-                lineage,
-                collection,
-                snapshot,
+                lineage: Default::default(),
+                collection: Default::default(),
+                snapshot: Default::default(),
                 scope: None,
-                task,
+                task: Default::default(),
                 pruning,
                 is_watched: false,
                 shard_requests,

@@ -4,11 +4,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, NodeId, RankKey, Scope, Score, ShardId,
-    ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
+    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, RankKey, Scope, Score, ShardId, ShardQuery,
+    ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
-
-use crate::{Multicast, ReplyBatch};
 
 /// Never used twice, not even by a coordinator that restarts with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,24 +29,6 @@ impl Serialize for AttemptId {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
         ((self.round.boot_id, self.round.number), self.number).serialize(output)
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Frame {
-    Order(AttemptId, Order),
-    Reply(AttemptId, Reply),
-    /// The rest of the bytes are an order or a reply that travels through a relay. The relay reads no
-    /// further, and sends the same bytes on.
-    Relayed {
-        from: NodeId,
-        to: NodeId,
-    },
-    /// To a relay, which passes each of the orders on.
-    Spread(Multicast),
-    /// From a relay: its link to this node broke.
-    Unreachable(NodeId),
-    /// Several replies.
-    Batch(AttemptId, ReplyBatch),
 }
 
 /// From the coordinator. Each one also renews the attempt's lease.

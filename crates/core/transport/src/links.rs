@@ -1,0 +1,96 @@
+//! The connections and streams that a node has with each peer, which its calling and listening halves share.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use futures::Stream;
+use parking_lot::Mutex;
+use tideline_model::NodeId;
+use tokio::time::{Instant, sleep};
+use tonic::transport::Channel;
+
+use crate::Service;
+use crate::handshake::Handshake;
+use crate::proto::Batch;
+use crate::proto::peer_client::PeerClient;
+use crate::stream::StreamEnd;
+
+/// A connection is idle once it has been unused for this long. They are looked over as often.
+pub(crate) const IDLE_AFTER: Duration = Duration::from_secs(20);
+/// Idle connections for urgent messages stay open, unless there are more than this in all. A node's
+/// usual links are fewer, also among thousands, so the rest were made to get round failures.
+pub(crate) const KEPT_CONNECTIONS: usize = 128;
+const URGENT_CONNECTION: usize = 0;
+
+/// What the two halves share.
+pub(crate) struct Links {
+    pub peers: Mutex<HashMap<NodeId, Peer>>,
+    pub queued_bytes: Arc<AtomicUsize>,
+    pub handshake: Handshake,
+}
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    pub address: String,
+    /// By [`connection_index`].
+    pub connections: [Option<Connection>; 3],
+    /// Our ends of the latest streams that we opened, and that it did.
+    pub ours: Option<Arc<StreamEnd>>,
+    pub theirs: Option<Arc<StreamEnd>>,
+    pub has_refused_us: bool,
+}
+
+pub(crate) struct Connection {
+    pub client: PeerClient<Channel>,
+    pub used_at: Instant,
+}
+
+impl Peer {
+    /// If both have opened a stream, both use that of the lower id, and the other falls idle.
+    pub fn stream(&self, has_lower_id: bool) -> Option<&Arc<StreamEnd>> {
+        let ours = || self.ours.as_ref().filter(|end| end.is_open());
+        let theirs = || self.theirs.as_ref().filter(|end| end.is_trusted());
+        if has_lower_id { theirs().or_else(ours) } else { ours().or_else(theirs) }
+    }
+}
+
+impl Links {
+    /// Our end of a stream that `from` has opened, and what we send on it.
+    pub fn accept(&self, from: NodeId) -> (Arc<StreamEnd>, impl Stream<Item = Batch> + use<>) {
+        let end = StreamEnd::new(self.queued_bytes.clone());
+        self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
+        (end.clone(), end.batches())
+    }
+
+    /// A call that is under way keeps its connection open until it ends.
+    pub fn close_idle(&self, now: Instant) {
+        let mut peers = self.peers.lock();
+        let urgent = peers.values().filter(|peer| peer.connections[URGENT_CONNECTION].is_some()).count();
+        for peer in peers.values_mut() {
+            let is_kept = urgent <= KEPT_CONNECTIONS || peer.ours.as_ref().is_some_and(|end| end.is_open());
+            for (connection_index, slot) in peer.connections.iter_mut().enumerate() {
+                slot.take_if(|it| {
+                    now >= it.used_at + IDLE_AFTER && !(connection_index == URGENT_CONNECTION && is_kept)
+                });
+            }
+        }
+    }
+
+    pub async fn keep_closing_idle(self: Arc<Self>) {
+        loop {
+            sleep(IDLE_AFTER).await;
+            self.close_idle(Instant::now());
+        }
+    }
+}
+
+/// Which connection a service uses. Small urgent messages never wait behind a bulk load or a copy.
+pub(crate) fn connection_index(service: Service) -> usize {
+    match service {
+        Service::Log | Service::Search => URGENT_CONNECTION,
+        Service::Replication => 1,
+        Service::Copy => 2,
+    }
+}
