@@ -11,7 +11,8 @@ fn main() -> Result<()> {
     let [what, documents, lines] = &arguments[..] else { panic!("expected three arguments") };
     let number = |text: &str| text.parse::<u64>().expect("a number");
     let corpus = Corpus::new(Settings { documents: number(documents), dimensions: 0, ..Settings::default() });
-    let (mut out, mix) = (BufWriter::new(stdout().lock()), Mix::default());
+    let mut out = BufWriter::new(stdout().lock());
+    let mix = Mix::default();
     for line in 0..number(lines) {
         if what == "documents" {
             writeln!(out, "{}", corpus.document(line).text)?;

@@ -265,7 +265,8 @@ impl Corpus {
 
     /// Beside noise of size 1, plain vectors have a cosine of 0.2 across topics and 0.5 within one.
     fn centre(&self, topic: u64) -> Vec<f32> {
-        let (mut common, mut own) = (self.rng(Purpose::Mean, 0), self.rng(Purpose::Centre, topic));
+        let mut common = self.rng(Purpose::Mean, 0);
+        let mut own = self.rng(Purpose::Centre, topic);
         let component = |dimension| {
             let (mean, spread) = match self.settings.shape {
                 Shape::Hard if dimension % 128 == 5 => (30.0, 4.0),

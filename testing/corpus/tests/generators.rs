@@ -27,7 +27,8 @@ fn the_corpus_is_frozen() {
 #[test]
 fn documents_repeat_and_matters_are_uneven() {
     let history = loaded(&corpus(Shape::Plain));
-    let (mut texts, mut matters) = (BTreeMap::new(), BTreeMap::new());
+    let mut texts = BTreeMap::new();
+    let mut matters = BTreeMap::new();
     for version in history.live(Snapshot(1)) {
         *texts.entry(&version.document.text).or_insert(0) += 1;
         *matters.entry(&version.document.attributes["matter"]).or_insert(0) += 1;
@@ -62,9 +63,11 @@ fn the_default_mix_has_its_stated_shares() {
 
 #[test]
 fn the_adversary_often_ties_across_the_last_place() {
-    let (mut answered, mut tied) = (0, 0);
+    let mut answered = 0;
+    let mut tied = 0;
     for seed in 0..200 {
-        let (mut adversary, mut history) = (Adversary::new(seed), History::default());
+        let mut adversary = Adversary::new(seed);
+        let mut history = History::default();
         (1..=20).for_each(|number| history.apply(Snapshot(number), &adversary.write()));
         for _ in 0..20 {
             let search = adversary.search();
@@ -87,7 +90,8 @@ fn written_expressions_parse_back() {
 
 #[test]
 fn the_sample_case_is_searchable_by_meaning() {
-    let (schema, mut history) = (litigation::schema(), History::default());
+    let schema = litigation::schema();
+    let mut history = History::default();
     let changes = (0..3_000).map(|number| Change::Upsert(litigation::document(number))).collect();
     history.apply(Snapshot(1), &schema.validate_write(Write { changes }).unwrap());
     let search = Search::top(5, Ranking::Vector(litigation::embed("dumping toxic waste")));

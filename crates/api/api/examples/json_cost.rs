@@ -35,7 +35,8 @@ fn main() {
 
 fn document(number: usize, form: fn(Vec<f32>) -> Vector) -> DocumentBody {
     let vector = Some((0..DIMENSIONS).map(|i| ((number + i) as f32).sin() / 20.0).collect());
-    let (id, text) = (format!("DOC-{number:09}").into(), "price ".repeat(200));
+    let id = format!("DOC-{number:09}").into();
+    let text = "price ".repeat(200);
     DocumentBody::new(Document { id, text, vector, ..Document::default() }, form)
 }
 

@@ -124,8 +124,8 @@ impl From<SearchResponse> for Answer {
         let sorts = hits.iter_mut().filter_map(|hit| hit.sort.take()).map(|sort| sort.map(Value::from));
         let details = Details { sorts: sorts.collect(), facets: converted_buckets(facets) };
         let hits = hits.into_iter().map(Hit::from).collect();
-        let (chain, statistics) =
-            (receipt.chain.parse().unwrap_or_default(), receipt.statistics.map(Into::into));
+        let chain = receipt.chain.parse().unwrap_or_default();
+        let statistics = receipt.statistics.map(Into::into);
         Self { snapshot, chain, hits, count, details, statistics, profile: profile.unwrap_or_default() }
     }
 }
@@ -218,7 +218,9 @@ mod tests {
         for include in [Include::default(), Include { text: true, ..Include::default() }] {
             for hits in [&hits[..], &[]] {
                 let bodies = hits.iter().map(|hit| HitBody::new(hit.clone(), include)).collect();
-                let (snapshot, count, receipt) = (Snapshot(7), Some(9), Receipt::default());
+                let snapshot = Snapshot(7);
+                let count = Some(9);
+                let receipt = Receipt::default();
                 let expected = SearchResponse {
                     snapshot,
                     hits: bodies,

@@ -73,10 +73,8 @@ pub struct KeyBody {
 
 impl KeyBody {
     pub fn new(name: Option<&str>, grant: &Grant) -> Self {
-        let (name, filter) = (
-            name.map(str::to_owned),
-            grant.access_filter.as_ref().map(|access_filter| access_filter.filter().into()),
-        );
+        let name = name.map(str::to_owned);
+        let filter = grant.access_filter.as_ref().map(|access_filter| access_filter.filter().into());
         let scopes =
             grant.scopes.as_ref().map(|scopes| scopes.iter().cloned().map(Attribute::from).collect());
         Self {

@@ -45,7 +45,8 @@ macro_rules! with_edit {
         impl $name {
             fn take_edit(&mut self) -> Result<Edit> {
                 use std::mem::take;
-                let (set, unset) = (take(&mut self.set), take(&mut self.unset));
+                let set = take(&mut self.set);
+let unset = take(&mut self.unset);
                 EditBody { set, unset, remove: take(&mut self.remove), add: take(&mut self.add) }.into_edit()
             }
         }

@@ -189,7 +189,8 @@ impl ReportRequest {
             }
             // Parsing, and the error that names every bad term, take far more memory than the terms do.
             Self::Terms(asked) if asked.is_too_long() => {
-                let (terms, mib) = (Filter::MAX_CLAUSES, TermReport::MAX_BYTES >> 20);
+                let terms = Filter::MAX_CLAUSES;
+                let mib = TermReport::MAX_BYTES >> 20;
                 return Err(Error::invalid(format!(
                     "terms: there may be up to {terms}, of {mib} MiB in all"
                 )));

@@ -77,7 +77,8 @@ fn a_write_needs_only_ids() {
 
 #[test]
 fn no_spelling_is_sought_for_a_long_name() {
-    let (short, long) = ("a".repeat(100), "a".repeat(60_000));
+    let short = "a".repeat(100);
+    let long = "a".repeat(60_000);
     assert_eq!(nearest(&short, [&*short]), Some(&*short));
     assert_eq!(nearest(&long, [&*long]), None);
 }

@@ -64,7 +64,8 @@ impl Backup<'_> {
         self.purged.clear();
         let head = head_of(&old)?;
         let new = self.copy(head, seal.last_write, &seal.chain).await?;
-        let (purged, files) = (self.purged.clone(), self.archive.files(self.collection).await?);
+        let purged = self.purged.clone();
+        let files = self.archive.files(self.collection).await?;
         let mut runs = Vec::new();
         for run in old {
             let head = head_of(&runs)?;
@@ -83,7 +84,9 @@ impl Backup<'_> {
 
     /// Stores the writes after `head` and up to `through`, which must lead to `chain`.
     async fn copy(&mut self, head: ChainHead, through: Snapshot, chain: &str) -> Result<Vec<Run>> {
-        let (mut writer, mut after, mut runs) = (RunWriter::after(head), head.number, Vec::new());
+        let mut writer = RunWriter::after(head);
+        let mut after = head.number;
+        let mut runs = Vec::new();
         while after < through {
             let page = with_retries(|| self.client.history(self.collection, after, through)).await?;
             ensure!(page.through > after, "the node gave an empty page of history");
@@ -118,7 +121,8 @@ impl Backup<'_> {
     }
 
     fn other_history(&self) -> String {
-        let (location, collection) = (&self.archive.location, self.collection);
+        let location = &self.archive.location;
+        let collection = self.collection;
         format!("{location} holds another history of {collection} than the cluster, and was left as it was")
     }
 }

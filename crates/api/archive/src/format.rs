@@ -144,7 +144,8 @@ impl RunWriter {
             return Ok(None);
         };
         let file = zstd::bulk::compress(&lines, ZSTD_LEVEL)?;
-        let (bytes, digest) = (file.len() as u64, Digest::of(&file).to_string());
+        let bytes = file.len() as u64;
+        let digest = Digest::of(&file).to_string();
         Ok(Some((
             Run { last_write: head.number, chain: head.chain.to_string(), changes, bytes, digest },
             file,

@@ -21,8 +21,8 @@ pub async fn restore(
     let manifest = archive.require_manifest(collection).await?;
     let begin = BeginRestore { seal: manifest.seal.clone(), shards, replicas };
     let begun = with_retries(|| client.begin_restore(&begin)).await?;
-    let (mut runs, mut unexplained) =
-        (pin!(archive.runs(&manifest, 0..manifest.runs.len())), BTreeSet::new());
+    let mut runs = pin!(archive.runs(&manifest, 0..manifest.runs.len()));
+    let mut unexplained = BTreeSet::new();
     while let Some(writes) = runs.try_next().await? {
         writes.iter().for_each(|(_, write)| note_erasures(write, &mut unexplained));
         let Some(&(head, _)) = writes.last().filter(|(head, _)| head.number > begun.snapshot) else {

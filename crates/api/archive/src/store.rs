@@ -91,9 +91,11 @@ impl Archive {
         places: impl Iterator<Item = usize>,
     ) -> impl Stream<Item = Result<Vec<(ChainHead, Write)>>> {
         let read = move |place: usize| async move {
-            let (collection, run) = (&manifest.seal.collection, manifest.runs[place].clone());
-            let (name, head, schema) =
-                (run.file_name(), head_of(&manifest.runs[..place])?, manifest.schema());
+            let collection = &manifest.seal.collection;
+            let run = manifest.runs[place].clone();
+            let name = run.file_name();
+            let head = head_of(&manifest.runs[..place])?;
+            let schema = manifest.schema();
             let file = self
                 .get(collection, &name)
                 .await?

@@ -86,8 +86,8 @@ impl Verdict {
     }
 
     fn findings(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let (DocumentCounts { present, purged, purged_elsewhere }, scoring) =
-            (self.counts, self.receipt.scoring);
+        let DocumentCounts { present, purged, purged_elsewhere } = self.counts;
+        let scoring = self.receipt.scoring;
         let same = match self.outcome {
             VerifiedAnswer::Hits(_) => "documents, in the same order, with the same scores",
             VerifiedAnswer::Findings(_) => "figures",

@@ -69,7 +69,9 @@ pub async fn verify(
         ensure!(counts.purged == 0, purged(receipt, counts));
         anyhow::bail!("the archive gives another answer than the one that the receipt was issued for");
     };
-    let (receipt, seal, location) = (receipt.clone(), manifest.seal.clone(), archive.location.clone());
+    let receipt = receipt.clone();
+    let seal = manifest.seal.clone();
+    let location = archive.location.clone();
     Ok(Verdict { receipt, seal, location, counts, outcome, keys_are_trusted: trusted.is_some() })
 }
 
@@ -150,7 +152,8 @@ impl SnapshotReader<'_> {
     /// Checks the whole archive, and shows `visit` the snapshot's changes, newest first.
     async fn read_changes(&self, mut visit: impl FnMut(Change)) -> Result<()> {
         let mut runs = pin!(self.archive.runs(self.manifest, (0..self.manifest.runs.len()).rev()));
-        let (mut purges, mut chain) = (HashSet::<DocId>::new(), None);
+        let mut purges = HashSet::<DocId>::new();
+        let mut chain = None;
         while let Some(writes) = runs.try_next().await? {
             for (head, write) in writes.into_iter().rev() {
                 write.changes.iter().try_for_each(|change| explain(change, &mut purges))?;
@@ -160,7 +163,8 @@ impl SnapshotReader<'_> {
                 }
             }
         }
-        let (snapshot, through) = (self.receipt.snapshot, self.manifest.seal.through);
+        let snapshot = self.receipt.snapshot;
+        let through = self.manifest.seal.through;
         let is_same = chain.unwrap_or_default().to_string() == self.receipt.chain;
         ensure!(
             is_same || snapshot <= through,
@@ -187,7 +191,8 @@ fn explain(change: &Change, purges: &mut HashSet<DocId>) -> Result<()> {
 }
 
 fn purged(receipt: &Receipt, counts: DocumentCounts) -> String {
-    let (purged, snapshot) = (counts.purged, receipt.snapshot);
+    let purged = counts.purged;
+    let snapshot = receipt.snapshot;
     format!(
         "snapshot_purged: snapshot {snapshot} has lost {purged} of its documents to purges, and the answer depended on them"
     )

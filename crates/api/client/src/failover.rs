@@ -22,7 +22,9 @@ pub async fn retry<T, F>(
 where
     F: Future<Output = Result<T>>,
 {
-    let (mut pause, mut failures, mut reason) = (FIRST_PAUSE, 0, None);
+    let mut pause = FIRST_PAUSE;
+    let mut failures = 0;
+    let mut reason = None;
     loop {
         let failure = match send(failures).await {
             Err(failure) if failure.is_retryable() => failure.after(reason),
@@ -34,7 +36,8 @@ where
         }
         tracing::debug!(%failure, "trying again");
         tokio::time::sleep(pause).await;
-        (pause, reason) = (LONGEST_PAUSE.min(2 * pause), Some(failure));
+        pause = LONGEST_PAUSE.min(2 * pause);
+        reason = Some(failure);
     }
 }
 

@@ -181,7 +181,8 @@ impl<'a> HitCollector<'a> {
 
     pub fn finish(mut self) -> Expected {
         if let Query::Rrf(rrf) = &self.search.query {
-            let (by_text, by_vector) = (self.by_text.ranks(), self.by_vector.ranks());
+            let by_text = self.by_text.ranks();
+            let by_vector = self.by_vector.ranks();
             for id in by_text.keys().chain(by_vector.keys()).collect::<BTreeSet<_>>() {
                 let score = score::rrf(rrf.constant, by_text.get(id).copied(), by_vector.get(id).copied());
                 self.add_match(RankKey { score, id: id.clone() });

@@ -75,9 +75,11 @@ impl AuditLog {
     pub fn open(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let (sender, mut waiting) = mpsc::channel::<(Vec<u8>, oneshot::Sender<Written>)>(WAITING_LINES);
-        let (mut files, runtime) = (AuditFiles::new(folder, FILE_BYTES), tokio::runtime::Handle::current());
+        let mut files = AuditFiles::new(folder, FILE_BYTES);
+        let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new().name("audit".into()).spawn(move || {
-            let (_runtime, mut batch) = (runtime.enter(), Vec::new());
+            let _runtime = runtime.enter();
+            let mut batch = Vec::new();
             while waiting.blocking_recv_many(&mut batch, WAITING_LINES) > 0 {
                 let (lines, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
                 let written = files.append(&lines.concat()).map_err(|fault| unwritable(&fault));

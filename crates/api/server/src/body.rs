@@ -94,7 +94,8 @@ impl BodyMemory {
     ) -> Result<(T, BodyReservation)> {
         let (bytes, share) = timed(Phase::Body, self.receive(body)).await?;
         // The share goes along, since parsing goes on even if the client hangs up.
-        let (length, work) = (bytes.len(), move || Ok((parse(&bytes)?, share)));
+        let length = bytes.len();
+        let work = move || Ok((parse(&bytes)?, share));
         timed(Phase::Body, sized(&self.scheduler, length, work)).await
     }
 
@@ -169,7 +170,9 @@ impl Received {
     }
 
     async fn gather(&mut self) {
-        let (mut bytes, chunks, length) = (take(&mut self.bytes), take(&mut self.chunks), self.length as u64);
+        let mut bytes = take(&mut self.bytes);
+        let chunks = take(&mut self.chunks);
+        let length = self.length as u64;
         let append = move || {
             chunks.iter().for_each(|chunk| bytes.extend_from_slice(chunk));
             bytes

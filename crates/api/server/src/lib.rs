@@ -68,7 +68,8 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
 ) {
     let HttpOptions { listener, root_key_hash, monitor_key_hash, audit } = options;
-    let (tasks, stopping) = (TaskTracker::new(), CancellationToken::new());
+    let tasks = TaskTracker::new();
+    let stopping = CancellationToken::new();
     let env = node.env.clone();
     let scheduler = node.engine.scheduler().clone();
     let app = App {

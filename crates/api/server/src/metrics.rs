@@ -117,7 +117,8 @@ impl Page {
 
     /// What a node can run out of. `docs/reference/limits.md` has the list.
     fn resources(&mut self, node: &Node) {
-        let (memory, maps) = (&node.env.memory, Maps::now());
+        let memory = &node.env.memory;
+        let maps = Maps::now();
         self.put("tideline_memory_used_bytes", memory.used_bytes(), "Memory in the node's account");
         self.put("tideline_memory_limit_bytes", memory.limit_bytes(), "Writes stop at three quarters of it");
         self.put("tideline_maps", maps.in_use, "Files that are mapped");
@@ -186,7 +187,8 @@ impl Page {
     }
 
     fn cluster(&mut self, node: &Node) {
-        let (cluster_state, log) = (node.log.cluster_state(), node.log.status());
+        let cluster_state = node.log.cluster_state();
+        let log = node.log.status();
         self.put("tideline_ready", u8::from(node.is_ready()), "1 if this node has caught up");
         self.put("tideline_log_has_leader", u8::from(log.leader.is_some()), "1 if a leader is known");
         self.put("tideline_log_position", cluster_state.position(), "How far this node has followed the log");

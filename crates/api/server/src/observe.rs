@@ -60,7 +60,8 @@ pub fn milliseconds_by_phase(context: &RequestContext) -> BTreeMap<String, f32> 
 pub struct RequestId(pub String);
 
 pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Next) -> Response {
-    let (began, id) = (Instant::now(), request_id(&request));
+    let began = Instant::now();
+    let id = request_id(&request);
     let route = request.extensions().get::<MatchedPath>().cloned();
     // Labels come only from closed sets: a client must not be able to grow the metrics.
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);

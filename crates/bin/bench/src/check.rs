@@ -177,9 +177,11 @@ mod tests {
     fn shared_passes_give_what_a_history_gives() {
         let corpus =
             Corpus::new(Settings { documents: 5_000, dimensions: 20, words: 30, ..Settings::default() });
-        let (schema, mut history) = (corpus.schema(), History::default());
+        let schema = corpus.schema();
+        let mut history = History::default();
         history.apply(Snapshot(0), &schema.validate_write(corpus.write(0..5_000)).unwrap());
-        let (mut samples, mut revisions) = (Vec::new(), BTreeMap::new());
+        let mut samples = Vec::new();
+        let mut revisions = BTreeMap::new();
         for number in 1..=60 {
             let document = corpus.revision(number);
             revisions.insert(document.id.clone(), number);

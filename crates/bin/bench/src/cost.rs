@@ -32,7 +32,8 @@ pub async fn saturated_rate(traffic: &Arc<Traffic>, cores: f64) -> Result<f64> {
 pub async fn closed_loop(traffic: &Arc<Traffic>, clients: usize) -> Result<(f64, Option<f64>)> {
     let Bench { target, mix, step, .. } = &traffic.bench;
     keep_busy(traffic, mix, clients, *step / 4).await?;
-    let (before, start) = (target.cpu().await, Instant::now());
+    let before = target.cpu().await;
+    let start = Instant::now();
     let writes = tokio::spawn(traffic.clone().offer_writes(start));
     let answered = keep_busy(traffic, mix, clients, *step).await? as f64;
     let rate = answered / start.elapsed().as_secs_f64();
@@ -45,7 +46,8 @@ pub async fn closed_loop(traffic: &Arc<Traffic>, clients: usize) -> Result<(f64,
 /// CPU seconds over all nodes for one search of each class in `step`. A process's CPU can't be
 /// split among the searches of a mix, so each class runs alone for a moment.
 pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &RateStep) -> Result<BTreeMap<Class, f64>> {
-    let (target, time) = (&traffic.bench.target, traffic.bench.class_time);
+    let target = &traffic.bench.target;
+    let time = traffic.bench.class_time;
     let mut costs = BTreeMap::new();
     if time.is_zero() {
         return Ok(costs);
@@ -64,9 +66,11 @@ pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &RateStep) -> Result<BTr
 
 /// Returns how many searches were answered.
 async fn keep_busy(traffic: &Arc<Traffic>, mix: &Mix, at_once: usize, time: Duration) -> Result<usize> {
-    let (deadline, mut users) = (Instant::now() + time, JoinSet::new());
+    let deadline = Instant::now() + time;
+    let mut users = JoinSet::new();
     for _ in 0..at_once {
-        let (traffic, mix) = (traffic.clone(), mix.clone());
+        let traffic = traffic.clone();
+        let mix = mix.clone();
         users.spawn(async move {
             let mut answered = 0;
             while Instant::now() < deadline {

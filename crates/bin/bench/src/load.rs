@@ -33,7 +33,8 @@ pub async fn load(
     let batches = numbers.clone().step_by(size as usize).map(|first| first..numbers.end.min(first + size));
     let document = Arc::new(document);
     let tasks = batches.map(|batch| {
-        let (target, document) = (target.clone(), document.clone());
+        let target = target.clone();
+        let document = document.clone();
         tokio::spawn(async move {
             let changes = batch.clone().map(move |number| Change::Upsert(document(number)));
             let write = tokio::task::spawn_blocking(|| Write { changes: changes.collect() }).await?;

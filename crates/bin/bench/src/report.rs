@@ -91,7 +91,8 @@ pub fn milliseconds(seconds: Option<f64>) -> String {
 pub fn print_summary(step: &RateStep) {
     if !step.writes.is_empty() {
         let latencies = Latencies::of(step.writes.iter());
-        let (median, p99) = (latencies.percentile(50), latencies.percentile(99));
+        let median = latencies.percentile(50);
+        let p99 = latencies.percentile(99);
         println!("{} writes: p50 {median} ms, p99 {p99} ms", step.writes.len());
     }
     if let Some(seconds) = step.cpu_seconds {

@@ -93,7 +93,8 @@ impl Traffic {
         let Bench { corpus, mix, checks, step, .. } = &self.bench;
         let schedule = arrivals(rate, *step, SeededRng::new(&[self.take_number()]));
         let total = schedule.len();
-        let (mut classes_seen, mut tasks) = (BTreeSet::new(), JoinSet::new());
+        let mut classes_seen = BTreeSet::new();
+        let mut tasks = JoinSet::new();
         for (index, due) in schedule.into_iter().map(|offset| start + offset).enumerate() {
             let number = self.take_number();
             let (class, search) = corpus.search(mix, number);
@@ -123,7 +124,8 @@ impl Traffic {
             let _slot = self.in_flight.acquire().await;
             let send = |node: &Client| {
                 let node = self.as_user(node, turn);
-                let (search, options) = (&search, &options);
+                let search = &search;
+                let options = &options;
                 async move { node.search(&target.collection, search, options).await }
             };
             target.fail_over(turn, send).await

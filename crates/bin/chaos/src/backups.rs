@@ -69,7 +69,8 @@ impl Load {
             Err(error) if error.downcast_ref().is_some_and(Failure::is_retryable) => ArchiveOutcome::GaveUp,
             Err(error) => ArchiveOutcome::Failed(format!("{error:#}")),
         };
-        let (collection, ended_us) = (collection.to_owned(), self.caller.now_us());
+        let collection = collection.to_owned();
+        let ended_us = self.caller.now_us();
         self.caller
             .note(RecordEntry::Archiving(Archiving { collection, step, sent_us, ended_us, outcome }))
             .await;

@@ -15,7 +15,8 @@ impl VirtualUser<'_> {
         self.send(self.collection.with_marker(vec![self.new_version(&self.label)], &self.label)).await?;
         let node = self.node();
         let members = (0..WRITES_OF_A_BURST).map(|member| {
-            let (rng, label) = (SeededRng::new(&[self.rng.next_u64()]), format!("{}-{member}", self.label));
+            let rng = SeededRng::new(&[self.rng.next_u64()]);
+            let label = format!("{}-{member}", self.label);
             VirtualUser { caller: self.caller, collection: self.collection, rng, label }
         });
         let members: Vec<_> = members.collect();
@@ -26,7 +27,8 @@ impl VirtualUser<'_> {
     }
 
     async fn join_burst(mut self, node: usize, burst: &str) {
-        let (caller, collection) = (self.caller, self.collection);
+        let caller = self.caller;
+        let collection = self.collection;
         let patch = |id| Change::Patch(Patch::new(id, collection.adversary.lock().edit()));
         let (changes, expected_error) = match self.rng.below(100) {
             0..25 => (Vec::new(), None),

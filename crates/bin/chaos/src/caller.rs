@@ -150,7 +150,7 @@ impl RecordingClient {
 
 async fn send(request: RequestBuilder) -> reqwest::Result<ApiReply> {
     let response = request.send().await?;
-    let (status, has_retry_after) =
-        (response.status().as_u16(), response.headers().contains_key(RETRY_AFTER));
+    let status = response.status().as_u16();
+    let has_retry_after = response.headers().contains_key(RETRY_AFTER);
     Ok(ApiReply::Answered { status, has_retry_after, body: response.text().await? })
 }

@@ -128,7 +128,8 @@ impl VirtualUser<'_> {
 
     /// The moment after an acknowledgement is when another node is likeliest not to know of it.
     async fn follow_up(&mut self, acknowledged: ApiCall) {
-        let (node, collection) = (self.node(), self.collection.name.clone());
+        let node = self.node();
+        let collection = self.collection.name.clone();
         match self.rng.below(100) {
             0..40 => self.search(None, None).await,
             40..80 => {
@@ -187,7 +188,8 @@ impl VirtualUser<'_> {
     /// Writes and patches a document, gets receipts at a snapshot that shows it, deletes it, and then purges it
     /// while they are rerun.
     pub async fn purge_during_reruns(&mut self) -> Option<()> {
-        let (caller, collection) = (self.caller, self.collection);
+        let caller = self.caller;
+        let collection = self.collection;
         let id = DocId::from(format!("{}-secret", self.label));
         let text = collection.adversary.lock().text();
         let scope = collection.adversary.lock().scope();
@@ -234,7 +236,9 @@ impl VirtualUser<'_> {
         let request_id = format!("{}-{}", self.collection.name, self.label);
         let options = SearchOptions { request_id: Some(request_id.clone()), ..Default::default() };
         let request = self.collection.search(&self.collection.adversary.lock().search(), &options);
-        let (asked, told, delay) = (self.node(), self.node(), Duration::from_millis(self.rng.below(4)));
+        let asked = self.node();
+        let told = self.node();
+        let delay = Duration::from_millis(self.rng.below(4));
         tokio::join!(self.caller.call(asked, request), async {
             sleep(delay).await;
             self.caller.call(told, ApiCall::Cancel { request_id }).await
@@ -273,7 +277,8 @@ impl VirtualUser<'_> {
 
     /// It stops at the first step that fails, since that step might still take effect later.
     pub async fn drop_and_remake(&mut self) {
-        let (caller, collection) = (self.caller, format!("{}-{}", self.collection.name, self.label));
+        let caller = self.caller;
+        let collection = format!("{}-{}", self.collection.name, self.label);
         let settings = CollectionSettings { shards: Some(1), ..Default::default() };
         let create = ApiCall::Create { collection: collection.clone(), settings };
         let describe = ApiCall::Describe { collection: collection.clone() };

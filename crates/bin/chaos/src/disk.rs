@@ -37,7 +37,8 @@ pub fn flip_bits(folder: &Path, rng: &mut SeededRng) -> io::Result<()> {
 
 fn flip_bit(path: &Path, rng: &mut SeededRng) -> io::Result<()> {
     let file = fs::File::options().read(true).write(true).open(path)?;
-    let (offset, mut byte) = (rng.below(file.metadata()?.len()), [0]);
+    let offset = rng.below(file.metadata()?.len());
+    let mut byte = [0];
     file.read_exact_at(&mut byte, offset)?;
     file.write_all_at(&[byte[0] ^ (1 << rng.below(8))], offset)
 }

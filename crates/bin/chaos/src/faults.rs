@@ -62,7 +62,8 @@ pub async fn inject_faults(
     duration: Duration,
     mut upgrade: Option<&mut Upgrade>,
 ) -> Result<BTreeMap<Fault, u64>> {
-    let (founders, end) = (cluster.nodes().len(), Instant::now() + duration);
+    let founders = cluster.nodes().len();
+    let end = Instant::now() + duration;
     let rng = SeededRng::new(&[seed]);
     let mut injector =
         FaultInjector { cluster, founders, rng, held: BTreeMap::new(), damaged: None, draining: None };
@@ -75,7 +76,8 @@ pub async fn inject_faults(
         {
             injector.kill(node);
         }
-        let (fault, node) = (injector.rng.weighted(&FAULTS), injector.any_node());
+        let fault = injector.rng.weighted(&FAULTS);
+        let node = injector.any_node();
         if injector.inject(fault, node).await? {
             tracing::debug!("{fault:?}, aimed at n{}", node + 1);
             *injected.entry(fault).or_default() += 1;
@@ -197,7 +199,8 @@ impl FaultInjector<'_> {
     /// One replica of a shard, and the others, which the log can do without.
     async fn choose_lone_replica(&self, asked: usize) -> Option<(usize, Vec<usize>)> {
         let heard = self.heard_by(asked).await?;
-        let (leader, voters) = (heard.leader.as_ref().and_then(|name| self.index(name)), self.voters(&heard));
+        let leader = heard.leader.as_ref().and_then(|name| self.index(name));
+        let voters = self.voters(&heard);
         heard.shards.iter().filter(|shard| shard.moving.is_none()).find_map(|shard| {
             let mut replicas = Vec::from_iter(shard.replicas.iter().filter_map(|it| self.index(&it.node)));
             replicas.sort_by_key(|&node| (Some(node) == leader, voters.contains(&node)));
@@ -209,7 +212,8 @@ impl FaultInjector<'_> {
 
     /// Calls off the drain that is on, or starts one.
     async fn toggle_drain(&mut self, node: usize) -> bool {
-        let (drained, on) = (self.draining.unwrap_or(node), self.draining.is_none());
+        let drained = self.draining.unwrap_or(node);
+        let on = self.draining.is_none();
         let client = self.cluster.client(self.founders - 1 - node % self.founders).with_timeout(TIMEOUT);
         let done = client.set_draining(&self.cluster.nodes()[drained].name, on).await.is_ok();
         if on || done {

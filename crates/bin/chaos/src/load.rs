@@ -119,7 +119,8 @@ impl Load {
             let reply = caller.call(0, ApiCall::Create { collection: name.clone(), settings }).await;
             let snapshots = Vec::from_iter(reply.success::<CollectionBody>().map(|made| made.snapshot));
             ensure!(!snapshots.is_empty(), "can't create {name}: {reply:?}");
-            let (adversary, snapshots) = (Mutex::new(adversary), Mutex::new(snapshots));
+            let adversary = Mutex::new(adversary);
+            let snapshots = Mutex::new(snapshots);
             let (patchable, to_repeat, to_rerun) = Default::default();
             collections.push(Collection { name, adversary, snapshots, patchable, to_repeat, to_rerun });
         }
@@ -133,7 +134,8 @@ impl Load {
     /// Starts `rate` errands a second until `healed` ends, which must be after the last fault has.
     /// Then it audits the cluster and closes the record.
     pub async fn run(self, rate: u32, healed: impl Future<Output = ()>) -> Result<()> {
-        let (load, (end, ended)) = (Arc::new(self), tokio::sync::watch::channel(()));
+        let load = Arc::new(self);
+        let (end, ended) = tokio::sync::watch::channel(());
         let backups = load.clone();
         // A task of its own, since it compresses.
         let backups = tokio::spawn(async move { backups.keep_backing_up(ended).await });
@@ -149,7 +151,8 @@ impl Load {
     async fn run_actions(&self, rate: u32, healed: impl Future<Output = ()>) {
         let mut ticks = interval(Duration::from_secs(1) / rate);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let (mut actions, mut healed) = (FuturesUnordered::new(), std::pin::pin!(healed));
+        let mut actions = FuturesUnordered::new();
+        let mut healed = std::pin::pin!(healed);
         for number in 0.. {
             tokio::select! {
                 () = &mut healed => break,
@@ -163,7 +166,8 @@ impl Load {
     async fn action(&self, number: u64) {
         let mut rng = SeededRng::new(&[self.seed, number]);
         let shares: Vec<_> = self.collections.iter().zip(COLLECTIONS.map(|(_, _, share)| share)).collect();
-        let (collection, action) = (rng.weighted(&shares), rng.weighted(&ACTIONS));
+        let collection = rng.weighted(&shares);
+        let action = rng.weighted(&ACTIONS);
         let collection = match action {
             Action::LoadInBulk | Action::SearchDeep => &self.collections[LARGE],
             Action::PatchByFilter => &self.collections[*rng.pick(&PATCHED)],

@@ -14,7 +14,8 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
         let upsert = Vec::from_iter(documents.iter().map(|(id, x)| json!({"id": id, "vector": [x]})));
         json!({"write": {"collection": "c", "body": {"upsert": upsert, "idempotency_key": key}}})
     };
-    let (first, second) = (upserts("first", &[("a", 1.0)]), upserts("second", &[("b", 2.0), ("c", 3.0)]));
+    let first = upserts("first", &[("a", 1.0)]);
+    let second = upserts("second", &[("b", 2.0), ("c", 3.0)]);
     let search = |body| json!({"search": {"collection": "c", "body": body}});
     let fetch = json!({"fetch": {"collection": "c", "id": "a"}});
     let settings = json!({"dimensions": 1, "metric": "dot", "attributes": {"hot": "boolean"}});
@@ -25,7 +26,8 @@ fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
         let body = json!({"patch": [{"id": id, "set": {"hot": false}}], "idempotency_key": key});
         json!({"write": {"collection": "c", "body": body}})
     };
-    let (all, original) = ([("c", 3.0), ("b", 2.0), ("a", 1.0)], json!({"vector": [1], "snapshot": 5}));
+    let all = [("c", 3.0), ("b", 2.0), ("a", 1.0)];
+    let original = json!({"vector": [1], "snapshot": 5});
     let rerun =
         json!({"rerun": {"receipt": receipt(&original, &answer(5, &all[2..])), "original": original}});
     let listed = ["a", "b", "c", "d"].map(|id| (id, 0.0));
@@ -97,7 +99,8 @@ fn error(code: &str) -> Value {
 fn breaches(tampered: &str, status: u16, body: Value) -> Vec<Breach> {
     let file = tempfile::NamedTempFile::new().unwrap();
     let mut record = RecordWriter::create(file.path()).unwrap();
-    let (urls, collections) = (vec!["http://one".into()], vec!["c".into()]);
+    let urls = vec!["http://one".into()];
+    let collections = vec!["c".into()];
     record.append(&RecordEntry::Began { urls, collections, unix_ms: 0 }).unwrap();
     for (sent_us, (step, request, honest_status, honest_body)) in (0..).step_by(2).zip(honest_story()) {
         if step == "ready" {
@@ -105,7 +108,8 @@ fn breaches(tampered: &str, status: u16, body: Value) -> Vec<Breach> {
         }
         let (status, body) = if step == tampered { (status, &body) } else { (honest_status, &honest_body) };
         if step == "restore" {
-            let (collection, outcome) = ("c".into(), serde_json::from_value(body.clone()).unwrap());
+            let collection = "c".into();
+            let outcome = serde_json::from_value(body.clone()).unwrap();
             let restore =
                 Archiving { collection, step: ArchiveStep::Restore, sent_us, ended_us: sent_us + 1, outcome };
             record.append(&RecordEntry::Archiving(restore)).unwrap();
@@ -160,7 +164,8 @@ fn a_wrong_bit() {
 
 #[test]
 fn a_receipt_that_does_not_vouch_for_its_answer() {
-    let (search, honest) = (json!({"vector": [1], "snapshot": 5}), answer(5, &[("a", 1.0)]));
+    let search = json!({"vector": [1], "snapshot": 5});
+    let honest = answer(5, &[("a", 1.0)]);
     let receipts = [
         Receipt { asked_by: Some("another".into()), ..receipt(&search, &honest) },
         receipt(&json!({"vector": [2]}), &honest),

@@ -80,7 +80,8 @@ impl ClusterFolder {
 
     pub fn open(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let (certificate, key) = (read(&path.join("authority.pem"))?, read(&path.join("authority.key"))?);
+        let certificate = read(&path.join("authority.pem"))?;
+        let key = read(&path.join("authority.key"))?;
         let mut folder = Self { path, authority: Authority { certificate, key }, nodes: Vec::new() };
         while folder.nodes.is_empty() || folder.config_path(folder.nodes.len()).exists() {
             folder.nodes.push(NodeFile::load(&folder.config_path(folder.nodes.len()))?);
@@ -135,7 +136,8 @@ impl ClusterFolder {
 
     /// If `access` has any certificate, the node gets one of its own.
     fn write_node(&mut self, seeds: Vec<Seed>, mut access: Access, site: &Site) -> Result<()> {
-        let (index, mut node) = (self.nodes.len(), site.member(self.nodes.len()));
+        let index = self.nodes.len();
+        let mut node = site.member(self.nodes.len());
         let folder = self.path.join(&node.name);
         fs::create_dir_all(&folder).with_context(|| format!("can't make {}", folder.display()))?;
         if access.tls_certificate.is_some() {

@@ -98,7 +98,8 @@ impl LocalCluster {
         folder: ClusterFolder,
         reservations: Vec<Reservation>,
     ) -> Result<Self> {
-        let (program, flags) = (std::path::absolute(program)?, flags.iter().map(PathBuf::from).collect());
+        let program = std::path::absolute(program)?;
+        let flags = flags.iter().map(PathBuf::from).collect();
         let mut cluster = Self { program, flags, folder, nodes: Vec::new(), processes: Vec::new() };
         cluster.withdraw_listing();
         for ports in reservations {
@@ -228,7 +229,8 @@ impl LocalCluster {
 
     fn launch(&mut self, ports: Reservation) -> Result<()> {
         let index = self.nodes.len();
-        let (file, config) = (&self.folder.nodes()[index], self.folder.config_path(index));
+        let file = &self.folder.nodes()[index];
+        let config = self.folder.config_path(index);
         self.processes.push(Process { child: None, client: self.folder.client(index)?, _ports: ports });
         self.nodes.push(LocalNode {
             name: file.node.name.clone(),

@@ -71,7 +71,8 @@ impl NodeFile {
     }
 
     pub fn credentials(&self) -> Result<Credentials> {
-        let (authority, certificate) = (read(&self.authority)?, read(&self.certificate)?);
+        let authority = read(&self.authority)?;
+        let certificate = read(&self.certificate)?;
         Ok(Credentials { authority, certificate, key: read(&self.key)? })
     }
 }

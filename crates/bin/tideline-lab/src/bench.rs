@@ -169,7 +169,8 @@ impl CorpusArguments {
     }
 
     async fn load(&self, target: &Target) -> Result<()> {
-        let (corpus, documents) = (self.corpus(), self.documents.get());
+        let corpus = self.corpus();
+        let documents = self.documents.get();
         let (index, slices) = self.load_only.unwrap_or((0, 1));
         let (count, took) = if self.by_shard {
             let numbers = numbers_in_shard(documents, index as u32, slices as u32);
@@ -189,7 +190,8 @@ async fn measure(
     entry_nodes: Vec<Client>,
     Arguments { cluster, corpus: wanted, traffic }: Arguments,
 ) -> Result<()> {
-    let (corpus, target) = (wanted.corpus(), Target::new(entry_nodes, &cluster.collection).await?);
+    let corpus = wanted.corpus();
+    let target = Target::new(entry_nodes, &cluster.collection).await?;
     if !wanted.skip_load {
         target.create(corpus.schema(), cluster.shards, cluster.replicas).await?;
         wanted.load(&target).await?;
@@ -236,7 +238,8 @@ fn positive(text: &str) -> Result<f64> {
 
 fn slice(text: &str) -> Result<(u64, u64)> {
     let (index, slices) = text.split_once('/').context("expected I/N, such as 0/4")?;
-    let (index, slices) = (index.parse()?, slices.parse()?);
+    let index = index.parse()?;
+    let slices = slices.parse()?;
     ensure!(index < slices, "slices are numbered from 0 to N - 1");
     Ok((index, slices))
 }

@@ -36,7 +36,9 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
         let stop = stop_signal()?;
         let models = models.open(Vec::new())?;
         let http = http::open(&listen, access, &data).await?;
-        let (id, name, url) = (NodeId(1), "n1".to_owned(), http.listener.url()?);
+        let id = NodeId(1);
+        let name = "n1".to_owned();
+        let url = http.listener.url()?;
         let env = tuning.env(&data)?;
         let config = Config {
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },

@@ -45,9 +45,10 @@ async fn clients_in_a_closed_loop_report_a_rate_and_its_cpu() {
 async fn recorded_answers_are_checked_later_against_the_corpus_that_is_named() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = LocalCluster::start(Path::new(PROGRAM), folder.path(), 1).await.unwrap();
-    let (corpus, record) =
-        ("bench --documents 2000 --dimensions 16 --words 20", folder.path().join("record"));
-    let (bench, record) = (format!("{corpus} --url {}", cluster.nodes()[0].url), record.display());
+    let corpus = "bench --documents 2000 --dimensions 16 --words 20";
+    let record = folder.path().join("record");
+    let bench = format!("{corpus} --url {}", cluster.nodes()[0].url);
+    let record = record.display();
     for slice in ["0/2", "1/2"] {
         assert!(run(&format!("{bench} --shards 2 --by-shard --load-only {slice}")).await.0);
     }

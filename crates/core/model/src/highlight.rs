@@ -21,7 +21,8 @@ pub fn highlights(
         filter.wanted_phrases(true, &mut phrases);
     }
     let mut recent = RecentTokens::new(phrases.iter().map(|phrase| phrase.len()).max().unwrap_or(0));
-    let (mut marked, mut is_stopped) = (Vec::new(), false);
+    let mut marked = Vec::new();
+    let mut is_stopped = false;
     let mut should_continue = || {
         is_stopped = is_stopped || is_cancelled();
         !is_stopped

@@ -52,7 +52,9 @@ fn numbers<'a>(indexes: &[usize], key_of: &impl Fn(usize) -> &'a RankKey) -> Vec
 
 /// For each id, the first `room` of the bits that are not the same in all, such as four of each digit.
 fn sketches<'a>(ids: impl ExactSizeIterator<Item = &'a [u8]> + Clone, mut room: u32) -> Vec<u32> {
-    let (mut sketches, mut start, mut longest) = (vec![0u32; ids.len()], 0, 1);
+    let mut sketches = vec![0u32; ids.len()];
+    let mut start = 0;
+    let mut longest = 1;
     while start < longest {
         let heads = Vec::from_iter(ids.clone().map(|id| {
             longest = id.len().max(longest);
@@ -62,7 +64,8 @@ fn sketches<'a>(ids: impl ExactSizeIterator<Item = &'a [u8]> + Clone, mut room: 
         for (byte, bits) in (1..).zip(differing.to_be_bytes()).filter(|&(_, bits)| bits != 0) {
             let width = u8::BITS - bits.leading_zeros();
             let taken = width.min(room);
-            let (shift, mask) = (u64::BITS - 8 * byte + width - taken, (1 << taken) - 1);
+            let shift = u64::BITS - 8 * byte + width - taken;
+            let mask = (1 << taken) - 1;
             for (sketch, head) in sketches.iter_mut().zip(&heads) {
                 *sketch = *sketch << taken | (head >> shift) as u32 & mask;
             }
@@ -135,7 +138,8 @@ mod tests {
 
     #[test]
     fn indexes_too_large_for_a_number_are_sorted_too() {
-        let (keys, end) = ([0.0, 1.0].map(|it| RankKey::just_below(Score::new(it))), 1 << (INDEX_BITS + 1));
+        let keys = [0.0, 1.0].map(|it| RankKey::just_below(Score::new(it)));
+        let end = 1 << (INDEX_BITS + 1);
         let mut indexes = [0, end - 1].repeat(MIN_SKETCHED);
         sort(&mut indexes, end, &|index| &keys[index % 2]);
         assert_eq!(indexes, [[end - 1; MIN_SKETCHED], [0; MIN_SKETCHED]].concat());

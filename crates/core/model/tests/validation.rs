@@ -63,7 +63,8 @@ fn a_refused_write_names_the_place() {
 
 #[test]
 fn a_refused_search_names_the_place() {
-    let (text, vector) = (|| TextQuery::new("bid"), || vec![1.0, 0.0]);
+    let text = || TextQuery::new("bid");
+    let vector = || vec![1.0, 0.0];
     let rrf = |window, constant| Query::Rrf(Rrf { text: text(), vector: vector(), window, constant });
     let sum = |weight| Ranking::Sum {
         text: text(),

@@ -31,7 +31,8 @@ impl SecretKey {
 /// caller's question.
 pub fn check(message: Digest, signer: &str, signature: &str) -> Result<PublicKey> {
     let verified = || {
-        let (key, signature) = (from_hex(signer)?, Signature::from_bytes(&from_hex(signature)?));
+        let key = from_hex(signer)?;
+        let signature = Signature::from_bytes(&from_hex(signature)?);
         VerifyingKey::from_bytes(&key).ok()?.verify_strict(&message.0, &signature).ok()?;
         Some(PublicKey(key))
     };

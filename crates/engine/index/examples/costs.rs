@@ -52,7 +52,8 @@ fn main() {
 impl Bench {
     fn load(&mut self, name: &str, numbers: impl Iterator<Item = u64>, batch: u64) {
         let (numbers, schema): (Vec<u64>, _) = (numbers.collect(), self.corpus.schema());
-        let (mut spent, mut longest_apply) = (BTreeMap::<&str, Duration>::new(), Duration::ZERO);
+        let mut spent = BTreeMap::<&str, Duration>::new();
+        let mut longest_apply = Duration::ZERO;
         for numbers in numbers.chunks(batch as usize) {
             let documents: Vec<_> = numbers.iter().map(|&number| self.corpus.document(number)).collect();
             self.raw_bytes += documents.iter().map(|it| it.text.len() as u64 + 4 * 768).sum::<u64>();
@@ -76,13 +77,15 @@ impl Bench {
     fn reopen(&mut self) {
         self.shard.checkpoint().unwrap();
         self.shard.close();
-        let (before, schema) = (heap_bytes(), self.corpus.schema());
+        let before = heap_bytes();
+        let schema = self.corpus.schema();
         let (shard, time) =
             timed(|| ShardStore::open(self.disk.clone(), "shard", schema, Settings::default()));
         let heap = (heap_bytes() - before) / self.corpus.settings().documents;
         self.shard = shard.unwrap();
         let stored: u64 = self.shard.export().listing().files.iter().map(|file| file.length).sum();
-        let (ratio, digest) = (stored as f64 / self.raw_bytes as f64, self.shard.view(self.shard.applied()));
+        let ratio = stored as f64 / self.raw_bytes as f64;
+        let digest = self.shard.view(self.shard.applied());
         let digest = timed(|| digest.digest()).1;
         println!("open {time:.2?}; digest {digest:.2?}; disk {ratio:.3} x raw; heap {heap} B a document");
     }

@@ -22,7 +22,8 @@ fn main() -> Result<()> {
     let argument = |place| std::env::args().nth(place).expect("a folder and a number");
     let documents = argument(2).parse().expect("a number");
     let corpus = Corpus::new(Settings { documents, words: 1, ..Settings::default() });
-    let (disk, schema) = (Arc::new(RealDisk::open(argument(1).into()).expect("a folder")), corpus.schema());
+    let disk = Arc::new(RealDisk::open(argument(1).into()).expect("a folder"));
+    let schema = corpus.schema();
     let shard = ShardStore::open(disk.clone(), "shard", schema.clone(), Default::default())?;
     if shard.applied() == Snapshot(0) {
         shard.apply(
@@ -33,10 +34,12 @@ fn main() -> Result<()> {
     }
     let name = disk.list("shard").expect("just opened").into_iter().find(|name| name.ends_with(".segment"));
     let file = disk.map_scattered(&format!("shard/{}", name.expect("one was written"))).expect("just opened");
-    let (view, query) = (shard.view(Snapshot(1)), vec![0.5; corpus.settings().dimensions as usize]);
+    let view = shard.view(Snapshot(1));
+    let query = vec![0.5; corpus.settings().dimensions as usize];
     let segment = &view.segments()?[0];
     let ways: Vec<_> = Isa::available().map(Some).chain([None]).collect();
-    let (mut times, mut rng) = (vec![Vec::new(); ways.len()], SeededRng::new(&[0]));
+    let mut times = vec![Vec::new(); ways.len()];
+    let mut rng = SeededRng::new(&[0]);
     for _ in 0..ROUNDS {
         for (way, times) in ways.iter().zip(&mut times) {
             let ordinals: Vec<u32> = (0..segment.rows()).filter(|_| rng.percent(1)).collect();

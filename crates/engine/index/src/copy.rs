@@ -100,7 +100,8 @@ impl CheckpointImport {
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         let wanted = self.missing.last_mut().filter(|(file, at)| bytes.len() as u64 <= file.length - at);
         let (file, present) = wanted.ok_or_else(|| Error::corrupt("more bytes than the listing has"))?;
-        let (disk, path) = (&*self.folder.disk, self.folder.path_of(&file.name(PART)));
+        let disk = &*self.folder.disk;
+        let path = self.folder.path_of(&file.name(PART));
         let (mut part, mut check) = match self.appending.take() {
             Some(appending) => appending,
             None if *present == 0 => (disk.create(&path).map_err(unwritable(&path))?, FileCheck::new(*file)),
@@ -108,7 +109,8 @@ impl CheckpointImport {
         };
         part.append(bytes).map_err(unwritable(&path))?;
         *present += bytes.len() as u64;
-        let (length, is_whole) = (*present, *present == file.length);
+        let length = *present;
+        let is_whole = *present == file.length;
         let mut start_over = |_: &Error| {
             *present = 0;
             self.folder.discard(&path);

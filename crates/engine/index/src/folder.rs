@@ -110,7 +110,8 @@ impl Folder {
     }
 
     fn replace_manifest(&self, listing: &FileListing, arrivals: &[(String, SegmentFile)]) -> io::Result<()> {
-        let (manifest, next) = (self.path_of(MANIFEST), self.path_of(NEXT_MANIFEST));
+        let manifest = self.path_of(MANIFEST);
+        let next = self.path_of(NEXT_MANIFEST);
         if self.disk.length(&manifest).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
             // Otherwise a crash below would leave segments that look as if they had lost theirs.
             self.disk.replace(&manifest, &FileListing::default().encode())?;
@@ -138,8 +139,8 @@ impl Folder {
 
     /// Removes the segments that are neither in the manifest nor `in_use`. No commit may be under way.
     pub fn remove_orphans(&self, in_use: &FileListing) -> Result<()> {
-        let (saved, mut names) =
-            (self.listing()?, self.disk.list(&self.path).map_err(unwritable(&self.path))?);
+        let saved = self.listing()?;
+        let mut names = self.disk.list(&self.path).map_err(unwritable(&self.path))?;
         names.retain(|name| {
             name.ends_with(SEGMENT) && !saved.names(name, SEGMENT) && !in_use.names(name, SEGMENT)
         });

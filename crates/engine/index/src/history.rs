@@ -78,7 +78,8 @@ impl Visible {
 
 impl Removals {
     pub fn new(rows: &Rows) -> Self {
-        let (documents, tokens) = (rows.documents(), rows.tokens());
+        let documents = rows.documents();
+        let tokens = rows.tokens();
         let live = Visible {
             set: DocSet::range(0..documents),
             documents,

@@ -41,7 +41,8 @@ pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usiz
 
 /// The same for segments that are only in memory.
 pub(crate) fn recent_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
-    let (fan_in, max_bytes) = (settings.fan_in.min(MAX_MEMORY_FAN_IN), settings.max_memory_merge_bytes);
+    let fan_in = settings.fan_in.min(MAX_MEMORY_FAN_IN);
+    let max_bytes = settings.max_memory_merge_bytes;
     let tier = || crowded_tier(segments.iter().enumerate(), fan_in, settings.smallest_tier_bytes, max_bytes);
     small_pair(segments, settings, max_bytes / PAIRED_MEMORY_SHARE).or_else(tier).unwrap_or_default()
 }
@@ -104,7 +105,10 @@ mod tests {
 
     /// How often a byte is merged, and how many segments there are on average.
     fn grow(checkpoint_bytes: u64, checkpoints: u64) -> (f64, f64) {
-        let (settings, mut segments, mut written, mut counted) = (Settings::default(), Vec::new(), 0, 0);
+        let settings = Settings::default();
+        let mut segments = Vec::new();
+        let mut written = 0;
+        let mut counted = 0;
         for _ in 0..checkpoints {
             segments.push(live(checkpoint_bytes));
             while let places @ [_, ..] = &mut files_to_merge(&segments, &settings)[..] {

@@ -85,7 +85,8 @@ pub(crate) fn refusal(snapshot: Snapshot) -> Error {
 impl ShardStore {
     /// The last write up to which the shard is saved, and its files hold nothing that was purged.
     pub fn erased_through(&self) -> Snapshot {
-        let (state, erased) = (self.state(), Snapshot(self.erased_through.load(Ordering::Relaxed)));
+        let state = self.state();
+        let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
         let unerased = purges_after(&state.segments, erased).map(|(_, number)| Snapshot(number.0 - 1));
         unerased.fold(state.durable, Snapshot::min)
     }
@@ -99,7 +100,8 @@ impl ShardStore {
 
     /// Likewise, but a rewrite first asks `reserve` for what it needs, and holds the reservation until it ends.
     pub fn erase_once_within<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<()> {
-        let (state, erased) = (self.state(), Snapshot(self.erased_through.load(Ordering::Relaxed)));
+        let state = self.state();
+        let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
         let mut purged = BTreeMap::<u32, Vec<u32>>::new();
         for (id, purge) in purges_after(&state.segments, erased).filter(|purge| purge.1 <= state.durable) {
             for (_, place, ordinal) in changes_to(&state.segments, id).filter(|change| change.0 < purge) {

@@ -35,7 +35,8 @@ impl ShardStore {
     /// Saves all that is applied and returns the new [`Self::durable`]. After `disk_full` nothing is
     /// lost, and it may be called again.
     pub fn checkpoint(&self) -> Result<Snapshot> {
-        let (_writing, _checkpointing) = (self.writing.read(), self.checkpointing.lock());
+        let _writing = self.writing.read();
+        let _checkpointing = self.checkpointing.lock();
         check_open(&self.closed)?;
         let (state, mut claim) = {
             let _changing = self.changing.lock();
@@ -206,7 +207,8 @@ impl Drop for RewriteGuard<'_> {
 
 impl Output {
     fn new(segment: Segment, inputs: &[Arc<Segment>], merge: &Merge) -> Self {
-        let (new_ordinals, carried_through) = (merge.new_ordinals(), Snapshot::default());
+        let new_ordinals = merge.new_ordinals();
+        let carried_through = Snapshot::default();
         Self { segment: Arc::new(segment), inputs: inputs.to_vec(), new_ordinals, carried_through }
     }
 

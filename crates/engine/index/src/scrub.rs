@@ -66,7 +66,8 @@ impl ShardStore {
     }
 
     fn scrub_on(&self, max_bytes: u64) -> Result<bool> {
-        let (mut pass, mut budget) = (self.scrubbing.lock(), max_bytes);
+        let mut pass = self.scrubbing.lock();
+        let mut budget = max_bytes;
         while let Some(file) = self.file_after(pass.done_through) {
             let resumed = pass.current.take().filter(|check| self.is_listed(check.file));
             let mut check = resumed.unwrap_or_else(|| FileCheck::new(file));

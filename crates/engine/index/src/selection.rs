@@ -76,7 +76,8 @@ impl SegmentView {
     ) -> Result<Condition<'f>> {
         let mut parts: Vec<&Filter> = parts.iter().collect();
         parts.sort_by_cached_key(|part| cost(part));
-        let (mut left, mut others) = (within.clone(), Vec::new());
+        let mut left = within.clone();
+        let mut others = Vec::new();
         for part in parts {
             match self.condition(part, &left, pace).await? {
                 Condition::Among(passing) => left = passing,
@@ -115,7 +116,8 @@ impl SegmentView {
         within: &DocSet,
         pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
-        let (mut passing, mut others) = (DocSet::default(), Vec::new());
+        let mut passing = DocSet::default();
+        let mut others = Vec::new();
         for part in parts {
             match self.condition(part, within, pace).await? {
                 Condition::Among(more) => passing = passing.or(&more),

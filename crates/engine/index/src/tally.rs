@@ -204,7 +204,8 @@ impl Layer<'_> {
 
     /// Each value from this place on that one of the layer's documents holds, and how many of them do.
     pub(crate) fn counts_from(&self, first: usize) -> List<'_> {
-        let (column, members) = (&*self.column, self.members());
+        let column = &*self.column;
+        let members = self.members();
         let mut next = first;
         Box::new(std::iter::from_fn(move || {
             let member = members.next_from(column.start(next))?;
@@ -215,7 +216,8 @@ impl Layer<'_> {
     }
 
     fn counts_of(&self, keys: &Counts) -> impl Iterator<Item = Counted<'_>> + use<'_> {
-        let (column, members) = (&*self.column, self.members());
+        let column = &*self.column;
+        let members = self.members();
         let counted =
             move |place| (column.key(place), members.count(column.start(place)..column.start(place + 1)));
         column.places_among(keys).into_iter().map(counted).filter(|entry| entry.1 > 0)

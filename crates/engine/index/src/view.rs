@@ -291,7 +291,8 @@ impl View {
     /// purged, even after the snapshot, comes as erased.
     pub fn history(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
         let mut rest: BinaryHeap<_> = self.numbered_after(after).into_iter().map(Reverse).collect();
-        let (mut page, mut size) = (HistoryPage { through: self.0.snapshot, ..HistoryPage::default() }, 0);
+        let mut page = HistoryPage { through: self.0.snapshot, ..HistoryPage::default() };
+        let mut size = 0;
         while let Some(Reverse(numbered @ (number, ..))) = rest.pop() {
             match page.writes.last() {
                 Some(&(last, _)) if last == number => {}

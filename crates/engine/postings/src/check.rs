@@ -25,17 +25,22 @@ impl Sections<'_> {
         let mut lengths = (0..self.documents).map(|ordinal| self.lengths.get(ordinal));
         require(lengths.clone().map(u64::from).sum::<u64>() == self.tokens)?;
         require(lengths.all(|length| length <= MAX_TOKENS))?;
-        let (mut records, mut lists, mut positions) =
-            (Reader::new(records), Reader::new(self.lists), Reader::new(self.positions));
-        let (mut dictionary, mut last_term) = (DictionaryWriter::default(), &[][..]);
+        let mut records = Reader::new(records);
+        let mut lists = Reader::new(self.lists);
+        let mut positions = Reader::new(self.positions);
+        let mut dictionary = DictionaryWriter::default();
+        let mut last_term = &[][..];
         while !records.is_done() {
             let size = records.varint()?;
-            let (term, postings) = (records.take(size)?, records.varint()?);
+            let term = records.take(size)?;
+            let postings = records.varint()?;
             require(
                 term > last_term && !term.contains(&0) && (1..=self.documents as usize).contains(&postings),
             )?;
-            let (list_start, positions_start) = (lists.at, positions.at);
-            let (list, own) = (lists.take(records.varint()?)?, positions.take(records.varint()?)?);
+            let list_start = lists.at;
+            let positions_start = positions.at;
+            let list = lists.take(records.varint()?)?;
+            let own = positions.take(records.varint()?)?;
             self.check_list(postings, Reader::new(list), Reader::new(own))?;
             dictionary.add(
                 term,

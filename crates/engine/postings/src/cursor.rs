@@ -43,7 +43,8 @@ impl<'a> Cursor<'a> {
         if blocks != self.blocks && self.block.list.has_frontiers() {
             self.bound = self.bound_of(blocks.clone());
         }
-        (self.window, self.blocks) = (window, blocks);
+        self.window = window;
+        self.blocks = blocks;
         if self.blocks.len() != 1 {
             return !self.blocks.is_empty();
         }
@@ -110,14 +111,17 @@ impl<'a> Cursor<'a> {
                 self.block.rank(self.window.start)..self.block.rank(self.window.end)
             };
             let (ordinals, frequencies) = self.block.postings();
-            let (mut ordinals, mut frequencies) = (&ordinals[part.clone()], &frequencies[part]);
+            let mut ordinals = &ordinals[part.clone()];
+            let mut frequencies = &frequencies[part];
             if !allowed.is_range() {
                 let mut kept = 0;
                 for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
-                    (buffers.ordinals[kept], buffers.frequencies[kept]) = (ordinal, frequency);
+                    buffers.ordinals[kept] = ordinal;
+                    buffers.frequencies[kept] = frequency;
                     kept += usize::from(allowed.contains(ordinal));
                 }
-                (ordinals, frequencies) = (&buffers.ordinals[..kept], &buffers.frequencies[..kept]);
+                ordinals = &buffers.ordinals[..kept];
+                frequencies = &buffers.frequencies[..kept];
             }
             visit(ordinals, self.scorer.units(ordinals, frequencies, &mut buffers.units));
         }
@@ -133,10 +137,12 @@ impl<'a> Cursor<'a> {
             }
             self.block.load(index);
             let last = self.block.list.last_ordinal(index);
-            let (mut passed, mut held) = (0, 0);
+            let mut passed = 0;
+            let mut held = 0;
             for candidate in candidates.iter().take_while(|candidate| candidate.ordinal <= last) {
                 let rank = self.block.rank(candidate.ordinal);
-                (buffers.ordinals[held], buffers.frequencies[held]) = (candidate.ordinal, rank as u32);
+                buffers.ordinals[held] = candidate.ordinal;
+                buffers.frequencies[held] = rank as u32;
                 buffers.owners[held] = passed;
                 held += usize::from(self.block.ordinals().get(rank) == Some(&candidate.ordinal));
                 passed += 1;
@@ -195,8 +201,10 @@ impl TermScorer<'_> {
     /// same IEEE operations in the same order, and scaling by a power of two is exact in f32 too.
     #[inline]
     fn units<'u>(&self, ordinals: &[u32], frequencies: &[u32], room: &'u mut Units) -> &'u [u64] {
-        let (weight, &Bm25 { norm_base, norm_per_token, .. }) = (self.bm25.weights[self.term], self.bm25);
-        let (parts, units) = (&mut room.parts[..ordinals.len()], &mut room.units[..ordinals.len()]);
+        let weight = self.bm25.weights[self.term];
+        let &Bm25 { norm_base, norm_per_token, .. } = self.bm25;
+        let parts = &mut room.parts[..ordinals.len()];
+        let units = &mut room.units[..ordinals.len()];
         for (length, &ordinal) in parts.iter_mut().zip(ordinals) {
             *length = self.lengths.get(ordinal) as f32;
         }
@@ -218,7 +226,8 @@ impl TermScorer<'_> {
 #[inline(always)]
 fn truncate(value: f32) -> u64 {
     let bits = u64::from(if value > 0.0 { value.to_bits() } else { 0 });
-    let (exponent, digits) = (bits >> 23, bits & 0x7f_ffff | 0x80_0000);
+    let exponent = bits >> 23;
+    let digits = bits & 0x7f_ffff | 0x80_0000;
     digits << 39 >> 189u64.saturating_sub(exponent).min(63)
 }
 

@@ -114,7 +114,8 @@ impl Dictionary {
     }
 
     pub fn begin<'a>(&'a self, term: &'a str) -> LookUp<'a> {
-        let (table, hash) = (self.table(), self.hasher.hash_one(term.as_bytes()));
+        let table = self.table();
+        let hash = self.hasher.hash_one(term.as_bytes());
         table.prefetch(hash);
         LookUp { dictionary: self, table, term: term.as_bytes(), hash }
     }
@@ -143,7 +144,8 @@ impl Dictionary {
 
     /// From the last mark whose term is less than `term`.
     fn records_before(&self, term: &[u8]) -> Records<'_> {
-        let (heads, wanted) = (self.heads.as_chunks().0, term_key(term).0);
+        let heads = self.heads.as_chunks().0;
+        let wanted = term_key(term).0;
         let mut low = heads.partition_point(|&head| u64::from_be_bytes(head) < wanted);
         if heads.get(low) == Some(&wanted.to_be_bytes()) {
             let alike = heads[low..].partition_point(|&head| u64::from_be_bytes(head) == wanted);
@@ -210,7 +212,9 @@ impl<'a> Iterator for Records<'a> {
         }
         let size = take_varint(&mut self.bytes) as usize;
         let term = take(&mut self.bytes, size);
-        let (postings, list, positions) = (take_varint(&mut self.bytes) as usize, self.list, self.positions);
+        let postings = take_varint(&mut self.bytes) as usize;
+        let list = self.list;
+        let positions = self.positions;
         self.list += take_varint(&mut self.bytes) as usize;
         self.positions += take_varint(&mut self.bytes) as usize;
         Some((term, TermEntry { postings, list: list..self.list, positions: positions..self.positions }))

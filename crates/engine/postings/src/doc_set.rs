@@ -172,7 +172,8 @@ impl DocSet {
     }
 
     pub fn and(&self, other: &Self) -> Self {
-        let (this, other) = (self.within(other.bounds()), other.within(self.bounds()));
+        let this = self.within(other.bounds());
+        let other = other.within(self.bounds());
         match (&this.bits, &other.bits) {
             (_, None) => this,
             (None, _) => other,

@@ -40,7 +40,8 @@ impl FrontierBuilder {
 
     fn add(&mut self, frequency: u32, length: u32) {
         let narrow = |value| u16::try_from(value).unwrap_or(u16::MAX);
-        let (frequency, length) = (narrow(frequency), narrow(length));
+        let frequency = narrow(frequency);
+        let length = narrow(length);
         let pairs = &mut self.0;
         if pairs.iter().any(|pair| pair.0 >= frequency && pair.1 <= length) {
             return;

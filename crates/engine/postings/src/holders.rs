@@ -39,7 +39,8 @@ fn is_common(entry: &TermEntry, documents: u32) -> bool {
 impl Postings {
     /// The members of `within` that the query matches: those that hold any of its terms.
     pub fn holding_any(&self, query: &TextQuery, within: &DocSet) -> Result<DocSet> {
-        let (mut builder, mut buffer) = (DocSetBuilder::new(within.bounds()), PageBuffer::default());
+        let mut builder = DocSetBuilder::new(within.bounds());
+        let mut buffer = PageBuffer::default();
         for entry in query.terms.iter().filter_map(|term| self.dictionary.get(&term.term)) {
             self.mark_holders(&entry, within, &mut builder, &mut buffer)?;
         }

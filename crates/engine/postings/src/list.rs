@@ -83,7 +83,8 @@ impl<'a> List<'a> {
     /// Quickest if the answer is `hint` or a little after it.
     #[inline]
     pub fn find_block(&self, ordinal: u32, hint: usize) -> usize {
-        let (table, is_before) = (self.block_table(), |entry: &BlockEntry| last_ordinal(entry) < ordinal);
+        let table = self.block_table();
+        let is_before = |entry: &BlockEntry| last_ordinal(entry) < ordinal;
         let (behind, ahead) = table.split_at(hint.min(table.len()));
         if !behind.last().is_none_or(is_before) {
             return behind.partition_point(is_before);
@@ -206,7 +207,8 @@ pub struct DecodedBlock<'a> {
 
 impl<'a> DecodedBlock<'a> {
     pub fn new(list: List<'a>) -> Self {
-        let (ordinals, frequencies) = ([u32::MAX; BLOCK], [0; BLOCK]);
+        let ordinals = [u32::MAX; BLOCK];
+        let frequencies = [0; BLOCK];
         Self { list, index: None, size: 0, ordinals, frequencies, packed_frequencies: None }
     }
 
@@ -224,7 +226,8 @@ impl<'a> DecodedBlock<'a> {
     }
 
     fn decode_ordinals(&mut self, index: usize) {
-        (self.index, self.size) = (Some(index), self.list.block_size(index));
+        self.index = Some(index);
+        self.size = self.list.block_size(index);
         let rest = self.list.unpack_ordinals(index, &mut self.ordinals[..self.size]);
         self.packed_frequencies = Some(self.list.bytes.len() - rest.len());
         self.ordinals[self.size..].fill(u32::MAX);

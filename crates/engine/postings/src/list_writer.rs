@@ -36,7 +36,9 @@ pub struct ListWriter {
 
 impl ListWriter {
     pub fn write(&mut self, unpacked: &UnpackedPostings, lengths: &[u32]) -> TermEntry {
-        let (postings, list, positions) = (unpacked.ordinals.len(), self.lists.len(), self.positions.len());
+        let postings = unpacked.ordinals.len();
+        let list = self.lists.len();
+        let positions = self.positions.len();
         if postings > BLOCK {
             self.write_with_tables(unpacked, lengths);
         } else {
@@ -46,7 +48,8 @@ impl ListWriter {
     }
 
     fn write_with_tables(&mut self, unpacked: &UnpackedPostings, lengths: &[u32]) {
-        let (postings, positions_start) = (unpacked.ordinals.len(), self.positions.len());
+        let postings = unpacked.ordinals.len();
+        let positions_start = self.positions.len();
         let (block_entries, group_entries) = table_entries(postings);
         let block_table = self.lists.len();
         let group_table = block_table + block_entries * BLOCK_ENTRY_BYTES;

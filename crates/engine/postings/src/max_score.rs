@@ -52,7 +52,8 @@ impl Scored {
 pub fn least_units(score: Score) -> u64 {
     // A sum that rounds to `score` or above is more than the f32 before it.
     let units = |value: f32| (f64::from(value) * score::UNITS_PER_POINT).ceil() as u64;
-    let (mut low, mut high) = (units(score.value().next_down()), units(score.value()));
+    let mut low = units(score.value().next_down());
+    let mut high = units(score.value());
     while low < high {
         let middle = low.midpoint(high);
         if score::text(middle) >= score { high = middle } else { low = middle + 1 }
@@ -84,7 +85,8 @@ impl<'a> Scorer<'a> {
         terms: impl Iterator<Item = Term<'a>>,
         bm25: &'a Bm25,
     ) -> Result<Self> {
-        let (mut cursors, isa) = (Vec::with_capacity(bm25.weights.len()), Isa::best());
+        let mut cursors = Vec::with_capacity(bm25.weights.len());
+        let isa = Isa::best();
         for (term, found) in terms.enumerate() {
             let scorer = TermScorer { bm25, term, lengths: postings.lengths(), isa };
             cursors.extend(found.list()?.map(|list| Cursor::new(list, scorer)));
@@ -137,7 +139,8 @@ impl<'a> Scorer<'a> {
             false => self.score_essential_terms(&allowed, least - unscored, must_ascend),
         };
         for &term in &self.optional {
-            let (cursor, candidates) = (&mut self.cursors[term], &mut self.candidates[..count]);
+            let cursor = &mut self.cursors[term];
+            let candidates = &mut self.candidates[..count];
             cursor.add_to(candidates, &mut self.buffers);
             unscored -= cursor.bound;
             count = keep_reaching(candidates, least - unscored);
@@ -196,7 +199,8 @@ impl<'a> Scorer<'a> {
         let Self { cursors, essential, buffers, .. } = self;
         let sizes = essential.iter().map(|&term| (cursors[term].most_in_window(), term));
         let Some((most, longest)) = sizes.clone().max() else { return 0 };
-        let (window, postings) = (allowed.bounds(), sizes.map(|(size, _)| size).sum::<usize>());
+        let window = allowed.bounds();
+        let postings = sizes.map(|(size, _)| size).sum::<usize>();
         if self.candidates.len() < postings.min(window.len()) {
             self.candidates.resize(postings.min(window.len()), Scored::default());
         }

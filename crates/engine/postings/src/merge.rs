@@ -35,10 +35,12 @@ pub fn merge(inputs: &[(&Postings, &[u32])]) -> Result<Vec<u8>> {
 }
 
 fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>) -> Result<Vec<u8>> {
-    let (mut sorter, mut writer) = (Sorter::new(lengths.len()), Writer::new(lengths));
+    let mut sorter = Sorter::new(lengths.len());
+    let mut writer = Writer::new(lengths);
     let mut inputs: Vec<Input> =
         inputs.iter().map(|&(it, new)| Input::new(it, new)).collect::<Result<_>>()?;
-    let (mut gathered, mut sorted) = (UnpackedPostings::default(), UnpackedPostings::default());
+    let mut gathered = UnpackedPostings::default();
+    let mut sorted = UnpackedPostings::default();
     while let Some(key) = inputs.iter().filter_map(|input| Some(input.head.as_ref()?.key)).min() {
         gathered.clear();
         let term = inputs.iter_mut().filter_map(|input| input.take_if(key, &mut gathered)).last();
@@ -97,7 +99,8 @@ impl<'a> Input<'a> {
     #[inline]
     fn take_if(&mut self, key: TermKey, gathered: &mut UnpackedPostings) -> Option<&'a [u8]> {
         let Head { term, entry, .. } = self.head.as_ref().filter(|head| head.key == key)?;
-        let (term, start) = (*term, gathered.ordinals.len());
+        let term = *term;
+        let start = gathered.ordinals.len();
         List::new(entry, Cow::Borrowed(&self.lists[entry.list.start..]))
             .unpack_into(&self.positions, gathered);
         gathered.ordinals[start..]

@@ -117,12 +117,14 @@ fn put_full(out: &mut Vec<u8>, chunk: &[u32; CHUNK]) {
 #[inline]
 fn put_short(out: &mut Vec<u8>, values: impl Iterator<Item = u32> + Clone) {
     let width = u32::BITS - values.clone().fold(0, |all, value| all | value).leading_zeros();
-    let (mut word, mut bits) = (u64::from(width), u8::BITS);
+    let mut word = u64::from(width);
+    let mut bits = u8::BITS;
     for value in values {
         word |= u64::from(value) << bits;
         bits += width;
         put_low_bytes(out, word, bits / 8);
-        (word, bits) = (word >> (bits / 8 * 8), bits % 8);
+        word >>= bits / 8 * 8;
+        bits %= 8;
     }
     put_low_bytes(out, word, bits.div_ceil(8));
 }
@@ -139,7 +141,8 @@ fn take_short(bytes: &mut &[u8], values: &mut [u32], mut restore: impl FnMut(u32
     let width = usize::from(take(bytes, 1)[0]);
     let all = *bytes;
     take(bytes, (values.len() * width).div_ceil(8));
-    let (mask, mut bit) = ((1 << width) - 1, 0);
+    let mask = (1 << width) - 1;
+    let mut bit = 0;
     for value in values {
         let word = match all.get(bit / 8..bit / 8 + 8) {
             Some(word) => u64::from_le_bytes(word.try_into().expect("eight bytes")),
@@ -213,7 +216,8 @@ impl<'a> RunReader<'a> {
             self.totals.resize(room, 0);
         }
         while self.passed < part.end {
-            let (size, total) = (CHUNK.min(self.length - self.passed), self.totals[self.filled - 1]);
+            let size = CHUNK.min(self.length - self.passed);
+            let total = self.totals[self.filled - 1];
             take_ascending(&mut self.bytes, Some(total), &mut self.totals[self.filled..][..size]);
             self.passed += size;
             self.filled += size;

@@ -33,7 +33,8 @@ impl Pages {
 
     /// `checksum` is the CRC-32 that all the bytes should have.
     pub fn mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
-        let (mut whole, mut copy) = (crc32fast::Hasher::new(), Vec::new());
+        let mut whole = crc32fast::Hasher::new();
+        let mut copy = Vec::new();
         let mut checksums = Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES));
         for piece in bytes.chunks(32 * PAGE_BYTES) {
             piece.clone_into(&mut copy);
@@ -94,7 +95,8 @@ impl Pages {
         let passed = wanted_start.checked_sub(*start).map_or(copy.len(), |passed| passed.min(copy.len()));
         copy.drain(..passed);
         *start = wanted_start;
-        let (kept, end) = (copy.len(), range.end.next_multiple_of(PAGE_BYTES).min(self.len()));
+        let kept = copy.len();
+        let end = range.end.next_multiple_of(PAGE_BYTES).min(self.len());
         copy.extend_from_slice(&self.bytes[end.min(*start + kept)..end]);
         let mut pages = copy[kept..].chunks(PAGE_BYTES).zip(&checksums[(*start + kept) / PAGE_BYTES..]);
         if !pages.all(|(page, &checksum)| crc32fast::hash(page) == checksum) {

@@ -115,8 +115,11 @@ impl Postings {
     }
 
     fn checked(self, bytes: &[u8]) -> Result<Self> {
-        let (tokens, documents, lengths) = (self.tokens, self.documents(), self.lengths());
-        let (lists, positions) = (&bytes[self.lists.clone()], &bytes[self.positions.clone()]);
+        let tokens = self.tokens;
+        let documents = self.documents();
+        let lengths = self.lengths();
+        let lists = &bytes[self.lists.clone()];
+        let positions = &bytes[self.positions.clone()];
         let expected =
             Sections { tokens, documents, lengths, lists, positions }.check(self.dictionary.records());
         if !expected.is_some_and(|expected| self.dictionary.is(&expected)) {
@@ -167,7 +170,8 @@ impl Postings {
         let header = pages.read(start..pages.len().min(start + HEADER_BYTES))?;
         let header = header.strip_prefix(MAGIC).filter(|_| header.len() == HEADER_BYTES);
         let mut header = header.ok_or_else(|| Error::corrupt("postings: no header of a known version"))?;
-        let (tokens, mut end) = (header.get_u64_le(), start + HEADER_BYTES);
+        let tokens = header.get_u64_le();
+        let mut end = start + HEADER_BYTES;
         let [lengths, dictionary, lists, positions] = std::array::from_fn(|_| {
             let start = end;
             end = end.saturating_add(header.get_u64_le() as usize);

@@ -51,7 +51,9 @@ impl Sums {
     /// leaving the first-level cache.
     #[inline]
     pub fn take(&mut self, ordinals: &[u32], units: &[u64], mut visit: impl FnMut(u32, u64)) {
-        let (start, noted, sums) = (self.start, &self.noted[..], &mut self.units[..]);
+        let start = self.start;
+        let noted = &self.noted[..];
+        let sums = &mut self.units[..];
         for (&ordinal, &units) in ordinals.iter().zip(units) {
             let slot = (ordinal - start) as usize;
             let is_noted = noted[slot / 64] >> (slot % 64) & 1 == 1;
@@ -62,7 +64,9 @@ impl Sums {
     /// Visits those that were not taken, in no order.
     #[inline]
     pub fn drain_listed(&mut self, mut visit: impl FnMut(u32, u64)) {
-        let (start, noted, sums) = (self.start, &mut self.noted[..], &mut self.units[..]);
+        let start = self.start;
+        let noted = &mut self.noted[..];
+        let sums = &mut self.units[..];
         for slot in self.listed.drain(..) {
             noted[slot as usize / 64] = 0;
             if let Some(units) = std::mem::take(&mut sums[slot as usize]).checked_sub(MATCHED) {
@@ -86,7 +90,8 @@ impl Sums {
 
     #[inline]
     pub fn drain(&mut self, mut visit: impl FnMut(u32, u64)) {
-        let (start, units) = (self.start, &mut self.units[..]);
+        let start = self.start;
+        let units = &mut self.units[..];
         for (index, word) in (0..).zip(&mut self.noted) {
             for slot in ones(std::mem::take(word), index * 64) {
                 visit(start + slot, std::mem::take(&mut units[slot as usize]) - MATCHED);

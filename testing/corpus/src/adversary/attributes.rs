@@ -75,7 +75,8 @@ impl Adversary {
                 }
             }
             5 => {
-                let (a, b) = (*self.rng.pick(&INTEGERS), *self.rng.pick(&INTEGERS));
+                let a = *self.rng.pick(&INTEGERS);
+                let b = *self.rng.pick(&INTEGERS);
                 let (min, max) = if self.rng.percent(90) { (a.min(b), a.max(b)) } else { (a, b) };
                 Filter::Range { attribute: "date".to_owned(), min, max }
             }

@@ -80,7 +80,9 @@ impl Envelope {
     }
 
     fn message(&self, subject: &str, body: &str, closing: &str) -> String {
-        let (from, to, day) = (self.from, self.to.join(", "), &self.sent[.."2016-01-01".len()]);
+        let from = self.from;
+        let to = self.to.join(", ");
+        let day = &self.sent[.."2016-01-01".len()];
         let legend =
             if self.privileged { "Privileged and confidential: request for legal advice.\n" } else { "" };
         format!(
@@ -119,8 +121,10 @@ fn address(name: &str) -> String {
 
 /// An email, or a memo that is attached to one. It is not yet admitted.
 pub fn document(number: u64) -> Document {
-    let (message, mut rng) = (message_of(number), SeededRng::new(&[number, 2]));
-    let (envelope, is_attachment) = (Envelope::of(message), message != number);
+    let message = message_of(number);
+    let mut rng = SeededRng::new(&[number, 2]);
+    let envelope = Envelope::of(message);
+    let is_attachment = message != number;
     let (topic, body) = compose(envelope.thread, &mut rng);
     let prefix = if is_attachment { "Memo: " } else { *rng.pick(&["", "", "Re: ", "Fwd: "]) };
     let subject = format!("{prefix}{topic}");

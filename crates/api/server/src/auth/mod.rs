@@ -48,8 +48,8 @@ pub async fn authorize(
     next: Next,
 ) -> Response {
     let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
-    let (permission, is_search) =
-        (required_permission(method.as_str(), route.as_str()), is_search(route.as_str()));
+    let permission = required_permission(method.as_str(), route.as_str());
+    let is_search = is_search(route.as_str());
     let may_change = method != Method::GET && !is_search;
     if permission == Permission::Nothing {
         return next.run(request).await;
@@ -110,7 +110,8 @@ impl AuthenticatedRequest<'_> {
     }
 
     async fn record_end(&self, response: Response) -> Response {
-        let (status, accessed) = (response.status(), response.extensions().get().cloned());
+        let status = response.status();
+        let accessed = response.extensions().get().cloned();
         match self.record(AuditStage::Ended { status: status.as_u16(), accessed }).await {
             // Nothing is shown that was not recorded. A change has its first line, and can't be undone.
             Err(error) if status.is_success() && !self.may_change => {
@@ -143,7 +144,8 @@ async fn collection_in(request: &mut Request) -> String {
 }
 
 fn entry_for(request: &Request, caller: &Caller, user: Option<String>) -> AuditEntry {
-    let (uri, extensions) = (request.uri(), request.extensions());
+    let uri = request.uri();
+    let extensions = request.extensions();
     AuditEntry {
         key: caller.name().map(str::to_owned),
         user,

@@ -104,7 +104,8 @@ impl Listener {
                     continue;
                 }
             };
-            let (router, stopping) = (router.clone(), stopping.clone());
+            let router = router.clone();
+            let stopping = stopping.clone();
             let streams = Streams::new(stream_permits.clone());
             let connection = Connection { from, router, streams, idle: self.limits.idle, stopping };
             let running = connection.run(stream, self.tls.clone());

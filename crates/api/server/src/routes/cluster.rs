@@ -14,7 +14,8 @@ use crate::reply::{HandlerResult, json};
 /// Show nodes, shards and replicas
 #[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterBody)))]
 pub async fn status(State(app): Shared) -> HandlerResult {
-    let (cluster_state, log) = (app.node.log.cluster_state(), app.node.log.status());
+    let cluster_state = app.node.log.cluster_state();
+    let log = app.node.log.status();
     let held = cluster_state.replicas_by_node();
     let nodes = cluster_state.nodes().map(|node| NodeBody {
         name: node.spec.name.clone(),
@@ -45,8 +46,8 @@ pub async fn status(State(app): Shared) -> HandlerResult {
 /// Each node is asked for its own. One that doesn't answer within a second is left out.
 #[utoipa::path(get, path = "/v1/cluster/replicas", responses((status = 200, body = ReplicasBody)))]
 pub async fn replicas(State(app): Shared) -> HandlerResult {
-    let (reports, cluster_state) =
-        (app.node.replication.replicas_everywhere().await, app.node.log.cluster_state());
+    let reports = app.node.replication.replicas_everywhere().await;
+    let cluster_state = app.node.log.cluster_state();
     let nodes = reports.into_iter().map(|(node, replicas)| {
         let replicas = replicas.into_iter().filter_map(|replica| local_replica(&cluster_state, replica));
         (name_of(&cluster_state, node), replicas.collect())

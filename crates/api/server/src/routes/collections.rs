@@ -41,7 +41,8 @@ pub async fn create(
     let (settings, _share) = app.other_bodies.read(body, read).await?;
     caller.confirm(&app).await?;
     check_name(&name)?;
-    let (shards, replicas) = (settings.shards, settings.replicas);
+    let shards = settings.shards;
+    let replicas = settings.replicas;
     let mut schema = settings.into_schema();
     if schema.model.is_some() && schema.dimensions.is_none() {
         let trial = app.models.embed(&schema, &["dimensions".to_owned()], TextRole::Document).await?;
@@ -123,7 +124,8 @@ fn described_to(caller: &Caller, app: &App, collection: &Collection) -> Collecti
 }
 
 pub fn described(app: &App, collection: &Collection) -> CollectionBody {
-    let (schema, cluster_state) = (&collection.schema, app.node.log.cluster_state());
+    let schema = &collection.schema;
+    let cluster_state = app.node.log.cluster_state();
     let name_of = |id| Some(cluster_state.node(id)?.spec.name.clone());
     CollectionBody {
         name: collection.name.to_string(),

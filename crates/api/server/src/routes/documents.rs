@@ -36,7 +36,8 @@ pub async fn write(
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
     caller.confirm(&app).await?;
     let access_filter = caller.access_filter_in(&name, &app.node.log.cluster_state())?;
-    let (node, collection) = (app.node.clone(), name.clone());
+    let node = app.node.clone();
+    let collection = name.clone();
     let task = async move {
         let _held = (share, permit);
         let writer = WriteTarget {
@@ -69,7 +70,8 @@ pub async fn patch(
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     caller.confirm(&app).await?;
     let access_filter = caller.access_filter_in(&name, &app.node.log.cluster_state())?;
-    let (node, collection) = (app.node.clone(), name.clone());
+    let node = app.node.clone();
+    let collection = name.clone();
     let task = async move {
         let _held = (share, permit, candidates);
         let writer = WriteTarget {
@@ -130,7 +132,8 @@ pub async fn read_by_query(
 
 /// A document outside the caller's filter is absent, in the same words as one that is.
 async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> HandlerResult {
-    let (asked, scopes) = (snapshot.map(Snapshot), caller.grant().scopes.as_ref());
+    let asked = snapshot.map(Snapshot);
+    let scopes = caller.grant().scopes.as_ref();
     let (snapshot, document) = match (app.node.searcher.document(name, id.clone(), asked).await, asked) {
         // It may have been in another scope. Below, the key's own scopes decide the answer.
         (Err(error), Some(asked)) if error.code == ErrorCode::SnapshotPurged && scopes.is_some() => {

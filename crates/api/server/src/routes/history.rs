@@ -30,11 +30,13 @@ const MAX_RESTORED_SNAPSHOT: Snapshot = Snapshot(1 << 50);
     responses((status = 200, body = Seal)))]
 pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
     app.node.log.read_index().await?;
-    let (key, cluster_state) = (app.node.signer.key().await?, app.node.log.cluster_state());
+    let key = app.node.signer.key().await?;
+    let cluster_state = app.node.log.cluster_state();
     let collection = cluster_state.collection(&name)?;
     collection.require_whole()?;
     let Origin { created, last_write, through, chain, signers, holds } = cluster_state.origin_for(collection);
-    let (shards, replicas) = (Some(collection.shard_count()), Some(collection.replicas));
+    let shards = Some(collection.shard_count());
+    let replicas = Some(collection.replicas);
     let seal = Seal {
         collection: name,
         settings: CollectionSettings::new((*collection.schema).clone(), shards, replicas),

@@ -82,8 +82,9 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
     let include = search.include;
     let _candidates = app.responses.reserve(&search)?;
     let answer = answer_again(&app.node, &receipt, search, options).await?;
-    let (name, snapshot, bytes) =
-        (receipt.collection.clone(), receipt.snapshot, answer_bytes(&answer, receipt.request.len()));
+    let name = receipt.collection.clone();
+    let snapshot = receipt.snapshot;
+    let bytes = answer_bytes(&answer, receipt.request.len());
     Ok(with_audited_snapshot(
         name,
         snapshot,

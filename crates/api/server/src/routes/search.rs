@@ -81,7 +81,9 @@ pub async fn search(
         answer.profile.ms = milliseconds_by_phase(&RequestContext::current());
     }
     let key = app.node.signer.key().await?;
-    let (collection, snapshot, bytes) = (name.clone(), answer.snapshot, answer_bytes(&answer, request_bytes));
+    let collection = name.clone();
+    let snapshot = answer.snapshot;
+    let bytes = answer_bytes(&answer, request_bytes);
     let body = move || {
         let mut receipt = Receipt::new(&name, &request, &answer, asked_at);
         receipt.asked_by = caller.name().map(str::to_owned);

@@ -27,7 +27,9 @@ use crate::record::{self, ApiCall, ArchiveOutcome, ArchiveStep, Archiving, Excha
 type Verdict = std::result::Result<(), (Breach, String)>;
 
 pub fn check(path: &Path) -> Result<CheckReport> {
-    let (mut run, mut writes, mut report) = (Run::default(), Writes::default(), CheckReport::default());
+    let mut run = Run::default();
+    let mut writes = Writes::default();
+    let mut report = CheckReport::default();
     let mut overlaps = Overlaps::default();
     for entry in record::read(path)? {
         let entry = entry?;
@@ -46,7 +48,8 @@ pub fn check(path: &Path) -> Result<CheckReport> {
         if let RecordEntry::Exchange(exchange) = entry?
             && let Err((breach, evidence)) = run.judge(&exchange, &truth)
         {
-            let (url, seconds) = (&run.urls[exchange.node], exchange.sent_us as f64 / 1e6);
+            let url = &run.urls[exchange.node];
+            let seconds = exchange.sent_us as f64 / 1e6;
             report.lock().breach(breach, format!("sent at {seconds:.6} s to {url}: {evidence}"));
         }
         anyhow::Ok(())
@@ -75,7 +78,8 @@ impl Run {
     fn learn(&mut self, entry: &RecordEntry, report: &mut CheckReport) {
         match entry {
             RecordEntry::Began { urls, collections, .. } => {
-                (self.urls, self.collections) = (urls.clone(), collections.clone());
+                self.urls = urls.clone();
+                self.collections = collections.clone();
             }
             RecordEntry::Healed { at_us } => self.healed_us = Some(*at_us),
             RecordEntry::Seen(_) => {}
@@ -163,7 +167,8 @@ impl Run {
         refusals::judge(exchange)?;
         purges::judge(exchange, truth)?;
         let in_audit = self.healed_us.is_some_and(|healed_us| healed_us <= exchange.sent_us);
-        let (succeeded, refusal) = (exchange.reply.is_success(), exchange.reply.refusal());
+        let succeeded = exchange.reply.is_success();
+        let refusal = exchange.reply.refusal();
         let verdict = match &exchange.request {
             ApiCall::Search { collection, body } if succeeded => {
                 reads::judge_search(exchange, body, &truth[collection]).and_then(|()| {

@@ -49,7 +49,8 @@ pub fn judge(exchange: &Exchange, truth: &ExpectedCollections) -> Verdict {
         // If it is answered, its figures are held against those of the whole snapshot in any case.
         ApiCall::RerunReport { receipt } => {
             let Ok((_, report)) = receipt.report() else { return Ok(()) };
-            let (collection, snapshot) = (&truth[&receipt.collection], Some(receipt.snapshot));
+            let collection = &truth[&receipt.collection];
+            let snapshot = Some(receipt.snapshot);
             let is_in_scope = |id: &DocId| is_in_scope(id, report.scope.clone(), snapshot, collection);
             judge_read(exchange, collection, snapshot, |_| false, is_in_scope)
         }

@@ -18,7 +18,8 @@ pub fn judge_search(
         request.clone().into_parts().and_then(|(search, _)| collection.schema.validate_search(search));
     let search = search.map_err(|error| wrong(format!("a bad search was answered: {error}")))?;
     let answer: SearchResponse = exchange.reply.success().ok_or_else(|| wrong("no answer's shape".into()))?;
-    let (snapshot, floor) = (answer.snapshot, collection.acknowledged.highest_before(exchange.sent_us));
+    let snapshot = answer.snapshot;
+    let floor = collection.acknowledged.highest_before(exchange.sent_us);
     match search.snapshot {
         Some(asked) if asked != snapshot => return Err(wrong(format!("asked for {asked}, got {snapshot}"))),
         None if snapshot < floor => {
@@ -49,7 +50,8 @@ pub fn judge_rerun(
 
 fn compare(search: &Search, answer: SearchResponse, collection: &ExpectedCollection) -> Verdict {
     let expected = collection.history.search(search, answer.snapshot);
-    let (got, wanted) = (answer.hits.len(), expected.hits.len());
+    let got = answer.hits.len();
+    let wanted = expected.hits.len();
     if got != wanted {
         let breach = if got < wanted { Breach::ShortAnswer } else { Breach::WrongAnswer };
         return Err((breach, format!("{got} hits instead of {wanted}")));
@@ -91,7 +93,8 @@ fn is_receipt_for(
 }
 
 fn is_exact(hit: HitBody, key: &RankKey, document: &Document, search: &Search) -> bool {
-    let (score, include) = (hit.score, search.include);
+    let score = hit.score;
+    let include = search.include;
     let Hit { key: got, document: included, highlights: marked } = hit.into();
     let spans = include.highlights.then(|| highlights(&document.text, search, &|| false).ok()).flatten();
     let included = Document { id: key.id.clone(), ..*included.unwrap_or_default() };

@@ -76,7 +76,8 @@ fn shard_rows(cluster: &ClusterBody) -> impl Iterator<Item = [String; 5]> {
             Some(from) => format!("{from} to {}", moving.to),
             None => format!("adding {}", moving.to),
         });
-        let (number, last_write) = (shard.shard.to_string(), shard.last_write.to_string());
+        let number = shard.shard.to_string();
+        let last_write = shard.last_write.to_string();
         [shard.collection.clone(), number, last_write, replicas, moving.unwrap_or_default()]
     })
 }

@@ -22,7 +22,8 @@ pub struct Arguments {
 
 pub async fn run(Arguments { nodes, data, secure }: Arguments) -> Result<()> {
     let security = if secure { Security::KeysAndTls } else { Security::Loopback };
-    let (mut stop, program) = (pin!(stop_signal()?), std::env::current_exe()?);
+    let mut stop = pin!(stop_signal()?);
+    let program = std::env::current_exe()?;
     let cluster = tokio::select! {
         cluster = LocalCluster::start_with(&program, &data, nodes.get(), security, &[]) => cluster?,
         () = &mut stop => return Ok(()),
@@ -44,7 +45,8 @@ pub async fn run(Arguments { nodes, data, secure }: Arguments) -> Result<()> {
 
 /// Reports nodes that die, without restarting them, and stops the rest when `stop` ends.
 pub async fn supervise(mut cluster: LocalCluster, stop: impl Future<Output = ()>) -> Result<()> {
-    let (mut stop, mut deaths) = (pin!(stop), signal(SignalKind::child())?);
+    let mut stop = pin!(stop);
+    let mut deaths = signal(SignalKind::child())?;
     loop {
         for (node, status) in cluster.reap() {
             let command: Vec<_> = node.command.iter().map(|word| word.to_string_lossy()).collect();

@@ -89,7 +89,8 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create(arguments) => create(arguments).await,
         Command::AddAttributes { name, attributes, output } => {
-            let (name, attributes) = (&name, &each_once(attributes)?);
+            let name = &name;
+            let attributes = &each_once(attributes)?;
             let add = |node: Client| async move { node.add_attributes(name, attributes.clone()).await };
             output.print(output.connection.failover()?.with_retries(add).await?)
         }
@@ -104,7 +105,8 @@ pub async fn run(command: Command) -> Result<()> {
             Ok(if json { print_json(&all) } else { print_rows(&all) }?)
         }
         Command::Show { name, output } => {
-            let (name, nodes) = (&name, output.connection.failover()?);
+            let name = &name;
+            let nodes = output.connection.failover()?;
             output.print(nodes.with_retries(|node| async move { node.collection(name).await }).await?)
         }
         Command::Drop { name, yes, connection } => {
@@ -120,7 +122,8 @@ async fn create(arguments: Create) -> Result<()> {
     let Create { name, dimensions, model, metric, attributes, cluster_by, shards, replicas, output } =
         arguments;
     let schema = Schema { dimensions, metric, attributes: each_once(attributes)?, cluster_by, model };
-    let (name, settings) = (&name, &CollectionSettings::new(schema, shards, replicas));
+    let name = &name;
+    let settings = &CollectionSettings::new(schema, shards, replicas);
     let create = |node: Client| async move { node.create_collection(name, settings).await };
     output.print(output.connection.failover()?.with_retries(create).await?)
 }

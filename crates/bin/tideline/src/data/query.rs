@@ -131,7 +131,8 @@ impl QueryArguments {
                 Some(read().with_context(|| format!("can't read a JSON array from {}", path.display()))?);
         }
         if let Some(id) = self.like {
-            let (id, at) = (&DocId::from(id), request.snapshot);
+            let id = &DocId::from(id);
+            let at = request.snapshot;
             let like =
                 remote.nodes.with_retries(|node| async move { node.document(&remote.name, id, at).await });
             let vector = like.await?.vector.with_context(|| format!("{id} has no vector"))?;

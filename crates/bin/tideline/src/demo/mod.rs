@@ -38,7 +38,8 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { documents, exit }: Arguments) -> Result<()> {
-    let (mut stop, folder) = (pin!(stop_signal()?), tempfile::tempdir()?);
+    let mut stop = pin!(stop_signal()?);
+    let folder = tempfile::tempdir()?;
     let cluster = tokio::select! {
         cluster = show(folder.path().to_owned(), documents) => cluster?,
         () = &mut stop => return Ok(()),
@@ -52,7 +53,8 @@ pub async fn run(Arguments { documents, exit }: Arguments) -> Result<()> {
 }
 
 fn suggest(cluster: &LocalCluster) -> Result<()> {
-    let (url, last) = (&cluster.nodes()[0].url, &cluster.nodes()[NODES - 1]);
+    let url = &cluster.nodes()[0].url;
+    let last = &cluster.nodes()[NODES - 1];
     let program = std::env::current_exe()?;
     let programs = program.parent().unwrap_or(&program).display();
     println!("\nThe console is at {url}. Or try this, in another terminal:\n");
@@ -101,8 +103,10 @@ fn reference(documents: u64) -> Result<History> {
 }
 
 fn searches() -> Result<[(String, Search); 3]> {
-    let (words, meaning) = ("price fixing", "dumping toxic waste");
-    let (both, expression) = ("secret deal with a competitor on a bid", "(bid W/5 rig*) OR \"shook hands\"");
+    let words = "price fixing";
+    let meaning = "dumping toxic waste";
+    let both = "secret deal with a competitor on a bid";
+    let expression = "(bid W/5 rig*) OR \"shook hands\"";
     let hybrid = Query::Rrf(Rrf {
         text: TextQuery::new(both),
         vector: litigation::embed(both),
@@ -123,7 +127,8 @@ fn searches() -> Result<[(String, Search); 3]> {
 
 async fn show_search(client: &Client, mut search: Search, reference: &History) -> Result<()> {
     // Only shards that count their matches know what they would have sent without a cutoff.
-    (search.include.text, search.count) = (true, true);
+    search.include.text = true;
+    search.count = true;
     let options = SearchOptions { profile: true, ..SearchOptions::default() };
     let Answer { hits, snapshot, profile, .. } = client.search(COLLECTION, &search, &options).await?;
     for hit in hits.iter().take(HITS_SHOWN) {
@@ -136,7 +141,8 @@ async fn show_search(client: &Client, mut search: Search, reference: &History) -
         "  ✓ all {} hits equal one machine's brute force: same documents, order and score bits",
         hits.len()
     );
-    let (sent, unaided) = (profile.hits_received, profile.hits_without_cutoff.unwrap_or(0));
+    let sent = profile.hits_received;
+    let unaided = profile.hits_without_cutoff.unwrap_or(0);
     println!("  ✓ shards sent {sent} candidates; the cutoff saved {}", unaided.saturating_sub(sent));
     Ok(())
 }

@@ -32,7 +32,9 @@ pub struct Restore {
 
 /// One collection's failure does not leave the others without a backup.
 pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> Result<()> {
-    let (client, archive, mut failed) = (connection.client()?, Archive::create(&archive)?, Vec::new());
+    let client = connection.client()?;
+    let archive = Archive::create(&archive)?;
+    let mut failed = Vec::new();
     if collections.is_empty() {
         collections = client.collections().await?.into_iter().map(|collection| collection.name).collect();
     }
@@ -56,7 +58,8 @@ pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> 
 pub async fn restore(
     Restore { mut collections, archive: location, shards, replicas, connection }: Restore,
 ) -> Result<()> {
-    let (client, archive) = (connection.client()?, Archive::open(&location)?);
+    let client = connection.client()?;
+    let archive = Archive::open(&location)?;
     if collections.is_empty() {
         collections = archive.collections().await?;
         ensure!(!collections.is_empty(), "{location} holds no backup");

@@ -59,7 +59,8 @@ pub async fn rerun(Rerun { receipt, connection }: Rerun) -> Result<()> {
 
 /// Every receipt gets its verdict, whatever became of those before it.
 pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify) -> Result<()> {
-    let (archive, trusted) = (Archive::open(&archive)?, signers.as_deref().map(read_keys).transpose()?);
+    let archive = Archive::open(&archive)?;
+    let trusted = signers.as_deref().map(read_keys).transpose()?;
     let receipts = read_receipts(&receipt).context("NOT VERIFIED")?;
     let count = receipts.len();
     let mut failures = Failures::among(count);

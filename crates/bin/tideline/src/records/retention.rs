@@ -36,7 +36,8 @@ pub struct Hold {
 }
 
 pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -> Result<()> {
-    let (client, ids) = (connection.client()?, ids.into_iter().map(DocId::from).collect::<Vec<_>>());
+    let client = connection.client()?;
+    let ids = ids.into_iter().map(DocId::from).collect::<Vec<_>>();
     let preview = || client.preview_purge(&collection, &ids);
     if !yes {
         print_losses(&preview().await?, ids.len(), "would be");

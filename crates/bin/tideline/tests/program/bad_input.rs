@@ -66,7 +66,8 @@ fn is_refused_properly(case: &Case, Raw { status, body, .. }: &Raw) -> bool {
 async fn state(serve: &Serve) -> [Value; 2] {
     let mut listing = serve.ok(SEARCH, json!({"include": ["text"]})).await;
     // All of the receipt but its time, and so its signature, must stay the same too.
-    (listing["receipt"]["asked_at"], listing["receipt"]["signature"]) = (Value::Null, Value::Null);
+    listing["receipt"]["asked_at"] = Value::Null;
+    listing["receipt"]["signature"] = Value::Null;
     [serve.ok("GET /v1/collections", json!({})).await, listing]
 }
 
@@ -96,7 +97,8 @@ async fn every_bad_request_is_refused_by_name_and_changes_nothing() {
 async fn a_body_of_exactly_the_limit_is_taken() {
     let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
-    let (head, tail) = (r#"{"upsert": [{"id": "huge", "text": ""#, r#"end"}]}"#);
+    let head = r#"{"upsert": [{"id": "huge", "text": ""#;
+    let tail = r#"end"}]}"#;
     let body = [head, &" ".repeat(MAX_BODY_BYTES - head.len() - tail.len()), tail].concat();
     assert_eq!(serve.send(WRITE, body).await.status, 200);
     let answer = serve.ok(SEARCH, json!({"text": "end", "include": ["highlights"]})).await;

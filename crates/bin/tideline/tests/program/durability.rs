@@ -25,12 +25,14 @@ fn everything() -> Search {
 
 #[tokio::test]
 async fn sigkill_at_any_moment_loses_no_acknowledged_write() {
-    let (folder, mut adversary) = (tempfile::tempdir().unwrap(), Adversary::new(41));
+    let folder = tempfile::tempdir().unwrap();
+    let mut adversary = Adversary::new(41);
     let mut serve = Serve::spawn(folder.path(), SMALL);
     let mut record = Record::create(&serve.client, "cases", adversary.schema(), 3, 1).await;
     let mut moments = SeededRng::new(&[41]);
     for _ in 0..KILLS {
-        let (client, lifetime) = (serve.client.clone(), Duration::from_micros(moments.below(150_000)));
+        let client = serve.client.clone();
+        let lifetime = Duration::from_micros(moments.below(150_000));
         let killer = std::thread::spawn(move || {
             std::thread::sleep(lifetime);
             drop(serve);
@@ -61,7 +63,8 @@ async fn sigkill_at_any_moment_loses_no_acknowledged_write() {
 
 #[tokio::test]
 async fn a_flipped_bit_in_any_file_gives_the_right_answer_or_corrupt_data() {
-    let (folder, mut adversary) = (tempfile::tempdir().unwrap(), Adversary::new(42));
+    let folder = tempfile::tempdir().unwrap();
+    let mut adversary = Adversary::new(42);
     let serve = Serve::spawn(folder.path(), SMALL);
     let mut record = Record::create(&serve.client, "cases", adversary.schema(), 2, 1).await;
     for _ in 0..30 {
@@ -71,7 +74,8 @@ async fn a_flipped_bit_in_any_file_gives_the_right_answer_or_corrupt_data() {
     let files = files_under(folder.path(), Path::new(""));
     let searches: Vec<_> = std::iter::once(everything()).chain((0..10).map(|_| adversary.search())).collect();
 
-    let (mut rng, mut flips) = (SeededRng::new(&[42]), Vec::new());
+    let mut rng = SeededRng::new(&[42]);
+    let mut flips = Vec::new();
     for (path, bytes) in files.iter().filter(|(_, bytes)| !bytes.is_empty()) {
         let bits = bytes.len() as u64 * 8;
         // Damage at the very end of a log is the easiest to mistake for a write that a crash tore.
@@ -93,14 +97,17 @@ async fn search_damaged(
     println!("flipping bit {bit} of {}", damaged.display());
     let folder = tempfile::tempdir().unwrap();
     for (path, bytes) in files {
-        let (target, mut bytes) = (folder.path().join(path), bytes.clone());
+        let target = folder.path().join(path);
+        let mut bytes = bytes.clone();
         if path == damaged {
             bytes[bit / 8] ^= 1 << (bit % 8);
         }
         fs::create_dir_all(target.parent().unwrap()).unwrap();
         fs::write(target, bytes).unwrap();
     }
-    let (serve, options, mut refused) = (Serve::spawn(folder.path(), SMALL), SearchOptions::default(), 0);
+    let serve = Serve::spawn(folder.path(), SMALL);
+    let options = SearchOptions::default();
+    let mut refused = 0;
     for search in searches {
         match with_retries(|| serve.client.search(&record.name, search, &options)).await {
             Ok(answer) => record.check(search, &answer, record.latest()),

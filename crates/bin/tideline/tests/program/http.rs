@@ -24,7 +24,8 @@ async fn await_metric(client: &Client, name: &str, value: f64) {
 async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
     // n1 is the only voter, so with n2 paused a search gets its snapshot and then waits for shards.
     let (_folder, cluster) = cluster_of(2).await;
-    let (client, mut adversary) = (cluster.client(0), Adversary::new(1));
+    let client = cluster.client(0);
+    let mut adversary = Adversary::new(1);
     let mut record = Record::create(&client, "cases", adversary.schema(), 4, 1).await;
     record.write(&client, &adversary.write()).await;
     let search = Search::top(10, Ranking::Listing);
@@ -58,7 +59,8 @@ async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
 #[tokio::test]
 async fn a_write_goes_on_to_its_end_when_its_client_hangs_up() {
     let (_folder, cluster) = cluster_of(2).await;
-    let (client, mut adversary) = (cluster.client(0), Adversary::new(2));
+    let client = cluster.client(0);
+    let mut adversary = Adversary::new(2);
     let record = Record::create(&client, "cases", adversary.schema(), 1, 2).await;
     record.verify(&client, &Search::top(10, Ranking::Listing)).await;
     cluster.pause(1);
@@ -115,7 +117,8 @@ async fn the_description_defines_every_schema_that_it_names() {
 async fn sigterm_closes_the_port_and_lets_a_running_request_finish() {
     let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
-    let (address, body) = (serve.url.trim_start_matches("http://"), r#"{"delete": ["a"]}"#);
+    let address = serve.url.trim_start_matches("http://");
+    let body = r#"{"delete": ["a"]}"#;
     let mut connection = TcpStream::connect(address).await.unwrap();
     let head = format!("POST /v1/collections/cases/write HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
     connection.write_all(head.as_bytes()).await.unwrap();

@@ -10,7 +10,8 @@ const LIMITS: Limits = Limits { ids: 1500, changes_per_write: 200, enormous_word
 #[tokio::test]
 async fn one_seven_and_sixty_four_shards_give_the_same_bits() {
     let (_folder, cluster) = cluster_of(4).await;
-    let (clients, mut answers) = (cluster.clients(), Vec::new());
+    let clients = cluster.clients();
+    let mut answers = Vec::new();
     for shards in [1, 7, 64] {
         let mut adversary = Adversary::with_limits(11, LIMITS);
         let mut record =
@@ -18,8 +19,11 @@ async fn one_seven_and_sixty_four_shards_give_the_same_bits() {
         for client in clients.iter().cycle().take(12) {
             record.write(client, &adversary.write()).await;
         }
-        let (snapshot, mut asker, mut hits) = (Some(record.latest()), adversary.clone(), Vec::new());
-        let (name, options) = (record.name.clone(), Default::default());
+        let snapshot = Some(record.latest());
+        let mut asker = adversary.clone();
+        let mut hits = Vec::new();
+        let name = record.name.clone();
+        let options = Default::default();
         let same_searches = async {
             for client in clients.iter().cycle().take(40) {
                 let search = Search { snapshot, ..asker.search() };
@@ -47,7 +51,8 @@ async fn every_replica_gives_the_same_bits() {
             pairs.write(&client, &adversary.write()).await;
         }
         cluster.kill(dead);
-        let (mut clients, mut asker) = (cluster.clients(), adversary.clone());
+        let mut clients = cluster.clients();
+        let mut asker = adversary.clone();
         clients.remove(dead);
         let search_pairs = async {
             for client in clients.iter().cycle().take(30) {

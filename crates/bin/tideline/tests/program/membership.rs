@@ -15,7 +15,8 @@ async fn operate(url: &str, arguments: &[&str]) -> Option<String> {
 #[tokio::test]
 async fn a_voter_is_replaced_by_a_new_node_under_load() {
     let (_folder, mut cluster) = cluster_of(3).await;
-    let (clients, url) = ([cluster.client(1), cluster.client(2)], cluster.nodes()[1].url.clone());
+    let clients = [cluster.client(1), cluster.client(2)];
+    let url = cluster.nodes()[1].url.clone();
     let mut adversary = Adversary::new(21);
     let mut record = Record::create(&clients[0], "cases", adversary.schema(), 6, 3).await;
     let replace = async {

@@ -16,7 +16,8 @@ const EMPTIED: usize = 3;
 #[tokio::test]
 async fn a_node_is_not_ready_while_one_replica_has_nobody_to_copy_from() {
     let (_folder, mut cluster) = cluster_of(4).await;
-    let (client, mut adversary) = (cluster.client(EMPTIED), Adversary::new(23));
+    let client = cluster.client(EMPTIED);
+    let mut adversary = Adversary::new(23);
     let mut record = Record::create(&client, "cases", adversary.schema(), 8, 2).await;
     for _ in 0..30 {
         record.write(&client, &adversary.write()).await;

@@ -96,21 +96,22 @@ mod tests {
         "[a-cA-C1 .<=\u{301}\u{338}\u{ad}\u{200b}éßİ½™東京ｶﾞ\u{1100}\u{1161}\u{11a8}ก\u{e31}]{0,24}";
 
     proptest! {
-        #[test]
-        fn the_ascii_shortcut_changes_nothing(text in prop_oneof![TRICKY, any::<String>()]) {
-            let (mut fast, mut slow) = (Vec::new(), Vec::new());
-            for_each_token(&text, |token, bytes| fast.push((token.to_owned(), bytes)));
-            unicode::split(&text, 0..text.len(), &[], &mut |token, bytes| slow.push((token.to_owned(), bytes)));
-            prop_assert_eq!(fast, slow);
-        }
+            #[test]
+            fn the_ascii_shortcut_changes_nothing(text in prop_oneof![TRICKY, any::<String>()]) {
+                let mut fast = Vec::new();
+    let mut slow = Vec::new();
+                for_each_token(&text, |token, bytes| fast.push((token.to_owned(), bytes)));
+                unicode::split(&text, 0..text.len(), &[], &mut |token, bytes| slow.push((token.to_owned(), bytes)));
+                prop_assert_eq!(fast, slow);
+            }
 
-        #[test]
-        fn composed_and_decomposed_text_agree(text in TRICKY) {
-            use unicode_normalization::UnicodeNormalization;
-            prop_assert_eq!(tokens(&text.nfc().collect::<String>()), tokens(&text));
-            prop_assert_eq!(tokens(&text.nfd().collect::<String>()), tokens(&text));
+            #[test]
+            fn composed_and_decomposed_text_agree(text in TRICKY) {
+                use unicode_normalization::UnicodeNormalization;
+                prop_assert_eq!(tokens(&text.nfc().collect::<String>()), tokens(&text));
+                prop_assert_eq!(tokens(&text.nfd().collect::<String>()), tokens(&text));
+            }
         }
-    }
 
     /// A few letters, such as Thai's and Lao's AM, begin with a mark once they are taken apart.
     #[test]

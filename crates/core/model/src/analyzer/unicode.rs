@@ -45,7 +45,8 @@ impl CharacterInfo {
         const PAGE: u32 = 128;
         static PAGES: [OnceLock<Box<[CharacterInfo]>>; 0x11_0000 / PAGE as usize] =
             [const { OnceLock::new() }; _];
-        let (page, place) = (u32::from(c) / PAGE, u32::from(c) % PAGE);
+        let page = u32::from(c) / PAGE;
+        let place = u32::from(c) % PAGE;
         // A page holds either no surrogates or nothing else, so no place shifts.
         let characters = (page * PAGE..(page + 1) * PAGE).filter_map(char::from_u32);
         PAGES[page as usize].get_or_init(|| characters.map(Self::work_out).collect())[place as usize]

@@ -140,7 +140,8 @@ impl<'a> Parser<'a> {
         let rest = self.source[self.end..].trim_start_matches(is_space);
         self.start = self.source.len() - rest.len();
         let (symbol, length) = first_symbol(rest).map_err(|why| self.error(self.start, why))?;
-        (self.next, self.end) = (symbol, self.start + length);
+        self.next = symbol;
+        self.end = self.start + length;
         Ok(())
     }
 

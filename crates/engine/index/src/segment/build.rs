@@ -109,7 +109,8 @@ fn postings(documents: &[&Document]) -> Vec<u8> {
 }
 
 fn body(documents: &[&Document], rows: &mut Rows) -> Body {
-    let (mut vectors, mut records) = (Vec::new(), Vec::new());
+    let mut vectors = Vec::new();
+    let mut records = Vec::new();
     for document in documents {
         let vector = bytemuck::cast_slice(document.vector.as_deref().unwrap_or_default());
         rows.vectors.push(vector);

@@ -80,7 +80,8 @@ impl Column {
     }
 
     pub fn is_well_formed(&self, documents: u32) -> bool {
-        let (keys, holders) = (self.starts.len(), self.holders.len());
+        let keys = self.starts.len();
+        let holders = self.holders.len();
         let is_in_order = |place| {
             let holders = self.holders(place..place + 1);
             holders.is_sorted_by(|a, b| a < b) && (place == 0 || self.key(place - 1) < self.key(place))
@@ -185,7 +186,8 @@ impl Column {
 
     /// How many keys come before the first that fails the test.
     pub fn keys_while(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
-        let (mut low, mut high) = (0, self.starts.len());
+        let mut low = 0;
+        let mut high = self.starts.len();
         while low < high {
             let middle = low.midpoint(high);
             if is_before(self.key(middle)) { low = middle + 1 } else { high = middle }

@@ -80,8 +80,8 @@ impl Blobs {
     /// For blobs that have `size` bytes or none. Mostly all have, and then finding one misses no cache.
     #[inline]
     pub fn unchecked_of_size<'a>(&self, section: &'a [u8], ordinal: u32, size: usize) -> Result<&'a [u8]> {
-        let (start, are_full) =
-            (ordinal as usize * size, self.ends.last() == Some(&(self.ends.len() * size)));
+        let start = ordinal as usize * size;
+        let are_full = self.ends.last() == Some(&(self.ends.len() * size));
         let bytes = section.get(start..start + size).filter(|_| are_full);
         bytes.map_or_else(|| self.unchecked(section, ordinal), Ok)
     }

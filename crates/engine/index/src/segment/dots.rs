@@ -37,7 +37,8 @@ impl Blobs {
         }
         // The last row stands in for those beyond it.
         let group = |first: usize| std::array::from_fn(|i| rows[(first + i).min(rows.len() - 1)].bytes);
-        let (mut dots, mut disk) = (vec![0.0; ordinals.len()], ReadAhead::new());
+        let mut dots = vec![0.0; ordinals.len()];
+        let mut disk = ReadAhead::new();
         for (first, some) in (0..rows.len()).step_by(READ_ROWS).zip(rows.chunks(READ_ROWS)) {
             if first.is_multiple_of(LOOKED_UP_ROWS) {
                 for far in rows.iter().skip(first + 2 * READ_ROWS).take(LOOKED_UP_ROWS) {
@@ -76,7 +77,8 @@ impl ReadAhead {
             let count = if self.asked == 0 { FIRST_READ_AHEAD } else { rows.len() };
             let first = self.asked.max(read);
             rows.iter().skip(first).take(count).for_each(|row| tideline_runtime::read_ahead(row.bytes));
-            (self.timed, self.asked) = (Instant::now(), first + count);
+            self.timed = Instant::now();
+            self.asked = first + count;
         }
     }
 }

@@ -239,7 +239,8 @@ fn read_footer(footer: &[u8], body_bytes: usize) -> Result<[(Range<usize>, u32);
     verify(content, u32::from_le_bytes(*checksum))?;
     let mut end = 0;
     let sections = std::array::from_fn(|_| {
-        let (start, length) = (end, content.get_u64_le().min(body_bytes as u64 + 1) as usize);
+        let start = end;
+        let length = content.get_u64_le().min(body_bytes as u64 + 1) as usize;
         end += length.next_multiple_of(ALIGNMENT);
         (start..start + length, content.get_u32_le())
     });

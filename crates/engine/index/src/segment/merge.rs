@@ -151,7 +151,8 @@ impl<'a> Merge<'a> {
     }
 
     fn copy_blobs(&self, section: Section, of: fn(&Rows) -> &Blobs, sink: &mut impl Sink) -> Result<Blobs> {
-        let (sections, mut blobs) = (self.sections(section), Blobs::default());
+        let sections = self.sections(section);
+        let mut blobs = Blobs::default();
         for &Source { input, ordinal } in self.upserts() {
             check_open(self.closed)?;
             let segment = &self.inputs[input];
@@ -173,7 +174,8 @@ impl<'a> Merge<'a> {
     /// Codes are made again from the f32 vectors, unless they keep their basis.
     fn write_codes(&self, dimensions: u32, sink: &mut impl Sink) -> Result<()> {
         let sections = self.sections(Section::Vectors);
-        let (mut vector, mut codes) = (Vec::new(), Vec::new());
+        let mut vector = Vec::new();
+        let mut codes = Vec::new();
         let readers = self.inputs.iter().map(|input| input.readers()).collect::<Result<Vec<_>>>()?;
         let mut builder = Builder::new(Isa::best(), dimensions, self.basis.clone(), &mut codes);
         for &Source { input, ordinal } in self.upserts() {

@@ -104,7 +104,8 @@ impl Readers {
 impl Segment {
     fn new(rows: Rows, vectors: Bytes, records: Bytes, bytes: u64, file: Option<Mapped>) -> Self {
         let rows = rows.with_id_length();
-        let (ids, removals) = (IdTable::new(&rows), Removals::new(&rows));
+        let ids = IdTable::new(&rows);
+        let removals = Removals::new(&rows);
         let merge_bytes = bytes.max(LEAST_TOKEN_BYTES * rows.tokens());
         let id_descents = rows.id_descents();
         let patch_log = PatchLog::default();

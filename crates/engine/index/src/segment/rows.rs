@@ -134,7 +134,8 @@ impl Rows {
 
     /// For rows that were read from a file: whether no use of them can panic.
     pub fn are_well_formed(&self) -> bool {
-        let (changes, documents) = (self.numbers.len(), self.lengths.len());
+        let changes = self.numbers.len();
+        let documents = self.lengths.len();
         let vector_bytes = self.dimensions.unwrap_or(0) as usize * size_of::<f32>();
         let key = |&ordinal: &u32| (self.id(ordinal), self.number(ordinal));
         [self.id_ends.len(), self.digests.len(), self.by_id.len()] == [changes; 3]
@@ -158,7 +159,8 @@ impl Rows {
     pub fn number_all(&mut self, number: Snapshot, chain: Digest) {
         self.numbers.fill(number);
         self.chains = vec![(number, chain)];
-        (self.first_number, self.last_number) = (number, number);
+        self.first_number = number;
+        self.last_number = number;
     }
 
     /// The ordinals that have one key of `cluster_by`. Segments are ordered by it, so they are a run.
@@ -234,7 +236,9 @@ impl Rows {
     /// Finding an id and reading it may each miss the cache, so each is begun for all before it is needed.
     #[inline]
     pub fn ids(&self, ordinals: impl Iterator<Item = u32> + Clone) -> impl Iterator<Item = &str> {
-        let (ids, ends, length) = (self.ids.as_str(), &self.id_ends[..], self.id_length);
+        let ids = self.ids.as_str();
+        let ends = &self.id_ends[..];
+        let length = self.id_length;
         if length.is_none() {
             ordinals.clone().filter_map(|ordinal| ends.get(ordinal as usize)).for_each(prefetch);
         }
@@ -265,7 +269,8 @@ pub(crate) struct IdTable {
 
 impl IdTable {
     pub fn new(rows: &Rows) -> Self {
-        let (mut places, hasher) = (HashTable::with_capacity(rows.by_id.len()), RandomState::default());
+        let mut places = HashTable::with_capacity(rows.by_id.len());
+        let hasher = RandomState::default();
         let id_at = |place: u32| rows.id(rows.by_id[place as usize]);
         let hash_at = |&place: &u32| hasher.hash_one(id_at(place));
         for place in (0..rows.changes()).filter(|&place| place == 0 || id_at(place - 1) != id_at(place)) {

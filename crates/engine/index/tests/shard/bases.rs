@@ -67,7 +67,8 @@ fn files_from_before_there_were_bases_get_one() {
     let disk = MemoryDisk::default();
     save_files(&open(&disk, usize::MAX).unwrap(), &corpus(2, Shape::Embedding), 0..3);
     let shard = open(&disk, 4000).unwrap();
-    let (content, before) = (shard.view(shard.applied()).digest(), digests(&shard));
+    let content = shard.view(shard.applied()).digest();
+    let before = digests(&shard);
     while shard.merge_once().unwrap() {}
     let after = digests(&shard);
     assert!(before == [None; 3] && after[0].is_some() && after == [after[0]; 3]);
@@ -87,8 +88,8 @@ fn a_change_of_model_gets_a_basis_of_its_own() {
 
 #[test]
 fn vectors_without_strong_directions_stay_whole() {
-    let (shard, mut rng) =
-        (open(&MemoryDisk::default(), 1000).unwrap(), tideline_corpus::SeededRng::new(&[0]));
+    let shard = open(&MemoryDisk::default(), 1000).unwrap();
+    let mut rng = tideline_corpus::SeededRng::new(&[0]);
     let mut changes = corpus(0, Shape::Plain).write(0..2 * FILE_DOCUMENTS).changes;
     for change in &mut changes {
         let Change::Upsert(document) = change else { continue };
@@ -109,7 +110,8 @@ fn shards_of_a_collection_share_a_basis_even_if_they_are_small() {
 
 #[test]
 fn a_copy_brings_its_basis_along_and_holds_it_once() {
-    let (source, disk) = (open(&MemoryDisk::default(), 1000).unwrap(), MemoryDisk::default());
+    let source = open(&MemoryDisk::default(), 1000).unwrap();
+    let disk = MemoryDisk::default();
     save_files(&source, &corpus(6, Shape::Embedding), 0..2);
     copy(&source.export(), &disk).unwrap();
     let fitted = digests(&source)[0];

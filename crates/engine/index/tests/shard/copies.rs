@@ -22,7 +22,8 @@ fn begin(export: &CheckpointExport, disk: &MemoryDisk) -> CheckpointImport {
 
 #[test]
 fn a_copy_taken_during_merges_catches_up_and_equals_its_source() {
-    let ((mut world, export), disk) = (exported(1), MemoryDisk::default());
+    let (mut world, export) = exported(1);
+    let disk = MemoryDisk::default();
     copy(&export, &disk).unwrap();
     let shard = world.open(&disk).unwrap();
     assert_eq!(shard.durable(), export.listing().durable);
@@ -32,7 +33,8 @@ fn a_copy_taken_during_merges_catches_up_and_equals_its_source() {
 
 #[test]
 fn an_import_resumes_after_a_restart_and_after_a_full_disk() {
-    let ((mut world, export), disk) = (exported(2), MemoryDisk::default());
+    let (mut world, export) = exported(2);
+    let disk = MemoryDisk::default();
     let mut import = begin(&export, &disk);
     let (file, _) = import.wanted().unwrap();
     import.append(&export.read(file, 0, 100).unwrap()).unwrap();
@@ -51,7 +53,8 @@ fn an_import_resumes_after_a_restart_and_after_a_full_disk() {
 
 #[test]
 fn a_file_damaged_on_the_way_is_fetched_again() {
-    let ((_, export), disk) = (exported(3), MemoryDisk::default());
+    let (_, export) = exported(3);
+    let disk = MemoryDisk::default();
     let mut import = begin(&export, &disk);
     let (file, _) = import.wanted().unwrap();
     let mut bytes = export.read(file, 0, usize::MAX).unwrap().to_vec();
@@ -62,7 +65,8 @@ fn a_file_damaged_on_the_way_is_fetched_again() {
 
 #[test]
 fn a_repair_fetches_only_the_damaged_file() {
-    let ((world, export), disk) = (exported(4), MemoryDisk::default());
+    let (world, export) = exported(4);
+    let disk = MemoryDisk::default();
     copy(&export, &disk).unwrap();
     let damaged = export.listing().files[1].digest;
     disk.flip_bit(&format!("{FOLDER}/{damaged}.segment"), 9);

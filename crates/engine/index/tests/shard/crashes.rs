@@ -44,7 +44,8 @@ fn invented(seed: u64, writes: usize) -> World {
 #[test]
 fn a_crash_at_any_step_of_a_checkpoint_or_merge_keeps_what_was_durable() {
     for seed in 0..3 {
-        let (world, mut checker) = (invented(seed, 14), invented(seed, 14));
+        let world = invented(seed, 14);
+        let mut checker = invented(seed, 14);
         let work = |disk: &MemoryDisk| {
             let shard = world.open(disk).unwrap();
             let outcome = work_through(&world, &shard);
@@ -67,9 +68,11 @@ fn a_crash_at_any_step_of_a_checkpoint_or_merge_keeps_what_was_durable() {
 #[test]
 fn a_crash_at_any_step_of_an_import_leaves_the_old_shard_or_the_new() {
     for old_rounds in [0, 2] {
-        let (mut world, old_disk) = (World::new(4), MemoryDisk::default());
+        let mut world = World::new(4);
+        let old_disk = MemoryDisk::default();
         world.grow(&world.open(&old_disk).unwrap(), old_rounds);
-        let (old, source) = (world.last(), world.open(&old_disk.copy()).unwrap());
+        let old = world.last();
+        let source = world.open(&old_disk.copy()).unwrap();
         world.grow(&source, 5);
         let export = source.export();
         let work = |disk: &MemoryDisk| {
@@ -93,7 +96,8 @@ fn a_failed_write_or_sync_loses_nothing_and_can_be_tried_again() {
     let faults =
         [DiskFault::Full, DiskFault::FailingSync].into_iter().chain((0..130).map(DiskFault::StopAfter));
     for (fault, seed) in faults.zip(0..) {
-        let (mut world, disk) = (World::new(5), MemoryDisk::default());
+        let mut world = World::new(5);
+        let disk = MemoryDisk::default();
         let shard = world.open(&disk).unwrap();
         world.grow(&shard, 1);
         world.invent(24);

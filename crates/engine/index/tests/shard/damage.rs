@@ -9,7 +9,8 @@ use tideline_runtime::{Disk, MemoryDisk, RealDisk};
 use crate::world::{FOLDER, World, scrub};
 
 fn grown(seed: u64) -> (World, MemoryDisk) {
-    let (mut world, disk) = (World::new(seed), MemoryDisk::default());
+    let mut world = World::new(seed);
+    let disk = MemoryDisk::default();
     world.grow(&world.open(&disk).unwrap(), 5);
     (world, disk)
 }
@@ -49,7 +50,8 @@ fn a_merge_does_not_give_damage_a_fresh_checksum() {
     let (world, sound) = grown(2);
     for (path, length) in sound.files() {
         for offset in offsets(length, 30).take(30) {
-            let (mut world, disk) = (world.clone(), sound.copy());
+            let mut world = world.clone();
+            let disk = sound.copy();
             disk.flip_bit(&path, offset * 8);
             let Ok(shard) = world.open(&disk) else { continue };
             for _ in 0..6 {
@@ -67,9 +69,11 @@ fn a_merge_does_not_give_damage_a_fresh_checksum() {
 
 /// Each document's length and the bounds on its score, which no comparison with the writes covers.
 fn scan_inputs(view: &View) -> Result<Vec<(u32, f32)>> {
-    let (query, mut inputs) = (vec![0.5; view.schema().dimensions.unwrap() as usize], Vec::new());
+    let query = vec![0.5; view.schema().dimensions.unwrap() as usize];
+    let mut inputs = Vec::new();
     for segment in view.segments()? {
-        let (block, rows) = (segment.codes().unwrap().block(0), Vec::from_iter(0..segment.rows()));
+        let block = segment.codes().unwrap().block(0);
+        let rows = Vec::from_iter(0..segment.rows());
         let probe = block.code_query(Isa::best(), &query, &Default::default());
         let uppers = rows.iter().map(|&row| block.close_bounds(&probe, row)[1]);
         inputs.extend(rows.iter().map(|&row| segment.postings().length(row)).zip(uppers));
@@ -80,7 +84,8 @@ fn scan_inputs(view: &View) -> Result<Vec<(u32, f32)>> {
 /// On a real disk, where a change to the file shows through its maps at once.
 #[test]
 fn nor_does_a_bit_that_flips_while_the_shard_is_open() {
-    let (mut world, root) = (World::new(3), tempfile::tempdir().unwrap());
+    let mut world = World::new(3);
+    let root = tempfile::tempdir().unwrap();
     let shard = world.open_on(Arc::new(RealDisk::open(root.path().into()).unwrap())).unwrap();
     world.grow(&shard, 5);
     // Some of these hold segments that have nothing live.

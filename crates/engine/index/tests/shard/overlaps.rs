@@ -82,7 +82,8 @@ fn interrupt(seed: u64, steps: u32, rewrite: fn(&ShardStore)) -> bool {
         world.replay(&shard);
     }
     world.invent(4);
-    let (writer, written) = (world.clone(), shard.clone());
+    let writer = world.clone();
+    let written = shard.clone();
     *disk.planned.lock().unwrap() = Some((steps, Box::new(move || writer.replay(&written))));
     rewrite(&shard);
     if disk.planned.lock().unwrap().take().is_some() {

@@ -36,7 +36,8 @@ fn holders(shard: &ShardStore, snapshot: u64, tag: &str) -> u32 {
 #[test]
 fn patched_attributes_are_right_in_whatever_order_snapshots_are_searched() {
     for seed in 0..20 {
-        let (mut world, disk) = (World::new(seed), MemoryDisk::default());
+        let mut world = World::new(seed);
+        let disk = MemoryDisk::default();
         let shard = world.open(&disk).unwrap();
         world.grow(&shard, 15);
         for _ in 0..150 {

@@ -14,18 +14,21 @@ use crate::world::{FOLDER, World, assert_no_leftovers};
 
 /// `world` does not know of the purge.
 fn check(world: &mut World, shard: &ShardStore, purged: &BTreeSet<DocId>) {
-    let (mut whole, mut left) = (History::default(), History::default());
+    let mut whole = History::default();
+    let mut left = History::default();
     for (number, write) in &world.writes {
         let changes = write.changes.iter().filter(|change| !purged.contains(change.id())).cloned().collect();
         whole.apply(*number, write);
         left.apply(*number, &Write { changes });
     }
     for at in (0..=world.last().0).map(Snapshot) {
-        let (view, text) = (shard.view(at), TextQuery::new(&world.adversary.text()));
+        let view = shard.view(at);
+        let text = TextQuery::new(&world.adversary.text());
         let lost = (whole.live(at).count() - left.live(at).count()) as u64;
         let refusal = view.segments().err().map(|error| error.code);
         assert_eq!(refusal, (lost > 0).then_some(ErrorCode::SnapshotPurged), "at {at}");
-        let ((remains, missing), search) = (view.remains(), Search::top(1, Ranking::Text(text.clone())));
+        let (remains, missing) = view.remains();
+        let search = Search::top(1, Ranking::Text(text.clone()));
         assert_eq!((remains.statistics(&text).unwrap(), missing), (left.statistics(&search, at), lost));
         if let Some(scope) = world.adversary.scope() {
             let in_scope =
@@ -46,7 +49,8 @@ fn check(world: &mut World, shard: &ShardStore, purged: &BTreeSet<DocId>) {
 #[test]
 fn a_purge_is_seen_at_once_and_erased_without_a_change() {
     for seed in 0..12 {
-        let (mut world, disk) = (World::new(seed), MemoryDisk::default());
+        let mut world = World::new(seed);
+        let disk = MemoryDisk::default();
         let shard = world.open(&disk).unwrap();
         world.grow(&shard, 8);
         world.invent(2);
@@ -73,7 +77,8 @@ fn a_purge_is_seen_at_once_and_erased_without_a_change() {
 
 #[test]
 fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
-    let (disk, schema) = (MemoryDisk::default(), Schema::default());
+    let disk = MemoryDisk::default();
+    let schema = Schema::default();
     let shard = ShardStore::open(Arc::new(disk.clone()), FOLDER, schema.clone(), Settings::small()).unwrap();
     let apply = |number, change| shard.apply(Snapshot(number), prepare(&schema, &[change])).unwrap();
     let version =
@@ -111,7 +116,8 @@ fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
 /// so that opening the shard can't tidy it.
 #[test]
 fn an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone() {
-    let (mut world, before) = (World::new(1), MemoryDisk::default());
+    let mut world = World::new(1);
+    let before = MemoryDisk::default();
     let shard = world.open(&before).unwrap();
     world.grow(&shard, 2);
     let mut documents = world.writes.iter().flat_map(|it| &it.1.changes).filter_map(Change::document);

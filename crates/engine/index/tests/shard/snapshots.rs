@@ -43,9 +43,11 @@ fn so_it_does_with_large_segments() {
 
 #[test]
 fn writes_checkpoints_merges_and_searches_run_at_once() {
-    let (mut world, folder) = (World::new(1), tempfile::tempdir().unwrap());
+    let mut world = World::new(1);
+    let folder = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(folder.path().into()).unwrap());
-    let (shard, is_over) = (world.open_on(disk.clone()).unwrap(), AtomicBool::new(false));
+    let shard = world.open_on(disk.clone()).unwrap();
+    let is_over = AtomicBool::new(false);
     let chores: [&(dyn Fn() + Sync); 4] = [
         &|| _ = shard.checkpoint().unwrap(),
         &|| _ = shard.merge_once().unwrap(),
@@ -146,7 +148,8 @@ fn a_write_applied_again_changes_nothing_and_an_empty_one_only_counts() {
 
 #[test]
 fn a_closed_shard_answers_but_leaves_its_folder_alone() {
-    let (mut world, disk) = (World::new(2), MemoryDisk::default());
+    let mut world = World::new(2);
+    let disk = MemoryDisk::default();
     let shard = world.open(&disk).unwrap();
     world.invent(10);
     world.replay(&shard);
@@ -158,7 +161,8 @@ fn a_closed_shard_answers_but_leaves_its_folder_alone() {
 
 #[test]
 fn text_that_packs_into_nothing_is_not_merged_without_end() {
-    let (schema, settings) = (Schema::default(), Settings::small());
+    let schema = Schema::default();
+    let settings = Settings::small();
     let shard = ShardStore::open(Arc::new(MemoryDisk::default()), FOLDER, schema.clone(), settings).unwrap();
     for number in 1..=12 {
         let zeros =

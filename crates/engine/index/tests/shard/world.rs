@@ -133,7 +133,8 @@ impl World {
             for (ordinal, dot) in in_id_order.into_iter().zip(dots) {
                 let has_vector = segment.codes().unwrap().has_vector(ordinal);
                 assert!(has_vector || dot == 0.0);
-                let (id, length) = (DocId::from(segment.id(ordinal)), segment.postings().length(ordinal));
+                let id = DocId::from(segment.id(ordinal));
+                let length = segment.postings().length(ordinal);
                 found.push((id, length as usize, has_vector.then_some(dot)));
             }
         }

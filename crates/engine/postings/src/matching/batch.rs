@@ -82,8 +82,11 @@ impl<'a> CandidateBatch<'a> {
     #[inline(always)]
     fn lay_out(postings: &'a Postings, candidates: &DocSet, places: usize) -> Self {
         let bounds = candidates.bounds();
-        let (mut ordinals, mut first_words, mut ranks) = (Vec::new(), vec![0], Vec::new());
-        let (mut indexes, mut words) = (bounds.start / 64..bounds.end.div_ceil(64), 0);
+        let mut ordinals = Vec::new();
+        let mut first_words = vec![0];
+        let mut ranks = Vec::new();
+        let mut indexes = bounds.start / 64..bounds.end.div_ceil(64);
+        let mut words = 0;
         let most_words = (places / WORD_BITS) as u32;
         // Finding ordinals and reading their lengths are separate loops, so that the cache misses overlap.
         while words < most_words && !indexes.is_empty() {
@@ -134,7 +137,8 @@ impl<'a> CandidateBatch<'a> {
     /// The documents that have one of the places.
     pub fn documents_with(&self, places: &Places) -> DocSet {
         // A bit for each word that is in use spares most documents a loop of their own length.
-        let (used, mut kept) = (places.words_in_use(), Vec::new());
+        let used = places.words_in_use();
+        let mut kept = Vec::new();
         for (first, ordinals) in (0..).step_by(64).zip(self.ordinals.chunks(64)) {
             let spans = self.first_words[first..=first + ordinals.len()].windows(2);
             let has_any = spans.map(|words| used.has_any(words[0] as usize..words[1] as usize));
@@ -159,7 +163,9 @@ impl<'a> CandidateBatch<'a> {
 
     /// Where the word is in the `wanted` documents, which are some of this batch's.
     pub async fn places_of(&self, word: &Word, wanted: &DocSet, pace: &mut Pacer) -> Result<Places> {
-        let (mut places, mut buffers, isa) = (self.no_places(), Box::<Buffers>::default(), Isa::best());
+        let mut places = self.no_places();
+        let mut buffers = Box::<Buffers>::default();
+        let isa = Isa::best();
         let wanted =
             Wanted { documents: wanted, share: f64::from(wanted.len()) / wanted.bounds().len() as f64 };
         let insert = |entry: &TermEntry| {
@@ -208,7 +214,8 @@ impl<'a> CandidateBatch<'a> {
             for (first, &hit) in first_places.iter_mut().zip(&*hits) {
                 *first = self.first_place(ordinals[hit as usize]);
             }
-            let (mut run, mut count) = (RunReader::new(positions, occurrences, totals), 0);
+            let mut run = RunReader::new(positions, occurrences, totals);
+            let mut count = 0;
             for (&first, &hit) in first_places.iter().zip(&*hits) {
                 let frequency = frequencies[hit as usize] as usize;
                 write_places(found, count, first, run.read(starts[hit as usize], frequency), frequency);
@@ -234,7 +241,8 @@ fn find_wanted(block: &DecodedBlock, wanted: &DocSet, is_sparse: bool, hits: &mu
     let ordinals = block.ordinals();
     hits.clear();
     if is_sparse {
-        let (mut from, last) = (ordinals[0], ordinals[ordinals.len() - 1]);
+        let mut from = ordinals[0];
+        let last = ordinals[ordinals.len() - 1];
         while let Some(ordinal) = wanted.next_among(from..last + 1) {
             let rank = block.rank(ordinal);
             hits.extend((ordinals[rank] == ordinal).then_some(rank as u32));

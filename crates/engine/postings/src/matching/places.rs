@@ -86,7 +86,8 @@ impl Places {
         if steps == 0 {
             return self;
         }
-        let (whole_words, bits) = (steps / WORD_BITS, steps % WORD_BITS);
+        let whole_words = steps / WORD_BITS;
+        let bits = steps % WORD_BITS;
         let mut advanced = Self::none(self.words.len());
         let Some([first, rest @ ..]) = advanced.words.get_mut(whole_words..) else { return advanced };
         *first = self.words[0] << bits;

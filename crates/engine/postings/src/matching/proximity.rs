@@ -29,7 +29,8 @@ impl Arrangement {
         pace: &mut Pacer,
     ) -> Result<DocSet> {
         let places = self.batch_places();
-        let (mut found, mut next) = (DocSetBuilder::new(candidates.bounds()), 0);
+        let mut found = DocSetBuilder::new(candidates.bounds());
+        let mut next = 0;
         while let Some(first) = candidates.next_from(next) {
             let batch = CandidateBatch::first_of(postings, &candidates.within(first..u32::MAX), places);
             next = batch.documents.bounds().end;
@@ -94,7 +95,8 @@ impl Side {
                 Ok(ends)
             }
             Side::Near { left, right, distance, is_ordered: true } => {
-                let (left, right) = (Operand::Unread(left), Operand::Unread(right));
+                let left = Operand::Unread(left);
+                let right = Operand::Unread(right);
                 ends_in_order(batch, [&left, &right], *distance, starts, pace).await
             }
             Side::Near { left, right, distance, is_ordered: false } => {

@@ -160,7 +160,8 @@ async fn endings(
 /// Keeps the occurrences of a phrase that start 1 to `distance` past an earlier ending, and gives each
 /// the first and last start of those.
 fn continuing(earlier: &[Ending], mut phrases: Vec<Ending>, distance: u32) -> Vec<Ending> {
-    let (mut first, mut last) = (SlidingMinimum::default(), SlidingMinimum::default());
+    let mut first = SlidingMinimum::default();
+    let mut last = SlidingMinimum::default();
     let mut earlier = earlier.iter().peekable();
     phrases.retain_mut(|phrase| {
         while let Some(ending) = earlier.next_if(|it| it.end < phrase.first_start) {

@@ -32,7 +32,8 @@ impl Word {
             }
             return pace.spend(LIST_EFFORT).await;
         }
-        let (listed_before, terms_before) = (self.listed.len(), self.terms);
+        let listed_before = self.listed.len();
+        let terms_before = self.terms;
         let mut add = |_: &str, entry: TermEntry| {
             self.count(&entry);
             if self.listed.len() - listed_before < *room {
@@ -92,7 +93,8 @@ impl Word {
         {
             return Ok(within.and(holders));
         }
-        let (mut builder, mut buffer) = (DocSetBuilder::new(within.bounds()), PageBuffer::default());
+        let mut builder = DocSetBuilder::new(within.bounds());
+        let mut buffer = PageBuffer::default();
         let mark = |entry: &TermEntry| {
             Ok(LIST_EFFORT + postings.mark_holders(entry, within, &mut builder, &mut buffer)?)
         };

@@ -16,10 +16,13 @@ proptest! {
     #[test]
     fn behaves_like_an_ordered_set(seed: u64) {
         let rng = &mut seeded(seed);
-        let (mut set, mut twin) = (DocSet::default(), BTreeSet::new());
+        let mut set = DocSet::default();
+let mut twin = BTreeSet::new();
         for _ in 0..30 {
-            let (other, range) = (random_set(rng, 0..END), random_range(rng, 0..END));
-            let (ordinal, before) = (rng.random_range(0..END), (set.clone(), twin.clone()));
+            let other = random_set(rng, 0..END);
+let range = random_range(rng, 0..END);
+            let ordinal = rng.random_range(0..END);
+let before = (set.clone(), twin.clone());
             match rng.random_range(0..8) {
                 0 => (set, twin) = (set.and(&other), &twin & &members(&other)),
                 1 => (set, twin) = (set.or(&other), &twin | &members(&other)),

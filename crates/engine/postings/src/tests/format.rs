@@ -17,7 +17,8 @@ proptest! {
     fn statistics_equal_counting(seed: u64) {
         let rng = &mut seeded(seed);
         let corpus = Corpus::random(rng, 5000);
-        let (postings, set) = (&corpus.postings, random_set(rng, corpus.all()));
+        let postings = &corpus.postings;
+let set = random_set(rng, corpus.all());
         let lengths = corpus.tokens.iter().map(|tokens| tokens.len() as u32);
         assert!(corpus.all().map(|ordinal| postings.length(ordinal)).eq(lengths.clone()));
         assert_eq!(postings.tokens(), lengths.map(u64::from).sum());
@@ -59,7 +60,8 @@ proptest! {
             Vec::from_iter((0..count).map(|_| shares.map(&mut value)))
         };
         let inputs = [random_documents(), random_documents()];
-        let (mut kept, mut fates) = (Vec::new(), inputs.each_ref().map(|input| vec![DROPPED; input.len()]));
+        let mut kept = Vec::new();
+let mut fates = inputs.each_ref().map(|input| vec![DROPPED; input.len()]);
         for (input, fates) in inputs.iter().zip(&mut fates).rev() {
             for old in random_set(rng, 0..input.len() as u32).iter() {
                 fates[old as usize] = kept.len() as u32;
@@ -138,14 +140,17 @@ fn damaged_bytes_do_not_open() {
 fn later_damage_is_named_and_never_changes_an_answer() {
     let mut rng = seeded(1);
     let texts: Vec<String> = (0..9_000).map(|_| random_text(&mut rng)).collect();
-    let (bytes, folder) = (build(texts.iter().map(String::as_str)), tempfile::tempdir().unwrap());
+    let bytes = build(texts.iter().map(String::as_str));
+    let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("postings"), &bytes).unwrap();
     let map = RealDisk::open(folder.path().into()).unwrap().map("postings").unwrap();
     let postings = Postings::open_mapped(map, crc32fast::hash(&bytes)).unwrap();
-    let (all, same_order) = (DocSet::range(0..9_000), Vec::from_iter(0..9_000));
+    let all = DocSet::range(0..9_000);
+    let same_order = Vec::from_iter(0..9_000);
     let phrase = |word: &str| Match::Phrase(vec![Pattern::Term(word.into()), Pattern::Term("ab".into())]);
     let answers = || WORDS.map(|word| postings.matching(&phrase(word), &all, &|| false));
-    let (sound, mut refusals) = (answers().map(Result::unwrap), 0);
+    let sound = answers().map(Result::unwrap);
+    let mut refusals = 0;
     let file = std::fs::OpenOptions::new().write(true).open(folder.path().join("postings")).unwrap();
     for at in (0..bytes.len()).step_by(997) {
         file.write_all_at(&[bytes[at] ^ 1 << (at % 8)], at as u64).unwrap();

@@ -21,7 +21,8 @@ fn spans(side: &Match, tokens: &[String]) -> BTreeSet<(usize, usize)> {
             runs.filter(|(_, run)| is_at(run)).map(|(start, run)| (start, start + run.len() - 1)).collect()
         }
         Match::Near { left, right, distance } | Match::Before { left, right, distance } => {
-            let (left, right) = (spans(left, tokens), spans(right, tokens));
+            let left = spans(left, tokens);
+            let right = spans(right, tokens);
             let is_ordered = matches!(side, Match::Before { .. });
             let in_order = |a, b| if is_ordered || a < b { (a, b) } else { (b, a) };
             let pairs = left.iter().flat_map(|&a| right.iter().map(move |&b| in_order(a, b)));
@@ -39,7 +40,8 @@ fn holds(expression: &Match, tokens: &[String]) -> bool {
         Match::Or(parts) => parts.iter().any(|part| holds(part, tokens)),
         Match::Not(part) => !holds(part, tokens),
         Match::NotNear { left, right, distance } => {
-            let (others, distance) = (spans(right, tokens), *distance as usize);
+            let others = spans(right, tokens);
+            let distance = *distance as usize;
             let is_near =
                 |a: (usize, usize), b: (usize, usize)| b.0 <= a.1 + distance && a.0 <= b.1 + distance;
             spans(left, tokens).into_iter().any(|a| !others.iter().any(|&b| a != b && is_near(a, b)))
@@ -115,7 +117,8 @@ proptest! {
         let rng = &mut seeded(seed);
         let corpus = Corpus::random(rng, 400);
         for _ in 0..6 {
-            let (expression, within) = (random_expression(rng, 2), random_set(rng, corpus.all()));
+            let expression = random_expression(rng, 2);
+let within = random_set(rng, corpus.all());
             let expected = within.iter().filter(|&ordinal| holds(&expression, &corpus.tokens[ordinal as usize]));
             let matched = corpus.postings.matching(&expression, &within, &|| false).unwrap();
             assert_eq!(Vec::from_iter(matched.iter()), Vec::from_iter(expected), "{expression:?}");
@@ -134,7 +137,8 @@ proptest! {
         crate::add_attribute(&mut bytes, "subject", subjects.texts.iter().map(String::as_str));
         let checksum = crc32fast::hash(&bytes);
         let postings = Postings::open_untrusted(bytes.into(), checksum).unwrap();
-        let (inner, all) = (random_expression(rng, 2), DocSet::range(subjects.all()));
+        let inner = random_expression(rng, 2);
+let all = DocSet::range(subjects.all());
         let matching_in = |attribute: &str| {
             let field = Match::Field { attribute: attribute.into(), expression: Box::new(inner.clone()), position: Default::default() };
             postings.matching(&field, &all, &|| false).unwrap()
@@ -147,8 +151,10 @@ proptest! {
     fn fitting_tokens_are_counted_within_a_set(seed: u64) {
         let rng = &mut seeded(seed);
         let corpus = Corpus::random(rng, 3000);
-        let (pattern, within) = (random_pattern(rng), random_set(rng, corpus.all()));
-        let (mut counts, mut expected) = (BTreeMap::new(), BTreeMap::new());
+        let pattern = random_pattern(rng);
+let within = random_set(rng, corpus.all());
+        let mut counts = BTreeMap::new();
+let mut expected = BTreeMap::new();
         corpus.postings.count_fitting_tokens(None, &pattern, &within, &mut counts, &|| false).unwrap();
         for token in within.iter().flat_map(|it| BTreeSet::from_iter(&corpus.tokens[it as usize])) {
             if pattern.matches(token) {
@@ -180,7 +186,8 @@ fn a_large_mapped_index_matches_as_listing_every_span_does() {
     let postings = Postings::open_mapped(bytes.into(), checksum).unwrap();
     let tokens = Vec::from_iter(texts.iter().map(|text| analyzer::tokens(text)));
     for _ in 0..24 {
-        let (expression, within) = (random_expression(rng, 1), random_set(rng, 0..30_000));
+        let expression = random_expression(rng, 1);
+        let within = random_set(rng, 0..30_000);
         let expected = within.iter().filter(|&ordinal| holds(&expression, &tokens[ordinal as usize]));
         let matched = postings.matching(&expression, &within, &|| false).unwrap();
         assert!(matched.iter().eq(expected), "{expression:?}");

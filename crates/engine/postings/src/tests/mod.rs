@@ -26,7 +26,8 @@ impl Corpus {
     fn of(texts: Vec<String>) -> Self {
         let bytes = crate::build(texts.iter().map(String::as_str));
         let tokens = texts.iter().map(|text| analyzer::tokens(text)).collect();
-        let (checksum, is_mapped) = (crc32fast::hash(&bytes), bytes.len().is_multiple_of(2));
+        let checksum = crc32fast::hash(&bytes);
+        let is_mapped = bytes.len().is_multiple_of(2);
         let postings = if is_mapped {
             Postings::open_mapped(bytes.into(), checksum)
         } else {
@@ -69,7 +70,8 @@ fn random_text(rng: &mut ChaCha8Rng) -> String {
 }
 
 fn random_range(rng: &mut ChaCha8Rng, all: Range<u32>) -> Range<u32> {
-    let (a, b) = (rng.random_range(all.start..=all.end), rng.random_range(all.start..=all.end));
+    let a = rng.random_range(all.start..=all.end);
+    let b = rng.random_range(all.start..=all.end);
     if rng.random() { all } else { a.min(b)..a.max(b) }
 }
 

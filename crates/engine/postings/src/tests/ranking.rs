@@ -57,7 +57,8 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
 
 /// The thresholds are the scores themselves, where one unit decides, and most are the window's best.
 fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25: &Bm25) {
-    let (everything, allowed) = (score_everything(corpus, query, bm25), random_set(rng, corpus.all()));
+    let everything = score_everything(corpus, query, bm25);
+    let allowed = random_set(rng, corpus.all());
     let size = *[WINDOW, 4096, 1000, 128, 37].choose(rng).unwrap();
     let mut starts: Vec<u32> = corpus.all().step_by(size as usize).collect();
     if rng.random() {
@@ -85,7 +86,8 @@ proptest! {
     #[test]
     fn every_bound_is_the_best_score_that_it_covers(seed: u64) {
         let rng = &mut seeded(seed);
-        let (corpus, (query, bm25)) = (Corpus::random(rng, 5000), random_query(rng));
+        let corpus = Corpus::random(rng, 5000);
+let (query, bm25) = random_query(rng);
         check_bounds(&corpus, &query, &bm25, u64::eq);
     }
 
@@ -136,7 +138,8 @@ fn frequencies_and_lengths_beyond_sixteen_bits_are_still_bounded() {
 
 #[test]
 fn a_match_worth_no_units_is_still_a_match() {
-    let (corpus, query) = (Corpus::of(vec!["a b".into(), "c".into()]), TextQuery::new("a b"));
+    let corpus = Corpus::of(vec!["a b".into(), "c".into()]);
+    let query = TextQuery::new("a b");
     let everywhere =
         Statistics { documents: 1 << 33, tokens: 1 << 33, holding: vec![1 << 33; 2], related: 0 };
     let bm25 = Bm25::new(&query, &everywhere);
@@ -147,7 +150,8 @@ fn a_match_worth_no_units_is_still_a_match() {
 #[test]
 fn a_window_is_longer_the_fewer_postings_it_must_score() {
     let texts = (0..8192).map(|ordinal| if ordinal % 4 == 0 { "a b" } else { "a" }.to_owned());
-    let (corpus, query) = (Corpus::of(texts.collect()), TextQuery::new("a b"));
+    let corpus = Corpus::of(texts.collect());
+    let query = TextQuery::new("a b");
     let bm25 = Bm25::new(
         &query,
         &Statistics { documents: 8192, tokens: 10_240, holding: vec![8192, 2048], related: 0 },

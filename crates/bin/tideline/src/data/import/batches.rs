@@ -66,7 +66,8 @@ impl Batches {
     }
 
     pub fn next(&mut self) -> Result<Option<ImportBatch>> {
-        let (mut documents, mut bytes) = (BTreeMap::new(), 0);
+        let mut documents = BTreeMap::new();
+        let mut bytes = 0;
         while documents.len() < self.batch_size
             && bytes < BATCH_BYTES
             && let Some(document) = self.next_document()?

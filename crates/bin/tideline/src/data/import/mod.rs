@@ -92,7 +92,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let remote = Arc::new(schema::open_or_create(&arguments).await?);
     let mut batches = arguments.batches(&remote)?;
-    let (mut skipped, mut snapshot) = (0, None);
+    let mut skipped = 0;
+    let mut snapshot = None;
     if arguments.check {
         while batches.next()?.is_some() {}
     } else {
@@ -144,7 +145,8 @@ impl Arguments {
     }
 
     fn sources(&self) -> Result<Vec<Source>> {
-        let (files, vectors) = (&self.files, &self.vectors);
+        let files = &self.files;
+        let vectors = &self.vectors;
         ensure!(vectors.is_empty() || vectors.len() == files.len(), "give --vectors once for each file");
         let source = |(place, path): (usize, &PathBuf)| Source {
             path: path.clone(),
@@ -234,14 +236,17 @@ impl Import {
         {
             self.settle_oldest().await?;
         }
-        let (remote, mut key) = (self.remote.clone(), self.progress.key_of(&write, end)?);
+        let remote = self.remote.clone();
+        let mut key = self.progress.key_of(&write, end)?;
         let outcome = tokio::spawn(async move {
             if remote.schema.model.is_some() {
                 embed_missing(&remote, &mut write).await?;
                 // After a resume the model may give other bits, and the old key would then be a conflict.
                 key = format!("{key}-{}", write.digest());
             }
-            let (name, write, key) = (&remote.name, &write, &key);
+            let name = &remote.name;
+            let write = &write;
+            let key = &key;
             remote.nodes.with_retries(|node| async move { node.write(name, write, Some(key)).await }).await
         });
         self.in_flight.push_back(Sent { ids, end, outcome });

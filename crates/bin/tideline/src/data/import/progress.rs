@@ -58,7 +58,8 @@ impl ProgressFile {
 
     pub fn advance(&mut self, done: ImportPosition, id: DocId, snapshot: Snapshot) -> Result<()> {
         let highest = self.snapshot().map_or(snapshot, |earlier| earlier.max(snapshot));
-        (self.note.done, self.note.last_written) = (done, Some((id, highest)));
+        self.note.done = done;
+        self.note.last_written = Some((id, highest));
         self.save()
     }
 

@@ -11,7 +11,8 @@ use crate::data::Remote;
 /// With `--create` it first makes the collection, or adds attributes to it. Without, a collection that
 /// is missing is an error that says what would be made.
 pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
-    let (name, nodes) = (&arguments.collection, arguments.connection.failover()?);
+    let name = &arguments.collection;
+    let nodes = arguments.connection.failover()?;
     let known = match Remote::find(&arguments.connection, name).await? {
         Some(remote) if !arguments.create => return Ok(remote),
         remote => remote.map(|remote| remote.schema),

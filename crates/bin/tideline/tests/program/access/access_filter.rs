@@ -33,7 +33,9 @@ async fn no_search_count_or_fetch_reaches_past_the_filter() {
     for path in ["documents/", "documents?id="] {
         let fetch =
             async |id| secure.send(&key, &format!("GET /v1/collections/cases/{path}{id}"), json!({})).await;
-        let (own, hidden, absent) = (fetch("a").await, fetch("b").await, fetch("z").await);
+        let own = fetch("a").await;
+        let hidden = fetch("b").await;
+        let absent = fetch("z").await;
         assert_eq!((own.status, hidden.status), (200, 404));
         assert_eq!(hidden.body.to_string(), absent.body.to_string().replace('z', "b"));
     }
@@ -90,7 +92,8 @@ async fn of_keys_that_race_for_an_id_exactly_one_gets_it() {
 async fn a_search_is_cancelled_only_by_the_key_that_sent_it() {
     // n1 is the only voter, so with n2 paused a search gets its snapshot and then waits for shards.
     let secure = SecureCluster::start(2).await;
-    let (mine, theirs) = (secure.key_for("m1").await, secure.key_for("m2").await);
+    let mine = secure.key_for("m1").await;
+    let theirs = secure.key_for("m2").await;
     let settings = json!({"replicas": 1, "attributes": {"matter": "keyword"}});
     secure.ok(&secure.root, "PUT /v1/collections/thin", settings).await;
     secure.ok(&mine, "POST /v1/collections/thin/search", json!({})).await;
@@ -111,7 +114,8 @@ async fn a_search_is_cancelled_only_by_the_key_that_sent_it() {
 #[tokio::test]
 async fn a_receipt_names_its_asker_and_reruns_only_for_those_who_may_see_its_hits() {
     let secure = SecureCluster::start(3).await;
-    let (m1, m2) = (secure.key_for("m1").await, secure.key_for("m2").await);
+    let m1 = secure.key_for("m1").await;
+    let m2 = secure.key_for("m2").await;
     let colleague =
         secure.key("colleague", json!({"role": "read", "filter": {"eq": {"matter": "m1"}}})).await;
     let other = secure.key("other", json!({"role": "admin", "collections": ["other"]})).await;
@@ -122,8 +126,8 @@ async fn a_receipt_names_its_asker_and_reruns_only_for_those_who_may_see_its_hit
     // The second names m2's filter, in a place where it binds nothing.
     for filter in [json!(null), json!({"or": [{"eq": {"matter": "m2"}}, {"match": "memo"}]})] {
         let search = json!({"text": "memo m2", "filter": filter});
-        let (own, whole) =
-            (secure.ok(&m1, SEARCH, search.clone()).await, secure.ok(&secure.root, SEARCH, search).await);
+        let own = secure.ok(&m1, SEARCH, search.clone()).await;
+        let whole = secure.ok(&secure.root, SEARCH, search).await;
         assert_eq!(
             (&own["receipt"]["asked_by"], &own["receipt"]["statistics"]["holding"]),
             (&json!("m1"), &json!([null, 2]))

@@ -68,13 +68,15 @@ async fn what_cannot_be_recorded_is_refused_until_there_is_room_again() {
 async fn no_secret_reaches_a_log_or_a_disk_even_at_the_finest_level() {
     let mut secure = SecureCluster::start(1).await;
     secure.cluster.kill(0);
-    let (node, log) = (secure.cluster.nodes()[0].clone(), secure.folder.path().join("n1/trace.log"));
+    let node = secure.cluster.nodes()[0].clone();
+    let log = secure.folder.path().join("n1/trace.log");
     let mut command = Command::new(&node.command[0]);
     command.args(&node.command[1..]).env("TIDELINE_LOG", "trace").stderr(fs::File::create(&log).unwrap());
     let mut process = command.kill_on_drop(true).spawn().unwrap();
     eventually("n1", || async { secure.cluster.client(0).ready().await.ok() }).await;
 
-    let (key, unknown) = (secure.key_for("m1").await, Secret::generate().expose().to_owned());
+    let key = secure.key_for("m1").await;
+    let unknown = Secret::generate().expose().to_owned();
     let secrets = [&key, &unknown, &secure.root, &secure.monitor];
     for secret in secrets {
         // In its place, and in every other where a careless client might put it.

@@ -58,7 +58,8 @@ async fn a_node_listens_beyond_loopback_only_with_keys_or_when_told_to() {
 
 #[tokio::test]
 async fn a_node_that_is_started_without_its_root_key_stays_closed() {
-    let (folder, root) = (tempfile::tempdir().unwrap(), tideline_client::Secret::generate());
+    let folder = tempfile::tempdir().unwrap();
+    let root = tideline_client::Secret::generate();
     let settings = serde_json::from_value(json!({"role": "read"})).unwrap();
     for (flags, status) in
         [(vec![], 200), (vec!["--root-key-hash", &root.hash().to_string()], 401), (vec![], 401)]

@@ -42,7 +42,8 @@ impl SecureCluster {
         let http = reqwest::Client::builder().no_proxy().add_root_certificate(authority).build().unwrap();
         let secure = Self { root: read("root.key"), monitor: read("monitor.key"), cluster, folder, http };
         for name in ["cases", "other"] {
-            let (root, path) = (&secure.root, format!("/v1/collections/{name}"));
+            let root = &secure.root;
+            let path = format!("/v1/collections/{name}");
             secure.ok(root, &format!("PUT {path}"), json!({"attributes": {"matter": "keyword"}})).await;
             let write = json!({"upsert": [document("a", "m1"), document("b", "m2")]});
             secure.ok(root, &format!("POST {path}/write"), write).await;
@@ -57,7 +58,8 @@ impl SecureCluster {
         let request = self.http.request(method.parse().unwrap(), url).json(body);
         let request = if key.is_empty() { request } else { request.bearer_auth(key) };
         let response = request.send().await.unwrap();
-        let (status, headers) = (response.status().as_u16(), response.headers().clone());
+        let status = response.status().as_u16();
+        let headers = response.headers().clone();
         Raw { status, headers, body: response.json().await.unwrap_or_default() }
     }
 

@@ -21,10 +21,8 @@ fn moving(id: &str, matter: &str) -> Value {
 async fn a_patch_neither_reaches_past_the_filter_nor_moves_a_document_out_of_it() {
     let secure = SecureCluster::start(3).await;
     let key = secure.key("k", json!({"role": "write", "filter": {"in": {"matter": ["m1", "m3"]}}})).await;
-    let (hidden, absent) = (
-        secure.send(&key, WRITE, moving("b", "m1")).await,
-        secure.send(&key, WRITE, moving("z", "m1")).await,
-    );
+    let hidden = secure.send(&key, WRITE, moving("b", "m1")).await;
+    let absent = secure.send(&key, WRITE, moving("z", "m1")).await;
     assert_eq!(hidden.status, 404);
     assert_eq!(hidden.body.to_string(), absent.body.to_string().replace('z', "b"));
     let everything = json!({"and": []});

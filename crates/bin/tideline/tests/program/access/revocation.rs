@@ -58,14 +58,17 @@ async fn a_node_that_is_cut_off_honours_only_the_keys_in_its_configuration() {
 
 #[tokio::test]
 async fn a_request_that_was_held_open_does_not_outlast_its_key() {
-    let (folder, root) = (tempfile::tempdir().unwrap(), tideline_client::Secret::generate());
+    let folder = tempfile::tempdir().unwrap();
+    let root = tideline_client::Secret::generate();
     let serve = Serve::spawn(folder.path(), &["--root-key-hash", &root.hash().to_string()]);
-    let (client, body) = (serve.client.clone().with_key(root), r#"{"role": "admin"}"#);
+    let client = serve.client.clone().with_key(root);
+    let body = r#"{"role": "admin"}"#;
     with_retries(|| client.ready()).await.unwrap();
     let key = client.create_key("leaver", &serde_json::from_str(body).unwrap()).await.unwrap();
 
     let mut connection = TcpStream::connect(serve.url.trim_start_matches("http://")).await.unwrap();
-    let (key, length) = (key.expose(), body.len());
+    let key = key.expose();
+    let length = body.len();
     let head = format!(
         "PUT /v1/keys/back-door HTTP/1.1\r\nauthorization: Bearer {key}\r\ncontent-length: {length}\r\n\
          expect: 100-continue\r\nconnection: close\r\n\r\n"

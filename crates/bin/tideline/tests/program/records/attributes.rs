@@ -13,7 +13,8 @@ use crate::support::{Record, Serve, with_retries};
 #[tokio::test]
 async fn added_attributes_are_restored_and_a_collection_can_be_put_as_it_was_or_as_it_is() {
     let (folder, serve) = Serve::in_new_folder().await;
-    let (client, mut adversary) = (&serve.client, Adversary::new(41));
+    let client = &serve.client;
+    let mut adversary = Adversary::new(41);
     let created = adversary.schema().clone();
     let mut record = Record::create(client, "cases", &created, 3, 1).await;
     let mut replies = Vec::new();

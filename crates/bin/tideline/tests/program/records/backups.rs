@@ -15,11 +15,13 @@ use crate::support::{PROGRAM, Record, Serve, Workload, eventually, with_retries}
 #[tokio::test]
 async fn a_backup_under_load_is_restored_on_other_shards_and_its_receipts_hold() {
     let (folder, mut cluster) = small_cluster().await;
-    let (archive, clients) = (folder.path().join("archive"), cluster.clients());
+    let archive = folder.path().join("archive");
+    let clients = cluster.clients();
     let operate = async |command: &str, url: &str| {
         tideline(&format!("{command} --archive {} --url {url}", archive.display())).await.unwrap()
     };
-    let (mut adversary, url) = (Adversary::new(32), cluster.nodes()[0].url.clone());
+    let mut adversary = Adversary::new(32);
+    let url = cluster.nodes()[0].url.clone();
     let mut record = Record::create(&clients[0], "cases", adversary.schema(), 5, 3).await;
     let mut replies = work(&mut record, &mut adversary, &clients, 25).await;
     let while_a_node_dies = async {
@@ -56,9 +58,11 @@ async fn a_backup_under_load_is_restored_on_other_shards_and_its_receipts_hold()
 
 #[tokio::test]
 async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
-    let ((folder, old), (_folder, new)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
-    let (archive, mut adversary, mut replies) =
-        (folder.path().join("archive"), Adversary::new(33), Vec::new());
+    let (folder, old) = Serve::in_new_folder().await;
+    let (_folder, new) = Serve::in_new_folder().await;
+    let archive = folder.path().join("archive");
+    let mut adversary = Adversary::new(33);
+    let mut replies = Vec::new();
     let operate = async |command, url| {
         tideline(&format!("{command} --archive {} --url {url}", archive.display())).await
     };
@@ -67,7 +71,8 @@ async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
         replies.extend(work(&mut record, &mut adversary, std::slice::from_ref(&old.client), 4).await);
         operate("backup", &old.url).await.unwrap();
     }
-    let (last_run, aside) = (&files_under(&archive)[2], folder.path().join("aside"));
+    let last_run = &files_under(&archive)[2];
+    let aside = folder.path().join("aside");
     std::fs::rename(last_run, &aside).unwrap();
     assert!(operate("restore", &new.url).await.unwrap_err().contains("is missing"));
 
@@ -97,7 +102,8 @@ async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
 #[tokio::test]
 async fn a_backup_that_is_cut_short_leaves_the_last_one_and_the_next_mends_the_archive() {
     let (folder, serve) = Serve::in_new_folder().await;
-    let (archive, clients) = (folder.path().join("archive"), std::slice::from_ref(&serve.client));
+    let archive = folder.path().join("archive");
+    let clients = std::slice::from_ref(&serve.client);
     let backup = format!("backup --archive {} --url {}", archive.display(), serve.url);
     let mut adversary = Adversary::new(36);
     let mut record = Record::create(&serve.client, "cases", adversary.schema(), 3, 1).await;
@@ -134,8 +140,8 @@ async fn an_archive_can_live_on_s3() {
         .stderr(Stdio::null())
         .kill_on_drop(true);
     let _s3 = command.spawn().expect("scripts/setup installs moto");
-    let (endpoint, http) =
-        (format!("http://127.0.0.1:{port}"), reqwest::Client::builder().no_proxy().build().unwrap());
+    let endpoint = format!("http://127.0.0.1:{port}");
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
     eventually("the bucket", || async { http.put(format!("{endpoint}/evidence")).send().await.ok() }).await;
     let operate = async |arguments: String| {
         let mut command = Command::new(PROGRAM);
@@ -146,8 +152,10 @@ async fn an_archive_can_live_on_s3() {
             .unwrap()
     };
 
-    let ((folder, old), (_folder, new)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
-    let (mut adversary, mut replies) = (Adversary::new(34), Vec::new());
+    let (folder, old) = Serve::in_new_folder().await;
+    let (_folder, new) = Serve::in_new_folder().await;
+    let mut adversary = Adversary::new(34);
+    let mut replies = Vec::new();
     let mut record = Record::create(&old.client, "cases", adversary.schema(), 3, 1).await;
     old.ok("POST /v1/collections/cases/write", serde_json::json!({"upsert": [{"id": "clawed-back"}]})).await;
     operate(format!("backup --url {}", old.url)).await;

@@ -80,7 +80,8 @@ async fn old_archives_verify_restore_and_rerun() {
         let (_folder, serve) = Serve::in_new_folder().await;
         let copy = tempfile::tempdir().unwrap();
         copy_folder(&fixture, copy.path());
-        let (folder, url) = (copy.path().display(), &serve.url);
+        let folder = copy.path().display();
+        let url = &serve.url;
         tideline(&format!("verify {folder}/replies.jsonl --archive {folder}/archive")).await.unwrap();
         tideline(&format!("restore --shards 5 --archive {folder}/archive --url {url}")).await.unwrap();
         require_answers(&serve, &fixture).await;

@@ -100,7 +100,8 @@ async fn a_patch_sees_every_upsert_and_delete_that_was_acknowledged_before_it() 
     create(&clients[0]).await;
     let tag = || json!({"patch": [{"id": "a", "add": {"tags": ["hot"]}}]});
     for round in 0..9 {
-        let (writer, patcher) = (&clients[round % 3], &clients[round / 3]);
+        let writer = &clients[round % 3];
+        let patcher = &clients[round / 3];
         assert!(attributes(patcher, "a").await.is_object());
         write(writer, json!({"delete": ["a"]})).await.unwrap();
         assert_eq!(write(patcher, tag()).await, Err(ErrorCode::NotFound));
@@ -176,7 +177,8 @@ async fn a_repeated_patch_gets_its_first_answer_whatever_has_become_of_its_docum
 #[tokio::test]
 async fn a_purge_erases_patches_from_the_disk_and_the_archive() {
     let (folder, serve) = Serve::in_new_folder().await;
-    let (client, archive) = (&serve.client, folder.path().join("archive"));
+    let client = &serve.client;
+    let archive = folder.path().join("archive");
     create(client).await;
     let url = format!("--url {}", serve.url);
     tideline(&format!("patch cases a --add tags=qzxwjk --set hot=true {url}")).await.unwrap();

@@ -53,7 +53,9 @@ async fn ask_all(client: &Client, searches: Value) -> Vec<SearchResponse> {
 
 async fn require_purged(client: &Client, replies: &[SearchResponse]) {
     for SearchResponse { receipt, snapshot, .. } in replies {
-        let (search, memo, options) = (receipt.search().unwrap(), "memo".into(), Default::default());
+        let search = receipt.search().unwrap();
+        let memo = "memo".into();
+        let options = Default::default();
         let refusals = [
             with_retries(|| client.rerun(receipt)).await.err(),
             with_retries(|| client.search("cases", &search, &options)).await.err(),
@@ -70,14 +72,17 @@ async fn require_purged(client: &Client, replies: &[SearchResponse]) {
 #[tokio::test]
 async fn a_purge_reaches_every_disk_and_the_archive_and_changes_no_rerun() {
     let (folder, mut cluster) = small_cluster().await;
-    let (archive, old_disk) = (folder.path().join("archive"), folder.path().join("old"));
-    let (client, url) = (cluster.client(0), cluster.nodes()[0].url.clone());
+    let archive = folder.path().join("archive");
+    let old_disk = folder.path().join("old");
+    let client = cluster.client(0);
+    let url = cluster.nodes()[0].url.clone();
     let disks: Vec<PathBuf> = cluster.nodes().iter().map(|node| node.data.clone()).collect();
     let backup = format!("backup --archive {} --url {url}", archive.display());
     fill(&client).await;
     let unchanged = json!([{"text": "lunch bid", "include": ["text"]}, {"vector": [-1, 0]}, {"k": 3}]);
     let changed = json!([{"text": "bid"}, {"vector": [1, 0]}, {"k": 3, "count": true}, {"text": "bid", "vector": [-1, 0]}]);
-    let (unchanged, changed) = (ask_all(&client, unchanged).await, ask_all(&client, changed).await);
+    let unchanged = ask_all(&client, unchanged).await;
+    let changed = ask_all(&client, changed).await;
     tideline(&backup).await.unwrap();
     assert!(
         disks.iter().chain([&archive]).all(|disk| !leaks(disk).is_empty()),
@@ -211,7 +216,8 @@ async fn a_purge_leaves_other_scopes_searchable_also_in_archives_unless_its_scop
     tideline(&format!("purge cases memo loose --yes --url {}", serve.url)).await.unwrap();
     let is_m1_searchable = async |client: &Client| {
         require_purged(client, &replies[1..]).await;
-        let (search, options) = (replies[0].receipt.search().unwrap(), Default::default());
+        let search = replies[0].receipt.search().unwrap();
+        let options = Default::default();
         with_retries(|| client.search("cases", &search, &options)).await.is_ok()
     };
     assert!(is_m1_searchable(&serve.client).await);
@@ -243,7 +249,8 @@ async fn every_receipt_of_a_file_gets_a_verdict() {
     fill(&serve.client).await;
     let replies = ask_all(&serve.client, json!([{"text": "bid"}, {"text": "lunch"}])).await;
     serve.client.purge("cases", &["memo".into()]).await.unwrap();
-    let (file, archive) = (folder.path().join("receipts.jsonl"), folder.path().join("archive"));
+    let file = folder.path().join("receipts.jsonl");
+    let archive = folder.path().join("archive");
     tideline(&format!("backup --archive {} --url {}", archive.display(), serve.url)).await.unwrap();
     let lines = [json!(replies[0]), json!({"version": "no receipt"}), json!(replies[1].receipt)];
     std::fs::write(&file, lines.map(|line| format!("{line}\n")).concat()).unwrap();
@@ -260,7 +267,8 @@ async fn every_receipt_of_a_file_gets_a_verdict() {
 
 #[tokio::test]
 async fn a_hold_blocks_purging_and_dropping_also_after_a_restore() {
-    let ((folder, old), (_folder, new)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let (folder, old) = Serve::in_new_folder().await;
+    let (_folder, new) = Serve::in_new_folder().await;
     let archive = format!("--archive {}/archive", folder.path().display());
     let operate =
         async |command: &str, serve: &Serve| tideline(&format!("{command} --url {}", serve.url)).await;

@@ -38,14 +38,18 @@ fn forge(archive: &Path, edit: Edit, care: Care) {
     let (chain, changes) = writes.fold((Digest::default(), 0), |(chain, changes), (number, write)| {
         (chain.then(number, write.digest()), changes + write.changes.len())
     });
-    let (run, digest) = (&mut manifest["runs"][0], Digest::of(&file).to_string());
+    let run = &mut manifest["runs"][0];
+    let digest = Digest::of(&file).to_string();
     if care >= Care::Checksums {
         let name = format!("{:016}-{digest:.16}.jsonl.zst", run["last_write"].as_u64().unwrap());
         std::fs::rename(run_path, run_path.with_file_name(name)).unwrap();
-        (run["digest"], run["bytes"], run["changes"]) = (json!(digest), json!(file.len()), json!(changes));
+        run["digest"] = json!(digest);
+        run["bytes"] = json!(file.len());
+        run["changes"] = json!(changes);
     }
     if care >= Care::Chains {
-        (run["chain"], manifest["seal"]["chain"]) = (json!(chain.to_string()), json!(chain.to_string()));
+        run["chain"] = json!(chain.to_string());
+        manifest["seal"]["chain"] = json!(chain.to_string());
     }
     if care >= Care::NewSeal {
         let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();

@@ -139,8 +139,10 @@ impl Workload<'_> {
     /// Runs until `events` is over, and then checks every answer.
     pub async fn during(self, events: impl Future<Output = ()>) {
         let Self { record, adversary, clients } = self;
-        let (name, mut asker) = (record.name.clone(), adversary.clone());
-        let (events_over, searches_over) = (AtomicBool::new(false), AtomicBool::new(false));
+        let name = record.name.clone();
+        let mut asker = adversary.clone();
+        let events_over = AtomicBool::new(false);
+        let searches_over = AtomicBool::new(false);
         let acknowledged = Mutex::new(record.latest());
         let writer = async {
             for client in clients.iter().cycle().take_while(|_| !searches_over.load(Ordering::Relaxed)) {
@@ -151,7 +153,8 @@ impl Workload<'_> {
         let searcher = async {
             let mut served = Vec::new();
             while served.len() < Self::MIN_SEARCHES || !events_over.load(Ordering::Relaxed) {
-                let (search, owed) = (asker.any_search(), *acknowledged.lock().unwrap());
+                let search = asker.any_search();
+                let owed = *acknowledged.lock().unwrap();
                 let answer = ask(&clients[served.len() % clients.len()], &name, &search).await.unwrap();
                 served.push((search, answer, owed));
             }

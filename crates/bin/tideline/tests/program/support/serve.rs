@@ -63,7 +63,8 @@ impl Serve {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let request = http.request(method.parse().unwrap(), format!("{}{path}", self.url));
         let response = request.body(body).send().await.unwrap();
-        let (status, headers) = (response.status().as_u16(), response.headers().clone());
+        let status = response.status().as_u16();
+        let headers = response.headers().clone();
         Raw { status, headers, body: response.json().await.unwrap_or_default() }
     }
 
