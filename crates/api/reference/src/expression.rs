@@ -1,13 +1,15 @@
-//! `match` expressions, read straight off their definitions.
+//! Evaluates `match` expressions on one document's tokens, by following their definitions
+//! literally.
 
 use std::collections::BTreeSet;
 
 use tideline_model::{Document, Match, Pattern, Value, analyzer};
 
-/// The first and last position of an occurrence.
+/// The positions of the first and the last token of one occurrence of a phrase or a proximity.
 type Span = (usize, usize);
 
-/// `tokens` are those of the document's text, or of the attribute that a prefix has named.
+/// Whether the document matches the expression. `tokens` are those of the document's text or,
+/// inside a prefix such as `subject:`, those of that attribute.
 pub fn holds(expression: &Match, tokens: &[String], document: &Document) -> bool {
     match expression {
         Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => {
@@ -29,7 +31,7 @@ pub fn holds(expression: &Match, tokens: &[String], document: &Document) -> bool
     }
 }
 
-/// The tokens of a `text` attribute.
+/// The tokens of a `text` attribute. A document that lacks the attribute has none.
 pub fn tokens_of(attribute: &str, document: &Document) -> Vec<String> {
     match document.attributes.get(attribute) {
         Some(Value::Text(text)) => analyzer::tokens(text),
@@ -37,6 +39,7 @@ pub fn tokens_of(attribute: &str, document: &Document) -> Vec<String> {
     }
 }
 
+/// Lists every occurrence of an expression that can be one side of `W/n`.
 fn occurrences(expression: &Match, tokens: &[String]) -> BTreeSet<Span> {
     match expression {
         Match::Phrase(patterns) => {
@@ -61,7 +64,8 @@ fn occurrences(expression: &Match, tokens: &[String]) -> BTreeSet<Span> {
     }
 }
 
-/// The span of each pair in which the later one starts 1 to `distance` past the end of the earlier one.
+/// Pairs up occurrences where the later one starts 1 to `distance` positions after the end of the
+/// earlier one, and returns the span that each pair covers.
 fn in_order(earlier: &BTreeSet<Span>, later: &BTreeSet<Span>, distance: u32) -> BTreeSet<Span> {
     let mut spans = BTreeSet::new();
     for &(first, last) in earlier {
@@ -71,6 +75,7 @@ fn in_order(earlier: &BTreeSet<Span>, later: &BTreeSet<Span>, distance: u32) -> 
     spans
 }
 
+/// Whether the token is one that the pattern stands for.
 pub fn fits(pattern: &Pattern, token: &str) -> bool {
     match pattern {
         Pattern::Term(term) => term == token,
@@ -85,7 +90,8 @@ pub fn fits(pattern: &Pattern, token: &str) -> bool {
 }
 
 fn fits_wildcard(wildcard: &str, token: &str) -> bool {
-    // Every rest of the token that the wildcard's characters so far can leave over.
+    // After each character of the wildcard, this holds every suffix of the token that could still
+    // be unmatched.
     let mut rests = vec![token];
     for wanted in wildcard.chars() {
         let is_wanted = |c| wanted == c || wanted == '?' || wanted == '=' && analyzer::is_digit(c);
@@ -100,7 +106,8 @@ fn fits_wildcard(wildcard: &str, token: &str) -> bool {
     rests.contains(&"")
 }
 
-/// Levenshtein's distance: the fewest characters to insert, delete or replace.
+/// The Levenshtein distance: the fewest characters to insert, delete or replace to turn one string
+/// into the other.
 fn edits(word: &str, token: &str) -> usize {
     let mut above: Vec<usize> = (0..=token.chars().count()).collect();
     for letter in word.chars() {

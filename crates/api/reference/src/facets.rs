@@ -1,4 +1,4 @@
-//! Counts the documents that match, by value.
+//! Computes facets: counts the matching documents by the values of an attribute.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,8 @@ impl<'a> Facets<'a> {
         Self { wanted, counts: BTreeMap::new() }
     }
 
-    /// A document counts once for each of its distinct values.
+    /// Counts one matching document. It counts once for each distinct value, even if its list
+    /// repeats a keyword.
     pub fn add(&mut self, document: &Document) {
         for (name, facet) in self.wanted {
             for value in BTreeSet::from_iter(values(document, name)) {

@@ -1,4 +1,4 @@
-//! Filters, read straight off their definitions.
+//! Evaluates filters on one document, by following their definitions literally.
 
 use std::ops::RangeBounds;
 
@@ -7,6 +7,7 @@ use tideline_model::{Document, Filter, Value, analyzer};
 use crate::Analyzed;
 use crate::expression::holds;
 
+/// Whether the document passes a validated filter.
 pub fn passes(filter: &Filter, document: &Analyzed) -> bool {
     let values = |attribute| values(&document.document, attribute).into_iter();
     match filter {
@@ -32,7 +33,8 @@ pub fn passes(filter: &Filter, document: &Analyzed) -> bool {
     }
 }
 
-/// None, one, or each keyword of a list.
+/// The values that a filter tests: none if the attribute is missing, each keyword if it is a list,
+/// and otherwise its single value.
 pub(crate) fn values(document: &Document, attribute: &str) -> Vec<Value> {
     if attribute == Filter::ID {
         return vec![Value::Keyword(document.id.to_string())];
@@ -42,7 +44,8 @@ pub(crate) fn values(document: &Document, attribute: &str) -> Vec<Value> {
 
 fn is_like(pattern: &str, keyword: &str) -> bool {
     let keyword: Vec<char> = analyzer::fold_case(keyword).chars().collect();
-    // Every length of the keyword's beginning that the pattern's characters so far can stand for.
+    // After each character of the pattern, this holds the length of every prefix of the keyword
+    // that the pattern has matched so far.
     let mut lengths = vec![0];
     for wanted in analyzer::fold_case(pattern).chars() {
         let fits_next = |&length: &usize| keyword.get(length).is_some_and(|&c| wanted == '?' || wanted == c);

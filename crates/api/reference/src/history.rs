@@ -1,3 +1,6 @@
+//! An in-memory copy of a collection's whole history, against which tests and checkers compare the
+//! engine's answers at any snapshot.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -5,16 +8,18 @@ use tideline_model::{Change, DocId, Document, Edit, Figures, Report, Search, Sna
 
 use crate::{Analyzed, Expected, StatisticsCollector};
 
-/// Every version of every document of one collection, in memory. A purge only deletes here.
+/// Every version of every document of one collection. A purge is treated as a plain delete, so old
+/// snapshots stay readable here.
 #[derive(Clone, Debug, Default)]
 pub struct History {
-    /// What each write left under each id: a document, or `None` after a delete.
+    /// For each id, what each write left under it: a document, or `None` after a delete.
     versions: BTreeMap<DocId, BTreeMap<Snapshot, Option<Analyzed>>>,
     patches: BTreeMap<DocId, BTreeMap<Snapshot, Arc<Edit>>>,
 }
 
 impl History {
-    /// Records an admitted write. Writes may be recorded in any order, and more than once.
+    /// Records a validated write under its number. Writes may be recorded in any order, and more
+    /// than once.
     pub fn apply(&mut self, number: Snapshot, write: &Write) {
         for change in &write.changes {
             let versions = self.versions.entry(change.id().clone()).or_default();
@@ -24,7 +29,8 @@ impl History {
                 Change::ErasedPatch { .. } => {}
                 _ => _ = versions.insert(number, change.document().cloned().map(Analyzed::from)),
             }
-            // Each patch from here on may now have another version before it.
+            // This write may have changed the version that a later patch starts from, so every
+            // patch from here on is applied again.
             for (&later, edit) in patches.range(number..) {
                 let mut version = version_at(versions, Snapshot(later.0 - 1)).cloned();
                 version.iter_mut().for_each(|version| edit.apply(&mut version.document.attributes));
@@ -33,12 +39,12 @@ impl History {
         }
     }
 
-    /// Answers at `snapshot`, whatever the search's own `snapshot` says.
+    /// The right answer to a search at `snapshot`. The search's own `snapshot` field is ignored.
     pub fn search(&self, search: &Search, snapshot: Snapshot) -> Expected {
         crate::search(search, || self.live(snapshot))
     }
 
-    /// Likewise.
+    /// The right figures of a report at `snapshot`. The report's own `snapshot` field is ignored.
     pub fn report(&self, report: &Report, snapshot: Snapshot) -> Figures {
         crate::report(report, || self.live(snapshot))
     }
@@ -54,7 +60,7 @@ impl History {
         version_at(self.versions.get(id)?, snapshot).map(|version| &version.document)
     }
 
-    /// The documents of a snapshot, in id order.
+    /// The documents that exist at a snapshot, in the order of their ids.
     pub fn live(&self, snapshot: Snapshot) -> impl Iterator<Item = &Analyzed> {
         self.versions.values().filter_map(move |versions| version_at(versions, snapshot))
     }

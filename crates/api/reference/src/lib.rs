@@ -1,15 +1,18 @@
-//! The right answer to a search, by reading every document. Every served answer must equal it.
+//! Computes the right answer to a search by reading every document. Every answer that a cluster
+//! serves must equal this one, down to the bits of the scores.
 //!
-//! There is no index here, no compression and no shortcut. It shares with the engine only the
-//! definitions in `tideline-model`: tokens, score formulas and the order of results. A search
-//! takes these passes over the documents of a snapshot, which may come in any order:
+//! There is no index here, no compression and no shortcut. The only code shared with the engine is
+//! the definitions in `tideline-model`: tokens, score formulas and the order of results. A search
+//! makes these passes over the documents of a snapshot, which may come in any order:
 //!
-//! 1. for each `related` in the filter, [`RelatedCollector`] collects the values that it stands for;
-//! 2. a [`StatisticsCollector`] counts documents, tokens and the holders of each term;
-//! 3. a [`HitCollector`] scores each document that passes the filter, and keeps the best.
+//! 1. For each `related` in the filter, a [`RelatedCollector`] collects the values that it stands
+//!    for.
+//! 2. A [`StatisticsCollector`] counts documents, tokens and the documents that hold each term.
+//! 3. A [`HitCollector`] scores each document that passes the filter, and keeps the best.
 //!
-//! [`search`] runs them, and [`History`] keeps the documents for it. Documents and searches must
-//! have been admitted by their schema, since that is where `cosine` scales vectors.
+//! [`search`] runs the passes, and [`History`] keeps the documents for it. Documents and searches
+//! must have been validated by their schema first, because validation is where `cosine` scales
+//! vectors.
 
 mod expression;
 mod facets;
@@ -35,7 +38,7 @@ use tideline_model::{
 use crate::facets::Facets;
 use crate::sort::SortPosition;
 
-/// A document and the tokens of its text.
+/// A document together with the tokens of its text, so that the text is analyzed only once.
 #[derive(Clone, Debug)]
 pub struct Analyzed {
     pub document: Document,
@@ -49,22 +52,25 @@ impl From<Document> for Analyzed {
 }
 
 impl Analyzed {
-    /// A search with a scope is answered as if there were no other documents, in every pass.
+    /// Whether the document is in the scope. A search with a scope ignores all other documents in
+    /// every pass, the one for statistics included.
     pub fn is_in(&self, scope: Option<&Scope>) -> bool {
         scope.is_none_or(|scope| scope.contains(&self.document))
     }
 }
 
+/// The answer that a search must have.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Expected {
-    /// Best first.
+    /// The hits, best first.
     pub hits: Vec<RankKey>,
-    /// All matches, whatever `k` and `after` are.
+    /// The number of matching documents. It does not depend on `k` or `after`.
     pub count: u64,
     pub details: Details,
 }
 
-/// Answers `search` over the documents that `live` yields. It is called once for each pass.
+/// Answers `search` over the documents that `live` yields. `live` is called once for each pass, so
+/// the documents need not fit in memory.
 pub fn search<I>(search: &Search, live: impl Fn() -> I) -> Expected
 where
     I: Iterator<Item: Borrow<Analyzed>>,
@@ -82,7 +88,8 @@ where
     hit_collector.finish()
 }
 
-/// The pass that gives the statistics. Filters play no part in it.
+/// The pass that computes the statistics behind BM25. It counts every document, because a filter
+/// must not change any score.
 #[derive(Clone, Debug)]
 pub struct StatisticsCollector<'a> {
     query: Option<&'a TextQuery>,
@@ -107,7 +114,8 @@ impl<'a> StatisticsCollector<'a> {
     }
 }
 
-/// How often the document holds each term that it holds at all, by the term's place in the query.
+/// How often each term of the query occurs in the document, keyed by the term's index in the query.
+/// Terms that don't occur are left out.
 fn frequencies(query: &TextQuery, document: &Analyzed) -> BTreeMap<usize, u32> {
     let mut frequencies = BTreeMap::new();
     for token in &document.tokens {
@@ -118,7 +126,7 @@ fn frequencies(query: &TextQuery, document: &Analyzed) -> BTreeMap<usize, u32> {
     frequencies
 }
 
-/// The last pass.
+/// The last pass, which scores the documents, counts the matches and keeps the best `k`.
 #[derive(Clone, Debug)]
 pub struct HitCollector<'a> {
     search: &'a Search,
@@ -126,15 +134,15 @@ pub struct HitCollector<'a> {
     matches: u64,
     facets: Facets<'a>,
     best: TopK<RankKey>,
-    /// In place of `best`, for a search with a sort.
+    /// Used instead of `best` when the search has a sort.
     sorted: TopK<SortPosition>,
-    /// The two rankings that RRF fuses.
+    /// The two rankings that reciprocal rank fusion combines.
     by_text: TopK<RankKey>,
     by_vector: TopK<RankKey>,
 }
 
 impl<'a> HitCollector<'a> {
-    /// `corpus` is the census of the whole snapshot.
+    /// `corpus` holds the statistics of the whole snapshot, from a [`StatisticsCollector`].
     pub fn new(search: &'a Search, corpus: &Statistics) -> Self {
         let window = if let Query::Rrf(rrf) = &search.query { rrf.window } else { 0 };
         Self {
@@ -169,7 +177,8 @@ impl<'a> HitCollector<'a> {
         }
     }
 
-    /// Takes in a contest of the same search that saw other documents of the same snapshot.
+    /// Merges in a collector of the same search that saw other documents of the same snapshot. This
+    /// lets several threads share a pass.
     pub fn merge(&mut self, other: Self) {
         self.matches += other.matches;
         self.facets.merge(other.facets);
@@ -212,7 +221,7 @@ impl<'a> HitCollector<'a> {
         }
     }
 
-    /// `None` if the document does not match.
+    /// The document's score, or `None` if it does not match.
     fn score(&self, ranking: &Ranking, document: &Analyzed) -> Option<Score> {
         match ranking {
             Ranking::Listing | Ranking::Sorted(_) => Some(Score::ZERO),
@@ -241,7 +250,7 @@ fn vector_score(query: &[f32], document: &Analyzed) -> Option<Score> {
     document.document.vector.as_ref().map(|vector| score::vector(query, vector))
 }
 
-/// The first `limit` keys, in their order, of all that it was given.
+/// Keeps the smallest `limit` keys of all that it is given.
 #[derive(Clone, Debug)]
 struct TopK<K> {
     limit: usize,

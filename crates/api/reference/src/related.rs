@@ -13,13 +13,14 @@ pub struct RelatedCollector<'a> {
 }
 
 impl<'a> RelatedCollector<'a> {
-    /// For the next `related` in the search that needs a pass, the innermost first.
+    /// A collector for the next `related` in the search that still lacks its values, or `None` if
+    /// none does. Inner ones come first, since outer ones depend on them.
     pub fn next_in(search: &'a mut Search) -> Option<Self> {
         let related = search.filter.as_mut()?.next_uncollected()?;
         Some(Self { related, holders: BTreeMap::new() })
     }
 
-    /// The same for the filter of a term report.
+    /// Like [`Self::next_in`], for the filter of a term report.
     pub fn next_in_report(report: &'a mut Report) -> Option<Self> {
         let Subject::Terms(terms) = &mut report.subject else { return None };
         Some(Self { related: terms.filter.as_mut()?.next_uncollected()?, holders: BTreeMap::new() })
@@ -33,7 +34,7 @@ impl<'a> RelatedCollector<'a> {
         }
     }
 
-    /// Puts the values into the search.
+    /// Stores the collected values in the filter that this collector was made for.
     pub fn finish(self) {
         self.related.values = Some(Arc::new(self.holders.into_iter().collect()));
     }

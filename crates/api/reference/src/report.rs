@@ -1,4 +1,5 @@
-//! Reports, by reading every document of the snapshot and scope twice, in any order.
+//! Computes the figures of `explain` and of term reports, by reading every document of the snapshot
+//! and scope twice, in any order.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ use crate::expression::{fits, holds, tokens_of};
 use crate::filter::values;
 use crate::{Analyzed, RelatedCollector, passes};
 
-/// Answers `report` over the documents that `live` yields. It is called once for each pass.
+/// Answers `report` over the documents that `live` yields. `live` is called once for each pass.
 pub fn report<'a, I: Iterator<Item = &'a Analyzed>>(report: &Report, live: impl Fn() -> I) -> Figures {
     let live = || live().filter(|document| document.is_in(report.scope.as_ref()));
     let mut report = report.clone();
@@ -26,11 +27,11 @@ pub fn report<'a, I: Iterator<Item = &'a Analyzed>>(report: &Report, live: impl 
     counter.finish()
 }
 
-/// The first pass: for each family, the terms that hit one of its members.
+/// The first pass. For each family, it finds the terms that hit at least one of its members.
 #[derive(Default)]
 pub struct HitFamilies(BTreeMap<Value, BTreeSet<usize>>);
 
-/// The second pass.
+/// The second pass, which counts documents for each term or token.
 pub struct ReportCounter<'a> {
     report: &'a Report,
     families: HitFamilies,
@@ -111,7 +112,8 @@ impl<'a> ReportCounter<'a> {
     }
 }
 
-/// Tokens with equal counts stay in the order of their bytes.
+/// Keeps the most frequent tokens. The sort is stable, so tokens with equal counts stay in byte
+/// order.
 fn commonest(counts: BTreeMap<String, u64>) -> Expansion {
     let mut tokens = Vec::from_iter(counts);
     tokens.sort_by_key(|(_, count)| Reverse(*count));

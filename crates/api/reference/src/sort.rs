@@ -1,17 +1,19 @@
-//! A document's place in a sorted listing.
+//! The order of documents in a listing that is sorted by an attribute or drawn as a sample.
 
 use std::cmp::Reverse;
 
 use tideline_model::{DocId, Document, Sort, Value};
 
-/// Ordered field by field, as the listing is.
+/// A document's position in a sorted listing. The derived order compares the value and then the id,
+/// exactly as the listing does.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SortPosition {
     value: Ordered,
     pub id: DocId,
 }
 
-/// A listing has only one of the first two, and a missing value comes after either.
+/// A sort value. One listing uses only one of the first two variants, and the derived order puts a
+/// missing value after either.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Ordered {
     Ascending(Value),
@@ -40,7 +42,7 @@ impl SortPosition {
         Self::new(sort, value, document.id.clone())
     }
 
-    /// The hit's `sort`.
+    /// The value that the API returns in the hit's `sort` field.
     pub fn returned(&self) -> Option<Value> {
         match &self.value {
             Ordered::Ascending(value) | Ordered::Descending(Reverse(value)) => Some(value.as_returned()),

@@ -1,3 +1,6 @@
+//! Checks the reference's `match` against the examples in the documentation, and the engine's
+//! patterns against the reference's.
+
 use proptest::prelude::*;
 use tideline_model::{Document, Filter, Match, Pattern};
 use tideline_reference::passes;

@@ -1,12 +1,12 @@
-//! Score bits, version 1, as an independent implementation in NumPy also gives them. If this
-//! fails, the change is wrong: don't update the expectation.
+//! Pins the bits of scores under version 1 of the formulas. An independent implementation in NumPy
+//! gives the same bits. If this test fails, the change is wrong: don't update the expectation.
 
 use tideline_model::{
     Change, Document, Metric, Query, Ranking, Rrf, Schema, Search, Snapshot, TextQuery, Weights, Write,
 };
 use tideline_reference::History;
 
-/// 37 dimensions fill the 16 lanes twice and leave a ragged end.
+/// A vector of 37 dimensions, which fills the dot product's 16 lanes twice and leaves a remainder.
 fn vector(seed: u32) -> Vec<f32> {
     (0..37).map(|i| ((i * i * 7 + seed * (i + 3) * 13) % 101) as f32 / 7.0 - 6.0).collect()
 }

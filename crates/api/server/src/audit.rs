@@ -1,8 +1,8 @@
-//! The audit log: a line of JSON for each request that came with a valid key.
+//! The audit log, which has a line of JSON for each request that came with a valid API key.
 //!
 //! Lines go to `audit-000001.jsonl`, `audit-000002.jsonl` and so on. Only the newest file is ever
-//! written, and none is deleted. A line is in the file before its request goes on, so it outlives
-//! the process, and is synced about a second later.
+//! written, and none is deleted. A request continues only once its line is in the file, so the line
+//! survives a crash of the process. The file is synced to disk about a second later.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -19,16 +19,17 @@ use tokio::sync::{mpsc, oneshot};
 
 const FILE_BYTES: u64 = 64 << 20;
 const SYNC_AFTER: Duration = Duration::from_secs(1);
-/// Further requests wait for a place.
+/// The length of the queue to the writer thread. When it is full, further requests wait.
 const WAITING_LINES: usize = 1024;
-/// Room for the longest collection name and the longest id, escaped.
+/// Paths are cut to this length, which fits the longest collection name and the longest id when
+/// they are escaped.
 const MAX_PATH_CHARS: usize = 1024;
 
-/// What is known of a request before it runs. It holds no part of the body.
+/// What the log records about every request. It never includes any part of the body.
 #[derive(Clone, Default, Serialize)]
 pub struct AuditEntry {
     pub key: Option<String>,
-    /// Whom the key's holder named in `Tideline-User`. Nothing vouches for it.
+    /// The user that the caller named in the `Tideline-User` header. The name is not verified.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub user: Option<String>,
     pub from: Option<SocketAddr>,
@@ -37,12 +38,15 @@ pub struct AuditEntry {
     pub path: String,
 }
 
+/// The collection and snapshot that a request read or wrote.
 #[derive(Clone, Debug, Serialize)]
 pub struct AccessedSnapshot {
     pub collection: String,
     pub snapshot: Snapshot,
 }
 
+/// A request that may change something gets a line when it begins and another when it ends. A read
+/// gets only the second.
 #[derive(Serialize)]
 #[serde(tag = "stage", rename_all = "snake_case")]
 pub enum AuditStage {
@@ -69,6 +73,7 @@ fn unwritable(fault: &io::Error) -> Error {
     Error::disk("this node can't write its audit log", fault)
 }
 
+/// A handle on the thread that writes the log. That thread writes all waiting lines at once.
 pub struct AuditLog(mpsc::Sender<(Vec<u8>, oneshot::Sender<Written>)>);
 
 impl AuditLog {
@@ -106,7 +111,8 @@ impl AuditLog {
 struct AuditFiles {
     folder: PathBuf,
     file_bytes: u64,
-    /// With the bytes that it holds. `None` after a failure, which may have left half a line.
+    /// The file being appended to, and its length. It is `None` after a failed write, which may
+    /// have left half a line, so that the next line starts a new file.
     newest: Option<(Arc<OpenFile>, u64)>,
 }
 
@@ -133,7 +139,8 @@ impl AuditFiles {
         Ok(())
     }
 
-    /// The newest if it is empty, so that a full disk doesn't breed files, or else the next.
+    /// Opens an empty file to append to. The newest file is reused if it is empty, since otherwise
+    /// a full disk would make every attempt create another file.
     fn empty_file(&self) -> io::Result<File> {
         let number_of = |entry: fs::DirEntry| {
             entry.file_name().to_str()?.strip_prefix("audit-")?.strip_suffix(".jsonl")?.parse::<u64>().ok()
@@ -147,7 +154,8 @@ impl AuditFiles {
     }
 }
 
-/// Apart from the writer, so that no request waits for the disk.
+/// Syncs the file after a short delay. This runs apart from the writer thread, so that no request
+/// waits for the disk.
 async fn sync_soon(open: Arc<OpenFile>) {
     tokio::time::sleep(SYNC_AFTER).await;
     open.sync_is_due.store(false, Ordering::SeqCst);

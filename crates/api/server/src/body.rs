@@ -1,4 +1,4 @@
-//! Request bodies, with a bound on the memory that all of them hold together.
+//! Reads request bodies, and limits the memory that all of them take together.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -13,49 +13,57 @@ use tideline_scheduler::{Lane, Phase, Scheduler, charged, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-/// A sender that stalls must not keep its share for ever.
+/// The time allowed for a whole body, so that a sender that stalls can't keep its memory for ever.
 const RECEIVE_WITHIN: Duration = Duration::from_secs(120);
-/// Many clients read nothing until they have sent everything, and would see a broken pipe in the
-/// place of a refusal. So a refused body is read on, and thrown away, for this long.
+/// How long the body of a refused request is read and thrown away. Many clients read nothing until
+/// they have sent everything, and would otherwise see a broken pipe instead of the error.
 const DISCARD_WITHIN: Duration = Duration::from_secs(10);
-/// Up to here, reading or writing JSON takes less than a hand-over to another thread is worth.
+/// JSON up to this size is handled on the async thread, because handing it to another thread would
+/// cost more than the work.
 const INLINE_BYTES: usize = 32 << 10;
-/// Up to here, it takes a few milliseconds.
+/// JSON up to this size takes a few milliseconds, and so counts as short work for the scheduler.
 const SHORT_TURN_BYTES: usize = 1 << 20;
-/// A chunk of one byte may keep a whole buffer of the connection alive.
+/// Chunks are copied together once there are this many, because even a chunk of one byte can keep a
+/// whole buffer of the connection alive.
 const MAX_LOOSE_CHUNKS: usize = 16;
 
-/// Or a quarter of the node's memory, if that is less.
+/// The limit on a large machine. A smaller node uses a quarter of its memory instead.
 const BUDGET_BYTES: usize = 1 << 30;
-/// A body that is guessed to take no more is never refused as `memory_full`, since it may only delete.
+/// A body that is estimated to need no more than this is never refused as `memory_full`. It may be
+/// a delete, which is how a user frees memory.
 const SMALL_SHARE_BYTES: usize = 4 << 20;
 
-/// The memory for bodies, and for what is parsed from them, which can be 40 times as much.
+/// The memory that is set aside for bodies and for what is parsed from them, which can be 40 times
+/// as large as the JSON.
 #[derive(Clone)]
 pub struct BodyMemory {
     free: Arc<Semaphore>,
-    /// A guess may exceed the whole budget, yet every legal body must get in. Two as heavy as this
-    /// don't fit at once, and one leaves room for ordinary requests.
+    /// No body is charged more than this. An estimate can exceed the whole limit, yet every legal
+    /// body must be accepted. Two bodies this large don't fit at once, and one leaves room for
+    /// ordinary requests.
     max_share_bytes: usize,
-    /// The node's account, if these bodies may be refused for want of memory. Those of searches may not.
+    /// The node's memory account, if these bodies may be refused when the node is short of memory.
+    /// Writes may be, but searches must go on.
     memory: Option<Memory>,
-    /// Guesses what a chunk of JSON will come to. `journal/http-api.md` has the measurements.
+    /// Estimates the memory that a chunk of JSON takes once it is parsed. `journal/http-api.md` has
+    /// the measurements.
     weigh: fn(&[u8]) -> usize,
     max_body_bytes: usize,
     scheduler: Scheduler,
 }
 
-/// A body's part of the budget. Hold it for as long as anything made from the body lives.
+/// The memory reserved for one body. Keep it for as long as anything parsed from the body lives.
 pub struct BodyReservation {
     permits: OwnedSemaphorePermit,
     memory: Option<Charge>,
 }
 
 impl BodyMemory {
-    /// Text and vectors stay about their size. Many tiny strings and objects don't.
+    /// The memory for writes. Long texts and vectors stay about their size when parsed, but each
+    /// string and object has an overhead, so the estimate counts those too.
     pub fn for_writes(memory: &Memory, scheduler: Scheduler) -> Self {
         let weigh = |json: &[u8]| {
-            // In counts that fit a byte, which the compiler takes many at a time.
+            // Counting in pieces whose totals fit in a byte lets the compiler vectorize the loop.
             let count_few = |few: &[u8], wanted| few.iter().map(|&byte| u8::from(byte == wanted)).sum::<u8>();
             let count =
                 |wanted| json.chunks(192).map(|few| usize::from(count_few(few, wanted))).sum::<usize>();
@@ -64,7 +72,8 @@ impl BodyMemory {
         Self { memory: Some(memory.clone()), ..Self::new(memory, scheduler, weigh) }
     }
 
-    /// Here text too is taken apart, into terms and expressions.
+    /// The memory for all other requests. Their text is parsed into terms and expressions, so the
+    /// estimate assumes the worst case for every byte.
     pub fn for_searches_and_settings(memory: &Memory, scheduler: Scheduler) -> Self {
         Self::new(memory, scheduler, |json| 40 * json.len())
     }
@@ -82,24 +91,26 @@ impl BodyMemory {
         }
     }
 
-    /// The same memory, for larger bodies.
+    /// A handle on the same memory that accepts bodies of up to `max_body_bytes`.
     pub fn allowing(&self, max_body_bytes: usize) -> Self {
         Self { max_body_bytes, ..self.clone() }
     }
 
+    /// Receives a whole body and parses it, on another thread if it is large.
     pub async fn read<T: Send + 'static>(
         &self,
         body: Body,
         parse: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
     ) -> Result<(T, BodyReservation)> {
         let (bytes, share) = timed(Phase::Body, self.receive(body)).await?;
-        // The share goes along, since parsing goes on even if the client hangs up.
+        // The closure owns the reservation, because parsing continues even if the client hangs up.
         let length = bytes.len();
         let work = move || Ok((parse(&bytes)?, share));
         timed(Phase::Body, sized(&self.scheduler, length, work)).await
     }
 
-    /// Bytes are charged as they arrive, so a length that is only claimed costs others nothing.
+    /// Memory is reserved as the bytes arrive, so a client can't take it from others merely by
+    /// announcing a large body.
     async fn receive(&self, body: Body) -> Result<(Vec<u8>, BodyReservation)> {
         let mut chunks = body.into_data_stream();
         let late = |_| Error::invalid(format!("body: not all here after {} s", RECEIVE_WITHIN.as_secs()));
@@ -145,17 +156,17 @@ impl BodyMemory {
     }
 }
 
-/// A budget of `bytes`, or of a quarter of the node's memory if that is less.
+/// The smaller of `bytes` and a quarter of the node's memory.
 pub fn within_limit(bytes: usize, memory: &Memory) -> usize {
     (memory.limit_bytes() / 4).min(bytes as u64) as usize
 }
 
-/// A body as far as it has come. Touching fresh memory is slow, and every search needs the async
-/// threads, so a large one is put together on those that give way.
+/// The part of a body that has arrived. Copying into newly allocated memory is slow, and every
+/// search needs the async threads, so a large body is assembled on low-priority threads.
 #[derive(Default)]
 struct Received {
     bytes: Vec<u8>,
-    /// What follows `bytes`.
+    /// The chunks that follow `bytes` and have not been copied into it yet.
     chunks: Vec<Bytes>,
     length: usize,
 }
@@ -186,11 +197,13 @@ impl Received {
     }
 }
 
+/// Reads the rest of a refused body and throws it away, so that the client gets to see the error.
 pub async fn discard(chunks: &mut BodyDataStream) {
     timeout(DISCARD_WITHIN, async { while let Some(Ok(_)) = chunks.next().await {} }).await.ok();
 }
 
-/// Runs `work` on about `bytes` of JSON, as a turn of the current request unless it is small.
+/// Runs `work`, which handles about `bytes` of JSON. Small work runs at once. Larger work goes
+/// through the scheduler, which charges it to the current request.
 pub async fn sized<T: Send + 'static>(
     scheduler: &Scheduler,
     bytes: usize,

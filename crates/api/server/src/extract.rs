@@ -1,4 +1,5 @@
-//! Axum's extractors for the parts of a URL, refusing in the API's own shape.
+//! Wraps axum's extractors for paths and query strings, so that their errors have the same JSON
+//! shape as all others.
 
 use axum::extract::{self, FromRequestParts};
 use axum::http::request::Parts;

@@ -1,5 +1,9 @@
-//! A node's HTTP port. The `auth` lets a request in, and a handler turns its JSON into calls on the
-//! [`Node`] and back.
+//! A node's HTTP server.
+//!
+//! The `listener` module accepts connections, `observe` logs and measures each request, and `auth`
+//! checks its API key. A handler in `routes` then turns the request's JSON into calls on the
+//! [`Node`], and their results back into JSON. `body` and `responses` limit the memory that all of
+//! this takes.
 
 mod audit;
 mod auth;
@@ -32,7 +36,7 @@ use crate::responses::ResponseMemory;
 
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 
-/// What all handlers share.
+/// The state that all handlers share.
 struct App {
     name: String,
     node: Arc<Node>,
@@ -42,24 +46,26 @@ struct App {
     audit: Option<AuditLog>,
     metrics: Metrics,
     slow_log: SlowLog,
-    /// Apart from the others, so that a bulk load can't crowd searches out.
+    /// Writes have memory of their own, so that a bulk load can't crowd searches out.
     write_bodies: BodyMemory,
     other_bodies: BodyMemory,
     responses: ResponseMemory,
-    /// Writes run as tasks of their own, to their end even if the client hangs up.
+    /// Each write runs as a task of its own, so that it runs to its end even if the client hangs
+    /// up.
     writes: TaskTracker,
 }
 
-/// The HTTP port, and who may come in.
+/// Where the server listens, and how it authenticates and logs requests.
 pub struct HttpOptions {
     pub listener: Listener,
-    /// With it, every request needs a key.
+    /// If this is set, every request needs an API key.
     pub root_key_hash: Option<Digest>,
     pub monitor_key_hash: Option<Digest>,
     pub audit: Option<AuditLog>,
 }
 
-/// Answers until `stop` ends. Then it closes the port and lets running requests finish, for a while.
+/// Serves HTTP until `stop` resolves. It then closes the listener, and gives running requests a few
+/// seconds to finish.
 pub async fn serve(
     options: HttpOptions,
     name: String,

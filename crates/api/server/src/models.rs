@@ -1,7 +1,7 @@
-//! Asks OpenAI-compatible endpoints, such as Ollama's, for embeddings.
+//! Gets embeddings from OpenAI-compatible endpoints, such as Ollama's.
 //!
-//! Only the node's configuration names endpoints. If a request could, any key could make the node send
-//! documents to a stranger, or reach hosts behind the firewall.
+//! Only the node's configuration can name an endpoint. If a request could, any API key could make
+//! the node send documents to an outsider, or reach hosts behind the firewall.
 
 use std::collections::BTreeMap;
 use std::error::Error as _;
@@ -13,24 +13,27 @@ use tideline_api::{EmbedRequest, TextRole};
 use tideline_model::{Document, Error, ErrorCode, Result, Schema};
 use tokio::sync::Semaphore;
 
-/// Beyond this many calls under way, an endpoint is taken to be stuck, and more are refused at once.
+/// With this many calls in flight an endpoint is assumed to be stuck, and further calls are refused
+/// at once.
 const MAX_CALLS: usize = 256;
-/// A full request's answer with the most dimensions is about a third of this.
+/// The limit on an endpoint's reply. The largest legal reply is about a third of this.
 const MAX_REPLY_BYTES: usize = 16 << 20;
 
-/// Where one model is served.
+/// Where one embedding model is served, and how to call it.
 pub struct ModelEndpoint {
     pub model: String,
-    /// The whole address, which usually ends in `/v1/embeddings`.
+    /// The full URL, which usually ends in `/v1/embeddings`.
     pub url: String,
     pub key: Option<String>,
     pub timeout: Duration,
-    /// A text is cut to this, because some endpoints refuse one that is too long for their model.
+    /// Texts are cut to this length, because some endpoints refuse one that is too long for their
+    /// model.
     pub max_characters: usize,
     pub query_prefix: String,
     pub document_prefix: String,
 }
 
+/// The embedding models that this node is configured for, by name.
 pub struct EmbeddingModels {
     endpoints: BTreeMap<String, (ModelEndpoint, Semaphore)>,
     http: reqwest::Client,
@@ -62,12 +65,14 @@ impl EmbeddingModels {
                 return Err(Error::invalid(format!("model {model:?} is configured twice")));
             }
         }
-        // Texts go to the address that the operator gave, and nowhere else.
+        // Proxies and redirects are off, so that texts go only to the address that the operator
+        // gave.
         let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).build();
         Ok(Self { endpoints: by_model, http: http.map_err(|error| Error::invalid(error.to_string()))? })
     }
 
-    /// One vector for each text, from the collection's model and of the collection's dimensions.
+    /// Returns one vector for each text, from the collection's model. It fails unless they have the
+    /// collection's dimensions.
     pub async fn embed(&self, schema: &Schema, texts: &[String], role: TextRole) -> Result<Vec<Vec<f32>>> {
         let no_model = || Error::invalid("the collection was made without a `model`, so give a vector");
         let model = schema.model.as_deref().ok_or_else(no_model)?;
@@ -98,7 +103,8 @@ impl EmbeddingModels {
         Ok(vectors)
     }
 
-    /// An error quotes neither the address nor the endpoint's own words, since any reader may see it.
+    /// Calls the endpoint. An error quotes neither the URL nor the endpoint's reply, because any
+    /// key that can search may see it.
     async fn ask(
         &self,
         endpoint: &ModelEndpoint,
@@ -155,7 +161,9 @@ impl ModelEndpoint {
 }
 
 impl Reply {
-    /// An endpoint may answer in any order. A vector under the wrong text would never be noticed.
+    /// The vectors in the order of the texts, or `None` unless there is exactly one for each. An
+    /// endpoint may answer in any order, and a vector stored with the wrong text would never be
+    /// noticed.
     fn in_order(mut self, texts: usize) -> Option<Vec<Vec<f32>>> {
         self.data.sort_by_key(|embedding| embedding.index);
         let is_whole = self.data.iter().map(|embedding| embedding.index).eq(0..texts);

@@ -1,4 +1,5 @@
-//! Gives each request an id, and records how it ended in the log and the metrics.
+//! The middleware that gives each request an id, and records its outcome in the log and the
+//! metrics.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -19,10 +20,11 @@ use crate::metrics::code_name;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const MAX_REQUEST_ID_BYTES: usize = 128;
-/// When everything is slow, a line for each request would make it slower, and could fill the disk.
+/// The least time between two log lines about slow requests. When everything is slow, a line for
+/// each request would slow the node further and could fill the disk.
 const SLOW_LOG_GAP: Duration = Duration::from_millis(100);
 
-/// Logs where the time went of requests that took longer than a limit.
+/// Logs the time in each phase for requests that took longer than a limit.
 pub struct SlowLog {
     limit: Duration,
     silent_until: Mutex<Instant>,
@@ -51,7 +53,7 @@ impl SlowLog {
     }
 }
 
-/// To the microsecond.
+/// The time that the request has spent in each phase, in milliseconds with three decimals.
 pub fn milliseconds_by_phase(context: &RequestContext) -> BTreeMap<String, f32> {
     context.phases().map(|(phase, time)| (phase.name().to_owned(), time.as_micros() as f32 / 1e3)).collect()
 }
@@ -63,7 +65,7 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
     let began = Instant::now();
     let id = request_id(&request);
     let route = request.extensions().get::<MatchedPath>().cloned();
-    // Labels come only from closed sets: a client must not be able to grow the metrics.
+    // Labels come only from fixed sets, so that a client can't create new time series.
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     let known = [Method::GET, Method::PUT, Method::POST, Method::PATCH, Method::DELETE];
     let method = known.iter().find(|&method| method == request.method()).map_or("other", Method::as_str);
@@ -85,7 +87,7 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
     response
 }
 
-/// The client's, if it sent a usable one.
+/// The id in the request's `X-Request-Id` header if it is usable, and otherwise a random one.
 fn request_id(request: &Request) -> String {
     let sent = request.headers().get(REQUEST_ID);
     let usable = sent.and_then(|id| id.to_str().ok()).filter(|id| id.len() <= MAX_REQUEST_ID_BYTES);
@@ -96,13 +98,14 @@ fn log(route: &str, began: Instant, error: Option<&Error>) {
     let ms = began.elapsed().as_millis() as u64;
     let Some(Error { code, message, .. }) = error else { return tracing::debug!(ms, "served") };
     let name = code_name(*code);
-    // Strangers must not be able to fill the disk, and shedding load must be cheap.
+    // These are logged only at debug level: callers without a key must not be able to fill the
+    // disk, and shedding load must be cheap.
     if !route.starts_with("/v1/") || matches!(code, ErrorCode::Unauthorized | ErrorCode::Overloaded) {
         tracing::debug!(ms, code = name, "refused");
     } else if code.is_retryable() || *code == ErrorCode::CorruptData {
         tracing::warn!(ms, code = name, cause = Secret::redact(message), "refused");
     } else {
-        // Its message may quote a document or a search, and those don't belong in a log.
+        // The message is left out, because it may quote a document or a search.
         tracing::info!(ms, code = name, "refused");
     }
 }

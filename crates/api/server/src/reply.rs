@@ -1,4 +1,5 @@
-//! Responses. Every failure, whatever noticed it, leaves through [`ErrorResponse`].
+//! Builds HTTP responses. Every failure, wherever it was noticed, becomes an [`ErrorResponse`], so
+//! all errors have one shape and one table of statuses.
 
 use axum::body::Bytes;
 use axum::http::{HeaderValue, StatusCode, header};
@@ -12,7 +13,8 @@ use crate::audit::AccessedSnapshot;
 pub type HandlerResult = Result<Response, ErrorResponse>;
 
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
-/// A message may quote the request, and a refusal has no share of the budget for answers.
+/// Error messages are cut to this length. They may quote the request, and no memory is reserved for
+/// them.
 const MAX_MESSAGE_BYTES: usize = 8 << 10;
 
 pub fn json(body: &impl Serialize) -> Response {
@@ -27,7 +29,7 @@ pub fn encoded(bytes: Bytes) -> Response {
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], bytes).into_response()
 }
 
-/// Tells the audit log which snapshot was read or written.
+/// Attaches the snapshot that was read or written to a response, for the audit log.
 pub fn with_audited_snapshot(collection: String, snapshot: Snapshot, mut response: Response) -> Response {
     response.extensions_mut().insert(AccessedSnapshot { collection, snapshot });
     response
@@ -57,7 +59,7 @@ impl IntoResponse for ErrorResponse {
         if error.code == ErrorCode::Unauthorized {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
-        // For the log and the metrics.
+        // The `observe` middleware reads the error from here, for the log and the metrics.
         response.extensions_mut().insert(error);
         response
     }

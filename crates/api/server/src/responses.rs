@@ -1,4 +1,5 @@
-//! A bound on the memory that answers hold together, until their clients have taken the last byte.
+//! Limits the memory that all responses take together, from the start of a search until the client
+//! has read the last byte.
 
 use std::sync::Arc;
 
@@ -12,21 +13,26 @@ use tokio::sync::{OwnedSemaphorePermit as Share, Semaphore};
 use crate::body::{sized, within_limit};
 use crate::reply::encoded;
 
+/// The limit on a large machine. A smaller node uses a quarter of its memory instead.
 const BUDGET_BYTES: usize = 3 << 30;
-/// In JSON, about.
+/// Estimates of how long one hit and one highlight are in JSON.
 const HIT_BYTES: usize = 80;
 const HIGHLIGHT_BYTES: usize = 50;
-/// What spelling a number out adds to it.
+/// About how many bytes a number grows by when it is written as JSON.
 const NUMBER_BYTES: usize = 16;
 
+/// The memory that is set aside for responses. A request that finds too little is refused as
+/// `overloaded`.
 pub struct ResponseMemory {
     free: Arc<Semaphore>,
-    /// Every legal answer must get out, and the largest must leave room for ordinary ones.
+    /// No response is charged more than this. That way even the largest legal response can be sent,
+    /// and it leaves room for ordinary ones.
     max_share_bytes: usize,
     scheduler: Scheduler,
 }
 
-/// The bytes of a response. The share is given back when the connection drops them.
+/// The bytes of a response, with the memory reserved for them. The reservation ends when the
+/// connection drops the bytes.
 struct ReservedJson {
     json: Vec<u8>,
     _share: Share,
@@ -44,12 +50,14 @@ impl ResponseMemory {
         Self { free: Arc::new(Semaphore::new(bytes)), max_share_bytes: bytes / 4 * 3, scheduler }
     }
 
-    /// For the candidates of a search, while it runs.
+    /// Reserves memory for the candidates that a search holds while it runs.
     pub fn reserve(&self, search: &Search) -> Result<Share> {
         self.charge(search.k.min(Search::MAX_K) as usize * HIT_BYTES)
     }
 
-    /// `make` gives about `bytes` of JSON. They are in memory twice while they are written.
+    /// Builds a response from the JSON that `make` returns, which should be about `bytes` long.
+    /// Twice that is reserved at first, because the answer and its JSON are both in memory while it
+    /// is encoded.
     pub async fn send(
         &self,
         bytes: usize,
@@ -70,7 +78,8 @@ impl ResponseMemory {
     }
 }
 
-/// Its receipt repeats the request, which can be far larger than the hits.
+/// Estimates the length of an answer's JSON. `request_bytes` counts because the receipt repeats the
+/// request, which can be far larger than the hits.
 pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
     let hits = answer.hits.iter().map(|hit| {
         let content = hit.document.as_deref().map_or(0, document_bytes);

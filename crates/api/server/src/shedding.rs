@@ -1,4 +1,5 @@
-//! Where requests meet the node's admission queue: before their bodies are read, so that a refusal is cheap.
+//! Load shedding. Requests meet the node's admission queue before their bodies are read, so that
+//! refusing one is cheap.
 
 use std::time::Duration;
 
@@ -10,12 +11,14 @@ use tokio::time::{sleep, timeout};
 use crate::App;
 use crate::body::discard;
 
-/// A write keeps its place for this long while its body comes. A slow sender must not hold others up.
+/// How long a write keeps its admission slot while its body arrives. After that it gives the slot
+/// up, so that a slow sender can't block others.
 const MAX_SLOT_TIME_FOR_UPLOAD: Duration = Duration::from_secs(1);
 
 impl App {
-    /// Hands the body back unless a search would be refused at once. It waits for its place once it has
-    /// been read, because its deadline and the name to cancel it by are in there.
+    /// Refuses a search early if the node is overloaded, and otherwise returns its body. The search
+    /// joins the admission queue only later, because its deadline and the id to cancel it by are in
+    /// the body.
     pub(crate) async fn shed_search(&self, body: Body) -> Result<Body> {
         let admission = &self.node.searcher.admission;
         let Err(refusal) = admission.shed() else { return Ok(body) };
@@ -26,8 +29,8 @@ impl App {
         Err(refusal)
     }
 
-    /// Waits for a place for a write, and then has `read` take its body. Meanwhile the body stays
-    /// in the sender's memory. Hold the permit until the write has ended.
+    /// Waits until a write is admitted, and only then calls `read` on its body, which meanwhile
+    /// stays in the sender's memory. Keep the permit until the write has ended.
     pub(crate) async fn admit_write<T, F: Future<Output = Result<T>>>(
         &self,
         body: Body,

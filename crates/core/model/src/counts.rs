@@ -1,4 +1,5 @@
-//! How many documents hold each value of an attribute. Facets and `related` are both made of this.
+//! A compact, sorted table of how many documents hold each value of an attribute. Facets and
+//! `related` filters are both built on it.
 
 use std::hash::{Hash, Hasher};
 use std::sync::OnceLock;
@@ -9,38 +10,44 @@ use twox_hash::XxHash3_64;
 
 use crate::sorting;
 
-/// [`Counts::finder`] compares this many heads at a time, with no branch between them.
+/// [`Counts::finder`] compares this many heads at a time, without a branch between them.
 const HEADS_AT_ONCE: usize = 8;
 
-/// Distinct [keys](crate::Value::key) in ascending order, each with a count.
+/// Distinct [encoded values](crate::Value::key), called keys, in ascending order and each with a
+/// count.
 ///
-/// The keys lie end to end, since a million separate strings would take longer to make and to free
-/// than the search that needs them. One that a peer has garbled gives wrong keys, but never a panic.
+/// The keys are stored end to end in one buffer, because allocating and freeing a million separate
+/// strings would take longer than the search that needs them. If a peer sends a garbled table, it
+/// gives wrong keys but never a panic.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     #[serde(with = "serde_bytes")]
     keys: Vec<u8>,
-    /// Where each key ends, and its count.
+    /// For each key, the offset in `keys` at which it ends, and its count.
     #[serde(with = "packed")]
     entries: Vec<(usize, u64)>,
     #[serde(skip)]
     heads: OnceLock<Heads>,
 }
 
-/// For each key, the eight bytes that follow those which all keys share, as a number.
+/// A short form of each key that is quick to compare. A key's head is the eight bytes after the
+/// prefix that all keys share, read as a number.
 #[derive(Clone, Debug)]
 struct Heads {
     shared_bytes: usize,
-    /// Followed by [`HEADS_AT_ONCE`] that are above all.
+    /// One head for each key, followed by [`HEADS_AT_ONCE`] copies of `u64::MAX` so that a
+    /// comparison can't run off the end.
     numbers: Vec<u64>,
 }
 
 impl Counts {
-    /// Adds up lists that each have distinct keys in ascending order.
+    /// Merges lists and adds up the counts of equal keys. Each list must have distinct keys in
+    /// ascending order.
     pub fn sum<'a>(
         lists: impl IntoIterator<Item = impl Iterator<Item = (&'a [u8], u64)>>,
     ) -> impl Iterator<Item = (&'a [u8], u64)> {
-        // Two numbers decide most comparisons, and are quicker to compare than the bytes that they stand for.
+        // The first 16 bytes of a key decide most comparisons, and are quicker to compare as two
+        // numbers.
         let headed = lists
             .into_iter()
             .map(|list| list.map(|(key, count)| ((head_of(key, 0), head_of(key, 8), key), count)));
@@ -50,8 +57,8 @@ impl Counts {
         summed.map(|((.., key), count)| (key, count))
     }
 
-    /// One value's part in a fingerprint. Parts are added with wrapping, so the fingerprint of some
-    /// documents is the same however they are divided among segments and shards.
+    /// One entry's contribution to a fingerprint. Contributions are added with wrapping, so a set
+    /// of documents has the same fingerprint however it is divided among segments and shards.
     #[inline]
     pub fn fingerprint_of((key, count): (&[u8], u64)) -> u64 {
         XxHash3_64::oneshot(key).wrapping_mul(count)
@@ -61,7 +68,7 @@ impl Counts {
         self.iter().map(Self::fingerprint_of).fold(0, u64::wrapping_add)
     }
 
-    /// `key` is above all that are here.
+    /// Appends an entry. `key` must be greater than every key that is already here.
     #[inline]
     pub fn push(&mut self, key: &[u8], count: u64) {
         self.heads.take();
@@ -77,7 +84,7 @@ impl Counts {
         self.entries.is_empty()
     }
 
-    /// Of all keys together.
+    /// The total length of all keys.
     pub fn key_bytes(&self) -> usize {
         self.keys.len()
     }
@@ -92,7 +99,7 @@ impl Counts {
         self.key_range().map(|(_, last)| last)
     }
 
-    /// The first key and the last.
+    /// The first key and the last, or `None` if there are none.
     pub fn key_range(&self) -> Option<(&[u8], &[u8])> {
         self.len().checked_sub(1).map(|last| (self.key(0), self.key(last)))
     }
@@ -102,8 +109,9 @@ impl Counts {
         place < self.len() && self.key(place) == key
     }
 
-    /// The same as [`Self::contains`], and quicker for many keys. Those must ascend, and lie between the
-    /// first and the last that are here. Most are settled by comparing numbers.
+    /// Returns a function that works like [`Self::contains`] but is quicker for many keys, because
+    /// it settles most of them by comparing heads. The keys must be passed in ascending order, and
+    /// must lie within [`Self::key_range`].
     pub fn finder(&self) -> impl FnMut(&[u8]) -> bool {
         let Heads { shared_bytes, numbers } = self.heads.get_or_init(|| self.heads());
         let mut next = 0;
@@ -150,13 +158,15 @@ impl Hash for Counts {
     }
 }
 
-/// Filled up with zeros, which sort as the end of a key does, or else leave a tie.
+/// The eight bytes from `start` on, padded with zeros. Padding never reverses the order of two
+/// keys: at worst it makes their heads equal.
 #[inline]
 fn head_of(key: &[u8], start: usize) -> u64 {
     if start < key.len() { sorting::head(key, start) } else { 0 }
 }
 
-/// Sends the entries as one string of bytes: each key's length and its count, as postcard's varints.
+/// Serializes the entries as one string of bytes, which holds each key's length and count as
+/// postcard's varints.
 mod packed {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serializer};
@@ -179,14 +189,14 @@ mod packed {
     }
 }
 
-/// The keys must ascend.
+/// The keys must come in ascending order.
 impl<K: AsRef<[u8]>> Extend<(K, u64)> for Counts {
     fn extend<I: IntoIterator<Item = (K, u64)>>(&mut self, entries: I) {
         entries.into_iter().for_each(|(key, count)| self.push(key.as_ref(), count));
     }
 }
 
-/// The keys must ascend.
+/// The keys must come in ascending order.
 impl<K: AsRef<[u8]>> FromIterator<(K, u64)> for Counts {
     fn from_iter<I: IntoIterator<Item = (K, u64)>>(entries: I) -> Self {
         let mut counts = Self::default();
@@ -195,8 +205,9 @@ impl<K: AsRef<[u8]>> FromIterator<(K, u64)> for Counts {
     }
 }
 
-/// The first of `places` that fails a test which holds for a beginning of them, or else their end.
-/// It looks near their start first, so a walk through two sorted lists costs by the shorter one.
+/// Like [`slice::partition_point`], over a range of indexes: returns the first index for which
+/// `is_before` is false, or the end of the range. It gallops from the start, so intersecting two
+/// sorted lists with it takes time by the shorter list.
 #[inline]
 pub fn partition_point(places: std::ops::Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
     let mut low = places.start;

@@ -1,4 +1,5 @@
-//! Instants in UTC, to the millisecond. No time-zone database is involved, so nothing here can drift.
+//! Dates, which are instants in UTC with a precision of one millisecond. No time-zone database is
+//! involved, so their meaning can't change with an update.
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -11,7 +12,7 @@ use crate::{Error, Result};
 const DAY_MS: i64 = 86_400_000;
 const DAY_LENGTH: usize = "2001-12-07".len();
 
-/// Milliseconds since 1970 began, within the years 0000 to 9999.
+/// Milliseconds since the Unix epoch, within the years 0000 to 9999.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "i64", into = "i64")]
 pub struct Date(i64);
@@ -25,7 +26,8 @@ impl Date {
         Self::parse_span(text).map(|span| *span.start())
     }
 
-    /// The milliseconds that `text` stands for in a filter: one for an instant, and all of a bare day's.
+    /// The milliseconds that `text` stands for in a filter. An instant stands for one, and a date
+    /// without a time stands for its whole day.
     pub fn parse_span(text: &str) -> Result<RangeInclusive<Self>> {
         let is_day = text.len() == DAY_LENGTH;
         let first = if is_day { instant(&format!("{text}T00:00:00Z")) } else { instant(text) };
@@ -47,7 +49,7 @@ impl Date {
         self.utc().date_naive()
     }
 
-    /// The first millisecond of `day`. `None` beyond the year 9999.
+    /// The first millisecond of `day`, or `None` if that is after the year 9999.
     pub(crate) fn start_of(day: NaiveDate) -> Option<Self> {
         Self::try_from(day.and_time(NaiveTime::MIN).and_utc().timestamp_millis()).ok()
     }
@@ -57,7 +59,8 @@ impl Date {
     }
 }
 
-/// Cut to the millisecond before it. A leap second becomes the last millisecond of its minute.
+/// Parses an RFC 3339 instant and rounds it down to the millisecond. A leap second becomes the last
+/// millisecond of its minute.
 fn instant(text: &str) -> Option<i64> {
     let instant = DateTime::parse_from_rfc3339(text).ok().filter(|_| text.is_ascii())?;
     Some(instant.timestamp() * 1000 + i64::from(instant.timestamp_subsec_millis().min(999)))
@@ -80,7 +83,8 @@ impl From<Date> for i64 {
     }
 }
 
-/// Frozen, since hash chains hold it: `2001-12-07T13:14:00.000Z`.
+/// Writes the form `2001-12-07T13:14:00.000Z`. Hash chains are computed over this form, so it must
+/// never change.
 impl fmt::Display for Date {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let utc = self.utc();

@@ -1,3 +1,5 @@
+//! The hashes from which receipts and a collection's hash chain are built.
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -13,9 +15,11 @@ impl Digest {
         Self(blake3::hash(bytes).into())
     }
 
-    /// Hashes each field behind its length, so that no two lists of fields collide.
+    /// Hashes a list of fields. Each is preceded by its length, so two different lists never give
+    /// the same bytes.
     pub fn of_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        // BLAKE3 hashes chunks side by side only if it is given them together.
+        // The fields are copied into one buffer, because BLAKE3 uses SIMD across chunks only if it
+        // gets them in one call.
         let mut bytes = Vec::with_capacity(USUAL_FIELDS_BYTES);
         for field in fields {
             bytes.extend((field.len() as u64).to_le_bytes());
@@ -24,14 +28,16 @@ impl Digest {
         Self::of(&bytes)
     }
 
-    /// One digest for a set of changes. It ignores their order, and so how they were sharded.
+    /// The digest of a set of changes. It ignores their order, and therefore how they were divided
+    /// among shards.
     pub fn of_set(members: impl IntoIterator<Item = Digest>) -> Self {
         let mut members: Vec<Digest> = members.into_iter().collect();
         members.sort_unstable();
         Self::of_fields(members.iter().map(|member| &member.0[..]))
     }
 
-    /// The next link of a hash chain: this history, then `write` under its number.
+    /// Extends a hash chain: `self` is the chain so far, and `write` is the digest of the write
+    /// with this number.
     pub fn then(self, number: crate::Snapshot, write: Digest) -> Self {
         Self::of_fields([&self.0[..], &number.0.to_le_bytes(), &write.0])
     }

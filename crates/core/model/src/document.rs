@@ -1,15 +1,19 @@
+//! Documents, the writes that change them, and the digests of both.
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, DocId, ErasedScope, Patch, PatchGroup, Salt, Snapshot, Value};
 
+/// One version of a document: its id, and the text, vector and attributes by which it is found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Document {
     pub id: DocId,
-    /// Empty if the document has none.
+    /// The text to search. It is empty if the document has none.
     pub text: String,
-    /// As it is scored: under `cosine` it was scaled once, when the write was admitted.
+    /// The vector as it is scored. Under `cosine` it was scaled to unit length when the write was
+    /// validated.
     #[serde(with = "tideline_codec::floats::optional")]
     pub vector: Option<Vec<f32>>,
     pub attributes: BTreeMap<String, Value>,
@@ -22,30 +26,33 @@ pub enum Change {
     Delete(DocId),
     /// A delete that also erases the content of every earlier version.
     Purge(DocId),
-    /// What a purge leaves of an upsert. Its digest is the upsert's, so hash chains still hold.
+    /// What is left of an upsert after a purge has erased its content. It has the same digest as
+    /// the upsert had, so hash chains stay valid.
     Erased {
         id: DocId,
         content: Digest,
-        /// It is in no digest, since the upsert's was made before anyone knew that it would be needed.
+        /// The scope that the erased version was in. No digest covers it, because the upsert's
+        /// digest was fixed before the purge.
         #[serde(default)]
         scope: ErasedScope,
     },
     Patch(Patch),
-    /// What a purge leaves of a patch, likewise with the patch's digest.
+    /// What is left of a patch after a purge has erased its content. It has the same digest as the
+    /// patch had.
     ErasedPatch {
         id: DocId,
         content: Digest,
     },
 }
 
-/// Changes that take effect together. No id appears twice.
+/// Changes that take effect atomically. No id appears twice in one write.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "PackedWrite", into = "PackedWrite")]
 pub struct Write {
     pub changes: Vec<Change>,
 }
 
-/// A write as it is sent, with each edit only once.
+/// The serialized form of a write, in which an edit that many patches share appears only once.
 #[derive(Serialize, Deserialize)]
 struct PackedWrite {
     changes: Vec<Change>,
@@ -65,18 +72,19 @@ impl From<PackedWrite> for Write {
     }
 }
 
-/// A stretch of a collection's or a shard's history.
+/// Consecutive writes from the history of a collection or of one shard.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HistoryPage {
-    /// Oldest first. None is empty, since a write of nothing leaves no trace.
+    /// The writes and their numbers, oldest first. None is empty, because an empty write is not
+    /// recorded.
     pub writes: Vec<(Snapshot, Write)>,
-    /// No write up to here is left out.
+    /// The page is complete up to this snapshot, and the next page begins after it.
     pub through: Snapshot,
-    /// The numbers of the earlier writes that these writes' purges reach back into.
+    /// The numbers of earlier writes whose content was erased by the purges on this page.
     pub purged: BTreeSet<Snapshot>,
 }
 
-/// What a snapshot has under an id, as judged by a filter.
+/// Whether a snapshot has a document with some id, and if so whether that document passes a filter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Presence {
     Absent,
@@ -85,29 +93,31 @@ pub enum Presence {
 }
 
 impl Document {
-    /// Of the text and the vector, which are nearly all of it.
+    /// The size of the text and the vector, which are usually nearly all of a document.
     pub fn content_bytes(&self) -> usize {
         self.text.len() + self.vector.as_deref().map_or(0, size_of_val)
     }
 
-    /// With the id and the attributes.
+    /// The size of the whole document, its id and attributes included.
     pub fn total_bytes(&self) -> usize {
         let attributes = self.attributes.iter().map(|(name, value)| name.len() + value.bytes());
         self.id.as_str().len() + self.content_bytes() + attributes.sum::<usize>()
     }
 
-    /// As a client reads it back from JSON, where dates and texts are mere strings.
+    /// The document as a client reads it back from JSON, where dates and texts are plain strings.
     pub fn as_returned(&self) -> Self {
         let attributes = self.attributes.iter().map(|(name, value)| (name.clone(), value.as_returned()));
         Self { attributes: attributes.collect(), ..self.clone() }
     }
 
-    /// Frozen: hash chains in receipts and archives are built from it.
+    /// The digest of an upsert of this document. Hash chains in receipts and archives are built
+    /// from it, so it must never change.
     pub fn digest(&self) -> Digest {
         upsert_digest(&self.id, self.content_digest())
     }
 
-    /// Apart from the id, so that an erased version still proves whose it was.
+    /// The digest of everything but the id. An erased version keeps only this and its id, which is
+    /// enough to compute [`Self::digest`] and so to prove which document it was.
     pub fn content_digest(&self) -> Digest {
         let vector: Vec<[u8; 4]> =
             self.vector.as_deref().unwrap_or_default().iter().map(|x| x.to_le_bytes()).collect();
@@ -142,7 +152,7 @@ impl Change {
         if let Change::Patch(patch) = self { Some(patch) } else { None }
     }
 
-    /// What a purge leaves of it. The digest stays the same.
+    /// The change as it is after a purge: without its content, but with the same digest.
     pub fn erased(self, cluster_by: Option<&str>) -> Self {
         match self {
             Change::Upsert(document) => {
@@ -167,7 +177,7 @@ impl Change {
 }
 
 impl Write {
-    /// About how much a message with all its changes takes.
+    /// About how large a message with this write is.
     pub fn total_bytes(&self) -> usize {
         let bytes = |change: &Change| match change {
             Change::Upsert(document) => document.total_bytes(),
@@ -185,7 +195,7 @@ impl Write {
         self.changes.iter().filter_map(Change::patch)
     }
 
-    /// Gives each patch a salt of its own, from a random `seed`.
+    /// Gives each patch its own [`Salt`], derived from a random `seed`.
     pub fn salt(&mut self, seed: u128) {
         for change in &mut self.changes {
             if let Change::Patch(patch) = change {
@@ -194,7 +204,8 @@ impl Write {
         }
     }
 
-    /// The same for any order of the changes and any number of shards.
+    /// The write's digest, which depends neither on the order of its changes nor on the number of
+    /// shards.
     pub fn digest(&self) -> Digest {
         Digest::of_set(self.changes.iter().map(Change::digest))
     }

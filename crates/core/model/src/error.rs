@@ -1,14 +1,17 @@
+//! The one error type of all crates, and the codes by which clients tell errors apart.
+
 use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// The system, or the process, has no file descriptor left. Every Unix has these numbers.
+/// The errors for a system and for a process that has no file descriptor left. They have these
+/// numbers on every Unix.
 const ENFILE: i32 = 23;
 const EMFILE: i32 = 24;
 
-/// Every way in which a request can fail, as clients know them.
+/// Every way in which a request can fail. `docs/reference/api.md` explains each code to clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -50,12 +53,13 @@ impl ErrorCode {
     }
 }
 
+/// An expected failure, such as bad input, damage or a timeout. A broken invariant panics instead.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
     pub code: ErrorCode,
     pub message: String,
-    /// The shards at fault, if any are.
+    /// The shards that caused the failure, if it was caused by any.
     pub shards: Vec<ShardId>,
 }
 
@@ -72,13 +76,14 @@ impl Error {
         Self::new(ErrorCode::CorruptData, message)
     }
 
-    /// Something that a file system refused to do.
+    /// An error for a failed operation on the file system. `doing` says what was being attempted.
     pub fn disk(doing: impl std::fmt::Display, cause: &std::io::Error) -> Self {
         Self::new(Self::code_for(cause), format!("{doing}: {cause}"))
     }
 
-    /// The disk gets the blame, for want of room or any other reason, unless it was the process that ran
-    /// short of descriptors, memory or maps.
+    /// The code for an IO error. Running out of file descriptors is `overloaded`, and running out
+    /// of memory or maps is `memory_full`. Every other failure is reported as `disk_full`, whatever
+    /// is wrong with the disk.
     pub fn code_for(cause: &std::io::Error) -> ErrorCode {
         match cause.raw_os_error() {
             Some(ENFILE | EMFILE) => ErrorCode::Overloaded,
@@ -92,7 +97,7 @@ impl Error {
         self
     }
 
-    /// Says where the error arose, such as a field of the request or a file.
+    /// Prefixes the message with where the error arose, such as a field of the request or a file.
     pub fn within(mut self, place: impl std::fmt::Display) -> Self {
         self.message = format!("{place}: {}", self.message);
         self

@@ -1,4 +1,5 @@
-//! Facets, and all else that an answer says beside its hits' ids and scores and its count.
+//! Facets, which count a search's matches by attribute, and the other details that an answer can
+//! carry beside its hits.
 
 use std::collections::BTreeMap;
 
@@ -9,16 +10,17 @@ use crate::validate::within_limits;
 use crate::validate_filter::unfit;
 use crate::{AttributeKind, Date, Digest, Result, Schema, Value};
 
-/// How the documents that match are counted by one attribute.
+/// How the matching documents are counted by one attribute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Facet {
-    /// So many of the commonest values, by falling count and then rising value.
+    /// This many of the most frequent values, ordered by descending count and then by ascending
+    /// value.
     Top(u32),
-    /// Every period that has a document, in order.
+    /// For a date: every period that has at least one document, in chronological order.
     Per(Period),
 }
 
-/// Of the calendar, in UTC.
+/// A period of the calendar, in UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Period {
@@ -29,15 +31,16 @@ pub enum Period {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bucket {
-    /// A period is the keyword of its [`Period::name`].
+    /// The value that is counted. A period appears as a keyword with its [`Period::name`].
     pub value: Value,
     pub count: u64,
 }
 
-/// The parts of an answer that only `sort` and `facets` give. Values are as they are returned.
+/// The parts of an answer that `sort` and `facets` add. The values are in the form that clients
+/// get, so dates are strings.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Details {
-    /// What each hit was sorted by. Empty unless the search has a sort.
+    /// The value that each hit was sorted by. It is empty unless the search has a sort.
     pub sorts: Vec<Option<Value>>,
     pub facets: BTreeMap<String, Vec<Bucket>>,
 }
@@ -51,7 +54,8 @@ impl Facet {
 }
 
 impl Period {
-    /// Such as `2001`, `2001-12` or `2001-12-07`. Names sort as their periods do.
+    /// The name of the period that holds `date`, such as `2001`, `2001-12` or `2001-12-07`. Names
+    /// sort in chronological order.
     pub fn name(self, date: Date) -> String {
         let mut name = date.to_string();
         name.truncate(match self {
@@ -62,7 +66,8 @@ impl Period {
         name
     }
 
-    /// The first millisecond after the period of `date`. `None` beyond the year 9999.
+    /// The first millisecond after the period that holds `date`, or `None` if that is after the
+    /// year 9999.
     pub fn end(self, date: Date) -> Option<Date> {
         let day = date.day();
         Date::start_of(match self {
@@ -74,7 +79,8 @@ impl Period {
 }
 
 impl Details {
-    /// Frozen: a receipt's digest, given that of the hits alone. Without details it is that one.
+    /// Combines the details with the digest of the hits, which gives the digest in a receipt.
+    /// Without details, that is the digest of the hits itself. This must never change.
     pub fn digest_with(&self, hits: Digest) -> Digest {
         if self.sorts.is_empty() && self.facets.is_empty() {
             return hits;

@@ -1,3 +1,5 @@
+//! Filters, which choose the documents that a search may return.
+
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
@@ -8,20 +10,21 @@ use crate::{Match, Related, Value};
 /// Which documents a search may return. A filter never changes a score.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Filter {
-    /// The attribute, or a keyword of its list, is one of the values. `eq` is this with one value.
+    /// The attribute, or any keyword in its list, equals one of the values. The API's `eq` is this
+    /// with a single value.
     In {
         attribute: String,
         values: Vec<Value>,
     },
-    /// The integer attribute is present and `min <= value <= max`. Empty if `min > max`.
+    /// The integer attribute is present and `min <= value <= max`. Nothing passes if `min > max`.
     Range {
         attribute: String,
         min: i64,
         max: i64,
     },
-    /// True when empty.
+    /// Every part passes. With no parts, every document passes.
     And(#[serde(deserialize_with = "nested")] Vec<Filter>),
-    /// False when empty.
+    /// At least one part passes. With no parts, no document passes.
     Or(#[serde(deserialize_with = "nested")] Vec<Filter>),
     Not(#[serde(deserialize_with = "nested")] Box<Filter>),
     Match(Match),
@@ -33,7 +36,7 @@ pub enum Filter {
     },
     /// The attribute has a value.
     Exists(String),
-    /// The keyword, or one of the list, fits the pattern of a [`Like`](crate::Like).
+    /// The keyword, or any keyword in the list, fits a [`Like`](crate::Like) pattern.
     Like {
         attribute: String,
         pattern: String,
@@ -42,8 +45,9 @@ pub enum Filter {
 }
 
 impl Filter {
-    /// What an admitted `In`, `Between` or `Like` calls the document's id. No attribute has this name.
+    /// The name by which a validated `In`, `Between` or `Like` refers to the document's id. No
+    /// attribute can have this name.
     pub const ID: &str = "";
-    /// What clients call it.
+    /// The name by which clients refer to the document's id.
     pub const ID_SPELLING: &str = "_id";
 }

@@ -1,4 +1,5 @@
-//! What an API key may do. `docs/guides/access.md` says it for users.
+//! What an API key may do: its role, its collections, and the filter and scopes that confine it to
+//! some documents. `docs/guides/access.md` explains this to users.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
@@ -10,7 +11,7 @@ use crate::{
     Digest, Document, Error, ErrorCode, Filter, Like, Report, Result, Schema, Scope, Search, Subject, Value,
 };
 
-/// Each may do all that the ones before it may.
+/// Each role may do everything that the ones before it may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AccessRole {
@@ -19,16 +20,18 @@ pub enum AccessRole {
     Admin,
 }
 
+/// All the permissions of one API key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grant {
     pub role: AccessRole,
-    /// `None` for all, those of the future too.
+    /// The collections that the key may use. `None` means all of them, including those that are
+    /// created later.
     pub collections: Option<BTreeSet<String>>,
     #[serde(rename = "wall")]
     pub access_filter: Option<AccessFilter>,
-    /// The values of `cluster_by` of which each search must name one. `None` for a key that needs no scope.
+    /// If present, each search must name one of these values of `cluster_by` as its scope.
     pub scopes: Option<BTreeSet<Value>>,
-    /// Its share of a busy cluster's time, against those of other keys. `None` counts as 1.
+    /// The key's share of a busy cluster's time, relative to other keys. `None` counts as 1.
     pub weight: Option<NonZeroU16>,
 }
 
@@ -40,17 +43,18 @@ impl Grant {
         self.collections.as_ref().is_none_or(|names| names.contains(collection))
     }
 
-    /// Whether no document is hidden from it.
+    /// Whether the key can see every document of every collection.
     pub fn sees_everything(&self) -> bool {
         self.collections.is_none() && !self.is_confined()
     }
 
-    /// Whether some documents of its own collections may be hidden from it.
+    /// Whether a filter or scopes may hide some documents of the key's own collections from it.
     pub fn is_confined(&self) -> bool {
         self.access_filter.is_some() || self.scopes.is_some()
     }
 
-    /// Fails unless the key may search with this scope, or with none.
+    /// Fails unless the key may search with this scope. A key that has scopes may not search
+    /// without one.
     pub fn check_scope(&self, scope: Option<&Scope>) -> Result<()> {
         match &self.scopes {
             Some(scopes) if !scope.is_some_and(|scope| scopes.contains(&scope.value)) => {
@@ -60,7 +64,8 @@ impl Grant {
         }
     }
 
-    /// What a document must pass for the key to fetch or change it: the key's filter, and one of its scopes.
+    /// The filter that a document must pass for the key to fetch or change it. It combines the
+    /// key's own filter with a test for its scopes.
     pub fn access_filter_in(&self, schema: &Schema) -> Result<Option<AccessFilter>> {
         let Some(scopes) = &self.scopes else { return Ok(self.access_filter.clone()) };
         let (attribute, kind) = schema.scoped_by().ok_or_else(|| {
@@ -73,7 +78,8 @@ impl Grant {
     }
 }
 
-/// A key's forced filter. It tests attributes only, so a document can be judged without an index.
+/// Document-level security: a filter that is forced on every request of an API key. It may test
+/// only attributes, so that a single document can be checked without an index.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccessFilter(Filter);
 
@@ -97,8 +103,9 @@ impl AccessFilter {
         &self.0
     }
 
-    /// Fails unless it fits the schema: under `not`, an attribute that a collection lacks would let
-    /// every document through.
+    /// Validates the filter for one collection. A filter that doesn't fit the schema makes the
+    /// request `forbidden`. Ignoring an unknown attribute would be unsafe, because under `not` it
+    /// would let every document through.
     pub fn validate<'a>(&self, schema: &'a Schema) -> Result<ValidatedAccessFilter<'a>> {
         let filter = schema.validate_filter(self.0.clone()).map_err(|error| {
             Error::new(ErrorCode::Forbidden, format!("this key's filter doesn't fit the collection: {error}"))
@@ -106,18 +113,20 @@ impl AccessFilter {
         Ok(ValidatedAccessFilter { schema, filter })
     }
 
-    /// The filter as a search of the collection would run it.
+    /// The filter in the form in which a search of this collection runs it.
     pub fn validated_filter(&self, schema: &Schema) -> Result<Filter> {
         Ok(self.validate(schema)?.filter)
     }
 
-    /// Whether the search's filter is this one, or an `and` with this among its parts. The same must hold
-    /// within each `related`, or hidden documents could bring in their visible relatives.
+    /// Whether the search is confined by this filter: its own filter is this one, or an `and` that
+    /// includes this one. The same must hold inside each `related`, since otherwise a hidden
+    /// document could bring in its visible relatives.
     pub fn is_enforced_in(&self, search: &Search) -> bool {
         self.is_enforced_in_filter(search.filter.as_ref())
     }
 
-    /// Whether no document beyond the wall can be in the report's figures, or bear on them.
+    /// Whether the report is confined by this filter, so that no hidden document can be counted or
+    /// affect a count.
     pub fn is_enforced_in_report(&self, report: &Report) -> bool {
         let filter = if let Subject::Terms(terms) = &report.subject { terms.filter.as_ref() } else { None };
         self.is_enforced_in_filter(report.within.as_ref())
@@ -133,9 +142,10 @@ impl AccessFilter {
         })
     }
 
-    /// The same for equal walls. Frozen: it is part of the idempotency keys that the log remembers, so a write that
-    /// is sent again after an upgrade must find the same. Postcard numbers variants by their place, so new
-    /// filters and values go at the end of their enums.
+    /// A digest that is the same for equal filters. It is part of the idempotency keys in the log,
+    /// and a write that is retried after an upgrade must get the same one, so it must never change.
+    /// Postcard numbers variants by their position, so add new variants of `Filter` and `Value` at
+    /// the end.
     pub fn digest(&self) -> Digest {
         Digest::of(&postcard::to_stdvec(self).expect("plain data"))
     }
@@ -159,7 +169,8 @@ fn depth_of(filter: &Filter) -> usize {
     }
 }
 
-/// A key's filter as it applies to one collection, which decides which of its strings are dates.
+/// An [`AccessFilter`] that has been validated for one collection, whose schema decides which of
+/// the filter's strings are dates.
 pub struct ValidatedAccessFilter<'a> {
     schema: &'a Schema,
     filter: Filter,
@@ -170,7 +181,8 @@ impl ValidatedAccessFilter<'_> {
         &self.filter
     }
 
-    /// Those that it tests. A patch of any other attribute moves no document across it.
+    /// The attributes that the filter tests. Patching any other attribute can't change whether a
+    /// document passes.
     pub fn attributes(&self) -> BTreeSet<String> {
         let mut attributes = BTreeSet::new();
         let mut rest = vec![&self.filter];
@@ -189,7 +201,8 @@ impl ValidatedAccessFilter<'_> {
         attributes
     }
 
-    /// The document need not have been admitted yet.
+    /// Whether the key may see or write this document. The document need not have been validated
+    /// yet.
     pub fn allows(&self, document: &Document) -> bool {
         self.passes(&self.filter, document)
     }
@@ -218,7 +231,8 @@ impl ValidatedAccessFilter<'_> {
         }
     }
 
-    /// A value that doesn't fit the schema counts as none. Its write will be refused in any case.
+    /// The attribute's value with its type. A value that doesn't fit the schema counts as missing,
+    /// which is harmless because validation will refuse its write.
     fn value(&self, attribute: &str, document: &Document) -> Option<Value> {
         if attribute == Filter::ID {
             return Some(Value::Keyword(document.id.to_string()));

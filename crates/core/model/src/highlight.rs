@@ -1,15 +1,19 @@
+//! Finds the parts of a hit's text that made it match, so that a client can highlight them.
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::{Error, ErrorCode, Filter, Match, Pattern, Result, Search, TokenTest, analyzer};
 
-/// The bytes of `text` that a reader should look at, ascending and disjoint: each term of the
-/// query, and each occurrence of a word or phrase that a `match` filter asks for and doesn't
-/// negate. The sides of a W/n are marked wherever they occur, near each other or not. What is
-/// asked of an attribute marks nothing in the text.
+/// The byte ranges of `text` to highlight, ascending and disjoint.
 ///
-/// It takes the text's tokens times the filter's words, so it asks `is_cancelled` at every step. A text
-/// may have tens of millions of tokens, so only as many are held as the longest phrase has.
+/// They cover each term of the query, and each word or phrase that a `match` filter asks for and
+/// doesn't negate. The sides of a `W/n` are highlighted wherever they occur, whether or not they
+/// are near each other. A search of an attribute highlights nothing in the text.
+///
+/// The work grows with the text's tokens times the filter's words, so `is_cancelled` is checked at
+/// every step. A text may have tens of millions of tokens, so only as many are kept as the longest
+/// phrase has.
 pub fn highlights(
     text: &str,
     search: &Search,
@@ -44,7 +48,8 @@ pub fn highlights(
         .ok_or_else(|| Error::new(ErrorCode::Incomplete, "the search was cancelled"))
 }
 
-/// Adds a range that ends no sooner than the others, in place of those that it overlaps.
+/// Adds a range, and merges it with those that it overlaps. It must not end before any earlier
+/// range does.
 fn mark(marked: &mut Vec<Range<usize>>, mut range: Range<usize>) {
     while let Some(overlapped) = marked.pop_if(|last| range.start < last.end) {
         range.start = range.start.min(overlapped.start);
@@ -70,7 +75,7 @@ impl RecentTokens {
         }
     }
 
-    /// Where `phrase` starts, if it ends with the last token.
+    /// If the most recent tokens form `phrase`, returns the byte at which it starts.
     fn start_of(&self, phrase: &[TokenTest]) -> Option<usize> {
         let &(_, start) = self.tokens.get(phrase.len().checked_sub(1)?)?;
         let mut pairs = phrase.iter().rev().zip(&self.tokens);

@@ -1,3 +1,6 @@
+//! The identifiers of documents, shards, nodes, collections and snapshots. Each has its own type,
+//! so that they can't be confused.
+
 use std::fmt;
 
 use compact_str::CompactString;
@@ -18,30 +21,35 @@ macro_rules! number {
 }
 
 number! {
-    /// A position in the log. It is both a write's number and the name of the state after it.
+    /// A position in the cluster's log. It is both the number of a write and the name of the state
+    /// just after that write.
     Snapshot(u64)
 }
 number! {
-    /// The log position that created a collection, so one made again under its name is another.
+    /// The log position at which a collection was created. A collection that is dropped and created
+    /// again under the same name therefore gets a new id.
     CollectionId(u64)
 }
 number! {
-    /// Rises each time that an operator forces the log to go on, perhaps without its newest records.
-    /// One position may then name two things, so nodes of different lineages must not work together.
+    /// Counts the forced recoveries of the log. A forced recovery may lose the newest records,
+    /// after which one position can name two different things. Nodes of different lineages must
+    /// therefore not work together.
     Lineage(u32)
 }
 number! {
-    /// A shard's place in its collection, from 0.
+    /// A shard's number within its collection, from 0.
     ShardId(u32)
 }
 number! {
-    /// A node, across restarts and replaced disks. From 1.
+    /// A node's number, from 1. It stays the same across restarts and replaced disks.
     NodeId(u32)
 }
 
-/// A document's id. Ordered by its UTF-8 bytes, which is the order of ties.
+/// A document's id. Ids are ordered by their UTF-8 bytes, and that order breaks ties between equal
+/// scores.
 ///
-/// One of up to 24 bytes needs no allocation, and a deep search makes and drops tens of thousands.
+/// An id of up to 24 bytes is stored inline, which matters because a deep search creates and drops
+/// tens of thousands of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DocId(CompactString);
 
@@ -53,7 +61,7 @@ impl DocId {
         &self.0
     }
 
-    /// The most that it takes as a string of JSON, without the quotes.
+    /// An upper bound on the id's length as a JSON string, without the quotes.
     pub fn json_bytes(&self) -> usize {
         let escaped = |byte| match byte {
             0..b' ' => r"\u0000".len(),
@@ -63,7 +71,8 @@ impl DocId {
         self.0.bytes().map(escaped).sum()
     }
 
-    /// The shard that holds every version of this document. Frozen: stored data depends on it.
+    /// The shard that holds every version of this document. Stored data depends on this function,
+    /// so it must never change.
     pub fn shard(&self, shards: u32) -> ShardId {
         let hash = blake3::hash(self.0.as_bytes());
         let head = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");

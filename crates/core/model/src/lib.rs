@@ -1,7 +1,9 @@
-//! The words that every other crate shares: documents, queries, scores, the rank key and errors.
+//! The types that all other crates share: documents, queries, filters, scores, the order of
+//! results, and errors. Good places to start are [`Document`], [`Search`] and [`RankKey`].
 //!
-//! Nothing here does IO. The serde forms are those that nodes store and exchange, so the names of fields and
-//! variants must not change: see `docs/explanation/formats.md`. The JSON that clients see is in `tideline-api`.
+//! Nothing here does IO. Nodes store and exchange these types in their serde forms, so the
+//! serialized names of fields and variants must not change; see `docs/explanation/formats.md`. The
+//! JSON that clients see is defined separately, in `tideline-api`.
 
 pub mod analyzer;
 mod counts;

@@ -1,21 +1,24 @@
-//! The patterns of `like`, which fit a whole keyword whatever its case.
+//! The patterns of the `like` filter, which match a whole keyword and ignore case.
 
 use crate::analyzer::fold_case;
 
-/// `*` is any run of characters, the empty one too, and `?` is exactly one.
+/// A pattern in which `*` stands for any run of characters, even an empty one, and `?` for exactly
+/// one character.
 pub struct Like {
     folded: String,
 }
 
 impl Like {
-    /// A test can take the pattern's length times the keyword's, so one of the two is bounded.
+    /// The limit on a pattern's length. A test can take time in proportion to the pattern's length
+    /// times the keyword's, and keywords have no limit.
     pub const MAX_BYTES: usize = 1024;
 
     pub fn new(pattern: &str) -> Self {
         Self { folded: fold_case(pattern).into_owned() }
     }
 
-    /// Each run between two `*` is taken at its first occurrence, which leaves the most for the rest.
+    /// Whether the whole keyword matches. Each stretch between two `*` is matched at its first
+    /// occurrence, which leaves the most text for the rest, so there is no need to backtrack.
     pub fn fits(&self, keyword: &str) -> bool {
         let keyword = fold_case(keyword);
         let mut runs = self.folded.split('*');
@@ -32,7 +35,8 @@ impl Like {
     }
 }
 
-/// What follows `run`, a stretch of a pattern without `*`, if `text` begins with it.
+/// If `text` begins with `run`, which is a part of a pattern without `*`, returns the rest of
+/// `text`.
 fn strip_run<'a>(text: &'a str, run: &str) -> Option<&'a str> {
     let mut rest = text.chars();
     let begins = run.chars().all(|wanted| rest.next().is_some_and(|given| stands_for(wanted, given)));

@@ -1,5 +1,6 @@
-//! Bounds how deep a decoder follows a recursive type. The decoder counts no enums, so a few
-//! kilobytes from a peer could overflow the stack before anything had looked at them.
+//! Limits how deep deserialization follows a recursive type. The decoder's own limit doesn't count
+//! enums, so without this a few kilobytes from a peer could overflow the stack before any
+//! validation ran.
 
 use std::cell::Cell;
 

@@ -1,7 +1,8 @@
-//! Patches: changes to some of a document's attributes that leave the rest of it alone.
+//! Patches, which change some of a document's attributes and leave the rest of it alone.
 //!
-//! History records what a patch asked for, never what came of it. So a patch needs no read to be
-//! committed, and two that race both last: each applies to whatever is current at its own number.
+//! The history records what a patch asked for, never its result. A patch can therefore be committed
+//! without reading the document, and two patches that race both take effect: each applies to the
+//! version that is current at its own number.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -12,44 +13,48 @@ use crate::validate::within_limits;
 use crate::validate_filter::unfit;
 use crate::{AttributeKind, Change, Digest, DocId, Error, Result, Schema, Search, Value};
 
-/// An edit of the version of `id` that is current at the write's number. Without one it does nothing.
+/// An edit of the version of `id` that is current at the write's number. If there is no such
+/// version, it does nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Patch {
     pub id: DocId,
     pub salt: Salt,
-    /// Shared by all the patches of a patch by filter.
+    /// What to change. All the patches that come from one patch by filter share it.
     pub edit: Arc<Edit>,
 }
 
-/// One edit of every document that passes a filter. It becomes a write of ordinary patches before it
-/// is committed, so that history replays alike after a purge has changed what the filter would find.
+/// One edit of every document that passes a filter. It is turned into a write of ordinary patches
+/// before it is committed, so that the history replays in the same way even after a purge has
+/// changed what the filter would find.
 #[derive(Clone, Debug, PartialEq)]
 pub struct PatchByFilter {
-    /// A listing of the documents to patch. Its `k` plays no part.
+    /// The search that lists the documents to patch. Its `k` is ignored.
     pub listing: Search,
     pub edit: Arc<Edit>,
-    /// Of the request as it was sent. It tells a repeat from another patch under the same idempotency key.
+    /// The digest of the request as it was sent. It distinguishes a retry from a different patch
+    /// that reuses the idempotency key.
     pub request: Digest,
 }
 
-/// Patches that share an edit, in the form that stores and sends the edit only once.
+/// Patches that share an edit. In this form the edit is stored and sent only once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PatchGroup {
     pub edit: Arc<Edit>,
     pub patches: Vec<(DocId, Salt)>,
 }
 
-/// Random bytes in a patch's digest. A purge erases them with the edit, so that the digest which
-/// remains can't confirm a guess at a tag. The node that takes a write draws them.
+/// Random bytes that go into a patch's digest. A purge erases them along with the edit, so that
+/// nobody can use the remaining digest to confirm a guess at what the patch set. The node that
+/// receives a write generates them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salt(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
-/// What to do to each of some attributes.
+/// The operations that a patch performs, at most one for each attribute.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Edit {
-    /// In the order of the attributes' names, each of which is here once.
+    /// Sorted by the attribute's name. No name appears twice.
     operations: Vec<(String, Arc<Operation>)>,
-    /// These two are remembered, because a million patches may share one large edit.
+    /// The size and the digest are cached, because a million patches may share one large edit.
     #[serde(skip)]
     bytes: OnceLock<usize>,
     #[serde(skip)]
@@ -60,8 +65,8 @@ pub struct Edit {
 pub enum Operation {
     Set(Value),
     Unset,
-    /// For a list: drops every keyword that is in `remove`, and then appends those of `add` that it
-    /// lacks, until it is full.
+    /// For a list of keywords: removes every keyword that is in `remove`, and then appends each
+    /// keyword of `add` that the list lacks, until the list is full.
     Amend {
         remove: Vec<String>,
         add: Vec<String>,
@@ -69,12 +74,14 @@ pub enum Operation {
 }
 
 impl Patch {
-    /// As a client asks for it, with no salt yet.
+    /// A patch as a client sends it. It gets its salt later, from
+    /// [`Write::salt`](crate::Write::salt).
     pub fn new(id: DocId, edit: impl Into<Arc<Edit>>) -> Self {
         Self { id, salt: Salt::default(), edit: edit.into() }
     }
 
-    /// Frozen. Apart from the id, so that an erased patch still proves whose it was.
+    /// The digest of the salt and the edit, which must never change. It leaves the id out, so that
+    /// an erased patch can keep this digest and its id and still prove which document it changed.
     pub fn content_digest(&self) -> Digest {
         Digest::of_fields([&self.salt.0[..], &self.edit.digest().0])
     }
@@ -100,7 +107,8 @@ impl PatchGroup {
 }
 
 impl Salt {
-    /// One of the salts of a write. Without `seed`, which is stored nowhere, they say nothing of each other.
+    /// Derives the salt of one patch in a write. `seed` is stored nowhere, and without it one salt
+    /// reveals nothing about another.
     pub fn derive(seed: u128, id: &DocId) -> Self {
         let digest = Digest::of_fields([&seed.to_le_bytes(), id.as_str().as_bytes()]);
         Self(*digest.0.first_chunk().expect("a digest has 32 bytes"))
@@ -124,12 +132,12 @@ impl Edit {
         }
     }
 
-    /// About what it takes in memory.
+    /// About how much memory the edit takes.
     pub fn bytes(&self) -> usize {
         *self.bytes.get_or_init(|| self.operations().map(|(name, it)| name.len() + it.bytes()).sum())
     }
 
-    /// Frozen.
+    /// The edit's digest. Hash chains are built from it, so it must never change.
     pub fn digest(&self) -> Digest {
         *self.digest.get_or_init(|| {
             let fields: Vec<_> = self.operations().map(|(name, operation)| operation.fields(name)).collect();
@@ -145,13 +153,14 @@ impl PartialEq for Edit {
 }
 
 impl Operation {
-    /// What the operations, oldest first, make of an attribute's value.
+    /// Applies the operations, oldest first, to an attribute's value, and returns the new value.
     pub fn apply_all<'a>(
         value: Option<Value>,
         operations: impl IntoIterator<Item = &'a Operation>,
     ) -> Option<Value> {
         let mut value = value;
-        // The keywords of `value`, kept from one amendment to the next so that a long list is read once.
+        // The keywords of `value` as a set. It is kept from one amendment to the next, so that a
+        // long list is read only once.
         let mut held: Option<BTreeSet<String>> = None;
         for operation in operations {
             let Operation::Amend { remove, add } = operation else {
@@ -167,12 +176,13 @@ impl Operation {
         value
     }
 
-    /// Whether its result is the same whatever the value was before.
+    /// Whether the operation's result is independent of the previous value.
     pub fn is_absolute(&self) -> bool {
         !matches!(self, Operation::Amend { .. })
     }
 
-    /// The most values that it can give a document or take from it by name. A shard works on each of them.
+    /// How many values the operation names. The work and memory that it costs a shard grow with
+    /// this.
     pub fn values(&self) -> usize {
         match self {
             Operation::Set(Value::Keywords(words)) => words.len(),
@@ -202,7 +212,8 @@ impl Operation {
     }
 }
 
-/// `held` has the keywords of `list`, before and after.
+/// Applies one amendment to a list. `held` is the set of the list's keywords, and is kept in step
+/// with it.
 fn amend(list: &mut Vec<String>, held: &mut BTreeSet<String>, remove: &[String], add: &[String]) {
     let removed = remove.iter().filter(|word| held.remove(*word)).count();
     if removed > 0 {
@@ -216,7 +227,8 @@ fn amend(list: &mut Vec<String>, held: &mut BTreeSet<String>, remove: &[String],
 }
 
 impl Schema {
-    /// The edit with its values typed. An error's message begins with the field at fault, such as `set`.
+    /// Checks an edit and gives its values their types. An error's message begins with the field at
+    /// fault, such as `set`.
     pub fn validate_edit(&self, edit: &Edit) -> Result<Edit> {
         let validate = |(name, operation): (&str, &Arc<Operation>)| {
             let field = match &**operation {
@@ -259,10 +271,11 @@ impl Schema {
     }
 }
 
-/// Admits the edits of a write's patches. A run of patches that share an edit still shares it afterwards.
+/// Validates the edits of a write's patches. Consecutive patches that share an edit have it
+/// validated once, and still share it afterwards.
 pub(crate) struct EditValidator<'a> {
     schema: &'a Schema,
-    /// The last edit, as it came and as it was admitted.
+    /// The most recent edit, before and after validation.
     last: Option<(Arc<Edit>, Arc<Edit>)>,
 }
 

@@ -1,3 +1,5 @@
+//! Searches and their answers, as nodes see them.
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -8,21 +10,22 @@ use crate::{
     analyzer,
 };
 
-/// An admitted search. With a snapshot, it fixes the answer.
+/// A search. Once it is validated and has a snapshot, there is exactly one right answer to it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Search {
     pub query: Query,
     pub filter: Option<Filter>,
     pub scope: Option<Scope>,
     pub k: u32,
-    /// `None` for one that holds every write acknowledged so far.
+    /// The snapshot to search. `None` asks for one that holds every write acknowledged so far.
     pub snapshot: Option<Snapshot>,
-    /// Only documents that rank strictly after this are returned.
+    /// For paging: only documents that rank strictly after this key are returned.
     pub after: Option<RankKey>,
-    /// With a sort and `after`: the `sort` of that hit, or `None` if it had no value.
+    /// For paging a sorted search: the sort value of the hit in `after`, or `None` if that hit had
+    /// no value.
     pub after_sort: Option<Value>,
     pub count: bool,
-    /// By attribute.
+    /// The facets to compute, by the name of their attribute.
     pub facets: BTreeMap<String, Facet>,
     pub include: Include,
 }
@@ -30,7 +33,7 @@ pub struct Search {
 impl Search {
     pub const MAX_K: u32 = 100_000;
 
-    /// The top `k` of the newest snapshot, unfiltered.
+    /// A search for the top `k` of the newest snapshot, without a filter.
     pub fn top(k: u32, query: impl Into<Query>) -> Self {
         let include = Include::default();
         Self {
@@ -47,7 +50,8 @@ impl Search {
         }
     }
 
-    /// The page that follows the hit at this place in `answer`, at the same snapshot.
+    /// The search for the page that follows the hit at index `place` in `answer`, at the same
+    /// snapshot.
     pub fn after_hit(self, answer: &Answer, place: usize) -> Self {
         let after = answer.hits.get(place).map(|hit| hit.key.clone());
         let after_sort = answer.details.sorts.get(place).cloned().flatten();
@@ -55,19 +59,22 @@ impl Search {
     }
 }
 
+/// How a search scores and orders its matches.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
     Ranked(Ranking),
-    /// Fuses two corpus-wide rankings, so only the coordinator can score it.
+    /// Reciprocal rank fusion. It combines two rankings of the whole corpus, so only the
+    /// coordinator can compute its scores.
     Rrf(Rrf),
 }
 
-/// A score that a document's own shard can compute, given the corpus statistics.
+/// A way of scoring that each shard can apply to its own documents, given the statistics of the
+/// whole corpus.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ranking {
     Listing,
     Text(TextQuery),
-    /// Already scaled under `cosine`.
+    /// The dot product with this vector. Under `cosine`, validation has scaled it to unit length.
     Vector(#[serde(with = "tideline_codec::floats")] Vec<f32>),
     Sum {
         text: TextQuery,
@@ -75,10 +82,11 @@ pub enum Ranking {
         vector: Vec<f32>,
         weights: Weights,
     },
-    /// A listing in another order than that of the ids. Every score is 0.
+    /// A listing that is ordered by something other than the id. Every score is 0.
     Sorted(Sort),
 }
 
+/// Reciprocal rank fusion of a text ranking and a vector ranking, each cut off after `window` hits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rrf {
     pub text: TextQuery,
@@ -107,7 +115,8 @@ pub struct QueryTerm {
 }
 
 impl TextQuery {
-    /// An idf is under 64, so this keeps a score's fixed-point sum within the 53 bits of an f64.
+    /// The limit on a query's tokens. An idf is below 64, so this keeps a score's fixed-point sum
+    /// within the 53 bits that an f64 holds exactly.
     pub const MAX_TOKENS: usize = 32_768;
 
     pub fn new(text: &str) -> Self {
@@ -154,7 +163,7 @@ impl From<Ranking> for Query {
     }
 }
 
-/// What to fetch for each winner.
+/// Which parts of each hit's document to return.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Include {
     pub text: bool,
@@ -163,7 +172,7 @@ pub struct Include {
     pub highlights: bool,
 }
 
-/// A complete, proven result.
+/// The result of a search, which has been proven complete.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Answer {
     pub snapshot: Snapshot,
@@ -172,7 +181,7 @@ pub struct Answer {
     pub hits: Vec<Hit>,
     pub count: Option<u64>,
     pub details: Details,
-    /// The corpus-wide sums that the text was scored with, if there was text.
+    /// The statistics of the whole corpus that the text was scored with, if the search had text.
     pub statistics: Option<StatedStatistics>,
     pub profile: Profile,
 }
@@ -180,36 +189,40 @@ pub struct Answer {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Hit {
     pub key: RankKey,
-    /// Present if anything was included. Its text is filled for highlights too.
+    /// The document, if the search included any part of it. Highlights need the text, so asking for
+    /// them fills it in too.
     pub document: Option<Box<Document>>,
-    /// The bytes of the text that matched, ascending and disjoint.
+    /// The byte ranges of the text that matched, ascending and disjoint.
     pub highlights: Vec<Range<usize>>,
 }
 
-/// What an answer cost. Unlike the answer, it depends on layout and timing.
+/// What it cost to find an answer. Unlike the answer, this depends on the cluster's layout and on
+/// timing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     pub shards: u32,
     pub hits_received: u64,
-    /// What would have come if each shard had sent its best k. Shards know that only if they count
-    /// their matches, so it is there only for a first page with `count`.
+    /// How many hits would have been received if each shard had sent its best `k`. A shard knows
+    /// that only if it counts its matches, so this is present only for a first page with `count`.
     pub hits_without_cutoff: Option<u64>,
     pub bytes_received: u64,
     pub cutoffs_sent: u64,
-    /// Shards asked again because the proof failed.
+    /// How many shards were asked again because the proof failed.
     pub repairs: u32,
-    /// Shards asked of another replica.
+    /// How many shards were asked of another replica.
     pub failovers: u32,
-    /// Each cutoff that the coordinator came to, and last the k-th hit's score.
+    /// Each cutoff that the coordinator chose, in order. The last entry is the score of the k-th
+    /// hit.
     pub cutoffs: Vec<CutoffChange>,
-    /// Milliseconds in each phase and queue, by name.
+    /// The milliseconds spent in each phase and queue, by its name.
     #[serde(default)]
     pub ms: std::collections::BTreeMap<String, f32>,
 }
 
+/// One point in the history of a search's cutoff.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CutoffChange {
-    /// Since the search began.
+    /// The time since the search began.
     pub ms: f32,
     pub score: f32,
     pub hits_received: u64,

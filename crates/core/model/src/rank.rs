@@ -1,4 +1,5 @@
-//! The one order of results, used by segments, shards, the coordinator and the reference.
+//! Scores, and the one order of results that segments, shards, the coordinator and the reference
+//! all use.
 
 use std::cmp::Ordering;
 
@@ -6,7 +7,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{DocId, sorting};
 
-/// An f32 that is never NaN and never -0, so equal scores have equal bits.
+/// A score: an f32 that is never NaN and never -0, so that equal scores have equal bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "u32", into = "u32")]
 pub struct Score(u32);
@@ -14,7 +15,7 @@ pub struct Score(u32);
 impl Score {
     pub const ZERO: Score = Score(0);
 
-    /// Panics on NaN, which no formula gives on admitted input.
+    /// Panics on NaN, which no formula produces from validated input.
     #[inline]
     pub fn new(value: f32) -> Self {
         assert!(!value.is_nan(), "a score is never NaN");
@@ -31,7 +32,8 @@ impl Score {
         self.0
     }
 
-    /// A number that is the less, the higher the score is.
+    /// An integer that is smaller the higher the score is, so that sorting by it puts the best
+    /// score first.
     #[inline]
     pub fn descending(self) -> u32 {
         if self.0 > i32::MAX as u32 { self.0 } else { i32::MAX as u32 - self.0 }
@@ -55,7 +57,7 @@ impl From<Score> for u32 {
     }
 }
 
-/// By value: the higher score is the greater.
+/// Scores compare by their value, so the higher score is the greater.
 impl Ord for Score {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
@@ -70,14 +72,16 @@ impl PartialOrd for Score {
     }
 }
 
-/// A place in a ranking. `a < b` means that `a` ranks first, so sorting puts the best in front.
+/// A hit's place in a ranking: by descending score, and then by ascending id. `a < b` means that
+/// `a` ranks first, so an ordinary sort puts the best hit in front.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 pub struct RankKey {
     pub score: Score,
     pub id: DocId,
 }
 
-/// As a pair without tags, which would be half of each of the many that a search sends. It can gain no field.
+/// Serialized as a plain pair. A search sends many keys, and the names of the fields would double
+/// their size. The price is that this type can never gain a field.
 impl Serialize for RankKey {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
         (self.score, &self.id).serialize(output)
@@ -85,27 +89,29 @@ impl Serialize for RankKey {
 }
 
 impl RankKey {
-    /// A key that every document scoring at least `score` ranks before, and every other after.
-    /// No document has the empty id, so none is equal to it.
+    /// A key that separates the documents which score at least `score` from all others: the former
+    /// rank before it and the latter after it. No document has the empty id, so none is equal to
+    /// it.
     pub fn just_below(score: Score) -> Self {
         Self { score: Score::new(score.value().next_down()), id: DocId::default() }
     }
 
-    /// The rank order, for callers that hold a score and an id but no key.
+    /// The order of rank keys, for callers that have a score and an id but don't want to build a
+    /// key.
     #[inline]
     pub fn compare(a: (Score, &str), b: (Score, &str)) -> Ordering {
         b.0.cmp(&a.0).then_with(|| a.1.cmp(b.1))
     }
 
-    /// Best first.
+    /// Sorts the keys, best first.
     pub fn sorted(mut keys: Vec<Self>) -> Vec<Self> {
         let order = Self::order(&keys, |key| key);
         let take = |key: &mut Self| Self { score: key.score, id: std::mem::take(&mut key.id) };
         order.into_iter().map(|index| take(&mut keys[index])).collect()
     }
 
-    /// The indexes of the items, in the order of their keys, and several times as fast as comparing
-    /// those when they are many.
+    /// Returns the indexes of the items in the order of their keys. For many items, this is several
+    /// times as fast as a sort by comparison.
     pub fn order<T>(items: &[T], key_of: impl Fn(&T) -> &Self) -> Vec<usize> {
         let mut order = Vec::from_iter(0..items.len());
         if !items.is_sorted_by_key(&key_of) {

@@ -1,7 +1,9 @@
-//! `related`: the documents that pass a filter, with their families, threads or duplicates.
+//! The `related` filter, which selects the documents that pass an inner filter together with their
+//! families, threads or duplicates.
 //!
-//! A family's members lie on any shards, so no shard can decide this filter alone. The values that
-//! the inner filter's documents hold are first collected from all shards, and put into the filter.
+//! A family's members can be on any shards, so no shard can evaluate this filter alone. The
+//! coordinator first collects the values that the inner filter's documents hold from all shards,
+//! and stores them in the filter.
 
 use std::sync::Arc;
 
@@ -10,20 +12,23 @@ use serde::{Deserialize, Serialize};
 use crate::nesting::nested;
 use crate::{Counts, Filter};
 
-/// Holds for a document that passes `to`, or has the same value of the keyword `by` as one that does.
+/// A document passes if it passes `to`, or if it has the same value of the keyword attribute `by`
+/// as a document that does.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Related {
     pub by: String,
     #[serde(deserialize_with = "nested")]
     pub to: Filter,
-    /// The values of `by` among all documents that pass `to`. `None` until they are collected.
+    /// The values of `by` among all documents that pass `to`. It is `None` until they have been
+    /// collected.
     pub values: Option<Arc<Counts>>,
 }
 
 impl Related {
-    /// In one filter. Each takes a round of its own.
+    /// The limit on `related` clauses in one filter. Each takes a round of messages of its own.
     pub const MAX_CLAUSES: usize = 256;
-    /// The distinct values of all that are in one filter, and their bytes.
+    /// The limits on the number and the total size of the values that all `related` clauses of one
+    /// filter collect.
     pub const MAX_VALUES: usize = 4_000_000;
     pub const MAX_BYTES: usize = 256 << 20;
 }
@@ -33,7 +38,7 @@ impl Filter {
         Filter::Related(Box::new(Related { by: by.into(), to, values: None }))
     }
 
-    /// Every `related` in it, also those within others.
+    /// Every `related` in the filter, including those inside other ones.
     pub fn all_related(&self) -> Vec<&Related> {
         match self {
             Filter::And(parts) | Filter::Or(parts) => parts.iter().flat_map(Filter::all_related).collect(),
@@ -43,7 +48,8 @@ impl Filter {
         }
     }
 
-    /// A `related` that lacks its values and holds no other that does, so they can be collected now.
+    /// The next `related` whose values can be collected: it has none yet, and every `related`
+    /// inside it has.
     pub fn next_uncollected(&mut self) -> Option<&mut Related> {
         match self {
             Filter::And(parts) | Filter::Or(parts) => parts.iter_mut().find_map(Filter::next_uncollected),
@@ -58,7 +64,8 @@ impl Filter {
         }
     }
 
-    /// The fingerprint of all values that have been collected into it.
+    /// The [fingerprint](Counts::fingerprint) of all the values that have been collected for the
+    /// filter's `related` clauses.
     pub fn related_fingerprint(&self) -> u64 {
         let collected = self.all_related().into_iter().filter_map(|related| related.values.as_deref());
         collected.map(Counts::fingerprint).fold(0, u64::wrapping_add)

@@ -1,26 +1,33 @@
+//! A collection's schema: the dimensions and metric of its vectors, and the types of its
+//! attributes.
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, ErrorCode, Filter, Result};
 
-/// What a collection's documents look like. Attributes can be added later, and nothing else changes.
+/// What a collection's documents look like. Attributes can be added later, but nothing else can
+/// change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Schema {
-    /// `None` for a collection without vectors.
+    /// The length of the vectors, or `None` for a collection without vectors.
     pub dimensions: Option<u32>,
     pub metric: Metric,
     pub attributes: BTreeMap<String, AttributeKind>,
-    /// The attribute that segments are ordered by. Its values are the scopes that a search may name.
+    /// The attribute by which documents are ordered within a segment. Its values are the scopes
+    /// that a search may name.
     pub cluster_by: Option<String>,
-    /// The name of the embedding model that its vectors are from, if texts can be embedded for it.
+    /// The embedding model that the vectors come from. With one, nodes can embed texts for this
+    /// collection.
     pub model: Option<String>,
 }
 
 impl Schema {
     pub const MAX_DIMENSIONS: u32 = 8192;
 
-    /// This schema with more attributes. One that it has already must be given the same type.
+    /// Returns this schema with more attributes. Naming an existing attribute with a different type
+    /// is a conflict.
     pub fn with_attributes(&self, more: &BTreeMap<String, AttributeKind>) -> Result<Self> {
         let mut schema = self.clone();
         for (name, &kind) in more {
@@ -37,7 +44,8 @@ impl Schema {
         schema.check().map(|()| schema)
     }
 
-    /// Only collections that are older than filters on the id may have an attribute with its name.
+    /// Refuses `_id` as the name of a new attribute, because filters use that name for the id.
+    /// Collections that are older than such filters may still have it.
     pub fn check_new_name(name: &str) -> Result<()> {
         match name == Filter::ID_SPELLING {
             true => Err(Error::invalid(format!("attributes: {name:?} names the document's id"))),
@@ -62,6 +70,7 @@ pub enum AttributeKind {
     Boolean,
     Keywords,
     Date,
-    /// Searched by `match`. It is in no score and no statistic.
+    /// Text that `match` can search. Unlike the document's main text, it affects no score and no
+    /// statistic.
     Text,
 }

@@ -1,29 +1,34 @@
-//! A search of one matter, as if the collection had never held anything else.
+//! Scopes, which let a search treat one matter as if the collection had never held anything else.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{AttributeKind, Document, Error, Result, Schema, Value};
 
-/// The versions that have one value of `cluster_by`. Unlike a filter, it narrows the statistics too.
+/// The document versions that have one value of `cluster_by`. Unlike a filter, a scope also narrows
+/// the statistics that scores are computed from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Scope {
-    /// The collection's `cluster_by`. A request doesn't name it, so it is empty until admission.
+    /// The name of the collection's `cluster_by` attribute. A request gives only the value, so this
+    /// is empty until validation fills it in.
     pub attribute: String,
     pub value: Value,
 }
 
-/// Which scope a version was in. A purge keeps it, so that it takes nothing from any other scope.
+/// The scope that an erased version was in. A purge keeps this, so that searches of other scopes
+/// are not affected by it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ErasedScope {
-    /// The version was erased before purges kept this, so it counts against every scope.
+    /// The scope was not recorded, as in versions that older releases erased. The version is
+    /// assumed to have been in every scope.
     #[default]
     Unknown,
-    /// Its value of `cluster_by`, if it had one.
+    /// The version's value of `cluster_by`, or `None` if it had no value.
     Known(Option<Value>),
 }
 
 impl ErasedScope {
-    /// A collection without `cluster_by` has no scopes, so nothing needs to be known of its versions.
+    /// The scope of a document that is being erased. A collection without `cluster_by` has no
+    /// scopes, so nothing is recorded for it.
     pub fn of(document: &Document, cluster_by: Option<&str>) -> Self {
         cluster_by.map_or(Self::Unknown, |name| Self::Known(document.attributes.get(name).cloned()))
     }
@@ -37,7 +42,7 @@ impl ErasedScope {
 }
 
 impl Scope {
-    /// Not yet admitted.
+    /// A scope as a request gives it, before validation.
     pub fn new(value: Value) -> Self {
         Self { attribute: String::new(), value }
     }

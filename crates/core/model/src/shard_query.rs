@@ -1,18 +1,20 @@
-//! What one shard is asked, what it may be told while it scans, and what it ends with.
+//! The interface of one shard's scan: the query that it gets, the cutoff that it may be given while
+//! it runs, and the result that it ends with.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Filter, RankKey, Ranking, Score};
 
-/// The numbers behind BM25 at one snapshot: one shard's share, or the sum over all shards.
+/// The statistics that BM25 needs at one snapshot, either for one shard or summed over all shards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Statistics {
     pub documents: u64,
     pub tokens: u64,
-    /// How many documents hold each of the query's terms, in the query's order.
+    /// The document frequency of each of the query's terms, in the query's order.
     pub holding: Vec<u64>,
-    /// The [fingerprint](Filter::related_fingerprint) of the values that the filter's `related` stand for.
-    /// It is in no score, but it too is collected from all shards, and the proof holds it to their shares.
+    /// The [fingerprint](Filter::related_fingerprint) of the values that the filter's `related`
+    /// clauses stand for. No score uses it. It is here because it too is summed over all shards,
+    /// and the proof checks it against their shares in the same way.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub related: u64,
 }
@@ -33,42 +35,49 @@ impl Statistics {
     }
 }
 
+/// What one shard is asked to search for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShardQuery {
     pub ranking: Ranking,
-    /// Corpus-wide. Ignored by a ranking without text.
+    /// The statistics of the whole corpus. A ranking without text ignores them.
     pub statistics: Statistics,
     pub filter: Option<Filter>,
-    /// Documents at or before this key are not candidates, though they are counted. Under a sort this
-    /// and all other keys are [spelled by it](crate::Sort::rank_key).
+    /// Documents that rank at or before this key are counted but not returned. In a sorted search,
+    /// this and all other keys are encoded by [`Sort::rank_key`](crate::Sort::rank_key).
     pub after: Option<RankKey>,
     /// The most hits to return.
     pub limit: u32,
     pub count: bool,
 }
 
+/// What one shard's scan found, and a statement of what it left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardHits {
-    /// Exact, best first.
+    /// The hits with their exact scores, best first.
     pub hits: Vec<RankKey>,
-    /// Every candidate that is not in `hits` ranks strictly after this. `None`: there is none.
+    /// Every candidate that is not in `hits` ranks strictly after this key. `None` means that the
+    /// shard left nothing out.
     pub floor: Option<RankKey>,
-    /// All matches, whatever the cutoff, the limit and `after`. Present if it was asked for.
+    /// The number of matches, if the query asked for it. It does not depend on the cutoff, the
+    /// limit or `after`.
     pub count: Option<u64>,
 }
 
-/// A running scan's link to the outside. Whatever it says, the scan's floor stays true.
+/// Connects a running scan to its search: it supplies the current cutoff, and takes reports of
+/// progress. The cutoff is only advice. Whatever it is, the floor that the scan ends with stays
+/// true.
 ///
-/// A scan calls it every few thousand documents, perhaps from several threads.
+/// A scan calls these methods every few thousand documents, possibly from several threads.
 pub trait Advisor: Send + Sync {
-    /// Documents that rank strictly after this key may be withheld. It may rise or fall.
+    /// The scan may leave out documents that rank strictly after this key. The key may move in
+    /// either direction between calls.
     fn cutoff(&self) -> Option<RankKey>;
 
-    /// `found` holds the scores of candidates that were not reported before, and `done` is the share
-    /// of the scan that is over, from 0 to 1.
+    /// Reports progress. `found` has the scores of the candidates found since the last report, and
+    /// `done` is the fraction of the scan that is finished, from 0 to 1.
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32);
 
-    /// Whether early reports are of use. If not, a scan need not go out of its way to make them.
+    /// Whether anyone uses early reports. If not, a scan need not spend time on making them.
     fn listens(&self) -> bool {
         true
     }
@@ -76,6 +85,7 @@ pub trait Advisor: Send + Sync {
     fn is_cancelled(&self) -> bool;
 }
 
+/// An advisor that never gives a cutoff and never cancels.
 pub struct NoAdvice;
 
 impl Advisor for NoAdvice {

@@ -1,7 +1,9 @@
-//! The order of a listing by an attribute or as a sample, and how that order is spelled as rank keys.
+//! Listings that are sorted by an attribute or drawn as a sample, and how their order is encoded as
+//! rank keys.
 //!
-//! Quotas, floors and the proof know one order, that of [`RankKey`]. So a sorted search gives each
-//! document a key with a score of 0 and, where the id would be, a string that sorts as wanted:
+//! The search protocol and its proof know only one order, that of [`RankKey`]. So a sorted search
+//! gives each document a key with a score of 0 and, in place of the id, a string that sorts in the
+//! wanted order:
 //!
 //! ```text
 //! ascending    the value's bytes in hex                  a space   the id
@@ -9,9 +11,9 @@
 //! no value                                               `z`       the id
 //! ```
 //!
-//! A space sorts before every hex digit and `g` after, so a value that begins another one comes first
-//! when ascending and last when descending. These keys exist only between nodes. Clients, receipts and
-//! the reference see the value and the id apart.
+//! A space sorts before every hex digit, and `g` after every one. A value that is a prefix of
+//! another therefore comes first when ascending and last when descending. These keys exist only
+//! between nodes. Clients, receipts and the reference see the value and the id separately.
 
 use std::cmp::Ordering;
 
@@ -26,13 +28,15 @@ const SAMPLE_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sort {
-    /// Documents without a value come last either way, and ties go by id, ascending.
+    /// By the value of an attribute. Documents without a value come last in either direction, and
+    /// ties are broken by ascending id.
     By { attribute: String, descending: bool },
-    /// By [`Sort::sample_digest`] with this seed, ascending.
+    /// In a repeatable random order: by ascending [`Sort::sample_digest`] with this seed.
     Sample(String),
 }
 
-/// What decides a document's place: its id, and a [`Value::key`] or a sample's digest if it has one.
+/// What decides a document's position in a sort. `value` is a [`Value::key`], a sample's digest, or
+/// `None` if the document has no value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SortKey<'a> {
     pub value: Option<&'a [u8]>,
@@ -40,15 +44,18 @@ pub struct SortKey<'a> {
 }
 
 impl Sort {
-    /// The seed is hashed once for each document.
+    /// The limit on a seed's length, which matters because the seed is hashed once for each
+    /// document.
     pub const MAX_SEED_BYTES: usize = 1024;
 
-    /// Frozen: anyone must be able to draw a sample again.
+    /// The hash that orders a sample. It must never change, so that anyone can draw the same sample
+    /// again.
     pub fn sample_digest(seed: &str, id: &str) -> [u8; SAMPLE_BYTES] {
         Sha256::new().chain_update(seed).chain_update([0]).chain_update(id).finalize().into()
     }
 
-    /// `Less` if `a` comes first. It is the order of their [`Self::rank_key`]s.
+    /// Returns `Less` if `a` comes first. This is the same order as that of their
+    /// [`Self::rank_key`]s.
     #[inline]
     pub fn compare(&self, a: SortKey, b: SortKey) -> Ordering {
         let by_value = match (a.value, b.value) {
@@ -70,7 +77,7 @@ impl Sort {
         RankKey { score: Score::ZERO, id: spelled.into() }
     }
 
-    /// The value's bytes and the id that a [`Self::rank_key`] was made of.
+    /// The inverse of [`Self::rank_key`]: returns the value's bytes and the id.
     pub fn parse(&self, key: &RankKey) -> Result<(Option<Vec<u8>>, DocId)> {
         let spelled = key.id.as_str();
         let end = spelled.find([' ', 'g', 'z']).ok_or_else(malformed)?;
@@ -79,7 +86,7 @@ impl Sort {
         Ok((has_value.then(|| self.directed(&bytes)), spelled[end + 1..].into()))
     }
 
-    /// The rank key of the hit that has this admitted `sort` and this id.
+    /// The rank key of a hit, from its validated `sort` value and its id.
     pub fn rank_key_of_hit(&self, value: Option<&Value>, id: &DocId) -> RankKey {
         let bytes = value.map(|value| match (self, value) {
             (Sort::Sample(_), Value::Keyword(digest)) => hex::decode(digest).unwrap_or_default(),
@@ -88,7 +95,7 @@ impl Sort {
         self.rank_key(SortKey { value: bytes.as_deref(), id: id.as_str() })
     }
 
-    /// The hit that a [`Self::rank_key`] stands for, and its `sort` as it is returned.
+    /// Turns a [`Self::rank_key`] into the hit that clients see, and its `sort` value.
     pub fn hit_of(&self, key: &RankKey) -> Result<(RankKey, Option<Value>)> {
         let (bytes, id) = self.parse(key)?;
         let value = bytes.map(|bytes| match self {
@@ -113,7 +120,8 @@ fn malformed() -> Error {
 }
 
 impl Schema {
-    /// Checks a sort, and returns the `sort` of the search's `after` with its type.
+    /// Checks a sort. `after` is the sort value in the search's `after`, which is returned with its
+    /// proper type.
     pub(crate) fn validate_sort(&self, sort: &Sort, after: Option<Value>) -> Result<Option<Value>> {
         let attribute = match sort {
             Sort::By { attribute, .. } => attribute,
@@ -159,7 +167,7 @@ mod tests {
         }
     }
 
-    /// As `printf 'any seed\0ABC-001' | sha256sum` gives it.
+    /// The expected value is the output of `printf 'any seed\0ABC-001' | sha256sum`.
     #[test]
     fn a_sample_can_be_drawn_with_any_sha_256() {
         assert_eq!(

@@ -1,18 +1,20 @@
-//! Puts many rank keys in order by sorting integers.
+//! Sorts many rank keys quickly, by sorting integers that stand for them.
 //!
-//! Each key becomes a number: its score, a *sketch* of its id, and its index. If two numbers differ
-//! before the index, they order as their keys do. Those that don't are sorted again among themselves.
+//! Each key is packed into one 64-bit number: its score, then a few bits of its id (the *sketch*),
+//! then its index. Two numbers that differ before the index are in the same order as their keys.
+//! Keys whose numbers are equal up to the index are sorted again among themselves.
 
 use crate::RankKey;
 
 const INDEX_BITS: u32 = 24;
 const DIGIT_BITS: u32 = 10;
 const DIGITS: usize = 4;
-/// Fewer keys are sorted sooner by comparing them, and fewer numbers likewise.
+/// Below the first of these sizes it is quicker to compare the keys themselves. Below the second it
+/// is quicker to sort the numbers by comparison than by radix.
 const MIN_SKETCHED: usize = 32;
 const MIN_COUNTED: usize = 384;
 
-/// `indexes` are below `end`.
+/// Sorts `indexes` by their keys. Every index must be below `end`.
 pub(crate) fn sort<'a>(indexes: &mut [usize], end: usize, key_of: &impl Fn(usize) -> &'a RankKey) {
     if indexes.len() < MIN_SKETCHED || end >> INDEX_BITS != 0 {
         return indexes.sort_unstable_by_key(|&index| key_of(index));
@@ -37,7 +39,8 @@ pub(crate) fn sort<'a>(indexes: &mut [usize], end: usize, key_of: &impl Fn(usize
     }
 }
 
-/// The sketches get the bits that the range of the scores leaves.
+/// Packs each key into a number. The sketch gets the bits that are left once the range of the
+/// scores has been covered.
 fn numbers<'a>(indexes: &[usize], key_of: &impl Fn(usize) -> &'a RankKey) -> Vec<u64> {
     let keys = indexes.iter().map(|&index| key_of(index));
     let places = Vec::from_iter(keys.clone().map(|key| key.score.descending()));
@@ -50,7 +53,8 @@ fn numbers<'a>(indexes: &[usize], key_of: &impl Fn(usize) -> &'a RankKey) -> Vec
     indexes.iter().zip(places).zip(sketches).map(number).collect()
 }
 
-/// For each id, the first `room` of the bits that are not the same in all, such as four of each digit.
+/// Computes each id's sketch: its first `room` bits, skipping those that are the same in all ids.
+/// For ids that differ only in decimal digits, that takes at most four bits from each digit.
 fn sketches<'a>(ids: impl ExactSizeIterator<Item = &'a [u8]> + Clone, mut room: u32) -> Vec<u32> {
     let mut sketches = vec![0u32; ids.len()];
     let mut start = 0;
@@ -79,7 +83,7 @@ fn sketches<'a>(ids: impl ExactSizeIterator<Item = &'a [u8]> + Clone, mut room: 
     sketches
 }
 
-/// The eight bytes from `start` on, filled up with zeros.
+/// The eight bytes from `start` on as a big-endian number, padded with zeros.
 #[inline]
 pub(crate) fn head(id: &[u8], start: usize) -> u64 {
     let end = id.len().min(start + 8);
@@ -90,7 +94,8 @@ pub(crate) fn head(id: &[u8], start: usize) -> u64 {
     eight.unbounded_shl(8 * (start + 8 - end) as u32)
 }
 
-/// A radix sort by all but the index, from the lowest digit up. Libraries count by bytes, in more passes.
+/// A least-significant-digit radix sort on all bits but the index. Libraries use digits of one
+/// byte, which would take more passes.
 fn sort_by_counting(numbers: &mut Vec<u64>) {
     let digit = |number: u64, at: usize| {
         (number >> (INDEX_BITS + DIGIT_BITS * at as u32)) as usize % (1 << DIGIT_BITS)

@@ -1,23 +1,25 @@
-//! The statistics that a receipt states, so that its text can still be scored after a purge.
+//! The statistics that a receipt states. They let a text search be scored in the same way after a
+//! purge has removed some of the snapshot's documents.
 
 use crate::Statistics;
 
-/// A snapshot's [`Statistics`], as far as the asker may know them.
+/// A snapshot's [`Statistics`], without the numbers that the caller must not learn.
 ///
-/// A key with a filter is not told how many documents hold a term unless one that it can see does.
-/// No document that its search could match holds such a term, so that number is in none of its scores.
-/// If that leaves no term at all, no score depends on any statistic, and `documents` and `tokens` are
-/// withheld too, as 0. Otherwise the key could learn the size of any scope by naming it.
+/// A key with a filter is told a term's document frequency only if a document that it can see holds
+/// the term. Otherwise no document that its search could match holds the term, so none of its
+/// scores depends on that number. If every term is withheld, no score depends on any statistic, and
+/// `documents` and `tokens` are withheld too, as 0. Without that, the key could learn the size of
+/// any scope just by naming it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StatedStatistics {
     pub documents: u64,
     pub tokens: u64,
-    /// For each of the query's terms; `None` if it is withheld.
+    /// The document frequency of each of the query's terms, or `None` where it is withheld.
     pub holding: Vec<Option<u64>>,
 }
 
 impl StatedStatistics {
-    /// Withholds the number for each term that is not `visible`.
+    /// Withholds the document frequency of each term that is not `visible`.
     pub fn within(mut self, visible: &[bool]) -> Self {
         for (term, holding) in self.holding.iter_mut().enumerate() {
             holding.take_if(|_| visible.get(term) != Some(&true));
@@ -29,7 +31,8 @@ impl StatedStatistics {
         self.holding.iter().all(Option::is_none)
     }
 
-    /// Whether these can be the statistics of `remaining`'s documents and `purged` unknown others.
+    /// Whether these could be the statistics of a snapshot that had the documents counted in
+    /// `remaining`, and `purged` others whose content is unknown.
     pub fn is_consistent_with(&self, remaining: &Statistics, purged: u64) -> bool {
         let fits = |(stated, &left): (&Option<u64>, &u64)| {
             stated.is_none_or(|all| (left..=left + purged).contains(&all))
@@ -42,8 +45,9 @@ impl StatedStatistics {
             && self.holding.iter().zip(&remaining.holding).all(fits)
     }
 
-    /// What to score with. A withheld number counts as 0, which gives its term the most weight: if a
-    /// candidate held the term after all, it would rise rather than stay out of sight.
+    /// The statistics to score with. A withheld frequency counts as 0, which gives its term the
+    /// highest weight. If a candidate did hold that term, it would rise in the ranking and be
+    /// noticed instead of staying hidden.
     pub fn for_scoring(&self) -> Statistics {
         let holding = self.holding.iter().map(|holding| holding.unwrap_or(0)).collect();
         Statistics { documents: self.documents, tokens: self.tokens, holding, related: 0 }

@@ -1,4 +1,4 @@
-//! What a shard is asked when documents are counted by value, and what it answers.
+//! The messages with which shards count documents by value, for facets, `related` and `explain`.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,14 +8,15 @@ use crate::{Counts, Expandable, Filter, Period, Ranking, TextQuery};
 pub struct TallyQuery {
     pub filter: Option<Filter>,
     pub matching: Matching,
-    /// Each is answered with one [`Tally`].
+    /// What to count. The shard answers each column with one [`Tally`].
     pub columns: Vec<TallyColumn>,
-    /// Count what purges have left of the snapshot, for a rerun that its receipt will check.
+    /// Whether to count the documents that purges have left of the snapshot, instead of failing.
+    /// Only a rerun does this, and its receipt then checks the result.
     pub is_salvage: bool,
 }
 
-/// The documents that a ranking matches: those that hold a term of the text, and those with a vector
-/// if it has one. With neither, it is all of them.
+/// Describes which documents a ranking matches: those that hold a term of its text, and, if it has
+/// a vector, those that have a vector. A ranking with neither matches every document.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Matching {
     pub text: Option<TextQuery>,
@@ -25,7 +26,7 @@ pub struct Matching {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TallyColumn {
     pub source: TallySource,
-    /// For dates, which are then counted under the keywords that name their periods.
+    /// If set, dates are counted by this period, under the keywords that name the periods.
     pub period: Option<Period>,
     pub selection: TallySelection,
 }
@@ -34,31 +35,34 @@ pub struct TallyColumn {
 pub enum TallySource {
     /// The values of this attribute.
     Attribute(String),
-    /// The tokens that fit a pattern, which are counted as keywords.
+    /// The tokens that fit a pattern. They are counted as if they were keywords.
     Tokens(Expandable),
 }
 
-/// Which of a shard's values it sends. It never sends one that no counted document holds.
+/// Which of its values a shard sends. It never sends a value whose count is 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TallySelection {
-    /// The first keys above `key`: at least one, and at most `limit`.
+    /// One page: the first keys above `key`. The shard sends at most `limit`, and at least one if
+    /// there is any.
     After { key: Vec<u8>, limit: u32 },
-    /// At most so many of those with the highest counts.
+    /// At most this many of the values with the highest counts.
     Commonest(u32),
-    /// Those among these keys, whose own counts mean nothing.
+    /// Only the values that are among these keys. The counts in this table are ignored.
     Only(Counts),
 }
 
+/// A shard's counts for one column.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
     pub counts: Counts,
-    /// 0 if the selection left nothing out for want of room. Otherwise, under `Commonest`, no value
-    /// that was left out has a higher count than this.
+    /// This is 0 if nothing was left out for lack of room. Otherwise, under `Commonest`, it is an
+    /// upper bound on the count of every value that was left out.
     pub withheld: u64,
 }
 
 impl Tally {
-    /// A page that stops before it has passed its start would be asked for again without end.
+    /// Whether the next page would start later than this one did. If a faulty peer sent a page that
+    /// doesn't, the coordinator would ask for it again for ever.
     pub fn makes_progress(&self, asked: &TallySelection) -> bool {
         match asked {
             TallySelection::After { key, .. } => self.withheld == 0 || self.counts.last_key() > Some(key),

@@ -1,7 +1,8 @@
-//! The one door for requests. What has been admitted is within every limit, and can be scored.
+//! Validates writes and searches against a collection's schema. A request that has been validated
+//! is within every limit and can be scored.
 //!
-//! Admission scales vectors under `cosine`, and scaling again may move a bit, so a write or a
-//! search must be admitted exactly once.
+//! Under the `cosine` metric, validation also scales vectors to unit length. Scaling a second time
+//! could change a bit of a score, so each write and each search must be validated exactly once.
 
 use std::collections::BTreeSet;
 
@@ -16,7 +17,7 @@ impl Schema {
     pub const MAX_ATTRIBUTES: usize = 256;
     pub const MAX_NAME_BYTES: usize = 256;
 
-    /// Whether a collection may be made with this schema.
+    /// Fails unless a collection may be created with this schema.
     pub fn check(&self) -> Result<()> {
         if let Some(dimensions) = self.dimensions {
             within_limits("dimensions", dimensions, 1, Self::MAX_DIMENSIONS)?;
@@ -38,7 +39,9 @@ impl Schema {
         Ok(())
     }
 
-    /// Errors count upserts, patches and deletes apart, as a client sent them: `upsert[3].vector[7]`.
+    /// Checks a write, gives its attribute values their types, and scales its vectors under
+    /// `cosine`. An error names its place as the client sent it, such as `upsert[3].vector[7]`, so
+    /// upserts, patches and deletes are numbered separately.
     pub fn validate_write(&self, mut write: Write) -> Result<Write> {
         let mut ids = BTreeSet::new();
         let mut edits = EditValidator::new(self);
@@ -72,18 +75,21 @@ impl Schema {
         Ok(write)
     }
 
-    /// Checks a write that was admitted long ago, and leaves its vectors as they are.
+    /// Checks a write that was validated once before, such as one from an archive. Its vectors are
+    /// not scaled again.
     pub fn revalidate_write(&self, write: Write) -> Result<Write> {
         Schema { metric: Metric::Dot, ..self.clone() }.validate_write(write)
     }
 
-    /// Admits a document as a write of it alone would.
+    /// Validates one document, exactly as a write that held only that document would.
     pub fn validate_document(&self, mut document: Document) -> Result<Document> {
         self.validate_content(&mut document)?;
         check_id(&document.id, &mut BTreeSet::new()).map_err(|error| error.within("id"))?;
         Ok(document)
     }
 
+    /// Checks a search, gives the values in its filter their types, and scales its vector under
+    /// `cosine`.
     pub fn validate_search(&self, mut search: Search) -> Result<Search> {
         within_limits("k", search.k, 1, Search::MAX_K)?;
         search.scope = self.validate_scope(search.scope)?;
@@ -117,7 +123,8 @@ impl Schema {
         Ok(search)
     }
 
-    /// Whether a shard can score what a peer says was admitted.
+    /// Fails unless a shard can score this ranking. Another node has validated it, so this changes
+    /// nothing and only guards against a faulty peer.
     pub fn check_ranking(&self, ranking: &Ranking) -> Result<()> {
         ranking.text().map_or(Ok(()), TextQuery::check)?;
         match ranking {
@@ -127,7 +134,8 @@ impl Schema {
         }
     }
 
-    /// Whether a shard can index what a peer says was admitted.
+    /// Fails unless a shard can index these changes. Another node has validated them, so this
+    /// changes nothing and only guards against a faulty peer.
     pub fn check_changes(&self, changes: &[Change]) -> Result<()> {
         self.check()?;
         let mut ids = BTreeSet::new();
@@ -192,10 +200,12 @@ impl Schema {
 }
 
 impl Document {
-    /// Keeps every weighted sum of dot products finite in f32.
+    /// The limit on the size of a vector's components. It keeps every weighted sum of dot products
+    /// finite in f32.
     pub const MAX_COMPONENT: f32 = 1e12;
 
-    /// It looks at every component, which is quicker than stopping at the first that fails.
+    /// Whether every component is finite and within the limit. The loop has no early exit, so that
+    /// it vectorizes.
     pub fn can_score(vector: &[f32]) -> bool {
         vector.iter().fold(true, |all, x| all & (x.abs() <= Self::MAX_COMPONENT))
     }

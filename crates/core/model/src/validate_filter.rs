@@ -1,7 +1,9 @@
-//! Admits a filter: checks it against the schema and the limits, and gives its strings their types.
+//! Validates a filter: checks it against the schema and the limits, and gives its strings their
+//! types.
 //!
-//! In an admitted filter each value has the type of its attribute, a bare day has become the range
-//! of its milliseconds, and the id is named [`Filter::ID`]. Admitting it again changes nothing.
+//! In a validated filter each value has the type of its attribute, a date without a time has become
+//! the range of that day's milliseconds, and the id is named [`Filter::ID`]. Validating it again
+//! changes nothing.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -12,9 +14,10 @@ use crate::{AttributeKind, Date, Error, Filter, Like, Related, Result, Schema, V
 
 impl Filter {
     pub const MAX_DEPTH: usize = 32;
-    /// The words of `match` expressions count too, and so do the bare days of an `in`.
+    /// The limit on a filter's clauses. Each word of a `match` expression counts as one, and so
+    /// does each whole day in an `in`.
     pub const MAX_CLAUSES: usize = 16_384;
-    /// In one `in`.
+    /// The limit on the values of one `in`.
     pub const MAX_VALUES: usize = 1_000_000;
 }
 
@@ -32,7 +35,8 @@ struct FilterValidator<'a> {
 }
 
 impl FilterValidator<'_> {
-    /// An error's message continues the path to this filter: `.and[2].not: ...`.
+    /// Validates one node of the filter. An error's message begins with the path from this node to
+    /// the fault, such as `.and[2].not: ...`, and each caller puts its own step in front.
     fn validate(&mut self, filter: Filter, depth: usize) -> Result<Filter> {
         let here = |error: Error| error.within("");
         self.clauses += 1;
@@ -83,9 +87,11 @@ impl FilterValidator<'_> {
         }
     }
 
-    /// The name that an admitted filter has for what it tests, and the type of that.
+    /// Resolves the attribute that a filter tests, which may be the id, to its internal name and
+    /// its type.
     fn subject(&self, attribute: &str) -> Result<(String, AttributeKind)> {
-        // A collection that has an attribute of this name is older than filters on the id.
+        // A collection that was created before filters on the id existed may have a real attribute
+        // of this name, which then takes precedence.
         let is_id = attribute == Filter::ID_SPELLING && !self.schema.attributes.contains_key(attribute);
         if is_id || attribute == Filter::ID {
             return Ok((Filter::ID.to_owned(), AttributeKind::Keyword));
@@ -133,7 +139,8 @@ impl FilterValidator<'_> {
     fn integers(&self, name: String, min: i64, max: i64) -> Result<Filter> {
         match self.subject(&name)? {
             (attribute, AttributeKind::Integer) => Ok(Filter::Range { attribute, min, max }),
-            // This is how a range with no bounds arrives, whatever its attribute.
+            // A `range` with no bounds is parsed as the full range of integers, whatever its
+            // attribute's type.
             _ if (min, max) == (i64::MIN, i64::MAX) => self.between(name, Bound::Unbounded, Bound::Unbounded),
             (_, kind) => Err(mismatch(&name, kind, &Value::Integer(min))),
         }
@@ -173,7 +180,7 @@ impl FilterValidator<'_> {
     }
 }
 
-/// The first and the last millisecond that a value of a filter stands for.
+/// The first and the last millisecond that a date in a filter stands for.
 fn span_of(name: &str, value: Value) -> Result<(Value, Value)> {
     match value {
         Value::Date(_) => Ok((value.clone(), value)),

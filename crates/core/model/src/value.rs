@@ -1,18 +1,20 @@
-//! The values of attributes, and how the strings that JSON brings get their types.
+//! The values of attributes, and how the strings that arrive in JSON get their types.
 
 use serde::{Deserialize, Serialize};
 
 use crate::validate::within_limits;
 use crate::{AttributeKind, Date, Error, ErrorCode, Result, Schema};
 
-/// JSON can't tell a keyword from a date or a text, so every string arrives as a `Keyword`, and
-/// [`Schema::validate_value`] gives it the type of its attribute.
+/// The value of an attribute. JSON can't distinguish a keyword from a date or a text, so every
+/// string arrives as a `Keyword`, and [`Schema::validate_value`] then gives it the type of its
+/// attribute.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Value {
     Keyword(String),
     Integer(i64),
     Boolean(bool),
-    /// In order and with its duplicates. Once it is admitted, it is not empty.
+    /// A list of keywords, which keeps its order and its duplicates. After validation it is never
+    /// empty.
     Keywords(Vec<String>),
     Date(Date),
     Text(String),
@@ -20,7 +22,8 @@ pub enum Value {
 
 impl Value {
     pub const MAX_KEYWORDS: usize = 65_536;
-    /// A keyword may be as long as a write, so the values that a sort or one facet returns have a limit.
+    /// The limit on the total size of the values that a sort or one facet returns. It is needed
+    /// because a single keyword may be as long as a whole write.
     pub const MAX_RETURNED_BYTES: usize = 128 << 20;
 
     pub fn kind(&self) -> AttributeKind {
@@ -34,7 +37,8 @@ impl Value {
         }
     }
 
-    /// What filters and facets look at: each keyword of a list, or else the value itself.
+    /// The values that filters and facets look at: each keyword of a list, or else the value
+    /// itself.
     pub fn members(&self) -> Vec<Value> {
         match self {
             Value::Keywords(words) => words.iter().cloned().map(Value::Keyword).collect(),
@@ -42,7 +46,7 @@ impl Value {
         }
     }
 
-    /// As a client reads it back from JSON.
+    /// The value as a client reads it back from JSON, where dates and texts are plain strings.
     pub fn as_returned(&self) -> Value {
         match self {
             Value::Date(date) => Value::Keyword(date.to_string()),
@@ -51,7 +55,7 @@ impl Value {
         }
     }
 
-    /// About what it takes in memory.
+    /// About how much memory the value takes.
     pub fn bytes(&self) -> usize {
         match self {
             Value::Keyword(text) | Value::Text(text) => text.len(),
@@ -60,8 +64,9 @@ impl Value {
         }
     }
 
-    /// Frozen, since segments store it: bytes that sort as the values of one kind do. Lists and
-    /// texts have no order, so each of those kinds has a single key.
+    /// Encodes the value as the key under which a column lists it. The keys of one type sort in the
+    /// same order as their values. Lists and texts have no order, so each of those types has a
+    /// single key. Segments store these keys, so the encoding must never change.
     pub fn key(&self) -> Vec<u8> {
         let ordered = |number: i64| (number ^ i64::MIN).to_be_bytes();
         match self {
@@ -74,7 +79,7 @@ impl Value {
         }
     }
 
-    /// The keyword, integer, boolean or date whose [`Self::key`] this is.
+    /// Decodes the [`Self::key`] of a keyword, an integer, a boolean or a date.
     pub fn of_key(key: &[u8]) -> Option<Value> {
         let number = |bytes: &[u8]| Some(i64::from_be_bytes(bytes.try_into().ok()?) ^ i64::MIN);
         match key.split_first()? {
@@ -89,13 +94,14 @@ impl Value {
         [b"k", word.as_bytes()].concat()
     }
 
-    /// The keyword whose [`Self::key`] this is.
+    /// Decodes the [`Self::key`] of a keyword without copying it.
     pub fn keyword_of_key(key: &[u8]) -> Option<&str> {
         str::from_utf8(key.strip_prefix(b"k")?).ok()
     }
 
-    /// Frozen: what digests are made of. A date and a text count as the strings that they are
-    /// returned as, so the hash chain of an archive can be checked without its schema.
+    /// The bytes that digests are computed from, which must never change. A date or a text counts
+    /// as the string that clients get, so an archive's hash chain can be checked without its
+    /// schema.
     pub(crate) fn tagged(&self) -> Vec<u8> {
         match self {
             Value::Keyword(text) | Value::Text(text) => [b"k", text.as_bytes()].concat(),
@@ -115,7 +121,8 @@ impl Value {
 }
 
 impl Error {
-    /// For values beyond [`Value::MAX_RETURNED_BYTES`]. `field` is the field that says how many are wanted.
+    /// The error for a result above [`Value::MAX_RETURNED_BYTES`]. `field` names the part of the
+    /// request that says how many values are wanted.
     pub fn too_many_values(field: &str) -> Self {
         let mib = Value::MAX_RETURNED_BYTES >> 20;
         Self::new(
@@ -126,7 +133,8 @@ impl Error {
 }
 
 impl Schema {
-    /// The value as the attribute `name` holds it. An empty list is no value.
+    /// Checks a value and gives it the type of the attribute `name`. An empty list counts as no
+    /// value, and gives `None`.
     pub fn validate_value(&self, name: &str, value: Value) -> Result<Option<Value>> {
         let value = match (self.kind_of(name)?, value) {
             (AttributeKind::Date, Value::Keyword(text)) => {

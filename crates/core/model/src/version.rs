@@ -20,7 +20,7 @@ impl Version {
     pub const V3: Self = Self(3);
 }
 
-/// The version of a log that has never been told another.
+/// A log that has never recorded a version is of version 1.
 impl Default for Version {
     fn default() -> Self {
         Self::V1

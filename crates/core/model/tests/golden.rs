@@ -1,5 +1,5 @@
-//! Values that stored data and past answers depend on. If a test here fails, the change is wrong:
-//! don't update the expectation.
+//! Pins the tokens, digests and shard numbers that stored data and past answers depend on. If a
+//! test here fails, the change is wrong: don't update the expectation.
 
 use tideline_model::analyzer::{for_each_token, tokens};
 use tideline_model::{Change, Digest, DocId, Document, Edit, Operation, Patch, Salt, Snapshot, Value, Write};
@@ -67,7 +67,7 @@ fn digests() {
     assert_eq!(chain.to_string(), "56be95ffe0849e271d640c5ff4feaccf162dcf64c3055b97ce02fd07c7b6f557");
 }
 
-/// Spelled out as `docs/guides/reruns.md` has it.
+/// The expected digest is built step by step, as `docs/guides/reruns.md` describes it.
 #[test]
 fn the_digest_of_a_patch() {
     let operations = [

@@ -1,3 +1,6 @@
+//! Checks how `match` expressions are parsed, refused, written back and highlighted, in each
+//! syntax.
+
 use std::cell::Cell;
 
 use proptest::prelude::*;
@@ -6,7 +9,8 @@ use tideline_model::{
     looks_like_expression,
 };
 
-/// Reads each source, and requires that it is written back as given and then read as the same tree.
+/// Each example is a source and its canonical spelling. Checks that the source is written back with
+/// that spelling, and that the spelling parses to the same tree.
 fn require_readings(syntax: Syntax, examples: &[(&str, &str)]) {
     for &(source, reading) in examples {
         let expression = Match::parse_as(source, syntax).unwrap_or_else(|error| panic!("{source}: {error}"));
@@ -15,7 +19,8 @@ fn require_readings(syntax: Syntax, examples: &[(&str, &str)]) {
     }
 }
 
-/// Each example is a source, the position of its fault, and a piece of the advice.
+/// Each example is a source, the position of its error, and a part of the advice that the message
+/// must give.
 fn require_refusals(syntax: Syntax, examples: &[(&str, usize, &str)]) {
     for &(source, position, advice) in examples {
         let message = Match::parse_as(source, syntax).expect_err(source).message;
@@ -164,7 +169,8 @@ fn stems_are_pinned() {
     assert_eq!(stems.join(" "), "appli applic die sky generous communism possibl universal news biolog");
 }
 
-/// Every suffix that the stemmer knows, two at a time, after stems of each shape and its exceptional words.
+/// Tries every pair of the suffixes that the stemmer knows, after stems of every shape and after
+/// its exceptional words.
 #[test]
 fn a_word_begins_with_the_prefix_of_its_own_stem() {
     let starts =

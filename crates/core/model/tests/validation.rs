@@ -1,3 +1,5 @@
+//! Checks what validation accepts and changes, and that its errors name the place of the problem.
+
 use tideline_model::{
     AttributeKind, Change, Document, Filter, Metric, Query, Ranking, Rrf, Schema, Search, TextQuery, Value,
     Weights, Write,

@@ -1,4 +1,5 @@
-//! Ed25519 (RFC 8032) over a 32-byte digest. Keys and signatures are spelled in lowercase hex.
+//! Signs and verifies receipts and archives, with Ed25519 (RFC 8032) over a 32-byte digest. Keys
+//! and signatures are written in lowercase hex.
 
 use std::fmt;
 use std::str::FromStr;
@@ -7,7 +8,8 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, Result};
 
-/// It has no `Debug` and no serde form, so that it can't reach a log.
+/// A signing key. It deliberately has no `Debug` and no serde form, so that it can't end up in a
+/// log.
 pub struct SecretKey(SigningKey);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,8 +29,8 @@ impl SecretKey {
     }
 }
 
-/// The key that is spelled `signer`, if it has signed `message`. Whether to trust that key is the
-/// caller's question.
+/// Checks that the public key `signer` made this signature of `message`, and returns that key. The
+/// caller must decide whether to trust the key.
 pub fn check(message: Digest, signer: &str, signature: &str) -> Result<PublicKey> {
     let verified = || {
         let key = from_hex(signer)?;
@@ -53,7 +55,8 @@ impl FromStr for PublicKey {
     }
 }
 
-/// Only one spelling is taken, so that no character of a signed statement can change unnoticed.
+/// Accepts only lowercase hex, so that no character of a signed statement can be changed without
+/// notice.
 fn from_hex<const N: usize>(text: &str) -> Option<[u8; N]> {
     let mut bytes = [0; N];
     hex::decode_to_slice(text, &mut bytes).ok()?;

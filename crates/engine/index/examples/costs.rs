@@ -1,4 +1,5 @@
-//! What one shard costs on one thread: loading, size, statistics, filters, rewriting and opening.
+//! Measures what one shard costs on one thread: loading, size, statistics, filters, rewriting and
+//! opening.
 //!
 //!     cargo run --release -p tideline-index --example costs -- 500000
 //!

@@ -1,4 +1,5 @@
-//! What it costs to score scattered f32 rows, beside a bare read of as many bytes, which nothing can beat.
+//! Measures the cost of scoring scattered f32 vectors. It compares that with merely reading as many
+//! bytes, which is the lower limit.
 //!
 //!     cargo run --release -p tideline-index --example read_rate -- FOLDER DOCUMENTS
 //!
@@ -15,7 +16,7 @@ use tideline_model::{Result, Snapshot};
 use tideline_runtime::{Disk, RealDisk};
 
 const ROUNDS: usize = 201;
-/// The fastest of 1, 2, 4 and 8.
+/// How many rows the bare read takes at a time. This was the fastest of 1, 2, 4 and 8.
 const BARE_ROWS: usize = 8;
 
 fn main() -> Result<()> {

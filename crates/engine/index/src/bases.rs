@@ -1,8 +1,10 @@
-//! Chooses the basis that a new file's vectors are rotated by, and fits one when none suits them.
+//! Chooses the basis by which a new file's vectors are rotated before they are compressed, and fits
+//! a new basis when none suits them.
 //!
-//! Each file holds its own copy of its basis, so files stay self-contained and replicas need not agree. But
-//! a search pays for every distinct basis that it meets. So a node's shards of one collection go on using a
-//! basis for as long as it suits new vectors, and share one copy in memory. No choice here can change an answer.
+//! Each file holds its own copy of its basis, so files are self-contained and replicas need not
+//! agree on one. But a search has to rotate its query once for every distinct basis that it meets.
+//! So all of a node's shards of one collection keep using a basis for as long as it suits new
+//! vectors, and share one copy of it in memory. These choices affect only speed, never an answer.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,33 +18,37 @@ use tideline_vectors::Basis;
 use crate::ShardStore;
 use crate::segment::{Segment, Source, Vectors};
 
-/// Vectors on which bases are compared, and on which one is fitted.
+/// How many vectors are sampled to compare bases, and how many to fit a new one.
 const TRIAL_VECTORS: usize = 256;
 const FIT_VECTORS: usize = 16_384;
-/// A file needs this share of [`crate::Settings::min_vectors_for_basis`] to be rotated, since it holds a
-/// copy of the basis, and that share to have one fitted on it.
+/// Divisors of [`crate::Settings::min_vectors_for_basis`]. The first gives the fewest vectors for
+/// which a file is rotated, since it must then hold a copy of the basis. The second gives the
+/// fewest on which a basis is fitted.
 const ROTATED_FILE_SHARE: usize = 32;
 const FITTED_FILE_SHARE: usize = 16;
-/// With fewer, a fit would find mostly the noise of its sample.
+/// With fewer vectors than this for each dimension, a fit would mostly learn the noise of its
+/// sample.
 const MIN_VECTORS_PER_DIMENSION: usize = 2;
-/// After a fit that was not used, the next waits for this many times as many vectors as that setting.
+/// After a fit whose result was not good enough to use, the next one waits until this many times
+/// `min_vectors_for_basis` more vectors have been merged.
 const WAIT_AFTER_USELESS_FIT: usize = 8;
-/// With a [`Basis::cost`] above this, whole codes are swept as fast.
+/// A basis whose [`Basis::cost`] is above this saves no time over scanning unrotated codes.
 const MAX_USEFUL_COST: f32 = 0.6;
-/// One cost must be this many times another for the difference to be worth a fit, or a second basis.
+/// The factor by which two costs must differ before that is worth a new fit or a second basis.
 const NOTABLE_RATIO: f32 = 1.25;
 
-/// What a node's shards of one collection share.
+/// The bases, and the state of fitting them, that a node's shards of one collection share.
 #[derive(Default)]
 pub struct Bases {
-    /// Held during a fit, so that other merges wait for its result and don't make their own.
+    /// Held during a fit, so that other merges wait for its result instead of fitting their own.
     fitting: Mutex<()>,
     shared: Mutex<Shared>,
 }
 
 #[derive(Default)]
 struct Shared {
-    /// The one that was fitted last, or else the first that was chosen since the start.
+    /// The basis that was fitted most recently or, if there is none, the first that was chosen
+    /// since the node started.
     latest: Option<Arc<Basis>>,
     fits_used: u64,
     vectors_before_next_fit: usize,
@@ -53,7 +59,8 @@ struct Candidate {
     cost: f32,
 }
 
-/// The copy that is in memory already, if there is one.
+/// Returns the copy of this basis that is already in memory, if there is one, so that files with
+/// the same basis share it.
 pub(crate) fn intern(basis: Arc<Basis>) -> Arc<Basis> {
     static IN_MEMORY: Mutex<BTreeMap<Digest, Weak<Basis>>> = Mutex::new(BTreeMap::new());
     let mut in_memory = IN_MEMORY.lock();
@@ -65,18 +72,21 @@ pub(crate) fn intern(basis: Arc<Basis>) -> Arc<Basis> {
 }
 
 impl ShardStore {
-    /// Chooses bases together with the other shards that were given `bases`, which are of one collection.
+    /// Makes this shard choose its bases together with the other shards that share `bases`. They
+    /// must all belong to one collection.
     pub fn sharing(self, bases: Arc<Bases>) -> Self {
         Self { bases, ..self }
     }
 
-    /// The best of the bases at hand, or `None` if the vectors are better left as they are.
+    /// The best of the existing bases for these vectors, or `None` if they are better left
+    /// unrotated.
     pub(crate) fn known_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
         Ok(self.best_known(vectors)?.map(|best| best.basis))
     }
 
-    /// Likewise, but it fits one if none suits. That takes a second at 768 dimensions and twenty times as long at 2,048.
-    /// So only merges do it, which no write waits for.
+    /// Like [`Self::known_basis`], but fits a new basis if no existing one suits the vectors. A fit
+    /// takes a second at 768 dimensions and twenty times as long at 2,048, so only merges call
+    /// this, since no write waits for a merge.
     pub(crate) fn known_or_fitted_basis(&self, vectors: &Vectors) -> Result<Option<Arc<Basis>>> {
         let least = self.settings.min_vectors_for_basis;
         let in_shard: usize = self.state().segments.iter().map(|segment| segment.vector_count()).sum();
@@ -121,8 +131,9 @@ impl ShardStore {
         Ok(best)
     }
 
-    /// A file of present documents that has no basis, and would get one if it were written again. It may be
-    /// from before the shard grew large, of a new model, or from an older release. A file is tried once after each new basis.
+    /// Finds a file of live documents that has no basis, but would get one if it were rewritten.
+    /// Such a file may date from when the shard was small, from a change of embedding model, or
+    /// from an older release. Each file is tried only once after each new basis.
     pub(crate) fn file_to_rotate(&self) -> Result<Option<Arc<Segment>>> {
         let Some(_) = self.dimensions_to_rotate() else { return Ok(None) };
         let round = self.bases.shared.lock().fits_used + 1;
@@ -150,7 +161,8 @@ impl ShardStore {
 }
 
 impl Bases {
-    /// Counts the vectors of a file that would otherwise have had a fit.
+    /// Whether fitting is still paused after a useless fit. Each call counts `vectors` towards the
+    /// end of the pause.
     fn postpones_fit(&self, vectors: usize) -> bool {
         let mut shared = self.shared.lock();
         shared.vectors_before_next_fit = shared.vectors_before_next_fit.saturating_sub(vectors);
@@ -159,13 +171,14 @@ impl Bases {
 }
 
 impl Candidate {
-    /// Whether a fresh fit would do little better.
+    /// Whether the basis works about as well on these vectors as on those that it was fitted to. If
+    /// so, a new fit would gain little.
     fn suits(&self) -> bool {
         self.cost <= self.basis.fitted_cost() * NOTABLE_RATIO
     }
 }
 
-/// Among those that are of any use for the `trial` vectors.
+/// The cheapest of the bases that are of any use for the `trial` vectors.
 fn best_of(known: Vec<Arc<Basis>>, trial: &[Vec<f32>]) -> Option<Candidate> {
     let distinct: BTreeMap<Digest, Arc<Basis>> =
         known.into_iter().map(|basis| (basis.digest(), basis)).collect();

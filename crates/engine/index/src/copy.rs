@@ -1,4 +1,4 @@
-//! Copying a checkpoint, file by file, from one replica to another.
+//! Copies a checkpoint from one replica to another, file by file.
 
 use std::sync::Arc;
 
@@ -9,13 +9,15 @@ use tideline_runtime::{Disk, File};
 use crate::folder::{FileListing, Folder, PART, SEGMENT, SegmentFile, unwritable};
 use crate::scrub::FileCheck;
 
-/// A file is synced and read back in steps of this size. All at once, that would leave the link idle.
+/// An incoming file is synced and read back in steps of this size. Doing it all at the end would
+/// leave the network idle meanwhile.
 const CHECK_BYTES: u64 = 8 << 20;
 
-/// A shard's last checkpoint. Its files stay readable, and take room, whatever merges do meanwhile.
+/// A shard's last checkpoint, pinned for copying. Its files stay readable, and keep their disk
+/// space, even if merges replace them.
 pub struct CheckpointExport {
     pub(crate) listing: FileListing,
-    /// In the listing's order.
+    /// The contents of the files, in the order of the listing.
     pub(crate) contents: Vec<Bytes>,
 }
 
@@ -24,8 +26,9 @@ impl CheckpointExport {
         &self.listing
     }
 
-    /// Up to `length` bytes of a file, unchecked: the importer verifies them. They are mapped, so
-    /// whoever first touches them may wait for the disk.
+    /// Returns up to `length` bytes of a file. They are not checked here, because the importer
+    /// verifies the whole file. They are memory-mapped, so whoever first touches them may wait for
+    /// the disk.
     pub fn read(&self, file: Digest, offset: u64, length: usize) -> Result<Bytes> {
         let place = self.listing.files.iter().position(|listed| listed.digest == file);
         let found = place.map(|place| &self.contents[place]).filter(|content| offset <= content.len() as u64);
@@ -36,19 +39,22 @@ impl CheckpointExport {
     }
 }
 
-/// Replaces a folder's shard with a peer's checkpoint. Until `install` succeeds the folder opens as
-/// it did before. A [`ShardStore`](crate::Shard) that uses the folder must be closed first.
+/// Replaces the shard in a folder with a peer's checkpoint. Until [`Self::install`] succeeds, the
+/// folder still opens as it did before. Any [`ShardStore`](crate::ShardStore) that uses the folder
+/// must be closed first.
 pub struct CheckpointImport {
     folder: Folder,
     listing: FileListing,
-    /// The files that are not yet verified, with how many bytes of each are here. The last is next.
+    /// The files that are not verified yet, each with the number of its bytes that have arrived.
+    /// They are fetched from the end of this list.
     missing: Vec<(SegmentFile, u64)>,
     appending: Option<(Box<dyn File>, FileCheck)>,
     arrivals: Vec<(String, SegmentFile)>,
 }
 
 impl CheckpointImport {
-    /// Keeps the listed files that the folder has intact, and what an interrupted import fetched.
+    /// Starts or resumes an import. Files that the folder already has intact are not fetched again,
+    /// and neither is what an interrupted import fetched.
     pub fn begin(disk: Arc<dyn Disk>, folder: &str, listing: FileListing) -> Result<Self> {
         let folder = Folder::new(disk, folder);
         folder.remove_where(|name| name.ends_with(PART) && !listing.names(name, PART));
@@ -57,7 +63,8 @@ impl CheckpointImport {
             if FileCheck::new(file).finish(&*folder.disk, &folder.path_of(&file.name(SEGMENT))).is_ok() {
                 continue;
             }
-            // A part that is all here still wants its last byte, so that it too is synced and checked.
+            // Even a complete partial file has its last byte fetched again, so that it goes
+            // through the same sync and check as any other.
             let present = folder.disk.length(&folder.path_of(&file.name(PART))).unwrap_or(0);
             let last_byte = file.length.checked_sub(1).ok_or_else(|| Error::corrupt("an empty segment"))?;
             missing.push((file, present.min(last_byte)));
@@ -65,7 +72,8 @@ impl CheckpointImport {
         Ok(Self { folder, listing, missing, appending: None, arrivals: Vec::new() })
     }
 
-    /// What an import of `listing` would have to write, judging the files that are here by their lengths alone.
+    /// Estimates how many bytes an import of `listing` would write. It looks only at the lengths of
+    /// the files that are here, not at their contents.
     pub fn bytes_to_fetch(disk: Arc<dyn Disk>, folder: &str, listing: &FileListing) -> u64 {
         let folder = Folder::new(disk, folder);
         let length = |name: String| folder.disk.length(&folder.path_of(&name)).unwrap_or(0);
@@ -73,30 +81,34 @@ impl CheckpointImport {
         listing.files.iter().map(|file| file.length.saturating_sub(present(file))).sum()
     }
 
-    /// Frees what interrupted imports have fetched.
+    /// Deletes the partial files of interrupted imports.
     pub fn abandon(disk: Arc<dyn Disk>, folder: &str) {
         Folder::new(disk, folder).remove_where(|name| name.ends_with(PART));
     }
 
-    /// Makes the folder an empty shard, for a disk that can't hold the old files beside the new.
+    /// Turns the folder into an empty shard. This is for a disk that has no room for both the old
+    /// files and the new.
     pub fn discard_old_files(disk: Arc<dyn Disk>, folder: &str) -> Result<()> {
         Folder::new(disk, folder).commit(&FileListing::default(), &[])
     }
 
-    /// The file and offset to fetch next, or `None` when it is time to install.
+    /// The file and offset to fetch next, or `None` when everything has arrived and it is time to
+    /// install.
     pub fn wanted(&self) -> Option<(Digest, u64)> {
         self.missing.last().map(|(file, present)| (file.digest, *present))
     }
 
-    /// What will be wanted from now on, if it comes in pieces of `step` bytes and none fails.
+    /// The pieces that will be wanted from now on, if each is `step` bytes long and none fails. The
+    /// caller can use this to request several ahead.
     pub fn upcoming(&self, step: u64) -> impl Iterator<Item = (Digest, u64)> {
         self.missing.iter().rev().flat_map(move |&(file, present)| {
             (present..file.length).step_by(step as usize).map(move |offset| (file.digest, offset))
         })
     }
 
-    /// Stores the bytes that were `wanted`. After an error, ask again what is wanted: `corrupt_data`
-    /// means that the whole file failed its check and was thrown away.
+    /// Stores the bytes that [`Self::wanted`] asked for. After an error, call that again:
+    /// `corrupt_data` means that the whole file failed its check and has to be fetched from the
+    /// start.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         let wanted = self.missing.last_mut().filter(|(file, at)| bytes.len() as u64 <= file.length - at);
         let (file, present) = wanted.ok_or_else(|| Error::corrupt("more bytes than the listing has"))?;

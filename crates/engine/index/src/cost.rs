@@ -1,4 +1,5 @@
-//! What indexing and rewriting will take of the disk and the heap, estimated before they begin.
+//! Estimates how much disk and memory indexing or rewriting will take, so that the caller can
+//! reserve it first.
 
 use std::sync::Arc;
 
@@ -7,12 +8,15 @@ use tideline_model::{Change, Document, Schema};
 use crate::patched::logged_bytes;
 use crate::segment::Segment;
 
-/// A change's id, digest and places in the rows, while they are being sorted and built.
+/// The memory for one change's id, digest and entries in the rows, while those are sorted and
+/// built.
 const BYTES_PER_CHANGE: usize = 400;
-/// Content is held as it was decoded, as it is stored, and in postings or codes while those grow.
+/// Content is in memory several times over: as it was decoded, as it is stored, and in the postings
+/// or codes while those grow.
 const COPIES_OF_CONTENT: usize = 4;
 
-/// What a merge or an erasure takes while it runs, on top of the segments that it will replace.
+/// The disk and memory that a merge or an erasure needs while it runs, on top of the segments that
+/// it will replace.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RewriteCost {
     pub disk_bytes: u64,
@@ -30,9 +34,10 @@ impl RewriteCost {
     }
 }
 
-/// About the most memory that [`prepare`](crate::prepare) will hold at once, with the changes themselves.
+/// About the most memory that [`prepare`](crate::prepare) holds at any time, including the changes
+/// themselves.
 pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
-    // A vector's row of codes is copied once.
+    // A vector's codes take a byte for each dimension, and are copied once.
     let row_bytes = 2 * schema.dimensions.unwrap_or(0) as usize;
     let code_bytes = |document: &Document| if document.vector.is_some() { row_bytes } else { 0 };
     let documents = changes.iter().filter_map(Change::document);

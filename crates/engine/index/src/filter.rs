@@ -1,4 +1,5 @@
-//! Which of a segment's documents pass a filter on one attribute, or on the id.
+//! Evaluates the simple filters, which test one attribute or the id, on one segment. `selection.rs`
+//! combines them.
 
 use std::ops::{Bound, Range};
 
@@ -9,9 +10,10 @@ use crate::SegmentView;
 use crate::segment::Column;
 use crate::values::Layer;
 
-/// To test one keyword against a pattern, as [`Pacer::spend`] counts it.
+/// The effort of testing one keyword against a pattern, in the units of [`Pacer::spend`].
 const LIKE_EFFORT: usize = 100;
-/// Above one holder in this many rows, a bitset over all rows is filled sooner than tight bounds are found.
+/// When more than one row in this many passes, it is quicker to fill a bitset over all rows than to
+/// find the set's tight bounds first.
 const DENSE: usize = 16;
 
 pub(crate) struct AttributeFilter<'a> {
@@ -51,7 +53,7 @@ impl AttributeFilter<'_> {
         }
     }
 
-    /// The members of `within` whose value of `attribute` has one of the keys.
+    /// The members of `within` whose value of `attribute` is one of `keys`.
     pub fn holding_any(&self, attribute: &str, keys: &Counts, within: &DocSet) -> Result<DocSet> {
         let mut all = DocSet::default();
         for Layer { column, documents } in self.view.layers(attribute, within)? {
@@ -61,13 +63,15 @@ impl AttributeFilter<'_> {
         Ok(all)
     }
 
-    /// `cluster_by` can't be patched, so its values are the same at every snapshot.
+    /// A shortcut for a filter on a single value of `cluster_by`, or `None` if it doesn't apply.
+    /// That attribute can't be patched, so the result holds at every snapshot.
     fn in_one_cluster(&self, attribute: &str, values: &[Value], within: &DocSet) -> Option<DocSet> {
         let [value] = values else { return None };
         self.view.segment.clusters.get()?.as_ref()?.holders(attribute, &value.key(), within)
     }
 
-    /// The members of `within` that hold one of the values that `choose` picks in a column.
+    /// The members of `within` that hold one of the values that `choose` picks from the attribute's
+    /// column.
     fn holding(
         &self,
         attribute: &str,
@@ -111,8 +115,9 @@ impl AttributeFilter<'_> {
     }
 }
 
-/// The part of a sorted list of `length` that lies between two bounds. `count_below` says how many
-/// items are below a value, or with `true` how many are at most that value.
+/// The indexes of a sorted list of `length` items that lie between two bounds.
+/// `count_below(value, false)` must return how many items are less than `value`, and
+/// `count_below(value, true)` how many are at most `value`.
 pub(crate) fn places_within(
     lower: &Bound<Value>,
     upper: &Bound<Value>,
@@ -153,7 +158,7 @@ fn one_by_one(places: Vec<usize>) -> Vec<Range<usize>> {
     places.into_iter().map(|place| place..place + 1).collect()
 }
 
-/// Those of the layer's documents that hold a value in one of the disjoint ranges.
+/// The layer's documents that hold a value in one of the ranges of places, which must be disjoint.
 fn holders(Layer { column, documents }: &Layer, ranges: Vec<Range<usize>>) -> DocSet {
     let bounds = documents.bounds();
     let all_ascend = ranges.iter().all(|places| places.len() <= 1);
@@ -161,7 +166,8 @@ fn holders(Layer { column, documents }: &Layer, ranges: Vec<Range<usize>>) -> Do
         let is_one_value = places.len() == 1;
         let holders = column.holders(places);
         let place = |ordinal: u32| holders.partition_point(|&holder| holder < ordinal);
-        // One value's holders ascend, so those outside the bounds need not be looked at.
+        // The holders of a single value are in ascending order, so those outside the bounds can be
+        // cut off by binary search.
         if is_one_value { &holders[place(bounds.start)..place(bounds.end)] } else { holders }
     };
     let lists: Vec<&[u32]> = ranges.into_iter().map(narrowed).filter(|list| !list.is_empty()).collect();
@@ -177,14 +183,16 @@ fn holders(Layer { column, documents }: &Layer, ranges: Vec<Range<usize>>) -> Do
     }
 }
 
-/// It costs by the bounds of `within`, however few the holders are.
+/// The members of `within` that are in any of the lists. It takes time by the bounds of `within`,
+/// however short the lists are.
 fn marked<'a>(lists: impl Iterator<Item = &'a [u32]>, within: &DocSet) -> DocSet {
     let mut builder = DocSetBuilder::new(within.bounds());
     lists.for_each(|list| builder.set_all(list));
     builder.into_subset_of(within)
 }
 
-/// True for a value of `cluster_by`, which then needs no bitset.
+/// Whether the ordinals are consecutive, so that their set needs no bitset. That is always so for
+/// one value of `cluster_by`.
 fn is_run(ordinals: &[u32], ascend: bool) -> bool {
     if ascend {
         return (ordinals[ordinals.len() - 1] - ordinals[0]) as usize == ordinals.len() - 1;

@@ -1,4 +1,4 @@
-//! A shard's folder, and the one step that changes what it durably holds.
+//! A shard's folder on disk, and the atomic commit that is the only way to change what it holds.
 //!
 //! ```text
 //! manifest           "TLMF", version (u32), a stored `FileListing`, CRC-32 of all that; little-endian
@@ -17,7 +17,7 @@ use tideline_model::{Digest, Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::{Disk, is_shortage};
 
 const MAGIC: &[u8] = b"TLMF";
-/// Of the file's layout. The listing inside has a version of its own.
+/// The version of the manifest's layout. The listing inside it is versioned separately.
 const VERSION: u32 = 1;
 const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.draft";
@@ -25,7 +25,8 @@ pub(crate) const SEGMENT: &str = ".segment";
 pub(crate) const DRAFT: &str = ".draft";
 pub(crate) const PART: &str = ".part";
 
-/// The files that together hold exactly the changes numbered up to `durable`.
+/// The contents of a manifest: the files that together hold exactly the changes numbered up to
+/// `durable`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileListing {
     pub durable: Snapshot,
@@ -85,8 +86,8 @@ impl Folder {
         format!("{}/{name}", self.path)
     }
 
-    /// What the folder durably holds. Without a manifest that is nothing, unless segments show
-    /// that there once was one.
+    /// Reads the manifest. A folder without one is an empty shard, unless it has segments, which
+    /// means that the manifest has been lost.
     pub fn listing(&self) -> Result<FileListing> {
         let path = self.path_of(MANIFEST);
         if let Some(bytes) = self.disk.read(&path).map_err(unreadable(&path))? {
@@ -99,10 +100,12 @@ impl Folder {
         }
     }
 
-    /// Gives each synced file in `arrivals` its name as a segment, makes `listing` the manifest, and
-    /// removes the segments that it omits. One call at a time.
+    /// Commits a new set of files. It renames each file in `arrivals`, which must be synced, to its
+    /// name as a segment, makes `listing` the manifest, and removes the segments that `listing`
+    /// omits. Calls must not overlap.
     ///
-    /// After a failure or a crash the manifest is the old one or the new, and both are whole.
+    /// After a failure or a crash, the folder has either the old manifest or the new one, with all
+    /// of its files.
     pub fn commit(&self, listing: &FileListing, arrivals: &[(String, SegmentFile)]) -> Result<()> {
         self.replace_manifest(listing, arrivals).map_err(unwritable(&self.path))?;
         self.remove_where(|name| name.ends_with(SEGMENT) && !listing.names(name, SEGMENT));
@@ -113,10 +116,12 @@ impl Folder {
         let manifest = self.path_of(MANIFEST);
         let next = self.path_of(NEXT_MANIFEST);
         if self.disk.length(&manifest).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-            // Otherwise a crash below would leave segments that look as if they had lost theirs.
+            // Write an empty manifest first. Otherwise a crash below could leave segments without
+            // a manifest, which looks like damage.
             self.disk.replace(&manifest, &FileListing::default().encode())?;
         }
-        // First the step that needs room: if the disk is full, the arrivals are still only drafts.
+        // The step that needs disk space comes first. If the disk is full, the new files have not
+        // been renamed yet and are easy to remove.
         let mut file = self.disk.create(&next)?;
         file.append(&listing.encode())?;
         file.sync()?;
@@ -128,16 +133,18 @@ impl Folder {
         self.disk.sync_folder(&self.path)
     }
 
-    /// Removes what a crash left behind. A copy in progress stays, so that it can be resumed.
+    /// Removes the files that a crash left behind. Partial copies are kept, so that an import can
+    /// resume.
     pub fn remove_leftovers(&self, listing: &FileListing) {
         self.remove_where(|name| name.ends_with(DRAFT));
-        // If this fails they only waste room, until a commit or an erasure removes them.
+        // If this fails, the files only waste space until a commit or an erasure removes them.
         if let Err(error) = self.remove_orphans(listing) {
             tracing::warn!(%error, "cannot remove segments that are no longer needed");
         }
     }
 
-    /// Removes the segments that are neither in the manifest nor `in_use`. No commit may be under way.
+    /// Removes the segments that are neither in the manifest nor in `in_use`. No commit may run at
+    /// the same time.
     pub fn remove_orphans(&self, in_use: &FileListing) -> Result<()> {
         let saved = self.listing()?;
         let mut names = self.disk.list(&self.path).map_err(unwritable(&self.path))?;
@@ -147,7 +154,8 @@ impl Folder {
         if names.is_empty() {
             return Ok(());
         }
-        // After a failed commit, the manifest that we read may not yet be the one on the disk.
+        // After a failed commit, the manifest that was just read may not be durable yet. Sync it
+        // before deleting files that the older one needs.
         self.disk.sync_folder(&self.path).map_err(unwritable(&self.path))?;
         names
             .iter()
@@ -155,7 +163,8 @@ impl Folder {
             .map_err(unwritable(&self.path))
     }
 
-    /// A file that cannot be removed only wastes room until the next sweep.
+    /// Removes the files whose names pass a test. Failures are only logged, since such a file
+    /// merely wastes space until the next attempt.
     pub fn remove_where(&self, is_waste: impl Fn(&str) -> bool) {
         match self.disk.list(&self.path) {
             Ok(names) => {
@@ -186,7 +195,8 @@ pub(crate) fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
     stored::decode(bytes).map_err(|error| Error::corrupt(error.to_string()))
 }
 
-/// A damaged replica is given up, so a shortage must not pass for damage: it may strike every node at once.
+/// Turns a failed read into an error. A replica that reports damage is discarded, so a shortage of
+/// memory or descriptors must not be reported as damage: it could hit every replica at once.
 pub(crate) fn unreadable(path: &str) -> impl Fn(io::Error) -> Error {
     move |error| {
         let code = if is_shortage(&error) { Error::code_for(&error) } else { ErrorCode::CorruptData };

@@ -1,11 +1,14 @@
-//! Which of a segment's documents a snapshot sees, and what they add to the statistics.
+//! Works out which of a segment's documents a snapshot can see, and what they add to the
+//! statistics.
 //!
-//! Beside each segment, in memory only, is the log of its documents' removals in the order of their
-//! numbers. A snapshot sees a prefix of that log. The set and the sums for the whole log are kept up
-//! to date, so the present costs nothing, and a snapshot costs by how much has changed since.
+//! Each segment has a log, in memory only, of the writes that replaced or deleted its documents, in
+//! the order of their numbers. A snapshot sees a prefix of that log. The set of live documents and
+//! their totals are kept up to date for the whole log. Reading the present therefore costs nothing,
+//! and reading an older snapshot costs in proportion to what has changed since.
 //!
-//! A scope is a run of ordinals. Its sums, like a common term's count, are remembered with the length of
-//! the log that they were for, and then only the removals in between are looked at.
+//! A scope is a range of ordinals. Its token count is cached, and so is the document frequency of
+//! each common term, together with the length of the log at the time. A later snapshot then has to
+//! look only at the removals in between.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -18,40 +21,47 @@ use tideline_postings::{DocSet, Term};
 
 use crate::segment::{Rows, Segment};
 
-/// Looking one document up in a list of postings costs about as much as reading this many in turn.
+/// Looking one document up in a posting list costs about as much as reading this many postings in
+/// sequence.
 const POSTINGS_PER_PROBE: usize = 16;
 
-/// The write that replaced or deleted a document, and the document's ordinal.
+/// The number of the write that replaced or deleted a document, and the document's ordinal.
 pub(crate) type Removal = (Snapshot, u32);
 
+/// One segment's log of removed documents.
 pub(crate) struct Removals(Mutex<Log>);
 
 struct Log {
     entries: Vec<Removal>,
-    /// After all the entries.
+    /// The documents that are left after all the entries.
     live: Visible,
-    /// Each with a length of the log, and what it came to after that much. Its size is bounded by twice the
-    /// postings, and the rows, over `Settings::common_term_documents`.
+    /// Cached sums, each with the length of the log that it was computed for. Only common terms and
+    /// large scopes are cached, which bounds the size: it is at most twice the postings plus the
+    /// rows, divided by `Settings::common_term_documents`.
     sums: BTreeMap<Sum, (usize, u64)>,
 }
 
-/// A sum over the visible documents among the ordinals from `start` up to `end`.
+/// Identifies a cached sum over the visible documents whose ordinals are in `start..end`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Sum {
     start: u32,
     end: u32,
-    /// The identity of the term whose holders it counts. `None` if it counts tokens.
+    /// The term whose documents are counted, by [`Term::identity`]. `None` means that tokens are
+    /// counted instead.
     term: Option<usize>,
 }
 
+/// The documents of one segment that a snapshot sees, and their totals.
 #[derive(Clone)]
 pub(crate) struct Visible {
     pub set: DocSet,
     pub documents: u32,
     pub tokens: u64,
-    /// The ordinals that are in the view's scope, visible or not.
+    /// The ordinals that are in the view's scope, whether or not they are visible.
     ordinals: Range<u32>,
-    /// How much of the log is seen. `None` if some documents are hidden for being too new.
+    /// How many entries of the log the snapshot sees. It is `None` if the log alone doesn't explain
+    /// the set, as when some documents are newer than the snapshot. The cached sums can't be used
+    /// then.
     removals: Option<usize>,
 }
 
@@ -63,7 +73,8 @@ impl Visible {
         self.tokens -= u64::from(rows.lengths[ordinal as usize]);
     }
 
-    /// Hides a document that no removal up to the snapshot accounts for.
+    /// Hides a document for a reason that is not in the log, which makes the cached sums unusable
+    /// for this set.
     pub fn withhold(&mut self, rows: &Rows, ordinal: u32) {
         self.hide(rows, ordinal);
         self.removals = None;
@@ -90,7 +101,7 @@ impl Removals {
         Self(Mutex::new(Log { entries: Vec::new(), live, sums: BTreeMap::new() }))
     }
 
-    /// None of `removals` is older than those that are here already.
+    /// Appends removals. None may be older than those that the log already has.
     pub fn extend(&self, rows: &Rows, mut removals: Vec<Removal>) {
         removals.sort_unstable();
         let mut log = self.0.lock();
@@ -101,7 +112,7 @@ impl Removals {
         }
     }
 
-    /// Those after `after`, up to and with `through`.
+    /// The removals whose numbers are above `after` and at most `through`.
     pub fn between(&self, after: Snapshot, through: Snapshot) -> Vec<Removal> {
         let log = self.0.lock();
         log.entries[log.seen_at(after)..log.seen_at(through)].to_vec()
@@ -115,7 +126,8 @@ impl Removals {
         self.0.lock().entries.len() as u32
     }
 
-    /// Whether the present needs nothing of this segment.
+    /// Whether all of the segment's documents have been removed, so that only older snapshots need
+    /// it.
     pub fn is_history(&self) -> bool {
         self.0.lock().live.documents == 0
     }
@@ -125,6 +137,7 @@ impl Removals {
         log.live.documents == 0 && log.seen_at(snapshot) == log.entries.len()
     }
 
+    /// The documents that `snapshot` sees, or `None` if it sees none.
     pub fn visible(&self, rows: &Rows, snapshot: Snapshot) -> Option<Visible> {
         if snapshot < rows.first_number {
             return None;
@@ -142,7 +155,7 @@ impl Removals {
         (visible.documents > 0).then_some(visible)
     }
 
-    /// The part of `visible` that lies in a scope's run of ordinals.
+    /// Narrows `visible` to the range of ordinals that a scope occupies.
     pub fn narrowed(&self, rows: &Rows, visible: Visible, run: Range<u32>, common: u32) -> Result<Visible> {
         if run == visible.ordinals {
             return Ok(visible);
@@ -161,7 +174,8 @@ impl Removals {
         Ok(Visible { documents: set.len(), set, tokens, ordinals: run, ..visible })
     }
 
-    /// How many of the visible documents hold the term. A rare term's postings are simply counted.
+    /// The term's document frequency among the visible documents. It is cached for a term that at
+    /// least `common` documents hold, and simply counted for a rarer one.
     pub fn holding(&self, rows: &Rows, visible: &Visible, term: &Term, common: u32) -> Result<u32> {
         let Range { start, end } = visible.ordinals;
         let all =
@@ -179,9 +193,12 @@ impl Removals {
         Ok(self.sum_after(seen, sum, Some(all.into()), most_probes, among, from_scratch)? as u32)
     }
 
-    /// What `sum` comes to after `seen` entries of the log, if it was `at_first` before any. `among` gives
-    /// the share of some ordinals, which ascend. If more than `most_probes` would be needed, it is worked
-    /// out `from_scratch`.
+    /// The value of `sum` after `seen` entries of the log.
+    ///
+    /// It starts from the cached value, or else from `at_first`, which is the value before any
+    /// removal. It then corrects that with `among`, which returns what some ascending ordinals
+    /// contribute. If there is no starting value, or if that would take more than `most_probes`
+    /// look-ups, it calls `from_scratch` instead.
     fn sum_after(
         &self,
         seen: usize,
@@ -213,10 +230,12 @@ impl Removals {
 }
 
 impl Log {
-    /// The ordinals of `sum` that were removed between two lengths of the log, unless there are over `most`.
+    /// The ordinals in the range of `sum` that were removed between two lengths of the log, or
+    /// `None` if there are more than `most`.
     fn removed_between(&self, one: usize, other: usize, sum: Sum, most: usize) -> Option<Vec<u32>> {
         let between = &self.entries[one.min(other)..one.max(other)];
-        // Passing over other scopes' removals must not cost more than counting afresh either.
+        // Skipping the removals of other scopes takes time too, and must not take longer than
+        // counting from scratch.
         if between.len() > most * POSTINGS_PER_PROBE {
             return None;
         }
@@ -229,7 +248,9 @@ impl Log {
     }
 }
 
-/// Fills the logs of segments that were just opened, by walking all changes in order of id and number.
+/// Rebuilds the removal and patch logs of segments that were just opened. It merges all their
+/// changes in the order of id and number, so that each change comes right after the version that it
+/// affects.
 pub(crate) fn link(segments: &[Arc<Segment>]) {
     let head = |segment: usize, place: usize| {
         let rows = &segments[segment].rows;
@@ -239,7 +260,7 @@ pub(crate) fn link(segments: &[Arc<Segment>]) {
     let mut heads: BinaryHeap<_> = (0..segments.len()).filter_map(|segment| head(segment, 0)).collect();
     let mut removals = vec![Vec::new(); segments.len()];
     let mut patches = vec![Vec::new(); segments.len()];
-    // The last upsert that was passed, until a change ends it: its id, its segment and its ordinal.
+    // The id, segment and ordinal of the most recent upsert that no later change has ended yet.
     let mut current: Option<(&str, usize, u32)> = None;
     while let Some(Reverse((id, number, segment, place, ordinal))) = heads.pop() {
         heads.extend(head(segment, place + 1));
@@ -258,8 +279,9 @@ pub(crate) fn link(segments: &[Arc<Segment>]) {
     }
 }
 
-/// Logs the removal of each live version that the changes in `new` replace or delete, and the patch
-/// of each that they patch. No id is in `new` twice.
+/// Records what the changes in a new segment do to the live documents of the older ones: a removal
+/// for each that is replaced or deleted, and a patch for each that is patched. No id may appear
+/// twice in `new`.
 pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Rows) {
     for segment in segments.iter().filter(|segment| !segment.removals.is_history()) {
         let mut removals: Vec<Removal> = Vec::new();
@@ -275,7 +297,8 @@ pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Rows) {
                 patches.push((new.number(change), ordinal, &**edit));
             }
         }
-        // While it is held, a removal would have to copy the set.
+        // Drop this reference first. While it exists, removing a document would have to copy the
+        // whole set.
         drop(live);
         segment.removals.extend(&segment.rows, removals);
         segment.patch_log.extend(patches);
@@ -289,7 +312,8 @@ mod tests {
 
     use super::*;
 
-    /// Without that, the answers are right, but each search counts a common term's postings anew.
+    /// If it didn't, answers would still be right, but every search would count a common term's
+    /// postings again.
     #[test]
     fn a_snapshot_knows_how_much_of_the_log_it_sees_unless_a_document_is_too_new_for_it() {
         let mut rows = Rows::new(None);

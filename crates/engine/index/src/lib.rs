@@ -1,13 +1,15 @@
-//! One shard's storage: every change ever made to it, searchable at every snapshot.
+//! The storage of one replica of one shard: every change ever made to it, searchable at every
+//! snapshot. The entry point is [`ShardStore`].
 //!
-//! A write is [`prepare`]d into a small segment in memory and made visible by [`ShardStore::apply`].
-//! [`ShardStore::checkpoint`] moves what is in memory to one file, and [`ShardStore::merge_once`] joins files.
-//! There is no write-ahead log: after a restart the caller applies again whatever came after
-//! [`ShardStore::durable`]. Everything is synchronous, and nothing here starts a thread.
+//! [`prepare`] indexes a write into a small segment in memory, and [`ShardStore::apply`] makes it
+//! visible. [`ShardStore::checkpoint`] moves the segments in memory to a file, and
+//! [`ShardStore::merge_once`] merges files. [`ShardStore::view`] gives a [`View`] of any snapshot.
+//! There is no write-ahead log here: after a restart, the caller applies again the writes that came
+//! after [`ShardStore::durable`]. All calls are synchronous, and this crate starts no threads.
 //!
-//! Segments hold only changes and their numbers. That a version was removed follows from the next
-//! change to its id, so it is worked out when the shard opens and no file is ever amended. The same goes
-//! for what patches have made of a version's attributes.
+//! A segment stores only changes and their numbers, and its file is never modified. That a version
+//! has been replaced follows from the next change to the same id, so it is worked out again
+//! whenever the shard opens. The same goes for the effect of patches on a version's attributes.
 //!
 //! # What a checksum covers, and when
 //!
@@ -19,10 +21,11 @@
 //! | f32 vectors, stored text, short lists, positions | mapped | each row or page, on each read |
 //! | every byte of every file | | by [`ShardStore::scrub`] and by [`CheckpointImport`], past the page cache |
 //!
-//! What is checked is always a copy, never the map; for a vector that is scored, a copy in registers.
-//! So damage to a file cannot change an answer, whenever it happens. A file that is cut short or
-//! unreadable while it is mapped kills the process, and is reported at the next open or read. Faults of
-//! the memory itself are left to the hardware.
+//! A checksum is always verified on a copy of the data, never on the memory map, which could change
+//! afterwards. For a vector that is being scored, the copy is the one in the CPU's registers.
+//! Damage to a file therefore can't change an answer, whenever it happens. A file that is truncated
+//! or becomes unreadable while it is mapped kills the process, and is reported at the next open or
+//! read. Faults in the memory itself are left to the hardware.
 
 mod bases;
 mod copy;

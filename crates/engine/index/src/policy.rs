@@ -1,17 +1,19 @@
-//! Which segments to merge next. Pure arithmetic on their sizes.
+//! The merge policy, which chooses the segments to merge next. It looks only at their sizes, and
+//! does no IO.
 
 use std::collections::BTreeMap;
 
 use crate::Settings;
 
-/// A segment is rewritten once more than one in this many of its documents is dead, which keeps a
-/// scan of the present under 8/7 of the cost of a fresh one.
+/// A segment is rewritten once more than one in this many of its documents has been replaced or
+/// deleted. That keeps the cost of scanning the present below 8/7 of what it would be without dead
+/// documents.
 const DOCUMENTS_PER_DEAD: u64 = 8;
-/// Merges in memory cost no IO, so they may be more eager than those on disk.
+/// Merges in memory cost no IO, so they start at fewer segments than merges on disk do.
 const MAX_MEMORY_FAN_IN: usize = 4;
-/// Every segment costs every search some look-ups, however small it is. So those that small writes
-/// leave are merged in pairs: files up to this share of the largest merge, and in memory up to that.
-/// A load's are larger.
+/// Every segment costs every search some look-ups, however small it is. So the small segments that
+/// small writes leave are merged eagerly, in pairs. A segment counts as small below the largest
+/// merge divided by these, for files and for memory. Those of a bulk load are larger than that.
 const PAIRED_FILE_SHARE: u64 = 64;
 const PAIRED_MEMORY_SHARE: u64 = 8;
 
@@ -28,7 +30,8 @@ impl Size {
     }
 }
 
-/// The places in `segments` of the files to merge next; none if all is well.
+/// The indexes in `segments` of the files to merge next. It is empty if no merge is due. Files with
+/// live documents are never merged with files that have none.
 pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
     let tier = |is_history: bool| {
         let alike = segments.iter().enumerate().filter(|(_, size)| size.is_history() == is_history);
@@ -39,7 +42,7 @@ pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usiz
     pair().or_else(|| tier(false)).or_else(stale).or_else(|| tier(true)).unwrap_or_default()
 }
 
-/// The same for segments that are only in memory.
+/// Like [`files_to_merge`], for the segments that are only in memory.
 pub(crate) fn recent_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
     let fan_in = settings.fan_in.min(MAX_MEMORY_FAN_IN);
     let max_bytes = settings.max_memory_merge_bytes;
@@ -53,7 +56,8 @@ fn small_pair(segments: &[Size], settings: &Settings, below_bytes: u64) -> Optio
     crowded_tier(small, 2, settings.smallest_tier_bytes, 4 * below_bytes)
 }
 
-/// Cuts what a checkpoint saves into runs that each fit one segment, or are one write.
+/// Divides the segments that a checkpoint saves into consecutive batches that each fit in one file.
+/// A single segment that is too large gets a batch of its own.
 pub(crate) fn batches<T>(mut rest: &[T], bytes: impl Fn(&T) -> u64, max_bytes: u64) -> Vec<&[T]> {
     let mut batches = Vec::new();
     while !rest.is_empty() {
@@ -64,7 +68,7 @@ pub(crate) fn batches<T>(mut rest: &[T], bytes: impl Fn(&T) -> u64, max_bytes: u
     batches
 }
 
-/// How many of the first sizes fit together.
+/// How many of the first sizes fit in `max_bytes` together.
 fn fitting(sizes: impl Iterator<Item = u64>, max_bytes: u64) -> usize {
     sizes.scan(max_bytes, |room, bytes| room.checked_sub(bytes).map(|left| *room = left)).count()
 }
@@ -74,8 +78,9 @@ fn is_stale(size: Size, settings: &Settings) -> bool {
     is_much && size.dead >= settings.min_dead_versions && !size.is_history()
 }
 
-/// Each tier's segments are `fan_in` times as large as the last one's. The lowest tier that has
-/// `fan_in` of them, or more than fit in one segment, is merged. Two of any tier always fit.
+/// Groups segments into tiers, each `fan_in` times as large as the one below. Returns the segments
+/// to merge from the lowest tier that has `fan_in` of them, or has more than fit in one segment.
+/// Segments above half of `max_bytes` are left alone, so any two always fit.
 fn crowded_tier<'a>(
     segments: impl Iterator<Item = (usize, &'a Size)>,
     fan_in: usize,
@@ -103,7 +108,8 @@ mod tests {
         Size { bytes, documents: 10_000, dead: 0 }
     }
 
-    /// How often a byte is merged, and how many segments there are on average.
+    /// Simulates a load. Returns how often each byte is merged, and how many segments there are on
+    /// average.
     fn grow(checkpoint_bytes: u64, checkpoints: u64) -> (f64, f64) {
         let settings = Settings::default();
         let mut segments = Vec::new();

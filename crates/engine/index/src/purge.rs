@@ -1,5 +1,8 @@
-//! Purges. Views withhold a purged version from the moment that the purge is applied; its bytes
-//! leave the files later, by a rewrite that keeps only its id, number, digest and scope. So do its patches.
+//! Purges, which erase every version of a document.
+//!
+//! From the moment that a purge is applied, views refuse to show the purged versions. Their bytes
+//! leave the disk later, when their file is rewritten with only the id, number, digest and scope of
+//! each. The document's patches are erased in the same way.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,15 +13,16 @@ use tideline_model::{Error, ErrorCode, Result, Scope, Snapshot};
 use crate::segment::{Rows, Segment, Tombstone};
 use crate::{RewriteCost, ShardStore};
 
-/// A change's number, the place of its segment, and its ordinal.
+/// Locates one change: the number of its write, the index of its segment, and its ordinal there.
 pub(crate) type ChangeRef = (Snapshot, u32, u32);
 
-/// Every change to `id`, in no order.
+/// Every change to `id`, in no particular order.
 pub(crate) fn changes_to(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = ChangeRef> {
     changes_among(segments, id, |_| true)
 }
 
-/// Asking a segment about an id misses the cache, so those that can't matter are passed over.
+/// The changes to `id` in the segments that pass `may_matter`. Looking an id up costs a cache miss
+/// for each segment, so it pays to skip some.
 fn changes_among(
     segments: &[Arc<Segment>],
     id: &str,
@@ -30,13 +34,13 @@ fn changes_among(
     })
 }
 
-/// Those that begin or end a version, which is all but patches.
+/// The changes to `id` that begin or end a version, which is all of them except patches.
 pub(crate) fn supersessions(segments: &[Arc<Segment>], id: &str) -> impl Iterator<Item = ChangeRef> {
     let changes = changes_among(segments, id, |rows| rows.patches.count() < rows.changes());
     changes.filter(|&(_, place, ordinal)| segments[place as usize].rows.supersedes(ordinal))
 }
 
-/// The version of `id` that `snapshot` shows, or did until a purge.
+/// The version of `id` that `snapshot` shows, or showed until it was purged.
 pub(crate) fn version_at(segments: &[Arc<Segment>], id: &str, snapshot: Snapshot) -> Option<ChangeRef> {
     let latest = supersessions(segments, id).filter(|change| change.0 <= snapshot).max();
     latest.filter(|&(_, place, ordinal)| segments[place as usize].rows.is_version(ordinal))
@@ -49,7 +53,8 @@ pub(crate) fn is_purged_after(segments: &[Arc<Segment>], id: &str, number: Snaps
     })
 }
 
-/// The id and the number of each purge above `after`. For the newest snapshot it reads no row.
+/// The id and the number of each purge that is numbered above `after`. For the newest snapshot,
+/// this reads no rows at all.
 fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> impl Iterator<Item = (&str, Snapshot)> {
     let later = segments.iter().map(|segment| &segment.rows).filter(move |rows| rows.last_number > after);
     let purges = later.flat_map(|rows| {
@@ -59,7 +64,8 @@ fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> impl Iterator<Ite
     purges.filter(move |purge| purge.1 > after)
 }
 
-/// The versions that `snapshot` showed, within `scope` if there is one, until they were purged.
+/// The versions that `snapshot` used to show and that have been purged since. With a `scope`, only
+/// those that may have been in it.
 pub(crate) fn missing_at(
     segments: &[Arc<Segment>],
     snapshot: Snapshot,
@@ -77,13 +83,14 @@ pub(crate) fn missing_at(
     Ok(missing)
 }
 
-/// It names no id, which the asker may have no right to know.
+/// The error for a snapshot that has lost a document. It doesn't name the id, which the caller may
+/// have no right to know.
 pub(crate) fn refusal(snapshot: Snapshot) -> Error {
     Error::new(ErrorCode::SnapshotPurged, format!("a document of snapshot {snapshot} has been purged"))
 }
 
 impl ShardStore {
-    /// The last write up to which the shard is saved, and its files hold nothing that was purged.
+    /// The last write up to which the shard is saved and every purge has been carried out on disk.
     pub fn erased_through(&self) -> Snapshot {
         let state = self.state();
         let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));
@@ -91,14 +98,17 @@ impl ShardStore {
         unerased.fold(state.durable, Snapshot::min)
     }
 
-    /// One step towards [`Self::erased_through`] being [`Self::durable`]: it rewrites one file, or
-    /// finds none that needs it. A purge counts only once it is saved, so no copy of the files can
-    /// lack a version's content without saying why.
+    /// Takes one step towards erasing all that saved purges cover. It rewrites one file or, if none
+    /// needs that, advances [`Self::erased_through`] to [`Self::durable`].
+    ///
+    /// Content is erased only once its purge is saved. A copy of the files therefore never lacks
+    /// content without also holding the purge that explains it.
     pub fn erase_once(&self) -> Result<()> {
         self.erase_once_within(|_| Ok(()))
     }
 
-    /// Likewise, but a rewrite first asks `reserve` for what it needs, and holds the reservation until it ends.
+    /// Like [`Self::erase_once`], but before a rewrite it calls `reserve` with the cost, and keeps
+    /// the result until the rewrite ends.
     pub fn erase_once_within<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<()> {
         let state = self.state();
         let erased = Snapshot(self.erased_through.load(Ordering::Relaxed));

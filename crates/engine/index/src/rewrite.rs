@@ -1,7 +1,8 @@
-//! Replacing some segments with others that hold the same changes: checkpoints and merges.
+//! Checkpoints and merges, which both replace some segments by others that hold the same changes.
 //!
-//! The inputs go on taking removals and patches while the outputs are written. Those are carried over in two
-//! steps: most before any lock is taken, and the last few under the lock that swaps the segments.
+//! Writes continue while the new segments are written, so the old ones keep getting removals and
+//! patches. These are carried over in two steps: most of them before any lock is taken, and the
+//! last few under the lock that swaps the segments.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -16,7 +17,7 @@ use crate::segment::{FileSink, MemorySink, Merge, Segment, Source, Vectors, chec
 use crate::shard::State;
 use crate::{RewriteCost, ShardStore};
 
-/// A new segment and where its documents came from.
+/// A new segment, and the mapping from its inputs' ordinals to its own.
 struct Output {
     segment: Arc<Segment>,
     inputs: Vec<Arc<Segment>>,
@@ -24,7 +25,8 @@ struct Output {
     carried_through: Snapshot,
 }
 
-/// Keeps other rewrites off its segments, and removes its drafts if it ends before they are committed.
+/// Reserves some segments for one rewrite, so that no other takes them. If it is dropped before its
+/// commit, it removes the files that it has written.
 struct RewriteGuard<'a> {
     shard: &'a ShardStore,
     segments: Vec<Arc<Segment>>,
@@ -32,8 +34,8 @@ struct RewriteGuard<'a> {
 }
 
 impl ShardStore {
-    /// Saves all that is applied and returns the new [`Self::durable`]. After `disk_full` nothing is
-    /// lost, and it may be called again.
+    /// Saves all applied writes to disk, and returns the new [`Self::durable`]. If it fails with
+    /// `disk_full`, nothing is lost and it can be called again.
     pub fn checkpoint(&self) -> Result<Snapshot> {
         let _writing = self.writing.read();
         let _checkpointing = self.checkpointing.lock();
@@ -58,20 +60,23 @@ impl ShardStore {
         Ok(state.applied)
     }
 
-    /// Does one merge of files, if any is due, and says whether it did. Versions that are dead by now
-    /// go to a segment of their own. Giving a file a basis counts as a merge. Several calls may run at once.
+    /// Does one merge of files if any is due, and returns whether it did. Versions that have been
+    /// replaced or deleted go to a separate segment, which searches of the present can skip.
+    /// Rewriting a file to give it a basis also counts as a merge. Several calls may run at once.
     pub fn merge_once(&self) -> Result<bool> {
         self.merge_once_within(|_| Ok(()))
     }
 
-    /// Likewise, but it first asks `reserve` for what it needs, and holds the reservation until it ends.
+    /// Like [`Self::merge_once`], but it first calls `reserve` with the cost, and keeps the result
+    /// until the merge ends.
     pub fn merge_once_within<R>(&self, reserve: impl FnOnce(RewriteCost) -> Result<R>) -> Result<bool> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let mut claim = self.claim(true, |sizes| policy::files_to_merge(sizes, &self.settings));
         if claim.segments.is_empty() {
             let Some(segment) = self.file_to_rotate()? else { return Ok(false) };
-            // It may be in another merge by now, and then that one rotates it.
+            // Another merge may have taken the file by now. In that case, that merge gives it a
+            // basis.
             claim = self.claim_file(&segment);
             if claim.segments.is_empty() {
                 return Ok(false);
@@ -89,8 +94,8 @@ impl ShardStore {
         claim.commit(outputs, Snapshot::default()).map(|()| true)
     }
 
-    /// Writes a file again without the content of some upserts and patches. It does nothing if a merge has the
-    /// file, or has replaced it.
+    /// Rewrites a file without the content of some upserts and patches. It does nothing if a merge
+    /// is using the file or has replaced it, and the caller then tries again.
     pub(crate) fn rewrite_without(&self, segment: &Arc<Segment>, purged: &[u32]) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
@@ -104,7 +109,8 @@ impl ShardStore {
         claim.commit(vec![output], Snapshot::default())
     }
 
-    /// A crash or a failed commit can leave files that no rewrite would reach.
+    /// Removes segment files that are in no manifest. A crash or a failed commit can leave such
+    /// files, and no rewrite would ever erase their content.
     pub(crate) fn remove_orphans(&self) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
@@ -112,7 +118,8 @@ impl ShardStore {
         self.folder.remove_orphans(&self.state().listing())
     }
 
-    /// The caller holds `changing`.
+    /// Merges small segments in memory for as long as the policy asks for it. The caller must hold
+    /// the `changing` lock.
     pub(crate) fn merge_recent(&self) -> Result<()> {
         while !self.closed.load(Ordering::Relaxed) {
             let claim = self.claim(false, |sizes| policy::recent_to_merge(sizes, &self.settings));
@@ -127,7 +134,8 @@ impl ShardStore {
         Ok(())
     }
 
-    /// Offers `choose` the unclaimed segments that are on disk, or those that are not.
+    /// Reserves the segments that `choose` picks. It is offered the unreserved ones that are on
+    /// disk or, if `on_disk` is false, those in memory.
     fn claim(&self, on_disk: bool, choose: impl FnOnce(&[Size]) -> Vec<usize>) -> RewriteGuard<'_> {
         let mut claimed = self.claimed.lock();
         let all = self.state().segments;
@@ -138,7 +146,7 @@ impl ShardStore {
         RewriteGuard { shard: self, segments, drafts: Vec::new() }
     }
 
-    /// The claim is empty if a merge has the file, or has replaced it.
+    /// Reserves one file. The result is empty if a merge is using the file or has replaced it.
     fn claim_file(&self, segment: &Arc<Segment>) -> RewriteGuard<'_> {
         let mut claimed = self.claimed.lock();
         let is_free = !is_among(segment, &claimed) && is_among(segment, &self.state().segments);
@@ -147,7 +155,8 @@ impl ShardStore {
         RewriteGuard { shard: self, segments, drafts: Vec::new() }
     }
 
-    /// The caller holds `changing`.
+    /// Replaces the inputs by the outputs, after carrying over the last removals and patches. The
+    /// caller must hold the `changing` lock.
     fn swap(&self, inputs: &[Arc<Segment>], mut outputs: Vec<Output>, durable: Snapshot) {
         let state = self.state();
         outputs.iter_mut().for_each(|output| output.carry_logs(state.applied));
@@ -156,7 +165,8 @@ impl ShardStore {
 }
 
 impl State {
-    /// `durable` never falls, so a merge, which saves nothing new, passes 0.
+    /// The state after a rewrite. `durable` never decreases, so a merge, which saves no new writes,
+    /// passes 0.
     fn rewritten(&self, inputs: &[Arc<Segment>], outputs: &[Output], durable: Snapshot) -> Self {
         let kept = self.segments.iter().filter(|segment| !is_among(segment, inputs));
         let segments = kept.chain(outputs.iter().map(|output| &output.segment)).cloned().collect();
@@ -212,7 +222,8 @@ impl Output {
         Self { segment: Arc::new(segment), inputs: inputs.to_vec(), new_ordinals, carried_through }
     }
 
-    /// `through` is a write that is wholly applied.
+    /// Copies the inputs' removals and patches up to `through` to the new segment. That write must
+    /// be fully applied.
     fn carry_logs(&mut self, through: Snapshot) {
         let mut carried = Vec::new();
         for (input, new_ordinals) in self.inputs.iter().zip(&self.new_ordinals) {

@@ -1,4 +1,4 @@
-//! Reading files back, a little at a time, to find damage before a search does.
+//! The scrub, which reads files back a little at a time, to find damage before a search does.
 
 use tideline_model::{Digest, Error, Result};
 use tideline_runtime::Disk;
@@ -9,7 +9,7 @@ use crate::segment::check_open;
 
 pub(crate) const READ_BYTES: u64 = 1 << 20;
 
-/// A comparison of one file with its digest, in progress.
+/// A check of one file against its digest, which can be done in several steps.
 pub(crate) struct FileCheck {
     file: SegmentFile,
     hasher: Box<blake3::Hasher>,
@@ -24,7 +24,7 @@ impl FileCheck {
         self.advance(disk, path, &mut { u64::MAX }).map(drop)
     }
 
-    /// Reads up to `offset`, which the file must have reached.
+    /// Reads on up to `offset`. The file must already be at least that long.
     pub fn read_to(&mut self, disk: &dyn Disk, path: &str, offset: u64) -> Result<()> {
         self.advance(disk, path, &mut (offset - self.bytes_read())).map(drop)
     }
@@ -33,7 +33,8 @@ impl FileCheck {
         self.hasher.count()
     }
 
-    /// Reads on until `budget` is spent. True once the whole file is known to be right.
+    /// Reads until `budget` is used up or the file ends. Returns true once the whole file is known
+    /// to be intact.
     fn advance(&mut self, disk: &dyn Disk, path: &str, budget: &mut u64) -> Result<bool> {
         while *budget > 0 {
             let wanted = READ_BYTES.min(*budget) as usize;
@@ -49,7 +50,8 @@ impl FileCheck {
     }
 }
 
-/// A pass takes the files in the order of their digests, so merges cannot make it lose its place.
+/// How far the current pass over all files has come. A pass takes the files in the order of their
+/// digests, so merges can't make it lose its place.
 #[derive(Default)]
 pub(crate) struct ScrubProgress {
     done_through: Option<Digest>,
@@ -57,11 +59,12 @@ pub(crate) struct ScrubProgress {
 }
 
 impl ShardStore {
-    /// Checks up to `max_bytes` more of the shard's files. True when that ended a pass over all of
-    /// them; the next call starts another.
+    /// Checks up to `max_bytes` more of the shard's files. Returns true if that completed a pass
+    /// over all of them, in which case the next call starts a new pass.
     pub fn scrub(&self, max_bytes: u64) -> Result<bool> {
         let outcome = self.scrub_on(max_bytes);
-        // Once closed, the folder is someone else's, and a change in it is not damage.
+        // Once the shard is closed, an import may change its folder, and that must not be reported
+        // as damage.
         check_open(&self.closed).and(outcome)
     }
 
@@ -78,7 +81,8 @@ impl ShardStore {
                     return Ok(false);
                 }
                 Err(error) if self.is_listed(check.file) => return Err(error),
-                // A merge may have removed it while we read.
+                // A failure in a file that is no longer listed is not damage: a merge removed the
+                // file while it was being read.
                 Ok(true) | Err(_) => pass.done_through = Some(check.file.digest),
             }
         }

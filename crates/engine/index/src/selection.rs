@@ -1,4 +1,6 @@
-//! Applies a filter to a segment: its attributes at once, and its `match` expressions when asked.
+//! Applies a whole filter to a segment. Conditions on attributes are cheap and are evaluated at
+//! once. `match` expressions are compiled into a matcher, which the caller runs when and where it
+//! needs to.
 
 use tideline_model::{Error, Filter, Related, Result};
 use tideline_postings::{Condition, DocSet, Matcher, Pacer, run_steps};
@@ -6,14 +8,16 @@ use tideline_postings::{Condition, DocSet, Matcher, Pacer, run_steps};
 use crate::SegmentView;
 use crate::filter::AttributeFilter;
 
-/// The documents that pass a filter are those of `within` that the matcher matches, if there is one.
+/// A filter that is partly evaluated. The documents that pass are those of `within` that `matcher`
+/// matches, or all of `within` if there is no matcher.
 pub struct Selection {
     pub within: DocSet,
     pub matcher: Option<Matcher>,
 }
 
 impl SegmentView {
-    /// The visible documents that pass. It gives up with `incomplete` once `is_cancelled`.
+    /// The visible documents that pass the filter. It fails with `incomplete` soon after
+    /// `is_cancelled` returns true.
     pub fn passing(&self, filter: Option<&Filter>, is_cancelled: &dyn Fn() -> bool) -> Result<DocSet> {
         match filter {
             None => Ok(self.visible().clone()),
@@ -21,7 +25,7 @@ impl SegmentView {
         }
     }
 
-    /// The same, for a caller that takes the steps itself.
+    /// Like [`Self::passing`], for a caller that does its own pausing and cancelling.
     pub(crate) async fn passing_in_steps(&self, filter: Option<&Filter>, pace: &mut Pacer) -> Result<DocSet> {
         let Some(filter) = filter else { return Ok(self.visible().clone()) };
         match self.select(filter, pace).await? {
@@ -30,8 +34,8 @@ impl SegmentView {
         }
     }
 
-    /// The first part of [`Self::passing`], for a caller that shares the matching among threads or needs
-    /// only some of it.
+    /// Does the first part of [`Self::passing`]. This is for a caller that divides the matching
+    /// among threads, or needs it for only some documents.
     pub async fn select(&self, filter: &Filter, pace: &mut Pacer) -> Result<Selection> {
         let condition = self.condition(filter, self.visible(), pace).await?;
         let within = match &condition {
@@ -42,7 +46,8 @@ impl SegmentView {
         Ok(Selection { within, matcher: Some(Matcher::new(self.postings(), condition, pace).await?) })
     }
 
-    /// What a member of `within` must meet to pass. Without `match`, that is the set of those that do.
+    /// Translates a filter into the condition that a member of `within` must meet. For a filter
+    /// without `match`, that is simply the set of the members that pass.
     async fn condition<'f>(
         &self,
         filter: &'f Filter,
@@ -52,7 +57,8 @@ impl SegmentView {
         if within.bounds().is_empty() {
             return Ok(Condition::Among(DocSet::default()));
         }
-        // Each of thousands of clauses may read every row.
+        // A filter can have thousands of clauses, and each may read every row, so each one counts
+        // as effort.
         pace.spend(CLAUSE_EFFORT + within.bounds().len() / 2).await;
         Ok(match filter {
             Filter::Match(expression) => Condition::Match(expression),
@@ -67,7 +73,8 @@ impl SegmentView {
         })
     }
 
-    /// Each part works on what the ones before it left. That set comes last in the result.
+    /// Translates an `and`. Each part looks only at the documents that passed the earlier ones. The
+    /// set that is left comes last in the result, where [`Self::select`] expects it.
     async fn all_of<'f>(
         &self,
         parts: &'f [Filter],
@@ -87,8 +94,9 @@ impl SegmentView {
         Ok(join(left, others, Condition::And))
     }
 
-    /// A document that passes the inner filter has put its value among the collected ones. So that
-    /// filter need only be applied to documents without a value.
+    /// Translates a `related`. A document that passes the inner filter has already contributed its
+    /// value to the collected ones, so the inner filter needs to be applied only to documents
+    /// without a value.
     async fn related<'f>(
         &self,
         related: &'f Related,
@@ -128,7 +136,7 @@ impl SegmentView {
     }
 }
 
-/// The least that a clause takes, as [`Pacer::spend`] counts it.
+/// The minimum effort of one clause, in the units of [`Pacer::spend`].
 const CLAUSE_EFFORT: usize = 200;
 
 fn join<'f>(
@@ -143,7 +151,8 @@ fn join<'f>(
     operator(others)
 }
 
-/// Orders the parts of an `and`: the text is read last, and for the fewest documents.
+/// A rough rank of how expensive a filter is. The parts of an `and` run in this order, so the text
+/// is read last and for the fewest documents.
 fn cost(filter: &Filter) -> u8 {
     match filter {
         Filter::In { .. } => 0,

@@ -1,21 +1,28 @@
-/// When segments are merged. No setting can change an answer.
+//! The thresholds that decide when a shard merges segments, folds patches and fits a basis.
+
+/// A shard's thresholds. They affect speed and space, but none of them can change an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// How many files of about one size are merged into one.
+    /// How many files of about the same size are merged into one.
     pub fan_in: usize,
     /// Segments below this size all count as equally small.
     pub smallest_tier_bytes: u64,
-    /// The most input for one merge. Its postings and codes are built in memory.
+    /// The most input that one merge may have. It is limited because a merge builds its postings
+    /// and codes in memory.
     pub max_segment_bytes: u64,
-    /// The most input for the merge that an `apply` may do, and so a bound on how long it takes.
+    /// The most input for a merge in memory, which bounds how long
+    /// [`ShardStore::apply`](crate::ShardStore::apply) can take.
     pub max_memory_merge_bytes: u64,
-    /// Fewer dead versions than this never justify a rewrite of their segment.
+    /// A segment with fewer dead versions than this is never rewritten just to remove them.
     pub min_dead_versions: u32,
-    /// For a term that this many of a segment's documents hold, the live count is remembered.
+    /// The document frequency of a term is cached if at least this many of a segment's documents
+    /// hold it.
     pub common_term_documents: u32,
-    /// A search folds a segment's patches of one attribute into a whole column once there are more new ones.
+    /// A search folds a segment's patches of one attribute into a complete column once more than
+    /// this many have not been folded.
     pub max_unfolded_patches: usize,
-    /// A shard with fewer vectors has no basis fitted for it, since rotating a query would cost more than it saves.
+    /// No basis is fitted for a shard with fewer vectors than this, because rotating each query
+    /// would cost more than it saves.
     pub min_vectors_for_basis: usize,
 }
 
@@ -35,7 +42,7 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Reaches every kind of merge within a few dozen small writes.
+    /// Settings for tests, under which a few dozen small writes cause every kind of merge.
     pub fn small() -> Self {
         Self {
             fan_in: 3,

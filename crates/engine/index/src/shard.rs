@@ -1,4 +1,5 @@
-//! One replica of one shard, and the locks that let its writes, merges and searches run at once.
+//! The store of one replica, and the locks that let its writes, merges and searches run at the same
+//! time.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,7 +15,9 @@ use crate::segment::{Rows, Segment, build_run};
 use crate::view::Searchable;
 use crate::{Bases, CheckpointExport, CommittedWrite, PreparedWrite, Settings, View, history};
 
-/// Locks are taken in the order of the fields.
+/// The storage of one replica of one shard. It can be shared among threads.
+///
+/// To avoid deadlocks, its locks are always taken in the order of the fields.
 pub struct ShardStore {
     pub(crate) folder: Folder,
     pub(crate) schema: Arc<Schema>,
@@ -22,29 +25,32 @@ pub struct ShardStore {
     pub(crate) bases: Arc<Bases>,
     pub(crate) closed: AtomicBool,
     pub(crate) drafts: AtomicU64,
-    /// The files hold nothing that a write up to this number purged.
+    /// Every purge up to this number has been carried out on disk.
     pub(crate) erased_through: AtomicU64,
     pub(crate) scrubbing: Mutex<ScrubProgress>,
-    /// Shared by all that writes to the folder, so that `close` can wait for it.
+    /// Everything that writes to the folder holds this for reading, so that `close` can wait for
+    /// all of it.
     pub(crate) writing: RwLock<()>,
     pub(crate) checkpointing: Mutex<()>,
-    /// Held from reading the list of files until the next one is both on disk and in `state`.
+    /// Held from reading the list of files until the new list is both on disk and in `state`.
     pub(crate) committing: Mutex<()>,
     /// Held to log removals or to change the list of segments. Searches never wait for it.
     pub(crate) changing: Mutex<()>,
     /// The segments that a running merge or checkpoint will replace.
     pub(crate) claimed: Mutex<Vec<Arc<Segment>>>,
-    /// Held only to copy or replace it.
+    /// Held only long enough to copy or replace the state.
     pub(crate) state: Mutex<State>,
 }
 
-/// The files hold exactly the changes up to `durable`, and the other segments the rest.
+/// The current list of segments. The files hold exactly the changes up to `durable`, and the
+/// segments in memory hold those after it, up to `applied`.
 #[derive(Clone)]
 pub(crate) struct State {
     pub applied: Snapshot,
     pub durable: Snapshot,
     pub segments: Arc<[Arc<Segment>]>,
-    /// All snapshots from `applied` on are alike, so their views share it.
+    /// The segment views of the newest snapshot. Every snapshot from `applied` on has the same
+    /// content, so all their views share these.
     present: Arc<Searchable>,
 }
 
@@ -60,8 +66,8 @@ impl State {
 }
 
 impl ShardStore {
-    /// Opens the last checkpoint in `folder`, or an empty shard if there is none. Damage and missing
-    /// files are `corrupt_data`.
+    /// Opens the last checkpoint in `folder`, or an empty shard if there is none. A damaged or
+    /// missing file gives `corrupt_data`.
     pub fn open(disk: Arc<dyn Disk>, folder: &str, schema: Schema, settings: Settings) -> Result<Self> {
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
@@ -85,18 +91,19 @@ impl ShardStore {
         })
     }
 
-    /// Makes a write visible, all at once. A number that is not above [`Self::applied`] is ignored.
+    /// Makes a write visible, atomically. A write whose number is not above [`Self::applied`] is
+    /// ignored.
     ///
-    /// It touches no file. Now and then it goes on to merge small recent segments, which takes
-    /// milliseconds; left to the background, they would pile up behind a long merge. An error is from
-    /// that merge: the write is applied all the same.
+    /// This touches no file. Now and then it also merges small recent segments, which takes
+    /// milliseconds. If that were left to the background, they would pile up behind a long merge.
+    /// An error comes from that merge, and the write has been applied all the same.
     pub fn apply(&self, number: Snapshot, prepared: PreparedWrite) -> Result<()> {
         self.append(number, prepared.numbered(number))
     }
 
-    /// Indexes and applies writes that are in the order of their numbers. They share segments, which
-    /// costs far less than a segment for each and the merges that would follow. Only one thread at a
-    /// time may apply writes to a shard.
+    /// Indexes and applies several writes, which must be in the order of their numbers. They share
+    /// segments, which costs far less than building one for each and merging those later. Only one
+    /// thread at a time may apply writes to a shard.
     pub fn apply_run(&self, schema: &Schema, writes: &[CommittedWrite]) -> Result<()> {
         let mut rest = &writes[writes.partition_point(|write| write.number <= self.applied())..];
         while !rest.is_empty() {
@@ -107,7 +114,8 @@ impl ShardStore {
         Ok(())
     }
 
-    /// `new` holds the changes of all writes after [`Self::applied`] and up to `number`.
+    /// Adds a segment, which must hold the changes of all writes after [`Self::applied`] and up to
+    /// `number`.
     fn append(&self, number: Snapshot, new: Option<Segment>) -> Result<()> {
         let _changing = self.changing.lock();
         let State { applied, durable, mut segments, .. } = self.state();
@@ -132,43 +140,46 @@ impl ShardStore {
         self.state.lock().durable
     }
 
-    /// About how much memory the next checkpoint would move to disk.
+    /// About how many bytes the next checkpoint would move from memory to disk.
     pub fn unsaved_bytes(&self) -> u64 {
         self.state().segments.iter().filter(|segment| segment.file.is_none()).map(|it| it.bytes).sum()
     }
 
-    /// About how much memory the segments keep, apart from files that are mapped.
+    /// About how much memory the segments take, not counting mapped files.
     pub fn heap_bytes(&self) -> u64 {
         self.state().segments.iter().map(|segment| segment.heap_bytes()).sum()
     }
 
-    /// Every write to this shard that is numbered up to `snapshot` must have been applied.
+    /// The shard as it was at `snapshot`. The caller must have applied every write to this shard up
+    /// to that number.
     pub fn view(&self, snapshot: Snapshot) -> View {
         let State { applied, segments, present, .. } = self.state();
         let searchable = if snapshot >= applied { present } else { Arc::default() };
         View::new(self.schema.clone(), &self.settings, snapshot, segments, searchable)
     }
 
-    /// Pins the last checkpoint, for an [`CheckpointImport`](crate::Import) elsewhere.
+    /// Pins the last checkpoint, so that a [`CheckpointImport`](crate::CheckpointImport) on another
+    /// node can copy it.
     pub fn export(&self) -> CheckpointExport {
         let state = self.state();
         let contents = state.segments.iter().filter_map(|segment| Some(segment.file.as_ref()?.whole.clone()));
         CheckpointExport { listing: state.listing(), contents: contents.collect() }
     }
 
-    /// Stops any merge or checkpoint and waits for it. From then on the folder is not written to, so
-    /// it may be removed or imported into. Views and exports go on working.
+    /// Stops any running merge or checkpoint and waits for it to end. After this nothing writes to
+    /// the folder, so it can be removed or imported into. Existing views and exports keep working.
     pub fn close(&self) {
         self.closed.store(true, Ordering::Relaxed);
         drop(self.writing.write());
     }
 
-    /// There is no clock here, so checkpoints and scrubs stand in for one.
+    /// Frees the memory of old segments that no search has used since the last call. This crate has
+    /// no clock, so checkpoints and scrubs call this as a timer would.
     pub(crate) fn release_idle_history(&self) {
         self.state().segments.iter().for_each(|segment| segment.release_if_idle());
     }
 
-    /// Does now what the next search of each patched attribute would otherwise have to do.
+    /// Folds the patches of every attribute now, so that the next search doesn't have to.
     pub(crate) fn fold_patches(&self) -> Result<()> {
         let state = self.state();
         state.segments.iter().try_for_each(|segment| segment.fold_patches(state.applied))
@@ -179,8 +190,9 @@ impl ShardStore {
     }
 }
 
-/// How many of the first writes share no id. A new segment never replaces a version of its own, so
-/// that only older segments have removals to log.
+/// How many of the first writes can share a segment, because no two of them change the same id. A
+/// new segment must not replace a version of its own, since removals are logged only in older
+/// segments.
 fn count_with_distinct_ids(writes: &[CommittedWrite]) -> usize {
     let mut ids = BTreeSet::new();
     let is_all_new =

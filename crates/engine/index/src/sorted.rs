@@ -1,7 +1,7 @@
-//! A segment's first documents in the order of an attribute.
+//! Finds a segment's first documents in the order of an attribute, for a sorted listing.
 //!
-//! A column is in that order already, so this walks it from one end until it has enough. Only the
-//! documents that tie for the last places need their ids compared.
+//! A column is already in that order, so this walks it from one end until it has enough documents.
+//! Ids need to be compared only among the documents that tie for the last places.
 
 use tideline_model::{Result, SortKey};
 use tideline_postings::DocSet;
@@ -9,22 +9,24 @@ use tideline_postings::DocSet;
 use crate::SegmentView;
 use crate::values::Layer;
 
-/// Below one document in this many, comparing all their ids beats walking the segment's ids in order.
+/// If fewer than one document in this many is a candidate, comparing the candidates' ids is quicker
+/// than walking all of the segment's ids in order.
 const SPARSE: u32 = 16;
 
-/// Which documents of a sorted listing are wanted.
+/// Describes one page of a sorted listing.
 #[derive(Clone, Copy)]
 pub struct SortedPage<'a> {
     pub attribute: &'a str,
     pub descending: bool,
-    /// Only those that come strictly after this.
+    /// The page holds only documents that come strictly after this.
     pub after: Option<SortKey<'a>>,
     pub limit: usize,
 }
 
 impl SegmentView {
-    /// Visits members of `within` that come after the page's start, in no particular order. The first
-    /// `limit` of those are all among them.
+    /// Visits members of `within` that come after the start of the page, in no particular order. It
+    /// may visit more than `limit`, but the first `limit` in the sort's order are always among
+    /// them.
     pub fn first_sorted(
         &self,
         page: SortedPage,
@@ -46,7 +48,7 @@ impl SegmentView {
         Ok(())
     }
 
-    /// Returns how many it visited.
+    /// Visits a layer's first documents that have a value, and returns how many it visited.
     fn first_with_values(&self, page: SortedPage, layer: &Layer, visit: &mut impl FnMut(SortKey)) -> usize {
         let Layer { column, documents } = layer;
         let places = match page.after.and_then(|after| after.value) {
@@ -70,7 +72,7 @@ impl SegmentView {
         visited
     }
 
-    /// The `limit` ordinals with the first ids above `last_id`, in no particular order.
+    /// Keeps the `limit` ordinals with the smallest ids above `last_id`, in no particular order.
     fn first_among(&self, mut ordinals: Vec<u32>, last_id: &str, limit: usize) -> Vec<u32> {
         if ordinals.len() > limit.max((self.rows() / SPARSE) as usize) {
             return self.walk_ids(&ordinals.into_iter().collect(), last_id, limit);

@@ -1,8 +1,8 @@
-//! Counts a shard's documents by the values of an attribute, for facets and `related`, or by their tokens,
-//! for `explain`.
+//! Counts a shard's documents by the values of an attribute, for facets and `related`, or by their
+//! tokens, for `explain`.
 //!
-//! A column lists the holders of each value in the values' order. So a walk along it gives a segment's
-//! counts already sorted, and the segments' lists need only be merged.
+//! A column lists its values in order, each with its documents. Walking along it therefore gives
+//! one segment's counts already sorted, and the lists of all segments only need to be merged.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,18 +17,20 @@ use crate::segment::MembershipBits;
 use crate::values::Layer;
 use crate::{SegmentView, View};
 
-/// A page of keys ends with the one that takes it past this size.
+/// A page ends with the first key that takes its size past this.
 const PAGE_BYTES: usize = 16 << 20;
 
-/// To merge or hash one value, as [`Pacer::spend`] counts it. To look at one holder counts as 1.
+/// The effort of merging or hashing one value, in the units of [`Pacer::spend`]. Looking at one
+/// document counts as 1.
 const VALUE_EFFORT: usize = 50;
 
 type Counted<'a> = (&'a [u8], u64);
-/// Distinct keys in ascending order.
+/// Keys with their counts. The keys are distinct and in ascending order.
 type List<'a> = Box<dyn Iterator<Item = Counted<'a>> + Send + 'a>;
 
 impl View {
-    /// One tally for each of the query's columns. A tally of tokens can't pause, so it asks `is_cancelled`.
+    /// Returns one tally for each of the query's columns. Counting tokens can't be paused through
+    /// `pace`, so that part checks `is_cancelled` instead.
     pub async fn tally(
         &self,
         query: &TallyQuery,
@@ -49,7 +51,8 @@ impl View {
         Ok(tallies)
     }
 
-    /// This shard's share of [`Filter::related_fingerprint`], worked out afresh from its own documents.
+    /// This shard's share of [`Filter::related_fingerprint`], computed from its own documents. The
+    /// proof compares the sum of all shares with the values that the coordinator collected.
     pub async fn related_share(&self, filter: &Filter, pace: &mut Pacer) -> Result<u64> {
         let mut share = 0u64;
         for related in filter.all_related() {
@@ -102,7 +105,7 @@ fn layers<'a>(counted: &[(&'a SegmentView, DocSet)], attribute: &str) -> Result<
     Ok(layers)
 }
 
-/// How many of the counted documents hold each token that fits.
+/// For each token that fits the pattern, how many of the counted documents hold it.
 fn tokens(
     counted: &[(&SegmentView, DocSet)],
     word: &Expandable,
@@ -176,7 +179,8 @@ fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
         all.truncate(limit);
         all.sort_unstable();
     }
-    // If they are too long for one frame, all are withheld, and the coordinator will ask for pages.
+    // If the keys are too large for one message, withhold them all. The coordinator then asks for
+    // them page by page.
     if all.iter().map(|entry| entry.0.len()).sum::<usize>() > PAGE_BYTES {
         return Tally {
             counts: Counts::default(),
@@ -187,7 +191,7 @@ fn commonest(mut all: Vec<Counted>, limit: usize) -> Tally {
 }
 
 impl Layer<'_> {
-    /// At least the values that the selection could take.
+    /// Counts at least those values that the selection could choose.
     fn counts_for(&self, selection: &TallySelection) -> List<'_> {
         match selection {
             TallySelection::After { key, .. } => {
@@ -202,7 +206,8 @@ impl Layer<'_> {
         self.column.holders(self.column.places()).len()
     }
 
-    /// Each value from this place on that one of the layer's documents holds, and how many of them do.
+    /// Counts the layer's documents for each value from the place `first` on. Values that none of
+    /// them holds are skipped.
     pub(crate) fn counts_from(&self, first: usize) -> List<'_> {
         let column = &*self.column;
         let members = self.members();
@@ -223,7 +228,8 @@ impl Layer<'_> {
         column.places_among(keys).into_iter().map(counted).filter(|entry| entry.1 > 0)
     }
 
-    /// The dates of a period are neighbours, so their holders are one stretch of the column.
+    /// Counts dates by period. The dates of one period are adjacent in the column, so their
+    /// documents can be counted as one range.
     fn counts_per(&self, period: Period) -> Counts {
         let members = self.members();
         let mut counts = Counts::default();

@@ -1,4 +1,5 @@
-//! The one way to read an attribute's values in a segment. Filters, sorts and facets all use it.
+//! The only way to read an attribute's values in a segment. Filters, sorts and facets all go
+//! through it, so all of them see the effect of patches.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use crate::SegmentView;
 use crate::patched::PatchedColumns;
 use crate::segment::Column;
 
-/// Some of a segment's documents, and the column that has their values at the view's snapshot.
-/// What the column says of any other document means nothing.
+/// Some of a segment's documents, and a column that has their values at the view's snapshot. What
+/// the column says about any other document must be ignored.
 pub(crate) struct Layer<'a> {
     pub column: LayerColumn<'a>,
     pub documents: DocSet,
@@ -34,7 +35,8 @@ impl Deref for LayerColumn<'_> {
 }
 
 impl SegmentView {
-    /// Disjoint parts of `within`. A document that is in none of them has no value.
+    /// Divides `within` into disjoint layers, each with the column to read for it. A document that
+    /// is in no layer has no value.
     pub(crate) fn layers(&self, attribute: &str, within: &DocSet) -> Result<Vec<Layer<'_>>> {
         let upserted = self.segment.rows.columns.get(attribute).map(LayerColumn::Upserted);
         let patched = self.segment.patched_columns(attribute, self.snapshot, self.max_unfolded_patches)?;
@@ -50,7 +52,7 @@ impl SegmentView {
         Ok(below.into_iter().chain(Some(above).filter(|above| !above.documents.is_empty())).collect())
     }
 
-    /// The members of `within` that have no value of an attribute that is not a list.
+    /// The members of `within` that have no value for the attribute, which must not be a list.
     pub(crate) fn without_value(&self, attribute: &str, within: &DocSet) -> Result<DocSet> {
         let mut left = within.clone();
         for Layer { column, documents } in self.layers(attribute, within)? {

@@ -1,4 +1,5 @@
-//! A shard as it was at one snapshot.
+//! A read-only view of a shard as it was at one snapshot. All searches, fetches and backups read
+//! through one.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -17,7 +18,8 @@ use crate::history::Visible;
 use crate::purge::{self, ChangeRef};
 use crate::segment::{Clusters, Readers, Segment};
 
-/// Pins the segments that it was made from, so writes and merges never change it. Cheap to clone.
+/// A shard at one snapshot. It keeps the segments that it was made from alive, so later writes and
+/// merges never change it. Cloning it is cheap.
 #[derive(Clone)]
 pub struct View(Arc<ViewState>);
 
@@ -31,11 +33,12 @@ struct ViewState {
     searchable: Arc<Searchable>,
 }
 
-/// What [`View::segments`] gives, once it has been asked.
+/// The cached result of [`View::segments`].
 pub(crate) type Searchable = OnceLock<Result<Vec<SegmentView>>>;
 
-/// One segment at a view's snapshot. Its documents are ordinals from 0, in the order of `cluster_by`
-/// and then id. Several may share an id, but at most one of those is visible.
+/// One segment at a view's snapshot. Its documents have ordinals from 0, in the order of
+/// `cluster_by` and then id. Several ordinals can be versions of the same id, but at most one of
+/// them is visible.
 #[derive(Clone)]
 pub struct SegmentView {
     pub(crate) segment: Arc<Segment>,
@@ -56,8 +59,9 @@ impl View {
         Self(Arc::new(ViewState { schema, settings: *settings, snapshot, scope: None, segments, searchable }))
     }
 
-    /// The shard as if it had only ever held the versions in an admitted scope. That goes for its segments
-    /// and statistics; documents by id, chains and history are still the whole shard's.
+    /// A view of the shard as if it had only ever held the versions in a scope, which must be
+    /// validated. This affects its segments and statistics. Fetches by id, hash chains and history
+    /// still cover the whole shard.
     pub fn within(&self, scope: Option<&Scope>) -> View {
         match scope {
             None => self.clone(),
@@ -77,23 +81,26 @@ impl View {
         &self.0.schema
     }
 
-    /// The same for all views of one open shard, and for no other shard while this view lives.
+    /// A number that is the same for all views of one open shard, and differs from every other
+    /// shard's for as long as this view lives.
     pub fn shard_identity(&self) -> usize {
         Arc::as_ptr(&self.0.schema).addr()
     }
 
-    /// The segments that have a visible document. For an old snapshot the first call may read files.
-    /// Fails with `snapshot_purged` if the snapshot had a document that has been purged since.
+    /// The segments that have at least one visible document. For an old snapshot, the first call
+    /// may read files. It fails with `snapshot_purged` if the snapshot had a document that has
+    /// since been purged.
     pub fn segments(&self) -> Result<&[SegmentView]> {
         self.0.searchable.get_or_init(|| self.searchable(&[])).as_deref().map_err(Clone::clone)
     }
 
-    /// What purges have left of the snapshot, and how many documents they took. No search of it is
-    /// exact, but a rerun's receipt can show that one is.
+    /// A view of the documents that purges have left of this snapshot, and the number that they
+    /// removed. A search of it may differ from the original answer, so only reruns use it, and they
+    /// check the result against their receipt.
     pub fn remains(&self) -> (View, u64) {
         let missing = purge::missing_at(&self.0.segments, self.0.snapshot, self.0.scope.as_ref());
         let count = missing.as_ref().map_or(0, Vec::len) as u64;
-        // An error comes out when the view is searched.
+        // Any error is kept, and returned when the view is searched.
         let searchable = Arc::new(missing.and_then(|missing| self.searchable(&missing)).into());
         (Self(Arc::new(ViewState { searchable, ..(*self.0).clone() })), count)
     }
@@ -129,12 +136,14 @@ impl View {
         Ok(views)
     }
 
-    /// Work on the view grows with this, at most. Rows that are not visible count too.
+    /// The number of documents in all segments, visible or not. It is an upper bound on the work of
+    /// scanning the view.
     pub fn rows(&self) -> u64 {
         self.0.segments.iter().map(|segment| u64::from(segment.rows.documents())).sum()
     }
 
-    /// Whether [`Self::segments`] will read no file, unless the shard changes first.
+    /// Whether [`Self::segments`] can answer without reading a file, provided that the shard
+    /// doesn't change first.
     pub fn is_in_memory(&self) -> bool {
         let ViewState { segments, snapshot, searchable, .. } = &*self.0;
         searchable.get().is_some()
@@ -146,11 +155,13 @@ impl View {
         Self::statistics_of_each(&[self], query).pop().expect("one for each view")
     }
 
-    /// Quicker than one by one, since the cache misses of different shards overlap.
+    /// Like [`Self::statistics`], for several shards. This is quicker than asking each in turn,
+    /// because their cache misses overlap.
     pub fn statistics_of_each(views: &[&View], query: &TextQuery) -> Vec<Result<Statistics>> {
         let segments = Vec::from_iter(views.iter().map(|view| view.segments()));
         let wanted = segments.iter().flatten().copied().flatten().flat_map(|segment| {
-            // If all documents are visible, the dictionary has the count.
+            // If all documents are visible, the dictionary has the document frequency, and the
+            // posting list is not needed.
             let reads_lists = segment.visible.documents < segment.postings().documents();
             query.terms.iter().map(move |term| (segment.postings(), &*term.term, reads_lists))
         });
@@ -159,14 +170,16 @@ impl View {
             let segments = segments.clone()?;
             let mut own_terms = terms.by_ref().take(segments.len() * query.terms.len());
             let share = view.sum_statistics(segments, query, &mut own_terms);
-            // After a failure, the next view must still begin at its own terms.
+            // After a failure, skip this view's remaining terms, so that the next view begins at
+            // its own.
             own_terms.for_each(drop);
             share
         };
         views.iter().zip(&segments).map(share).collect()
     }
 
-    /// `terms` has the query's terms for each of the segments in turn.
+    /// Sums the statistics of some segments. `terms` yields the query's terms for each segment in
+    /// turn.
     fn sum_statistics<'a>(
         &self,
         segments: &[SegmentView],
@@ -204,8 +217,9 @@ impl View {
         Ok(held)
     }
 
-    /// The stretches of snapshots, up to the view's, that showed a version of `id`. Each begins with the
-    /// version's own number and ends before the next change's, if there has been one.
+    /// The ranges of snapshots, up to the view's, that showed some version of `id`. Each range
+    /// begins at the version's own number, and ends before the number of the next change if there
+    /// is one.
     pub fn lifetimes(&self, id: &DocId) -> Vec<(Snapshot, Option<Snapshot>)> {
         let ViewState { segments, snapshot, .. } = &*self.0;
         let mut changes: Vec<ChangeRef> =
@@ -217,7 +231,8 @@ impl View {
         versions.map(|(change, end)| (change.0, end)).collect()
     }
 
-    /// Fails with `snapshot_purged` if that version has been purged.
+    /// The document with this id at the view's snapshot. It fails with `snapshot_purged` if that
+    /// version has been purged.
     pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
         let ViewState { segments, snapshot, .. } = &*self.0;
         let Some((_, place, ordinal)) = purge::version_at(segments, id.as_str(), *snapshot) else {
@@ -232,12 +247,14 @@ impl View {
         Ok(Some(document))
     }
 
-    /// Whether the snapshot has a document with this id, or had until a purge. It reads no file.
+    /// Whether the snapshot has a document with this id, or had one until it was purged. This reads
+    /// no file.
     pub fn has(&self, id: &DocId) -> bool {
         purge::version_at(&self.0.segments, id.as_str(), self.0.snapshot).is_some()
     }
 
-    /// Whether each id has a document, and if so whether that passes `filter`. It reads no text or vector.
+    /// For each id, whether it has a document, and if so whether that passes `filter`. This reads
+    /// no text or vector.
     pub fn presence(&self, ids: &[DocId], filter: Option<&Filter>) -> Result<Vec<Presence>> {
         let Some(filter) = filter else {
             let presence = |id| if self.has(id) { Presence::Passes } else { Presence::Absent };
@@ -259,12 +276,13 @@ impl View {
         Ok(presence)
     }
 
-    /// How many changes to this shard the write that has the snapshot's number made.
+    /// How many changes the write with the snapshot's own number made to this shard.
     pub fn changes_in_last_write(&self) -> u64 {
         self.numbered_after(Snapshot(self.0.snapshot.0.saturating_sub(1))).len() as u64
     }
 
-    /// The last write to this shard up to the snapshot, and the collection's hash chain after it.
+    /// The number of the last write to this shard up to the snapshot, and the collection's hash
+    /// chain after that write.
     pub fn chain(&self) -> Option<(Snapshot, Digest)> {
         let latest = self.0.segments.iter().filter_map(|segment| {
             let chains = &segment.rows.chains;
@@ -273,8 +291,9 @@ impl View {
         latest.max()
     }
 
-    /// The hash chain of this shard's part of each write up to the snapshot, worked out afresh from
-    /// the segments' rows. It is the same on every replica, and the same as the log's.
+    /// The hash chain of this shard's part of every write up to the snapshot, computed from the
+    /// segments' rows. It should be the same on every replica, and equal to the one in the cluster
+    /// state.
     pub fn digest(&self) -> Digest {
         let mut changes = self.numbered_after(Snapshot::default());
         changes.sort_unstable();
@@ -286,9 +305,9 @@ impl View {
         })
     }
 
-    /// The writes numbered above `after` and up to the snapshot, until they come to about `bytes`.
-    /// Changes are in the order of their ids, and each is checked against its digest. What has been
-    /// purged, even after the snapshot, comes as erased.
+    /// One page of the writes numbered above `after` and up to the snapshot, of about `bytes` in
+    /// size. Each write's changes are sorted by id and verified against their digests. Content that
+    /// has been purged is returned as erased, even if the purge came after the snapshot.
     pub fn history(&self, after: Snapshot, bytes: usize) -> Result<HistoryPage> {
         let mut rest: BinaryHeap<_> = self.numbered_after(after).into_iter().map(Reverse).collect();
         let mut page = HistoryPage { through: self.0.snapshot, ..HistoryPage::default() };
@@ -338,19 +357,21 @@ fn rough_bytes(change: &Change) -> usize {
 }
 
 impl SegmentView {
-    /// For filtering only: the counts behind the statistics stay those of the whole view.
+    /// A copy in which only `documents` are visible. Use it only for filtering, because its
+    /// statistics are still those of the whole view.
     fn narrowed_to(&self, documents: DocSet) -> Self {
         let mut narrowed = self.clone();
         narrowed.visible.set = documents;
         narrowed
     }
 
-    /// Ordinals are below this. Invisible documents count too.
+    /// The number of documents in the segment, visible or not. Every ordinal is below this.
     pub fn rows(&self) -> u32 {
         self.segment.rows.documents()
     }
 
-    /// The same for all views of one segment, and for no other segment while this view lives.
+    /// A number that is the same for all views of one segment, and differs from every other
+    /// segment's for as long as this view lives.
     pub fn identity(&self) -> usize {
         Arc::as_ptr(&self.segment).addr()
     }
@@ -360,26 +381,29 @@ impl SegmentView {
         self.segment.rows.id(ordinal)
     }
 
-    /// Quicker than one by one, for up to a few hundred.
+    /// The ids of many documents. For up to a few hundred, this is quicker than calling
+    /// [`Self::id`] for each.
     #[inline]
     pub fn ids(&self, ordinals: impl Iterator<Item = u32> + Clone) -> impl Iterator<Item = &str> {
         self.segment.rows.ids(ordinals)
     }
 
-    /// The ordinals, visible or not, whose ids are above `after`, in the order of their ids.
+    /// The ordinals whose ids are above `after`, in the order of their ids. Invisible documents are
+    /// included.
     pub fn by_id(&self, after: &str) -> impl Iterator<Item = u32> + use<'_> {
         let rows = &self.segment.rows;
         let start = rows.by_id.partition_point(|&ordinal| rows.id(ordinal) <= after);
         rows.by_id[start..].iter().copied().filter(|&ordinal| rows.is_upsert(ordinal))
     }
 
-    /// The first ordinal after this one whose id is less than the one before it, or else the end.
+    /// The end of the run of ascending ids that `ordinal` is in: the next ordinal whose id is less
+    /// than the one before it, or else the end of the segment.
     pub fn end_of_ascending_ids(&self, ordinal: u32) -> u32 {
         let descents = &self.segment.id_descents;
         descents.get(descents.partition_point(|&it| it <= ordinal)).copied().unwrap_or(self.rows())
     }
 
-    /// The documents that the snapshot holds.
+    /// The documents that exist at the snapshot.
     pub fn visible(&self) -> &DocSet {
         &self.visible.set
     }
@@ -388,13 +412,14 @@ impl SegmentView {
         &self.readers.postings
     }
 
-    /// `None` in a collection without vectors.
+    /// The compressed vectors, or `None` in a collection without vectors.
     pub fn codes(&self) -> Option<&Codes> {
         self.readers.codes.as_ref()
     }
 
-    /// The exact dot product of `query` with each document's checked f32 vector, or 0 if it has none.
-    /// It is fastest for many ordinals that ascend.
+    /// The exact dot product of `query` with each document's f32 vector, or 0 for a document
+    /// without one. Each vector is verified as it is read. This is fastest for many ordinals in
+    /// ascending order.
     pub fn dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
         self.segment.dots(isa, query, ordinals)
     }

@@ -1,4 +1,5 @@
-//! Inverts texts: numbers the terms, then sorts all tokens by term with one counting sort.
+//! Builds an inverted index from texts. It numbers the terms, and then groups all tokens by term
+//! with one counting sort.
 
 use foldhash::HashMap;
 use tideline_model::analyzer;
@@ -7,7 +8,8 @@ use crate::dictionary::term_key;
 use crate::list_writer::UnpackedPostings;
 use crate::postings::{Writer, append_attribute};
 
-/// The index of the texts, whose ordinals are their places. A document without text is `""`.
+/// Builds the index of some texts. Each text's ordinal is its position among them. Pass `""` for a
+/// document without text.
 pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
     let mut tokens = Tokens::default();
     texts.into_iter().for_each(|text| tokens.add(text));
@@ -25,8 +27,8 @@ pub fn build<'a>(texts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
     writer.finish()
 }
 
-/// Adds a `text` attribute to what [`build`] returned. There is a value for each document, which is
-/// `""` if it has none. Attributes must be added by ascending name.
+/// Adds a `text` attribute to an index that [`build`] returned. There must be one value for each
+/// document, with `""` for none. Attributes must be added in ascending order of their names.
 pub fn add_attribute<'a>(index: &mut Vec<u8>, name: &str, values: impl IntoIterator<Item = &'a str>) {
     append_attribute(index, name, &build(values));
 }
@@ -59,7 +61,8 @@ impl Tokens {
         self.lengths.push(u32::try_from(self.stream.len() - start).expect("a text is under 4 GiB"));
     }
 
-    /// Term `n` occurs at `places[starts[n]..starts[n + 1]]`, in ascending order.
+    /// Returns `(places, starts)`, such that term `n` occurs at `places[starts[n]..starts[n + 1]]`,
+    /// in ascending order.
     fn places_by_term(&self) -> (Vec<Place>, Vec<usize>) {
         let mut starts = vec![0; self.numbers.len() + 1];
         self.stream.iter().for_each(|&number| starts[number as usize + 1] += 1);

@@ -1,14 +1,17 @@
-//! Whether bytes that this process did not write have the shape that every reader relies on.
+//! Checks the structure of an index that this process did not write.
 //!
-//! A checksum shows that bytes are as they were written, but not who wrote them. Readers index and
-//! add without looking, so this walks each list once and looks. It can't tell that they are true.
+//! A checksum shows that bytes are as they were written, but not that their writer was honest. The
+//! readers in this crate index and add without checking, for speed. So this module walks every list
+//! once, and checks everything that they rely on. It can't tell whether the index matches the
+//! documents.
 
 use crate::dictionary::{DictionaryWriter, TermEntry};
 use crate::lengths::Lengths;
 use crate::list::{BLOCK, BLOCK_ENTRY_BYTES, BLOCKS_PER_GROUP, GROUP_ENTRY_BYTES, table_entries};
 use crate::packing::{CHUNK, take_chunk};
 
-/// No document is longer, and no reader's sum of lengths or positions overflows below it.
+/// An upper bound on a document's length. Below it, no reader's sum of lengths or positions can
+/// overflow.
 const MAX_TOKENS: u32 = 1 << 30;
 
 pub(crate) struct Sections<'a> {
@@ -20,7 +23,8 @@ pub(crate) struct Sections<'a> {
 }
 
 impl Sections<'_> {
-    /// Returns what the whole dictionary with these records must be.
+    /// Checks every list that the dictionary's `records` name. Returns the dictionary that those
+    /// records should give, or `None` if anything is malformed.
     pub fn check(&self, records: &[u8]) -> Option<DictionaryWriter> {
         let mut lengths = (0..self.documents).map(|ordinal| self.lengths.get(ordinal));
         require(lengths.clone().map(u64::from).sum::<u64>() == self.tokens)?;
@@ -73,7 +77,8 @@ impl Sections<'_> {
         require(list.is_done() && positions.is_done())
     }
 
-    /// Takes the least ordinal that the block may hold, and returns the least for the next.
+    /// Checks one block. `next` is the smallest ordinal that it may hold, and the result is the
+    /// smallest that the following block may hold.
     fn check_block(
         &self,
         size: usize,
@@ -107,7 +112,7 @@ fn require(holds: bool) -> Option<()> {
     holds.then_some(())
 }
 
-/// What `packing` reads, with `None` in place of a panic.
+/// Reads the same encodings as the `packing` module, but returns `None` where that would panic.
 struct Reader<'a> {
     bytes: &'a [u8],
     at: usize,

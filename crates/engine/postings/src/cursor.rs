@@ -1,4 +1,5 @@
-//! One query term's walk through its list, a window at a time.
+//! A cursor over one query term's posting list, which MaxScore advances one window of ordinals at a
+//! time.
 
 use std::ops::Range;
 
@@ -9,16 +10,17 @@ use crate::lengths::Lengths;
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
 use crate::{DocSet, Scored};
 
-/// A window that spans more blocks than this is bounded by their groups, which is looser but quicker.
+/// If a window spans more blocks than this, it is bounded by the blocks' groups instead, which is
+/// looser but quicker.
 const MOST_BLOCKS_BOUNDED_SINGLY: usize = 8;
 
 pub struct Cursor<'a> {
     block: DecodedBlock<'a>,
     scorer: TermScorer<'a>,
     window: Range<u32>,
-    /// The blocks that may hold an ordinal of the window.
+    /// The blocks that may hold an ordinal of the current window.
     blocks: Range<usize>,
-    /// The term adds no more than this to a document of the window.
+    /// An upper bound on the units that the term adds to any document in the current window.
     pub bound: u64,
 }
 
@@ -35,7 +37,8 @@ impl<'a> Cursor<'a> {
         self.postings().min(self.blocks.len() * BLOCK)
     }
 
-    /// Moves to a window that is not empty. False if the term surely does not occur in it.
+    /// Moves to a window, which must not be empty. Returns false if the term certainly does not
+    /// occur in it.
     pub fn enter(&mut self, window: Range<u32>, buffers: &mut ScoreBuffers) -> bool {
         let first = self.block.list.find_block(window.start, self.blocks.end.saturating_sub(1));
         let blocks =
@@ -48,7 +51,8 @@ impl<'a> Cursor<'a> {
         if self.blocks.len() != 1 {
             return !self.blocks.is_empty();
         }
-        // A rare term's block spans many windows, and most of them hold none of its postings.
+        // A rare term's block spans many windows, and most of those hold none of its postings, so
+        // it pays to look inside.
         self.block.load(first);
         let part = self.block.rank(self.window.start)..self.block.rank(self.window.end);
         if !part.is_empty() && !self.block.list.has_frontiers() {
@@ -76,7 +80,8 @@ impl<'a> Cursor<'a> {
         self.block.list.block_frontier(block).bound(self.scorer.bm25, self.scorer.term)
     }
 
-    /// Visits the window's allowed postings with their units, but skips blocks bounded below `least`.
+    /// Visits each allowed document of the window that holds the term, with the term's units.
+    /// Blocks whose bound is below `least` are skipped.
     #[inline]
     pub fn score(
         &mut self,
@@ -90,7 +95,7 @@ impl<'a> Cursor<'a> {
         });
     }
 
-    /// Likewise, a block at a time.
+    /// Like [`Self::score`], but visits a whole block at a time.
     #[inline]
     pub fn score_blocks(
         &mut self,
@@ -127,7 +132,8 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Adds the term's units to those of the candidates, which ascend, that hold it.
+    /// Adds the term's units to each candidate that holds it. The candidates must be in ascending
+    /// order.
     pub fn add_to(&mut self, mut candidates: &mut [Scored], buffers: &mut ScoreBuffers) {
         let mut index = self.blocks.start;
         while let Some(first) = candidates.first() {
@@ -164,7 +170,8 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// Room for one block's postings, and for the one more that a branchless filter writes and drops.
+/// Scratch space for one block's postings. It has one extra slot, because a branchless filter
+/// writes each posting before it decides whether to keep it.
 pub struct ScoreBuffers {
     ordinals: [u32; BLOCK + 1],
     frequencies: [u32; BLOCK + 1],
@@ -188,6 +195,7 @@ impl Default for ScoreBuffers {
     }
 }
 
+/// Computes one term's BM25 contribution for a block of postings.
 #[derive(Clone, Copy)]
 pub struct TermScorer<'a> {
     pub bm25: &'a Bm25,
@@ -197,8 +205,9 @@ pub struct TermScorer<'a> {
 }
 
 impl TermScorer<'_> {
-    /// [`Bm25::units`] of each posting, in passes that the compiler vectorises. Each lane does the
-    /// same IEEE operations in the same order, and scaling by a power of two is exact in f32 too.
+    /// Computes [`Bm25::units`] for each posting, in loops that the compiler vectorizes. The bits
+    /// are the same: each lane does the same IEEE operations in the same order, and scaling by a
+    /// power of two is exact in f32 too.
     #[inline]
     fn units<'u>(&self, ordinals: &[u32], frequencies: &[u32], room: &'u mut Units) -> &'u [u64] {
         let weight = self.bm25.weights[self.term];
@@ -222,7 +231,8 @@ impl TermScorer<'_> {
     }
 }
 
-/// `value as u64` for values under 2^63, in steps that vectorise, as that cast does not.
+/// Equals `value as u64` for values below 2^63, but uses only operations that vectorize, which that
+/// cast does not.
 #[inline(always)]
 fn truncate(value: f32) -> u64 {
     let bits = u64::from(if value > 0.0 { value.to_bits() } else { 0 });

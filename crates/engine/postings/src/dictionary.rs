@@ -1,14 +1,15 @@
-//! The terms in byte order, each with the place of its list. Integers are little-endian.
+//! The term dictionary: the terms in byte order, each with the location of its posting list. Every
+//! 16th record is a *sample*, at which a search can start reading. Integers are little-endian.
 //!
 //! ```text
-//! u64 marks | for each mark its head | for each mark its offsets | records
-//! head      a mark is every 16th record: the first 8 bytes of its term, filled up with zeros
+//! u64 samples | for each sample its head | for each sample its offsets | records
+//! head      the first 8 bytes of the sample's term, filled up with zeros
 //! offsets   as u64: of that record, of its list, and of its positions
 //! record    the term's size | the term | its postings | its list's size | its positions' size; varints
 //! ```
 //!
-//! An `fst` is smaller, but building one was much of the cost of every write and merge:
-//! see `journal/block-max-skipping.md`.
+//! An `fst` would be smaller, but building one was much of the cost of every write and merge. See
+//! `journal/block-max-skipping.md`.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -25,7 +26,7 @@ use crate::term_table::TermHashTable;
 const HEAD_BYTES: usize = 8;
 const OFFSETS_BYTES: usize = 24;
 const TERMS_PER_SAMPLE: usize = 16;
-/// Most marks' records fit in these.
+/// The records from one sample to the next usually fit in this many cache lines.
 const PREFETCHED_LINES: usize = 4;
 
 /// Where a term's postings are, within the sections of lists and of positions.
@@ -36,7 +37,8 @@ pub struct TermEntry {
     pub positions: Range<usize>,
 }
 
-/// Sorts as the term does, since no token holds a zero byte, and seldom needs to look at it.
+/// A key that sorts in the same order as its term, and whose first eight bytes, compared as a
+/// number, usually decide. Padding with zeros is safe because no token contains a zero byte.
 pub type TermKey<'a> = (u64, Option<&'a [u8]>);
 
 #[inline]
@@ -56,7 +58,8 @@ pub struct DictionaryWriter {
 }
 
 impl DictionaryWriter {
-    /// Terms come in ascending order, and each one's bytes follow the last one's.
+    /// Adds a term. Terms must come in ascending order, and each one's list and positions must
+    /// directly follow the previous one's.
     pub fn add(&mut self, term: &[u8], entry: &TermEntry) {
         if self.terms.is_multiple_of(TERMS_PER_SAMPLE) {
             self.heads.extend(term_key(term).0.to_be_bytes());
@@ -82,8 +85,9 @@ pub struct Dictionary {
     heads: Bytes,
     offsets: Bytes,
     records: Bytes,
-    /// The mark that each term follows. A search of the heads misses the cache a dozen times, and a
-    /// query looks each of its terms up in every segment. Most new segments are merged unsearched.
+    /// Maps a term's hash to the sample that it follows. A binary search of the heads would miss
+    /// the cache a dozen times, for every term of a query in every segment. The table is built on
+    /// first use, because most new segments are merged before anyone searches them.
     table: OnceLock<TermHashTable>,
     hasher: RandomState,
 }
@@ -104,7 +108,7 @@ impl Dictionary {
         &self.records
     }
 
-    /// Whether it is, byte for byte, what `writer` has written.
+    /// Whether this dictionary is, byte for byte, what `writer` has written.
     pub fn is(&self, writer: &DictionaryWriter) -> bool {
         self.heads == writer.heads && self.offsets == writer.offsets && self.records == writer.records
     }
@@ -113,6 +117,7 @@ impl Dictionary {
         self.begin(term).finish()
     }
 
+    /// Starts a look-up, and prefetches the first thing that it will read.
     pub fn begin<'a>(&'a self, term: &'a str) -> LookUp<'a> {
         let table = self.table();
         let hash = self.hasher.hash_one(term.as_bytes());
@@ -120,7 +125,7 @@ impl Dictionary {
         LookUp { dictionary: self, table, term: term.as_bytes(), hash }
     }
 
-    /// The first call reads every term.
+    /// The hash table of the terms. The first call builds it, which reads every term.
     pub fn table(&self) -> &TermHashTable {
         self.table.get_or_init(|| {
             let samples = self.heads.len() / HEAD_BYTES;
@@ -131,18 +136,19 @@ impl Dictionary {
         })
     }
 
-    /// Ascending.
+    /// The terms that begin with `prefix`, in ascending order.
     pub fn starting_with<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a [u8], TermEntry)> {
         let rest = self.records_before(prefix).skip_while(move |(term, _)| *term < prefix);
         rest.take_while(move |(term, _)| term.starts_with(prefix))
     }
 
-    /// Ascending.
+    /// All terms, in ascending order.
     pub fn all(&self) -> Records<'_> {
         Records { bytes: &self.records, list: 0, positions: 0 }
     }
 
-    /// From the last mark whose term is less than `term`.
+    /// The records from the last sample whose term is less than `term` to the end of the
+    /// dictionary.
     fn records_before(&self, term: &[u8]) -> Records<'_> {
         let heads = self.heads.as_chunks().0;
         let wanted = term_key(term).0;
@@ -163,7 +169,8 @@ impl Dictionary {
     }
 }
 
-/// A search for one term. Only its last step is needed; the others fetch what that will read.
+/// A look-up of one term, in steps. Only [`Self::finish`] is required. The other steps prefetch
+/// what it will read, so that many look-ups can overlap their cache misses.
 pub struct LookUp<'a> {
     dictionary: &'a Dictionary,
     table: &'a TermHashTable,

@@ -1,4 +1,4 @@
-//! A set of one segment's documents.
+//! Sets of one segment's documents, which filters produce and searches are restricted to.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,18 +7,18 @@ use tideline_kernels::Isa;
 
 const WORD_BITS: u32 = u64::BITS;
 
-/// A range of ordinals, perhaps with a bitset that picks some of them.
+/// A set of ordinals: a range, and optionally a bitset that selects some of the range.
 ///
-/// Cloning and narrowing share the bitset, and every operation costs by the range, not by the
-/// segment. So a search inside one matter pays for that matter alone.
+/// Clones and narrowed sets share the bitset, and every operation takes time by the range, not by
+/// the size of the segment. A search inside one matter therefore pays only for that matter.
 #[derive(Clone, Debug, Default)]
 pub struct DocSet {
     bounds: Range<u32>,
-    /// `None` if the set is all of `bounds`.
+    /// `None` means that every ordinal in `bounds` is a member.
     bits: Option<Bits>,
 }
 
-/// Covers at least the set's bounds. Bits outside them mean nothing.
+/// A bitset that covers at least the set's bounds. Bits outside the bounds must be ignored.
 #[derive(Clone, Debug)]
 struct Bits {
     first_word: u32,
@@ -46,7 +46,8 @@ impl DocSet {
         })
     }
 
-    /// The part of `range` that is set in the words, which are numbered as in [`Self::word`].
+    /// The ordinals in `range` whose bits are set. `word` returns the word with a given index, as
+    /// [`Self::word`] does.
     pub fn from_words(range: Range<u32>, word: impl FnMut(u32) -> u64) -> Self {
         if range.is_empty() {
             return Self::default();
@@ -61,7 +62,8 @@ impl DocSet {
         self.bounds.clone()
     }
 
-    /// Whether the set is known to be all of its bounds.
+    /// Whether every ordinal within the bounds is known to be a member. A set with a bitset returns
+    /// false even if all its bits are set.
     pub fn is_range(&self) -> bool {
         self.bits.is_none()
     }
@@ -110,7 +112,8 @@ impl DocSet {
         self.next_from(0).is_none()
     }
 
-    /// Bit `i` says whether the `i`-th of at most 128 ordinals is a member. The ordinals ascend.
+    /// Tests up to 128 ascending ordinals at once. Bit `i` of the result says whether the `i`-th is
+    /// a member.
     #[inline(always)]
     pub(crate) fn members_among(&self, ordinals: &[u32]) -> u128 {
         let inside = part_within(ordinals, &self.bounds);
@@ -126,12 +129,12 @@ impl DocSet {
         (u128::from(halves[1]) << 64 | u128::from(halves[0])).unbounded_shl(inside.start as u32)
     }
 
-    /// The least member that is at least `ordinal`.
+    /// The smallest member that is at least `ordinal`.
     pub fn next_from(&self, ordinal: u32) -> Option<u32> {
         self.next_among(ordinal..u32::MAX)
     }
 
-    /// The least member in the range.
+    /// The smallest member in the range.
     #[inline]
     pub(crate) fn next_among(&self, range: Range<u32>) -> Option<u32> {
         let end = range.end.min(self.bounds.end);
@@ -150,7 +153,7 @@ impl DocSet {
         Some(next).filter(|&next| next < end)
     }
 
-    /// Ascending.
+    /// The members, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = u32> + use<> {
         let set = self.clone();
         word_indexes(&self.bounds).flat_map(move |index| ones(set.word(index), index * WORD_BITS))
@@ -161,7 +164,8 @@ impl DocSet {
         if bounds.is_empty() { Self::default() } else { Self { bounds, bits: self.bits.clone() } }
     }
 
-    /// Its parts that are not empty, when it is cut at each multiple of `span`. Each begins with a member.
+    /// Cuts the set at each multiple of `span`, and returns the pieces that are not empty. The
+    /// bounds of each piece begin at a member.
     pub fn cut(&self, span: u32) -> impl Iterator<Item = Self> {
         let mut next = 0;
         std::iter::from_fn(move || {
@@ -210,7 +214,8 @@ impl DocSet {
         Self::from_words(self.bounds(), |index| self.word(index) & !other.word(index))
     }
 
-    /// Copies the bitset if it is shared, or if `ordinal` is outside the bounds.
+    /// Adds a member. This copies the bitset if it is shared, or if `ordinal` is outside the
+    /// bounds.
     pub fn insert(&mut self, ordinal: u32) {
         if !self.bounds.contains(&ordinal) {
             *self = self.or(&Self::range(ordinal..ordinal + 1));
@@ -219,7 +224,7 @@ impl DocSet {
         }
     }
 
-    /// Copies the bitset if it is shared.
+    /// Removes a member. This copies the bitset if it is shared.
     pub fn remove(&mut self, ordinal: u32) {
         if self.contains(ordinal) {
             self.flip(ordinal);
@@ -241,7 +246,7 @@ impl PartialEq for DocSet {
     }
 }
 
-/// From ordinals in any order. The bounds are tight.
+/// Collects ordinals that come in any order. The bounds of the result are as tight as possible.
 impl FromIterator<u32> for DocSet {
     fn from_iter<I: IntoIterator<Item = u32>>(ordinals: I) -> Self {
         let ordinals: Vec<u32> = ordinals.into_iter().collect();
@@ -254,7 +259,8 @@ impl FromIterator<u32> for DocSet {
     }
 }
 
-/// A set in the making: a bitset over a fixed range that is nobody else's.
+/// Builds a [`DocSet`] over a fixed range. Its bitset is not shared, so adding members never copies
+/// it.
 pub struct DocSetBuilder {
     range: Range<u32>,
     words: Vec<u64>,
@@ -265,7 +271,7 @@ impl DocSetBuilder {
         Self { words: vec![0; word_indexes(&range).len()], range }
     }
 
-    /// Ordinals outside the range are ignored.
+    /// Adds the ordinals. Those outside the range are ignored.
     pub fn set_all(&mut self, ordinals: &[u32]) {
         let first_word = self.range.start / WORD_BITS;
         for ordinal in ordinals.iter().filter(|ordinal| self.range.contains(ordinal)) {
@@ -273,7 +279,7 @@ impl DocSetBuilder {
         }
     }
 
-    /// Likewise, and quicker for ordinals that ascend.
+    /// Like [`Self::set_all`], but quicker. The ordinals must be in ascending order.
     #[inline]
     pub fn set_ascending(&mut self, ordinals: &[u32]) {
         let first = self.range.start - self.range.start % WORD_BITS;
@@ -281,7 +287,7 @@ impl DocSetBuilder {
         set_bits(&mut self.words, inside, first);
     }
 
-    /// Likewise, for the members of a set.
+    /// Adds the members of a set. Those outside the range are ignored.
     pub fn add(&mut self, set: &DocSet) {
         let set = set.within(self.range.clone());
         let indexes = word_indexes(&set.bounds);
@@ -300,7 +306,8 @@ impl DocSetBuilder {
         }
     }
 
-    /// Those that are also in `set`, whose bounds are this range.
+    /// Finishes the set, and keeps only the members that are also in `set`. The bounds of `set`
+    /// must equal this builder's range.
     pub fn into_subset_of(mut self, set: &DocSet) -> DocSet {
         assert_eq!(self.range, set.bounds, "both cover the same ordinals");
         if let Some(bits) = &set.bits {
@@ -318,7 +325,7 @@ impl DocSetBuilder {
     }
 }
 
-/// The places of those ordinals that lie in `range`. The ordinals ascend.
+/// The indexes of those `ordinals` that lie in `range`. The ordinals must be in ascending order.
 #[inline]
 fn part_within(ordinals: &[u32], range: &Range<u32>) -> Range<usize> {
     let rank = |limit: u32| match ordinals {
@@ -333,7 +340,7 @@ fn word_indexes(range: &Range<u32>) -> Range<u32> {
     if range.is_empty() { 0..0 } else { range.start / WORD_BITS..range.end.div_ceil(WORD_BITS) }
 }
 
-/// The places of a word's set bits, counted from `base`.
+/// The positions of a word's set bits, each added to `base`.
 pub(crate) fn ones(mut word: u64, base: u32) -> impl Iterator<Item = u32> {
     std::iter::from_fn(move || {
         let place = (word != 0).then(|| base + word.trailing_zeros());
@@ -342,11 +349,12 @@ pub(crate) fn ones(mut word: u64, base: u32) -> impl Iterator<Item = u32> {
     })
 }
 
-/// Sets the bit of each place, counted from `first`.
+/// Sets the bit of each place. Bit 0 of the first word stands for the place `first`.
 ///
-/// It changes single bytes, since neighbours in a list often share a word, and each change to that would
-/// wait for the one before. It reads several places at once, since on many virtual machines no read can
-/// begin until the addresses of all earlier writes are known.
+/// It updates single bytes, because neighbours in a list often share a word, and each update of
+/// that word would wait for the previous one. It also loads eight places before it stores any,
+/// because on many virtual machines no load can begin until the addresses of all earlier stores are
+/// known.
 #[inline(always)]
 pub(crate) fn set_bits(words: &mut [u64], places: &[u32], first: u32) {
     let bytes: &mut [u8] = bytemuck::cast_slice_mut(words);

@@ -1,12 +1,13 @@
-//! What bounds the scores of some postings under any corpus statistics.
+//! Upper bounds on the scores of a block of postings, which hold under any corpus statistics.
 //!
-//! A term's part of a score never falls as its frequency rises or the document's length falls,
-//! rounding included. So whatever the statistics, the best posting is one that no other beats on
-//! both counts: it lies on the Pareto frontier. Lucene calls these pairs impacts.
+//! A term's contribution to a score never falls as its frequency rises or the document's length
+//! falls, even with rounding. So whatever the statistics are, the best posting is one that no other
+//! beats on both counts: it lies on the Pareto frontier. Lucene calls these pairs *impacts*.
 //!
-//! Stored as a varint count, then for each pair the frequency and the length as little-endian u16.
-//! A larger length is stored as 65,535, and a frequency of 65,535 is read as the largest there is.
-//! Both raise the bound: an overestimate costs time, an underestimate would lose a hit.
+//! A frontier is stored as a varint count, followed by each pair's frequency and length as
+//! little-endian u16. A larger length is stored as 65,535, and a frequency of 65,535 is read as the
+//! largest possible. Both raise the bound, which is the safe direction: an overestimate costs time,
+//! but an underestimate would lose a hit.
 
 use tideline_model::score::Bm25;
 
@@ -14,12 +15,14 @@ use crate::packing::{put_varint, take, take_varint};
 
 const USUAL_FREQUENCIES: usize = 32;
 
-/// Pairs of (frequency, length), ascending in both.
+/// Collects the frontier of some postings, as pairs of a frequency and a length that ascend in
+/// both.
 #[derive(Default)]
 pub struct FrontierBuilder(Vec<(u16, u16)>);
 
 impl FrontierBuilder {
-    /// Of the postings with one frequency only the shortest can count, and finding it needs no branch.
+    /// Adds a block's postings. Among those with the same frequency only the shortest document can
+    /// be on the frontier, and finding that needs no unpredictable branch.
     pub fn add_block(&mut self, ordinals: &[u32], frequencies: &[u32], lengths: &[u32]) {
         let mut shortest = [u32::MAX; USUAL_FREQUENCIES];
         for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
@@ -54,7 +57,7 @@ impl FrontierBuilder {
         other.0.iter().for_each(|&(frequency, length)| self.add(frequency.into(), length.into()));
     }
 
-    /// Leaves the builder empty.
+    /// Appends the frontier to `out` in its stored form, and leaves the builder empty.
     pub fn drain_into(&mut self, out: &mut Vec<u8>) {
         put_varint(out, self.0.len() as u64);
         for (frequency, length) in self.0.drain(..) {
@@ -74,7 +77,7 @@ impl<'a> Frontier<'a> {
         Self(take(bytes, pairs * 4).as_chunks().0)
     }
 
-    /// No posting that the frontier covers adds more units than this.
+    /// An upper bound on the units that the term adds to any document that this frontier covers.
     pub fn bound(self, bm25: &Bm25, term: usize) -> u64 {
         let units = self.0.iter().map(|&[f0, f1, l0, l1]| {
             let frequency = match u16::from_le_bytes([f0, f1]) {

@@ -1,7 +1,7 @@
-//! Which documents hold a term.
+//! Finds the documents that hold a term, without scoring them.
 //!
-//! Decoding the lists of common terms would be nearly all the work of a conjunction. So each such
-//! term gets a bitset of its holders, the first time that a search needs one.
+//! Decoding the lists of common terms would be nearly all the work of an AND. So the first time
+//! that a search needs such a term, its documents are cached as a bitset.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -13,11 +13,11 @@ use crate::doc_set::DocSetBuilder;
 use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
 
-/// A term is common if one document in so many holds it. Its bitset then takes at most as many bits
-/// for each of its postings.
+/// A term is common if at least one document in this many holds it. Its bitset then takes at most
+/// this many bits for each of its postings.
 const DOCUMENTS_PER_COMMON_POSTING: usize = 16;
 
-/// By the offset of each one's list.
+/// The cached bitsets of the common terms, keyed by the offset of each term's list.
 #[derive(Default)]
 pub(crate) struct CommonTerms(BTreeMap<usize, OnceLock<DocSet>>);
 
@@ -47,8 +47,9 @@ impl Postings {
         Ok(builder.into_subset_of(within))
     }
 
-    /// Marks the term's holders in `within`, and perhaps some of its others. Returns the effort, as
-    /// [`Pacer::spend`](crate::Pace::spend) counts it.
+    /// Adds the members of `within` that hold the term to `builder`. It may add some of the term's
+    /// other documents too. Returns the effort, in the units of
+    /// [`Pacer::spend`](crate::Pacer::spend).
     pub(crate) fn mark_holders(
         &self,
         entry: &TermEntry,
@@ -84,7 +85,7 @@ impl Postings {
         Ok(count)
     }
 
-    /// `None` if the term is not common.
+    /// The cached set of the documents that hold the term, or `None` if the term is not common.
     pub(crate) fn common_holders(&self, entry: &TermEntry) -> Result<Option<&DocSet>> {
         let kept = is_common(entry, self.documents()).then(|| self.common.0.get(&entry.list.start));
         let Some(kept) = kept.flatten() else { return Ok(None) };

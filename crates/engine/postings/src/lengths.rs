@@ -1,11 +1,11 @@
-//! How many tokens each document has. Scoring reads one for each posting, and each may miss the cache,
-//! so in memory they take two bytes, where the file has four.
+//! The number of tokens in each document. Scoring reads one length for each posting, and each read
+//! may miss the cache, so lengths take two bytes in memory although they take four in the file.
 
 use std::collections::BTreeMap;
 
 pub(crate) struct Lengths {
     short: Box<[u16]>,
-    /// Of those whose short length is the largest there is, by ordinal.
+    /// The true lengths of the documents whose entry in `short` is `u16::MAX`, by ordinal.
     long: BTreeMap<u32, u32>,
 }
 

@@ -1,9 +1,11 @@
-//! One segment's inverted index, as plain bytes that someone else stores and checksums.
+//! The inverted index of one segment. It is a plain string of bytes, which the caller stores and
+//! checksums.
 //!
-//! [`build`] and [`merge`] make the bytes and [`Postings`] reads them in place: statistics for BM25,
-//! and tokens with their positions. A [`Scorer`] ranks, skipping what cannot reach a threshold. A
-//! [`Matcher`] finds the documents that a `match` expression selects, in [`Steps`] that can be paused.
-//! A [`DocSet`] says which documents take part.
+//! [`build`] and [`merge`] produce the bytes. [`Postings`] reads them in place, and gives the
+//! statistics for BM25 and each term's documents and positions. A [`Scorer`] ranks documents, and
+//! skips those that can't reach a threshold. A [`Matcher`] finds the documents that a `match`
+//! expression selects, in [`Steps`] that can be paused. A [`DocSet`] says which documents take part
+//! in either.
 
 mod build;
 mod check;

@@ -1,4 +1,5 @@
-//! One term's postings, in blocks of 128, and blocks in groups of 16. Integers are little-endian.
+//! Reads one term's posting list. Postings are stored in blocks of 128, and blocks in groups of 16.
+//! Integers are little-endian.
 //!
 //! ```text
 //! list      one block alone, or: tables | for each group: (frontier | block).. | the group's frontier
@@ -7,9 +8,9 @@
 //! block     ordinals, as gaps | frequencies, less 1
 //! ```
 //!
-//! Offsets count from the list's start, and from the start of its positions. Those lie in a section of
-//! their own, which ranking never touches. A block's are one run: for each posting, its first position
-//! and then the gap to each next one, less 1.
+//! Offsets count from the start of the list, or from the start of its positions. Positions are
+//! stored in a separate section, which ranking never touches. Those of one block form one run,
+//! which has for each posting its first position and then the gap to each following one, less 1.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -26,12 +27,13 @@ pub const BLOCK: usize = CHUNK;
 pub const BLOCKS_PER_GROUP: usize = 16;
 pub const BLOCK_ENTRY_BYTES: usize = 16;
 pub const GROUP_ENTRY_BYTES: usize = 4;
-/// Most blocks fit in these.
+/// A block usually fits in this many cache lines.
 const PREFETCHED_LINES: usize = 4;
 
 type BlockEntry = [u8; BLOCK_ENTRY_BYTES];
 
-/// How many blocks and groups are in a list's tables. Most terms are rare, and spared both.
+/// How many blocks and groups a list's tables have. A list of one block has no tables, and most
+/// terms are that rare.
 pub fn table_entries(postings: usize) -> (usize, usize) {
     let blocks = if postings > BLOCK { postings.div_ceil(BLOCK) } else { 0 };
     (blocks, blocks.div_ceil(BLOCKS_PER_GROUP))
@@ -49,7 +51,7 @@ pub struct List<'a> {
 }
 
 impl<'a> List<'a> {
-    /// `bytes` begins with the list.
+    /// `bytes` must begin with the list, and may continue past its end.
     #[inline]
     pub fn new(entry: &TermEntry, bytes: Cow<'a, [u8]>) -> Self {
         let block_table_bytes = table_entries(entry.postings).0 * BLOCK_ENTRY_BYTES;
@@ -73,14 +75,15 @@ impl<'a> List<'a> {
         self.bytes[..self.block_table_bytes].as_chunks().0
     }
 
-    /// No ordinal of the block is larger, and all of the next block's are.
+    /// An ordinal that is at least every ordinal in the block, and less than every ordinal in the
+    /// next block.
     #[inline]
     pub fn last_ordinal(&self, block: usize) -> u32 {
         self.block_table().get(block).map_or(u32::MAX - 1, last_ordinal)
     }
 
-    /// The first block that may hold `ordinal` or a later one; `blocks()` if there is none.
-    /// Quickest if the answer is `hint` or a little after it.
+    /// The first block that may hold `ordinal` or a later one, or `blocks()` if there is none. It
+    /// gallops from `hint`, so it is quickest when the answer is at or shortly after that.
     #[inline]
     pub fn find_block(&self, ordinal: u32, hint: usize) -> usize {
         let table = self.block_table();
@@ -106,27 +109,27 @@ impl<'a> List<'a> {
         Some(self.find_block(set.next_from(from)?, hint)).filter(|&index| index < self.blocks())
     }
 
-    /// Only if the list [has frontiers](Self::has_frontiers).
+    /// The frontier of one block. The list must [have frontiers](Self::has_frontiers).
     #[inline]
     pub fn block_frontier(&self, block: usize) -> Frontier<'_> {
         Frontier::take(&mut &self.bytes[frontier_offset(&self.block_table()[block])..])
     }
 
-    /// Likewise.
+    /// The frontier of one group of blocks. The list must [have frontiers](Self::has_frontiers).
     #[inline]
     pub fn group_frontier(&self, group: usize) -> Frontier<'_> {
         let offset = u32::from_le_bytes(self.bytes[self.block_table_bytes..].as_chunks().0[group]);
         Frontier::take(&mut &self.bytes[offset as usize..])
     }
 
-    /// Starts to fetch the block's ordinals.
+    /// Prefetches the block's ordinals.
     #[inline]
     pub fn prefetch(&self, block: usize) {
         let start = self.block_table().get(block).map_or(0, frontier_offset);
         self.bytes[start..].iter().step_by(LINE_BYTES).take(PREFETCHED_LINES).for_each(prefetch);
     }
 
-    /// Where the block's positions are in their section.
+    /// The range that the block's positions occupy in the section of positions.
     pub fn positions_of(&self, block: usize) -> Range<usize> {
         let start = |entry: &BlockEntry| self.positions.start + (u128::from_le_bytes(*entry) >> 64) as usize;
         let table = self.block_table();
@@ -139,7 +142,8 @@ impl<'a> List<'a> {
         BLOCK.min(self.postings - block * BLOCK)
     }
 
-    /// Returns the bytes from the block's frequencies on.
+    /// Decodes a block's ordinals, and returns the bytes that follow them, which begin with its
+    /// frequencies.
     #[inline]
     fn unpack_ordinals(&self, block: usize, ordinals: &mut [u32]) -> &[u8] {
         let mut bytes = &self.bytes[..];
@@ -152,7 +156,8 @@ impl<'a> List<'a> {
         bytes
     }
 
-    /// Appends all of the list to `unpacked`. `positions` is their whole section.
+    /// Decodes the whole list and appends it to `unpacked`. `positions` is the whole section of
+    /// positions.
     #[inline]
     pub fn unpack_into(&self, positions: &[u8], unpacked: &mut UnpackedPostings) {
         let mut positions = &positions[self.positions.start..];
@@ -167,7 +172,7 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Visits each block that may hold a member of `set`.
+    /// Visits the ordinals of each block that may hold a member of `set`.
     pub fn for_each_block(self, set: &DocSet, mut visit: impl FnMut(&[u32])) {
         let mut block = DecodedBlock::new(self);
         while block.load_next_of(set) {
@@ -193,15 +198,16 @@ fn frontier_offset(entry: &BlockEntry) -> usize {
     (u128::from_le_bytes(*entry) >> 32) as u32 as usize
 }
 
-/// Holds one block of a list at a time, decoded only as far as it is asked for.
+/// Holds one decoded block of a list at a time. The frequencies are decoded only when they are
+/// asked for.
 pub struct DecodedBlock<'a> {
     pub list: List<'a>,
     index: Option<usize>,
     size: usize,
-    /// Filled up with `u32::MAX`, so that a search needs no bound.
+    /// Padded with `u32::MAX`, so that a binary search can always cover the whole array.
     ordinals: [u32; BLOCK],
     frequencies: [u32; BLOCK],
-    /// Their offset in the list. `None` once they are decoded.
+    /// The offset of the frequencies in the list, or `None` once they have been decoded.
     packed_frequencies: Option<usize>,
 }
 
@@ -219,7 +225,7 @@ impl<'a> DecodedBlock<'a> {
         }
     }
 
-    /// Goes on to the next block that may hold a member of `set`, if there is one.
+    /// Loads the next block that may hold a member of `set`. Returns false if there is none.
     pub fn load_next_of(&mut self, set: &DocSet) -> bool {
         let hint = self.index.map_or(0, |index| index + 1);
         self.list.next_block_of(set, hint).map(|index| self.load(index)).is_some()
@@ -238,7 +244,7 @@ impl<'a> DecodedBlock<'a> {
         &self.ordinals[..self.size]
     }
 
-    /// The ordinals and their frequencies.
+    /// The block's ordinals and their frequencies.
     #[inline]
     pub fn postings(&mut self) -> (&[u32], &[u32]) {
         if let Some(offset) = self.packed_frequencies.take() {
@@ -253,7 +259,7 @@ impl<'a> DecodedBlock<'a> {
         self.ordinals.partition_point(|&held| held < ordinal)
     }
 
-    /// Where the block's positions are in their section.
+    /// The range that the block's positions occupy in the section of positions.
     pub fn positions(&self) -> Range<usize> {
         self.list.positions_of(self.index.unwrap_or(0))
     }

@@ -1,4 +1,4 @@
-//! Writes lists in the format that `list` describes.
+//! Writes posting lists, in the format that `list.rs` describes.
 
 use std::ops::Range;
 
@@ -7,13 +7,13 @@ use crate::frontier::FrontierBuilder;
 use crate::list::{BLOCK, BLOCK_ENTRY_BYTES, BLOCKS_PER_GROUP, GROUP_ENTRY_BYTES, table_entries};
 use crate::packing;
 
-/// One term's postings, unpacked.
+/// One term's postings as plain integers.
 #[derive(Default)]
 pub struct UnpackedPostings {
-    /// Ascending, by the time that they are written.
+    /// These must be in ascending order by the time that they are written.
     pub ordinals: Vec<u32>,
     pub frequencies: Vec<u32>,
-    /// Positions, in the form in which they are stored.
+    /// The positions of all postings, as gaps in the form in which they are stored.
     pub gaps: Vec<u32>,
 }
 
@@ -25,7 +25,7 @@ impl UnpackedPostings {
     }
 }
 
-/// Appends lists to the two sections that hold them.
+/// Appends posting lists to the section of lists, and their positions to the section of positions.
 #[derive(Default)]
 pub struct ListWriter {
     pub lists: Vec<u8>,

@@ -1,13 +1,13 @@
-//! Block-max MaxScore over windows of ordinals, after Turtle and Flood (1995) and Lucene's
-//! `MaxScoreBulkScorer`.
+//! Ranks documents by BM25 with block-max MaxScore, one window of ordinals at a time. It follows
+//! Turtle and Flood (1995) and Lucene's `MaxScoreBulkScorer`.
 //!
-//! In each window, some terms together cannot lift a document to the threshold. They are
-//! *optional*: only a document that holds one of the other, *essential* terms can reach it. So the
-//! essential lists are scored in bulk, and the optional ones are only looked into, for candidates
-//! that are still within reach.
+//! In each window, there are some terms that even together can't lift a document to the threshold.
+//! These are *optional*, and the others are *essential*: only a document that holds an essential
+//! term can reach the threshold. So the essential lists are scored in bulk, and the optional lists
+//! are consulted only for candidates that could still reach it.
 //!
-//! Scores, bounds and thresholds are all integer units. No sum rounds, so the order in which terms
-//! are visited cannot move a bit, and a bound needs no slack.
+//! Scores, bounds and thresholds are all integer units. No sum is rounded, so the order in which
+//! terms are visited can't change a bit, and a bound needs no safety margin.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -20,18 +20,21 @@ use crate::cursor::{Cursor, ScoreBuffers, TermScorer};
 use crate::sums::Sums;
 use crate::{DocSet, Postings, Term, look_up};
 
-/// The most ordinals in a window. Their sums fit a second-level cache.
+/// The most ordinals in one window, chosen so that their sums fit in the second-level cache.
 pub const WINDOW: u32 = 32_768;
 const SHORTEST_WINDOW: u32 = 2_048;
-/// Each window costs every term a search and a bound, and lets the threshold rise once.
+/// The number of postings that a window should have. Each window costs a seek and a bound for every
+/// term, but the threshold can rise only between windows.
 const POSTINGS_PER_WINDOW: u64 = 2_048;
-/// From here on, a pass over all of a window's sums costs less than noting each posting's.
+/// With at least one posting for this many ordinals, a pass over all of a window's sums is cheaper
+/// than tracking which ones were touched.
 const ORDINALS_PER_DENSE_POSTING: usize = 16;
-/// To look one document up in a list costs about as much as to pass over this many postings.
+/// Looking one document up in a list costs about as much as reading this many postings in sequence.
 const POSTINGS_PER_PROBE: usize = 8;
 
 thread_local! {
-    /// Zeroing them would cost a rare word more than its postings do. They keep nothing between uses.
+    /// Kept for reuse, because zeroing new sums would cost a rare word more than its postings do.
+    /// They are all zero between uses.
     static SUMS: Cell<Sums> = Cell::default();
 }
 
@@ -43,14 +46,16 @@ pub struct Scored {
 }
 
 impl Scored {
-    /// In place of a candidate's units until it is found in a list, since a match may be worth 0 units.
+    /// A flag in a candidate's units that stays set until the candidate is found in some list. Zero
+    /// can't serve for that, because a match may be worth 0 units.
     pub(crate) const UNMATCHED: u64 = 1 << 63;
 }
 
-/// The fewest units that give at least this score. Many sums round to one score, and as a threshold
-/// this keeps all that tie with it.
+/// The fewest units that give at least this score. Many sums round to the same score, so this is
+/// the threshold that keeps every document that ties with it.
 pub fn least_units(score: Score) -> u64 {
-    // A sum that rounds to `score` or above is more than the f32 before it.
+    // A sum that rounds to `score` or more must be above the previous f32, which gives the lower
+    // end of the search.
     let units = |value: f32| (f64::from(value) * score::UNITS_PER_POINT).ceil() as u64;
     let mut low = units(score.value().next_down());
     let mut high = units(score.value());
@@ -64,13 +69,15 @@ pub fn least_units(score: Score) -> u64 {
 /// Scores one query on one segment.
 pub struct Scorer<'a> {
     cursors: Vec<Cursor<'a>>,
-    /// Indexes of the cursors that add to the current window.
+    /// The indexes of the cursors whose terms occur in the current window, divided into optional
+    /// and essential ones.
     optional: Vec<usize>,
     essential: Vec<usize>,
     documents: u32,
     isa: Isa,
     buffers: Box<ScoreBuffers>,
-    /// Has room to spare, so that filters can write first and decide after. A prefix is in use.
+    /// Only a prefix of this is in use. The spare room lets branchless filters write a candidate
+    /// before they decide whether to keep it.
     candidates: Vec<Scored>,
 }
 
@@ -79,7 +86,8 @@ impl<'a> Scorer<'a> {
         Self::of_terms(postings, look_up(query.terms.iter().map(|it| (postings, &*it.term))), bm25)
     }
 
-    /// From the query's terms, in its order, as they were looked up in `postings`.
+    /// Like [`Self::new`], for terms that have already been looked up in `postings`. They must be
+    /// in the query's order.
     pub fn of_terms(
         postings: &'a Postings,
         terms: impl Iterator<Item = Term<'a>>,
@@ -102,8 +110,8 @@ impl<'a> Scorer<'a> {
         })
     }
 
-    /// A length for the next window: the fewer postings it must score, the longer. About `allowed_share`
-    /// of its documents will be allowed.
+    /// A good length for the next window: the fewer postings there are to score, the longer.
+    /// `allowed_share` is about the fraction of its documents that will be allowed.
     pub fn good_window(&self, least: u64, allowed_share: f64) -> u32 {
         let all: usize = self.cursors.iter().map(Cursor::postings).sum();
         let skipped = self.optional.iter().filter(|_| least > 0).map(|&term| self.cursors[term].postings());
@@ -113,15 +121,18 @@ impl<'a> Scorer<'a> {
             .clamp(SHORTEST_WINDOW.into(), WINDOW.into()) as u32
     }
 
-    /// Exactly the allowed documents of the window that match with at least `least` units,
-    /// ascending. With 0 that is every match, also one whose units are 0.
+    /// Exactly those allowed documents of the window that match with at least `least` units, in
+    /// ascending order. If `least` is 0 that is every match, including those that are worth 0
+    /// units.
     ///
-    /// A window is at most [`WINDOW`] long. Windows may come in any order, but ascending is quickest.
+    /// A window may be at most [`WINDOW`] long. Windows may be asked for in any order, but
+    /// ascending order is quickest.
     pub fn reaching(&mut self, allowed: &DocSet, window: Range<u32>, least: u64) -> &[Scored] {
         self.find(allowed, window, least, true)
     }
 
-    /// Like [`Self::reaching`], and quicker if many documents do.
+    /// Like [`Self::reaching`], but the result is in no particular order. That is quicker when many
+    /// documents reach the threshold.
     pub fn reaching_in_any_order(&mut self, allowed: &DocSet, window: Range<u32>, least: u64) -> &[Scored] {
         self.find(allowed, window, least, false)
     }
@@ -148,8 +159,9 @@ impl<'a> Scorer<'a> {
         &self.candidates[..count]
     }
 
-    /// Makes optional the terms that save the most postings for their bounds, and returns the sum of
-    /// those bounds, which is under `least` unless there are none.
+    /// Divides the terms into optional and essential ones. The terms with the most postings for
+    /// their bound become optional first. Returns the sum of the optional terms' bounds, which is
+    /// below `least` unless there are none.
     fn split_terms(&mut self, window: Range<u32>, least: u64) -> u64 {
         let cursors = &mut self.cursors;
         self.essential.clear();
@@ -170,20 +182,23 @@ impl<'a> Scorer<'a> {
             }
             !is_optional
         });
-        // Those that can add the most and cost the least rule candidates out first.
+        // Try first the terms that can add the most and cost the least, since they rule candidates
+        // out soonest.
         self.optional.reverse();
         sum
     }
 
     fn is_probing_quicker(&self, allowed: &DocSet) -> bool {
         let postings: usize = self.essential.iter().map(|&term| self.cursors[term].most_in_window()).sum();
-        // To count the allowed documents takes a pass over their words.
+        // Counting the allowed documents takes a pass over their bitset, so first check that there
+        // are enough postings to be worth that.
         !allowed.is_range()
             && postings > allowed.bounds().len() / 64
             && allowed.len() as usize * self.essential.len() * POSTINGS_PER_PROBE < postings
     }
 
-    /// Like [`Self::score_essential_terms`], but looks each allowed document up in the lists.
+    /// Like [`Self::score_essential_terms`], but looks each allowed document up in the lists
+    /// instead of reading the lists through.
     fn probe_essential_terms(&mut self, allowed: &DocSet, least: u64) -> usize {
         self.candidates.clear();
         self.candidates.extend(allowed.iter().map(|ordinal| Scored { ordinal, units: Scored::UNMATCHED }));
@@ -194,7 +209,8 @@ impl<'a> Scorer<'a> {
         self.candidates.len()
     }
 
-    /// Makes candidates of the documents that get `least` from the essential terms; returns how many.
+    /// Makes a candidate of each document that gets at least `least` units from the essential
+    /// terms, and returns how many there are.
     fn score_essential_terms(&mut self, allowed: &DocSet, least: u64, must_ascend: bool) -> usize {
         let Self { cursors, essential, buffers, .. } = self;
         let sizes = essential.iter().map(|&term| (cursors[term].most_in_window(), term));
@@ -213,7 +229,8 @@ impl<'a> Scorer<'a> {
         let mut sums = SUMS.take();
         sums.cover(allowed.bounds());
         if !must_ascend && !is_dense(postings - most) {
-            // The longest list often has most of the postings, and this way they skip the sums.
+            // The longest list often has most of the postings. Scoring it last lets its postings
+            // go straight to the candidates, without passing through the sums.
             for &term in essential.iter().filter(|&&term| term != longest) {
                 cursors[term]
                     .score_blocks(allowed, 0, buffers, |ordinals, units| sums.add_listing(ordinals, units));
@@ -240,7 +257,7 @@ impl<'a> Scorer<'a> {
     }
 }
 
-/// The first `count` candidates have at least `least` units.
+/// Collects candidates without branching. The first `count` of them have at least `least` units.
 struct CandidateSink<'a> {
     candidates: &'a mut [Scored],
     count: usize,

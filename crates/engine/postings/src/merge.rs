@@ -1,4 +1,4 @@
-//! Merges indexes term by term, without analysing any text again.
+//! Merges inverted indexes term by term, without analyzing any text again.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -11,14 +11,16 @@ use crate::list::List;
 use crate::list_writer::UnpackedPostings;
 use crate::postings::{Writer, append_attribute};
 
-/// To sort a posting by comparing costs about as much as a pass over this many words of a bitset.
+/// Sorting one posting by comparison costs about as much as a pass over this many words of a
+/// bitset.
 const WORDS_PER_COMPARED_POSTING: usize = 8;
 
-/// In place of a new ordinal: the document is left out of the merged index.
+/// Used instead of a new ordinal for a document that is left out of the merged index.
 pub const DROPPED: u32 = u32::MAX;
 
-/// Each input comes with the new ordinal of each of its documents. Together those are `0..n` in
-/// any order. The result is, byte for byte, what [`build`](crate::build) gives for the same texts.
+/// Merges indexes. Each input comes with the new ordinal of each of its documents, and together
+/// those must be `0..n` in any order. The result is, byte for byte, what [`build`](crate::build)
+/// gives for the same texts.
 pub fn merge(inputs: &[(&Postings, &[u32])]) -> Result<Vec<u8>> {
     let lengths = merged_lengths(inputs);
     let documents = lengths.len();
@@ -95,7 +97,8 @@ impl<'a> Input<'a> {
         self.head = self.rest.next().map(|(term, entry)| Head { key: term_key(term), term, entry });
     }
 
-    /// If the next term has this key, appends its postings under their new ordinals, and returns it.
+    /// If this input's next term has the given key, appends its postings with their new ordinals,
+    /// moves on, and returns the term.
     #[inline]
     fn take_if(&mut self, key: TermKey, gathered: &mut UnpackedPostings) -> Option<&'a [u8]> {
         let Head { term, entry, .. } = self.head.as_ref().filter(|head| head.key == key)?;
@@ -111,12 +114,14 @@ impl<'a> Input<'a> {
     }
 }
 
-/// Puts one term's postings in the order of their ordinals, and leaves out the dropped.
+/// Sorts one term's postings by their new ordinals, and leaves out those of dropped documents.
 struct Sorter {
-    /// An ordinal in the high half, and in the low half the posting's place before sorting.
+    /// For each posting, its ordinal in the high 32 bits and its index before sorting in the low 32
+    /// bits.
     order: Vec<u64>,
     first_gaps: Vec<usize>,
-    /// A bit for each ordinal, and how many are set before each word. All clear between terms.
+    /// A bit for each ordinal, and the number of bits that are set before each word. The bits are
+    /// all clear between terms.
     words: Vec<u64>,
     ranks: Vec<u32>,
 }
@@ -155,7 +160,8 @@ impl Sorter {
         }
     }
 
-    /// Ordinals are distinct, so a posting's place is the number of bits that are set before its own.
+    /// Sorts without comparisons. Ordinals are distinct, so a posting's sorted index is the number
+    /// of bits that are set before its own.
     fn order_by_rank(&mut self, keys: impl Iterator<Item = u64> + Clone) {
         let locate = |key: u64| ((key >> 32) as usize / 64, 1u64 << ((key >> 32) % 64));
         keys.clone().map(locate).for_each(|(word, bit)| self.words[word] |= bit);
@@ -174,7 +180,8 @@ impl Sorter {
     }
 }
 
-/// Appends the first `count` values. Copying a fixed number and cutting back saves a call and a branch.
+/// Appends the first `count` values. When they are few, copying a fixed number and then truncating
+/// saves a call to `memcpy` and a branch.
 #[inline]
 fn append_few(out: &mut Vec<u32>, values: &[u32], count: usize) {
     let end = out.len() + count;

@@ -1,5 +1,8 @@
-//! Runs of integers, in chunks of 128. A chunk is a byte for the bit width, then the packed values: a
-//! full one as `BitPacker4x` lays them out, and a run's shorter last one end to end, low bits first.
+//! Bit-packs runs of integers, in chunks of 128.
+//!
+//! A chunk is one byte with the bit width, followed by the packed values. A full chunk is laid out
+//! as `BitPacker4x` does it. The shorter chunk at the end of a run has its values end to end, with
+//! the low bits first.
 
 use std::ops::Range;
 
@@ -45,7 +48,7 @@ pub fn put_run(out: &mut Vec<u8>, values: &[u32]) {
     }
 }
 
-/// Fills `values`, which is one chunk long at most.
+/// Decodes one chunk into `values`, whose length says how many it has.
 #[inline]
 pub fn take_chunk(bytes: &mut &[u8], values: &mut [u32]) {
     if values.len() == CHUNK {
@@ -56,7 +59,7 @@ pub fn take_chunk(bytes: &mut &[u8], values: &mut [u32]) {
     }
 }
 
-/// One chunk of values that are at least 1, each less 1.
+/// Encodes one chunk of values that are all at least 1. Each is stored less 1.
 #[inline]
 pub fn put_positive(out: &mut Vec<u8>, values: &[u32]) {
     match <&[u32; CHUNK]>::try_from(values) {
@@ -75,7 +78,8 @@ pub fn take_positive(bytes: &mut &[u8], values: &mut [u32]) {
     }
 }
 
-/// One chunk of strictly ascending values, as the gaps between them, less 1.
+/// Encodes one chunk of strictly ascending values as the gaps between them, each less 1. `previous`
+/// is the value before the chunk.
 #[inline]
 pub fn put_ascending(out: &mut Vec<u8>, previous: Option<u32>, values: &[u32]) {
     if values.len() == CHUNK {
@@ -94,7 +98,7 @@ pub fn take_ascending(bytes: &mut &[u8], previous: Option<u32>, values: &mut [u3
         let (width, packed) = take_packed(bytes);
         BitPacker4x::new().decompress_strictly_sorted(previous, packed, values, width);
     } else {
-        // Wraps around, as the packer does.
+        // With no previous value, start from `u32::MAX` and wrap around, as `BitPacker4x` does.
         let mut last = previous.unwrap_or(u32::MAX);
         take_short(bytes, values, |gap| {
             last = last.wrapping_add(gap + 1);
@@ -113,7 +117,8 @@ fn put_full(out: &mut Vec<u8>, chunk: &[u32; CHUNK]) {
     packer.compress(chunk, reserve_chunk(out, width), width);
 }
 
-/// Each step writes a whole word and keeps its finished bytes, so that no branch depends on a value.
+/// Encodes a chunk that is not full. Each step writes a whole word and then keeps only its finished
+/// bytes, so that no branch depends on a value.
 #[inline]
 fn put_short(out: &mut Vec<u8>, values: impl Iterator<Item = u32> + Clone) {
     let width = u32::BITS - values.clone().fold(0, |all, value| all | value).leading_zeros();
@@ -153,7 +158,7 @@ fn take_short(bytes: &mut &[u8], values: &mut [u32], mut restore: impl FnMut(u32
     }
 }
 
-/// Of fewer than eight bytes.
+/// Reads fewer than eight bytes as a little-endian word.
 #[cold]
 fn last_word(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
@@ -171,32 +176,33 @@ fn take_packed<'a>(bytes: &mut &'a [u8]) -> (u8, &'a [u8]) {
     (width, take(bytes, BitPacker4x::compressed_block_size(width)))
 }
 
-/// Reads parts of a run of gaps, front to back, and steps over the chunks between them.
+/// Reads parts of a run of gaps from front to back, and skips the chunks between those parts.
 ///
-/// It gives running totals, in which each gap counts 1 more than is stored. They wrap around and leave
-/// out the chunks that were skipped, so only differences within one part mean anything.
+/// It returns running totals, in which each gap counts as 1 more than is stored. The totals wrap
+/// around and leave out the skipped chunks, so only differences within one part are meaningful.
 pub struct RunReader<'a> {
     bytes: &'a [u8],
     length: usize,
-    /// How many values lie before `bytes`.
+    /// How many of the run's values come before `bytes`.
     passed: usize,
-    /// The totals so far are the first `filled`. The first is the total of nothing.
+    /// The first `filled` entries are the totals so far. Entry 0 is the total before any value.
     totals: &'a mut Vec<u32>,
     filled: usize,
 }
 
 impl<'a> RunReader<'a> {
-    /// The reader returns at least this many values more than it is asked for, which mean nothing.
+    /// [`Self::read`] returns at least this many meaningless values after those that were asked
+    /// for, so that callers can read in whole groups.
     pub const SPARE: usize = 16;
 
-    /// What `buffer` holds does not matter.
+    /// `buffer` is scratch space, whose contents don't matter.
     #[inline(always)]
     pub fn new(bytes: &'a [u8], length: usize, buffer: &'a mut Vec<u32>) -> Self {
         Self { bytes, length, passed: 0, totals: buffer, filled: 1 }
     }
 
-    /// The total before the part, and then the total with each of its `count` values. `start` is never
-    /// before the end of an earlier call's values.
+    /// Returns the total before the value at `start`, followed by the total after each of `count`
+    /// values. `start` must not be before the end of the previous call's values.
     #[inline(always)]
     pub fn read(&mut self, start: usize, count: usize) -> &[u32] {
         if self.passed < start + count {

@@ -1,7 +1,8 @@
-//! Bytes that may lie in a mapped file, where they can decay at any time after they were verified.
+//! Checked access to bytes that may be in a memory-mapped file, where they can be damaged at any
+//! time after they were first verified.
 //!
-//! The pass that verifies them also notes a CRC-32 for each small page, on the heap. From then on a
-//! read copies the pages that it needs and checks the copy.
+//! The pass that first verifies them also records a CRC-32 for each small page, on the heap. After
+//! that, each read copies the pages that it needs and verifies the copy.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -10,16 +11,18 @@ use bytes::Bytes;
 use tideline_kernels::{LINE_BYTES, prefetch};
 use tideline_model::{Error, Result};
 
-/// Most reads are of a few dozen bytes. The checksums take 1/128 of what they cover.
+/// Pages are small because most reads are of a few dozen bytes. At this size the checksums take
+/// 1/128 of the bytes that they cover.
 const PAGE_BYTES: usize = 512;
 
 pub struct Pages {
     bytes: Bytes,
-    /// `None` if the bytes are on the heap.
+    /// The checksum of each page. It is `None` if the bytes are on the heap, where they need no
+    /// checking.
     checksums: Option<Box<[u32]>>,
 }
 
-/// Checked copies of some consecutive pages of one [`Pages`].
+/// Verified copies of some consecutive pages of one [`Pages`].
 #[derive(Default)]
 pub struct PageBuffer {
     start: usize,
@@ -31,7 +34,8 @@ impl Pages {
         Self { bytes, checksums: None }
     }
 
-    /// `checksum` is the CRC-32 that all the bytes should have.
+    /// Verifies mapped bytes against `checksum`, their CRC-32, and records the checksum of each
+    /// page.
     pub fn mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
         let mut whole = crc32fast::Hasher::new();
         let mut copy = Vec::new();
@@ -55,7 +59,7 @@ impl Pages {
         self.checksums.is_some()
     }
 
-    /// Fetches the beginning of what [`Self::read`] will need.
+    /// Prefetches the beginning of what [`Self::read`] will need for this range.
     pub fn prefetch(&self, range: Range<usize>) {
         let Some(checksums) = &self.checksums else {
             return self.bytes.get(range.start).into_iter().for_each(prefetch);
@@ -77,9 +81,9 @@ impl Pages {
         Ok(Cow::Owned(copy))
     }
 
-    /// Like [`Self::read`], for one read after another. Neighbouring reads often share a page, which is
-    /// then checked only once. Whatever follows the range at no cost comes with it, since unpacking is
-    /// quicker when it can read past the end of its values.
+    /// Like [`Self::read`], but for a series of reads that share a buffer. Neighbouring reads often
+    /// fall in the same page, which is then verified only once. The result may continue past the
+    /// end of the range, because unpacking is quicker when it can read beyond its last value.
     #[inline]
     pub fn read_in<'a>(&'a self, range: Range<usize>, buffer: &'a mut PageBuffer) -> Result<&'a [u8]> {
         let Some(checksums) = &self.checksums else { return Ok(&self.bytes[range.start..]) };
@@ -106,7 +110,7 @@ impl Pages {
         Ok(())
     }
 
-    /// Like [`Self::read`], for bytes that are to stay on the heap.
+    /// Like [`Self::read`], for bytes that will stay on the heap.
     pub fn keep(&self, range: Range<usize>) -> Result<Bytes> {
         Ok(match self.read(range.clone())? {
             Cow::Borrowed(_) => self.bytes.slice(range),

@@ -1,4 +1,5 @@
-//! The index's bytes as a whole. Integers are little-endian, and nothing needs alignment.
+//! The layout of a whole inverted index, and [`Postings`], which opens one. Integers are
+//! little-endian, and nothing needs to be aligned.
 //!
 //! ```text
 //! header      "TLP2" | u64 tokens in all | the size of each of the four sections, as u64
@@ -10,7 +11,7 @@
 //!             the name | an index of its values, laid out as above from the header to the positions
 //! ```
 //!
-//! Whoever stores these bytes keeps their checksum.
+//! The bytes have no checksum of their own. Whoever stores them keeps one.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -31,8 +32,9 @@ use crate::pages::{PageBuffer, Pages};
 const MAGIC: &[u8] = b"TLP2";
 const SECTIONS: usize = 4;
 const HEADER_BYTES: usize = MAGIC.len() + 8 + 8 * SECTIONS;
-/// A shorter list stays in the map: to copy and check it costs less than to score it. Most of the
-/// bytes of lists are in such ones.
+/// Lists of at least this size are copied to the heap. A shorter one stays in the mapped file,
+/// because copying and verifying it on each use costs less than scoring it. Most of the bytes of
+/// all lists are in such short ones.
 const RESIDENT_LIST_BYTES: usize = 4096;
 
 pub(crate) struct Writer {
@@ -46,7 +48,8 @@ impl Writer {
         Self { lengths, dictionary: DictionaryWriter::default(), lists: ListWriter::default() }
     }
 
-    /// Terms come in ascending order. One without postings is left out.
+    /// Adds a term and its postings. Terms must come in ascending order, and one without postings
+    /// is left out.
     pub fn add(&mut self, term: &[u8], unpacked: &UnpackedPostings) {
         if !unpacked.ordinals.is_empty() {
             self.dictionary.add(term, &self.lists.write(unpacked, &self.lengths));
@@ -67,7 +70,8 @@ impl Writer {
     }
 }
 
-/// Appends an attribute's own index to that of the texts. One without tokens is left out.
+/// Appends an attribute's own index to the index of the texts. An attribute without any tokens is
+/// left out.
 pub(crate) fn append_attribute(index: &mut Vec<u8>, name: &str, attribute: &[u8]) {
     let tokens = (&attribute[MAGIC.len()..]).get_u64_le();
     if tokens > 0 {
@@ -77,17 +81,18 @@ pub(crate) fn append_attribute(index: &mut Vec<u8>, name: &str, attribute: &[u8]
     }
 }
 
-/// One segment's inverted index, read in place. Documents are ordinals from 0.
+/// One segment's inverted index, read in place. Documents are identified by their ordinals, from 0.
 pub struct Postings {
     tokens: u64,
     lengths: Lengths,
     pub(crate) dictionary: Dictionary,
     pages: Arc<Pages>,
-    /// Where its header is in the pages.
+    /// The offset of this index's header in `pages`.
     start: usize,
     lists: Range<usize>,
     positions: Range<usize>,
-    /// Copies of the long lists, if the pages are mapped, and where each starts, by its offset.
+    /// If the pages are mapped: copies of the long lists, and a map from each list's offset in the
+    /// file to the offset of its copy.
     resident: Vec<u8>,
     resident_starts: BTreeMap<usize, usize>,
     pub(crate) common: CommonTerms,
@@ -96,19 +101,20 @@ pub struct Postings {
 }
 
 impl Postings {
-    /// Opens what [`build`](crate::build) or [`merge`](crate::merge) returned.
+    /// Opens bytes on the heap that [`build`](crate::build) or [`merge`](crate::merge) returned.
     pub fn open(bytes: Bytes) -> Result<Self> {
         Self::open_pages(Pages::on_heap(bytes), Ok)
     }
 
-    /// For bytes that map a file, and their CRC-32. Later damage to the file gives `corrupt_data` or
-    /// has no effect: lengths, terms and long lists are copied, and the rest is checked on each read.
+    /// Opens the bytes of a mapped file, whose CRC-32 should be `checksum`. Later damage to the
+    /// file either has no effect or gives `corrupt_data`, because the lengths, the dictionary and
+    /// the long lists are copied, and everything else is verified on each read.
     pub fn open_mapped(bytes: Bytes, checksum: u32) -> Result<Self> {
         Self::open_pages(Pages::mapped(bytes, checksum)?, Self::with_long_lists)
     }
 
-    /// Like [`Self::open_mapped`], for bytes that this process did not write. It reads every posting,
-    /// and then no use of them can panic.
+    /// Like [`Self::open_mapped`], for bytes that this process did not write. It reads and checks
+    /// every posting, after which no use of the index can panic.
     pub fn open_untrusted(bytes: Bytes, checksum: u32) -> Result<Self> {
         let pages = Pages::mapped(bytes.clone(), checksum)?;
         Self::open_pages(pages, |postings| postings.checked(&bytes)?.with_long_lists())
@@ -128,7 +134,8 @@ impl Postings {
         Ok(self)
     }
 
-    /// What [`Self::open_mapped`] has copied to the heap, and the bitsets that searches have added since.
+    /// The memory that [`Self::open_mapped`] copied to the heap, plus the bitsets that searches
+    /// have cached since.
     pub fn copied_bytes(&self) -> usize {
         let attributes: usize = self.attributes.iter().map(|(_, attribute)| attribute.copied_bytes()).sum();
         self.lists.start - self.start + self.resident.len() + self.common.bytes() + attributes
@@ -143,12 +150,13 @@ impl Postings {
             self.resident_starts.insert(list.start, self.resident.len());
             self.resident.extend_from_slice(&self.pages.read(part_of(&self.lists, list))?);
         }
-        // A file can be large, so no search should have to wait for this.
+        // Build the dictionary's hash table now. For a large file that takes a while, and no
+        // search should have to wait for it.
         self.dictionary.table();
         Ok(self)
     }
 
-    /// `finish` is applied to the index of the texts, and to each attribute's.
+    /// Opens the index of the texts and that of each attribute, and applies `finish` to each.
     fn open_pages(pages: Pages, finish: impl Fn(Self) -> Result<Self>) -> Result<Self> {
         let pages = Arc::new(pages);
         let mut texts = finish(Self::open_at(&pages, 0)?)?;
@@ -195,7 +203,7 @@ impl Postings {
         })
     }
 
-    /// The index of a `text` attribute. `None` if no document has a token in it.
+    /// The index of a `text` attribute, or `None` if no document has a token in it.
     pub(crate) fn attribute(&self, name: &str) -> Option<&Postings> {
         self.attributes.iter().find(|(held, _)| held == name).map(|(_, postings)| postings)
     }
@@ -234,7 +242,7 @@ impl Postings {
         Ok(List::new(entry, bytes))
     }
 
-    /// Like [`Self::list_of`], for one list after another.
+    /// Like [`Self::list_of`], but reuses a buffer, which is quicker for many lists in a row.
     #[inline]
     pub(crate) fn list_in<'a>(&'a self, entry: &TermEntry, buffer: &'a mut PageBuffer) -> Result<List<'a>> {
         let bytes = match self.resident_list(entry) {
@@ -250,7 +258,7 @@ impl Postings {
         is_resident.then(|| &self.resident[self.resident_starts[&entry.list.start]..])
     }
 
-    /// Starts to fetch a block's ordinals and the beginning of its positions.
+    /// Prefetches a block's ordinals and the beginning of its positions.
     #[inline]
     pub(crate) fn prefetch_block(&self, list: &List, block: usize) {
         list.prefetch(block);
@@ -272,7 +280,7 @@ impl Postings {
     }
 }
 
-/// An attribute's name, and where its index starts.
+/// Reads an attribute's name. Returns it, and the offset at which the attribute's index begins.
 fn read_name(pages: &Pages, start: usize) -> Result<(String, usize)> {
     let malformed = || Error::corrupt("postings: an attribute's name does not fit");
     let read =

@@ -1,25 +1,25 @@
-//! Long work that can stop after any short step, and go on later on another thread.
+//! Lets long work pause after any short step, and continue later on another thread.
 //!
-//! The work is written as an `async` function, so that the compiler keeps its place. It never waits
-//! for anything: it reports its effort to a [`Pacer`], which pauses it now and then. Effort is
-//! estimated and not timed, so the pauses fall in the same places on every run.
+//! The work is written as an `async` function, only so that the compiler saves its state. It never
+//! waits for anything. Instead it reports its effort to a [`Pacer`], which makes it yield now and
+//! then. Effort is estimated and not timed, so the pauses fall in the same places on every run.
 
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 
 use tideline_model::{Error, ErrorCode, Result};
 
-/// The effort of one step, in rough nanoseconds.
+/// The effort of one step. One unit of effort is roughly a nanosecond.
 const STEP_EFFORT: usize = 200_000;
 
-/// Counts the effort since the last pause.
+/// Counts the effort since the last pause, and makes the work yield when that is a full step.
 #[derive(Default)]
 pub struct Pacer {
     effort: usize,
 }
 
 impl Pacer {
-    /// Notes work of about `effort` nanoseconds, and pauses if that completes a step.
+    /// Records about `effort` nanoseconds of work. The future yields once if that completes a step.
     #[inline]
     pub fn spend(&mut self, effort: usize) -> impl Future<Output = ()> + use<> {
         self.effort = self.effort.saturating_add(effort);
@@ -33,7 +33,8 @@ impl Pacer {
     }
 }
 
-/// Work that waits for nothing but its [`Pacer`]. Dropping it cancels it.
+/// Work that runs one step at a time. It may wait for nothing but its [`Pacer`]. Dropping it
+/// cancels it.
 pub struct Steps<T>(Pin<Box<dyn Future<Output = T> + Send>>);
 
 impl<T> Steps<T> {
@@ -41,13 +42,14 @@ impl<T> Steps<T> {
         Self(Box::pin(work))
     }
 
-    /// Takes one step. If it was the last, this returns the result and must not be called again.
+    /// Runs one step. After the last step this returns the result, and must not be called again.
     pub fn step(&mut self) -> Option<T> {
         step(self.0.as_mut())
     }
 }
 
-/// Takes all the steps of `work` on this thread. Fails with `incomplete` soon after `is_cancelled` holds.
+/// Runs all the steps of `work` on this thread. It fails with `incomplete` soon after
+/// `is_cancelled` returns true.
 pub fn run_steps<T>(work: impl Future<Output = Result<T>>, is_cancelled: &dyn Fn() -> bool) -> Result<T> {
     let mut work = pin!(work);
     while !is_cancelled() {

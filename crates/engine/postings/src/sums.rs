@@ -1,4 +1,4 @@
-//! Units for each document of a window.
+//! The accumulators in which MaxScore adds up the units of each document in a window.
 
 use std::ops::Range;
 
@@ -6,17 +6,18 @@ use tideline_kernels::Isa;
 
 use crate::doc_set::ones;
 
-/// Set in the sum of each document that matches, since a match may be worth 0 units.
+/// A flag that is set in the sum of each document that matches. A non-zero sum can't serve for
+/// that, because a match may be worth 0 units.
 const MATCHED: u64 = 1 << 63;
 
-/// All zero between windows.
+/// One sum for each ordinal of a window. All of them are zero between windows.
 #[derive(Default)]
 pub struct Sums {
     start: u32,
     units: Vec<u64>,
-    /// A bit for each document that `drain` is to visit.
+    /// A bit for each document that [`Self::drain`] should visit.
     noted: Vec<u64>,
-    /// The slots that `drain_listed` is to visit, some more than once.
+    /// The slots that [`Self::drain_listed`] should visit. A slot may appear more than once.
     listed: Vec<u32>,
 }
 
@@ -40,15 +41,15 @@ impl Sums {
         self.noted[slot / 64] |= 1 << (slot % 64);
     }
 
-    /// Notes them too, but only for [`Self::take`].
+    /// Adds units to many documents and lists them, for [`Self::take`] and [`Self::drain_listed`].
     #[inline]
     pub fn add_listing(&mut self, ordinals: &[u32], units: &[u64]) {
         self.listed.extend(ordinals.iter().map(|ordinal| ordinal - self.start));
         ordinals.iter().zip(units).for_each(|(&ordinal, &units)| self.add_noting(ordinal, units));
     }
 
-    /// Visits each with its sum added, which is then gone. Most have none, and the bits say so without
-    /// leaving the first-level cache.
+    /// Visits each document with its `units` plus its sum, and clears that sum. Most documents have
+    /// no sum, and the bitset shows that without leaving the first-level cache.
     #[inline]
     pub fn take(&mut self, ordinals: &[u32], units: &[u64], mut visit: impl FnMut(u32, u64)) {
         let start = self.start;
@@ -61,7 +62,8 @@ impl Sums {
         }
     }
 
-    /// Visits those that were not taken, in no order.
+    /// Visits and clears the listed documents that [`Self::take`] did not take, in no particular
+    /// order.
     #[inline]
     pub fn drain_listed(&mut self, mut visit: impl FnMut(u32, u64)) {
         let start = self.start;
@@ -75,7 +77,8 @@ impl Sums {
         }
     }
 
-    /// Notes the matches that have at least `least` units. The others stay until [`Self::clear`].
+    /// Selects the matches that have at least `least` units for [`Self::drain`]. The other sums
+    /// stay until [`Self::clear`].
     pub fn note_reaching(&mut self, least: u64, isa: Isa) {
         let least = least.saturating_add(MATCHED);
         isa.vectorize(

@@ -1,8 +1,8 @@
-//! Finds many terms at once.
+//! Looks many terms up at once.
 //!
-//! A look-up is four cache misses, each of which tells where the next is: a slot, a mark, its records
-//! and the list. A search makes one for each term and segment. So they go in batches, a step at a
-//! time, and the misses of a step overlap.
+//! One look-up takes four cache misses, each of which gives the address of the next: the hash slot,
+//! the sample, its records and the posting list. A search needs a look-up for each term in each
+//! segment. So they are done in batches, one step at a time, and the misses of each step overlap.
 
 use std::ops::Range;
 
@@ -13,23 +13,24 @@ use crate::list::{BLOCK, DecodedBlock, List};
 use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
 
-/// About as many fetches as a core can have under way.
+/// About as many cache misses as one core can have in flight.
 const BATCH: usize = 24;
 
-/// A term in one segment, where it may not occur.
+/// The result of looking a term up in one segment, in which it may or may not occur.
 pub struct Term<'a> {
     postings: &'a Postings,
     entry: Option<TermEntry>,
 }
 
-/// One [`Term`] for each of `wanted`, in order.
+/// Looks terms up, and returns one [`Term`] for each of `wanted`, in the same order.
 pub fn look_up<'a, 'w>(
     wanted: impl Iterator<Item = (&'a Postings, &'w str)>,
 ) -> impl Iterator<Item = Term<'a>> {
     look_up_some_for_lists(wanted.map(|(postings, term)| (postings, term, true)))
 }
 
-/// Likewise. Each comes with whether its list will be read, and so is worth fetching ahead.
+/// Like [`look_up`]. Each term comes with a flag that says whether its list will be read, and
+/// should therefore be prefetched.
 pub fn look_up_some_for_lists<'a, 'w>(
     mut wanted: impl Iterator<Item = (&'a Postings, &'w str, bool)>,
 ) -> impl Iterator<Item = Term<'a>> {
@@ -52,23 +53,23 @@ pub fn look_up_some_for_lists<'a, 'w>(
 }
 
 impl<'a> Term<'a> {
-    /// No other term of the segment has the same. `None` if it doesn't occur.
+    /// A number that no other term of the segment has, or `None` if the term doesn't occur.
     pub fn identity(&self) -> Option<usize> {
         self.entry.as_ref().map(|entry| entry.list.start)
     }
 
-    /// How many documents hold it.
+    /// The term's document frequency: how many of the segment's documents hold it.
     pub fn holding(&self) -> u32 {
         self.entry.as_ref().map_or(0, |entry| entry.postings as u32)
     }
 
-    /// How many members of `set` hold it.
+    /// How many members of `set` hold the term.
     pub fn holding_in(&self, set: &DocSet) -> Result<u32> {
         let Some(entry) = &self.entry else { return Ok(0) };
         self.postings.count_holders(entry, set, &mut PageBuffer::default())
     }
 
-    /// How many documents in a range of ordinals hold it. It decodes two blocks at most.
+    /// How many documents in a range of ordinals hold the term. This decodes at most two blocks.
     pub fn holding_between(&self, range: Range<u32>) -> Result<u32> {
         let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(0) };
         let mut postings_before = |ordinal| {
@@ -83,7 +84,7 @@ impl<'a> Term<'a> {
         Ok(postings_before(range.end).saturating_sub(start) as u32)
     }
 
-    /// Whether any member of `set` holds it.
+    /// Whether any member of `set` holds the term.
     pub fn is_held_in(&self, set: &DocSet) -> Result<bool> {
         let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(false) };
         while block.load_next_of(set) {
@@ -94,7 +95,8 @@ impl<'a> Term<'a> {
         Ok(false)
     }
 
-    /// How many of the ordinals hold it. For a few, ascending, it beats [`Self::holding_in`].
+    /// How many of the ordinals hold the term. For a few ordinals in ascending order, this is
+    /// quicker than [`Self::holding_in`].
     pub fn holding_among(&self, ordinals: &[u32]) -> Result<u32> {
         let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(0) };
         let mut index = 0;

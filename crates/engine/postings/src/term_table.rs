@@ -1,7 +1,8 @@
-//! From a term's hash to the few marks of the dictionary that it may follow.
+//! A hash table from a term to the samples of the dictionary that it may follow.
 //!
-//! Linear probing in one array, so that a look-up's first cache line is known from the hash alone and
-//! can be fetched ahead. A slot is 0, or holds a mark + 1 in its low bits and some of the hash above.
+//! It uses linear probing in one array, so the first cache line of a look-up is known from the hash
+//! alone and can be prefetched. A slot is either 0, or holds a sample's index plus 1 in its low
+//! bits and part of the hash in its high bits.
 
 use tideline_kernels::prefetch;
 
@@ -11,7 +12,8 @@ pub struct TermHashTable {
 }
 
 impl TermHashTable {
-    /// `terms` has a hash and a mark for each of at most `capacity` terms. Marks are below `samples`.
+    /// Builds the table from the hash and the sample of each term. There may be at most `capacity`
+    /// terms, and every sample must be below `samples`.
     pub fn new(samples: u32, capacity: usize, terms: impl Iterator<Item = (u64, u32)>) -> Self {
         let slots = vec![0; capacity + capacity / 2 + 1].into();
         let mut table = Self { slots, sample_mask: u32::MAX.unbounded_shr(samples.leading_zeros()) };
@@ -26,7 +28,8 @@ impl TermHashTable {
         prefetch(&self.slots[self.first_place(hash)]);
     }
 
-    /// The term's own mark if it has one, and seldom another.
+    /// The samples to search for a term with this hash. They include the term's own if it is in the
+    /// dictionary, and only rarely another.
     #[inline]
     pub fn samples(&self, hash: u64) -> impl Iterator<Item = usize> {
         let taken = self.places(hash).map(|place| self.slots[place]).take_while(|&slot| slot != 0);

@@ -1,4 +1,4 @@
-//! Who sent a request, and what they may do.
+//! Identifies the caller of a request by its API key, and says what that caller may do.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,9 +25,9 @@ static NO_COLLECTION: Grant = Grant {
 
 #[derive(Clone)]
 pub enum Caller {
-    /// On a node that needs no key.
+    /// Any caller, on a node that requires no key.
     Anyone,
-    /// These two are in the node's configuration, so they work without a quorum.
+    /// The root and monitor keys are in the node's configuration, so they work without a quorum.
     Root,
     Monitor,
     Key(Arc<ApiKey>),
@@ -36,13 +36,15 @@ pub enum Caller {
 impl Caller {
     pub const RESERVED_NAMES: [&str; 2] = ["root", "monitor"];
 
-    /// By this node's cluster state, which may not know yet that the key is revoked: see [`Self::confirm`].
+    /// Finds the caller by the request's bearer token. It trusts this node's copy of the cluster
+    /// state, which may not know yet that the key is revoked. [`Self::confirm`] rules that out.
     pub(super) async fn identify(app: &App, headers: &HeaderMap) -> Result<Self> {
         let cluster_state = app.node.log.cluster_state();
         if app.root_key_hash.is_none() && !cluster_state.has_had_api_keys() {
             return Ok(Self::Anyone);
         }
-        // Only hashes are compared, so the time that it takes says nothing about a secret.
+        // Only hashes are compared, so the time that a comparison takes reveals nothing about a
+        // secret.
         let hash = bearer(headers).ok_or_else(key_needed)?.hash();
         if app.root_key_hash == Some(hash) {
             return Ok(Self::Root);
@@ -60,8 +62,8 @@ impl Caller {
 
     /// Fails if the key was revoked before this call, or if this node can't find out.
     ///
-    /// A handler that changes something calls it again once the body is in, or the holder of a
-    /// key could keep a request open to use after the revocation.
+    /// A handler that changes something calls this again once it has read the body. Otherwise
+    /// someone could keep a request open, and finish it after their key was revoked.
     pub async fn confirm(&self, app: &App) -> Result<()> {
         if let Self::Key(_) = self {
             app.node.log.read_index().await?;
@@ -77,6 +79,7 @@ impl Caller {
         }
     }
 
+    /// Fails with `forbidden` unless the caller has the permission that a route requires.
     pub(super) fn meets(
         &self,
         permission: Permission,
@@ -96,7 +99,8 @@ impl Caller {
         if is_met { Ok(()) } else { Err(Error::new(ErrorCode::Forbidden, format!("this takes {needed}"))) }
     }
 
-    /// A refusal is the same whether or not a collection beyond the key's exists.
+    /// Fails unless the caller has `role` in the collection. The error is the same whether or not
+    /// the collection exists, so a key can't discover the names of others' collections.
     pub fn may(&self, role: AccessRole, collection: &str, cluster_state: &ClusterState) -> Result<()> {
         let grant = self.grant();
         if !grant.names(collection) {
@@ -114,7 +118,7 @@ impl Caller {
         }
     }
 
-    /// No two keys ever have the same.
+    /// The key's name, which is unique among all keys that the cluster has ever had.
     pub fn name(&self) -> Option<&str> {
         match self {
             Self::Anyone => None,
@@ -124,7 +128,8 @@ impl Caller {
         }
     }
 
-    /// Who is charged for the request. A key's requests that name no user count as one user's.
+    /// The scheduler's account that pays for the request. All requests of a key that name no user
+    /// share one account.
     pub(super) fn account(&self, user: Option<&str>) -> Account {
         let weight = self.grant().weight.map_or(1, |weight| weight.get().into());
         Account::new(self.name().unwrap_or_default(), user.unwrap_or_default(), weight)
@@ -138,7 +143,8 @@ impl Caller {
         }
     }
 
-    /// What a document of the collection must pass for this caller to fetch or change it.
+    /// The filter that a document of the collection must pass for this caller to fetch or change
+    /// it. It covers both the key's own filter and its scopes.
     pub fn access_filter_in(
         &self,
         collection: &str,
@@ -152,12 +158,14 @@ impl Caller {
         }
     }
 
-    /// The key's filter alone. It confines a search only together with [`Grant::check_scope`].
+    /// The key's own filter, without its scopes. To confine a search, add this filter to it and
+    /// also call [`Grant::check_scope`].
     pub fn forced_filter(&self) -> Option<&AccessFilter> {
         self.grant().access_filter.as_ref()
     }
 
-    /// A request id, made this caller's own: no key can cancel another's search, or learn of it.
+    /// Prefixes a request id with the key's name, so that no key can cancel another key's search or
+    /// learn that it exists.
     pub fn scoped(&self, request_id: &str) -> String {
         format!("{}/{request_id}", self.name().unwrap_or_default())
     }

@@ -1,8 +1,11 @@
-//! The gate before every route: who is asking, whether they may, and the record that they did.
+//! The middleware in front of every route. It authenticates the caller, checks their permission and
+//! writes the audit log.
 //!
-//! A revoked key must fail on every node at once, so it is checked against a fresh cluster state. A search
-//! takes one of those for its snapshot anyway. So it alone is let in on the word of the local
-//! cluster state, and checked again on its way out, when that cluster state is as new as the search's own read.
+//! A revoked key must fail on every node at once, so keys are checked against an up-to-date cluster
+//! state, which costs a round trip to the leader. A search makes that round trip anyway to choose
+//! its snapshot. To avoid making it twice, a search is let in by the node's local state, and its
+//! key is checked again before the response is sent. By then the local state is as new as the
+//! search's own read.
 
 mod caller;
 mod permissions;
@@ -29,12 +32,12 @@ use crate::listener::Streams;
 use crate::observe::RequestId;
 use crate::reply::ErrorResponse;
 
-/// One request by someone who is known.
+/// A request whose caller has been identified.
 struct AuthenticatedRequest<'a> {
     app: &'a App,
     caller: Caller,
     permission: Permission,
-    /// Empty if the path names none.
+    /// The collection that the path names, or the empty string if it names none.
     collection: String,
     is_search: bool,
     may_change: bool,
@@ -90,10 +93,12 @@ impl AuthenticatedRequest<'_> {
             self.caller.confirm(self.app).await?;
         }
         self.caller.meets(self.permission, &self.collection, &self.app.node.log.cluster_state())?;
-        // Recorded first, so that neither a crash nor a hang-up leaves a change with no trace.
+        // A change is logged before it runs, so that neither a crash nor a hang-up can leave it
+        // unrecorded.
         if self.may_change { self.record(AuditStage::Begun).await } else { Ok(()) }
     }
 
+    /// Checks a search's key again, now that the search has brought the cluster state up to date.
     fn leave(&self, response: Response) -> Response {
         if !self.is_search {
             return response;
@@ -113,7 +118,8 @@ impl AuthenticatedRequest<'_> {
         let status = response.status();
         let accessed = response.extensions().get().cloned();
         match self.record(AuditStage::Ended { status: status.as_u16(), accessed }).await {
-            // Nothing is shown that was not recorded. A change has its first line, and can't be undone.
+            // A read that could not be logged is withheld. A change already has its first line in
+            // the log, and can't be undone, so its response goes out.
             Err(error) if status.is_success() && !self.may_change => {
                 ErrorResponse::from(error).into_response()
             }
@@ -121,7 +127,9 @@ impl AuthenticatedRequest<'_> {
         }
     }
 
-    /// A full disk must not hide the cluster's state, nor lock out the one who can mend it.
+    /// Appends a line to the audit log. Requests for the cluster's status aren't logged, and the
+    /// root key works even if logging fails, so that an operator can still see and repair a node
+    /// whose disk is full.
     async fn record(&self, stage: AuditStage) -> Result<()> {
         let Some(audit) = self.app.audit.as_ref().filter(|_| self.permission != Permission::Overview) else {
             return Ok(());
@@ -137,7 +145,7 @@ impl AuthenticatedRequest<'_> {
     }
 }
 
-/// Decoded as the handler will decode it.
+/// The collection that the path names, decoded in the same way as the handler will decode it.
 async fn collection_in(request: &mut Request) -> String {
     let Ok(parameters) = request.extract_parts::<RawPathParams>().await else { return String::new() };
     parameters.iter().find(|&(key, _)| key == "name").map(|(_, name)| name.to_owned()).unwrap_or_default()

@@ -1,26 +1,28 @@
-//! What each route asks of a key.
+//! The table of which permission each route requires.
 
 use tideline_model::AccessRole;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Permission {
     Nothing,
-    /// The handler shows or touches only what is the caller's own.
+    /// Any valid key will do, because the handler shows or changes only what belongs to the caller.
     AnyKey,
-    /// It tells of every collection, or of the work done for every key.
+    /// The route reveals something about every collection, or about the work done for every key.
     Overview,
-    /// This role, in the collection that the path names.
+    /// The key must have this role in the collection that the path names.
     Collection(AccessRole),
-    /// An admin of all collections.
+    /// The key must be an admin of all collections.
     ClusterAdmin,
 }
 
-/// Whether the route reads the log itself before it does anything, and changes nothing.
+/// Whether the route is read-only and brings the cluster state up to date itself. The key of such a
+/// request is confirmed after the handler, not before.
 pub fn is_search(route: &str) -> bool {
     matches!(route.strip_prefix("/v1/collections/{name}/"), Some("search" | "explain" | "terms" | "embed"))
 }
 
-/// A route that is not listed is for the cluster's admins, so forgetting one opens nothing.
+/// The permission that a route requires. A route that is not listed requires a cluster admin, so
+/// forgetting to list a new route exposes nothing.
 pub fn required_permission(method: &str, route: &str) -> Permission {
     match (method, route) {
         ("GET", "/livez" | "/readyz" | "/openapi.json") => Permission::Nothing,

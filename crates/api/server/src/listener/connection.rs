@@ -1,4 +1,5 @@
-//! One client's connection, in HTTP/1.1 or HTTP/2. Its first bytes tell which, with TLS or without.
+//! Serves one client connection. Its first bytes tell whether it speaks HTTP/1.1 or HTTP/2, with or
+//! without TLS.
 
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -22,19 +23,26 @@ use tower_service::Service;
 
 use super::streams::{AnswerBytes, Streams};
 
-/// For the head of an HTTP/1.1 request, and what is read ahead of its body.
+/// The read buffer of an HTTP/1.1 connection. It limits the request's headers, and how much of its
+/// body is read ahead.
 const BUFFER_BYTES: usize = 128 << 10;
-/// For the head of an HTTP/2 request once it is unpacked. A few bytes can stand for all of them.
+/// The limit on an HTTP/2 request's headers after decompression. A few compressed bytes can expand
+/// to all of it.
 const HEADER_LIST_BYTES: u32 = 16 << 10;
-/// Enough for a proxy, or a load generator, to send all of a busy node's requests on one connection.
+/// The limit on concurrent requests on one connection. It lets a proxy or a load generator send all
+/// of a busy node's requests on a single connection.
 const MAX_STREAMS: u32 = 4096;
-/// What is read ahead of one body. It also caps an upload at this much for each round trip.
+/// How much of one body is read ahead. An upload can send at most this much for each round trip.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
-/// Far more than a stream's, so that bodies which wait to be read don't hold up the others.
+/// The connection's window is far larger than a stream's, so that bodies which are waiting to be
+/// read don't block the others.
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
-/// A node that wakes from a pause finds many requests that their senders gave up on. More close the connection.
+/// The connection is closed if more requests than this are cancelled before the node has seen them.
+/// The limit is high because a node that wakes from a pause finds many that their senders gave up
+/// on.
 const MAX_CANCELLED_UNSEEN: usize = 1024;
-/// An HTTP/2 client that isn't reading never acknowledges the end of its connection, so it gets only this long.
+/// How long a graceful close may take. An HTTP/2 client that has stopped reading would never
+/// acknowledge it.
 const CLOSE_WITHIN: Duration = Duration::from_millis(500);
 
 pub(super) struct Connection {
@@ -76,7 +84,7 @@ impl Connection {
         }
         connection.as_mut().graceful_shutdown();
         let has_ended = async {
-            // A request may be on its way just now.
+            // Wait a moment first, since a request may already be on its way.
             tokio::time::sleep(CLOSE_WITHIN).await;
             streams.idle_for(CLOSE_WITHIN).await
         };
@@ -90,7 +98,8 @@ impl Connection {
 
 fn protocols() -> auto::Builder<TokioExecutor> {
     let mut protocols = auto::Builder::new(TokioExecutor::new());
-    // With `writev` an answer is not copied, so its share of memory is held until it is sent.
+    // With `writev`, hyper keeps the response's own buffer instead of copying it, so its memory
+    // stays reserved until it is sent.
     protocols.http1().max_buf_size(BUFFER_BYTES).writev(true);
     protocols
         .http2()
@@ -103,8 +112,9 @@ fn protocols() -> auto::Builder<TokioExecutor> {
     protocols
 }
 
-/// A request that there is no room for is reset with `REFUSED_STREAM`, which tells its client that it had no effect.
-/// An error in JSON would itself have to be held until the client took it.
+/// Routes one request. If there is no room for it, the stream is reset with `REFUSED_STREAM`, which
+/// tells the client that it had no effect. An error in JSON would not do, because the node would
+/// have to hold it until the client read it.
 async fn answer(
     mut router: Router,
     streams: Arc<Streams>,

@@ -1,4 +1,5 @@
-//! The listening socket: TLS, and bounds on how many connections there are and how long one may do nothing.
+//! The listening socket. It terminates TLS, and limits the number of connections and how long one
+//! may stay idle.
 
 mod connection;
 mod streams;
@@ -26,25 +27,30 @@ use tokio_util::task::TaskTracker;
 use connection::Connection;
 pub(crate) use streams::Streams;
 
-/// Connections that may wait to be accepted. Beyond it, a client loses a second to a resent SYN.
+/// How many connections may wait to be accepted. Beyond that the kernel drops the SYN, and the
+/// client loses a second before it resends it.
 const BACKLOG: u32 = 4096;
-/// As when the process has no file descriptor left.
+/// Accepting can fail for a while, such as when the process has no file descriptor left, so the
+/// loop must not spin.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 struct Limits {
-    /// Further ones wait to be accepted.
+    /// The limit on open connections. Further ones wait to be accepted.
     connections: usize,
-    /// HTTP/2 requests in flight on all authenticated connections. Further ones are refused.
+    /// The limit on HTTP/2 requests in flight, over all authenticated connections. Further ones are
+    /// refused.
     streams: usize,
-    /// For a handshake, for the next request's whole head, and for a client to take more of an answer.
+    /// How long a client may take over a handshake, over the headers of its next request, or to
+    /// read more of a response.
     idle: Duration,
 }
 
-/// Longer than the 90 s for which common clients keep a connection, so it is they who close it, and
-/// no request is sent just as the node hangs up.
+/// The idle timeout is longer than the 90 s for which common clients keep a connection. The client
+/// therefore closes it first, and never sends a request just as the node hangs up.
 const LIMITS: Limits = Limits { connections: 8192, streams: 16_384, idle: Duration::from_secs(100) };
 
+/// A bound socket for the HTTP API, with or without TLS.
 pub struct Listener {
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
@@ -56,17 +62,18 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        // Clients may take only half of the descriptors, or they could keep the node from its files and its peers.
+        // Clients may take only half of the file descriptors, so that the node can still open its
+        // files and reach its peers.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let connections = (descriptors / 2).min(LIMITS.connections as u64) as usize;
         Ok(Self { listener: socket.listen(BACKLOG)?, tls: None, limits: Limits { connections, ..LIMITS } })
     }
 
-    /// Both files are PEM. `chain` has the node's own certificate first.
+    /// Turns on TLS. Both files are in PEM, and `chain` begins with the node's own certificate.
     pub fn with_tls(self, chain: &Path, key: &Path) -> io::Result<Self> {
         let chain =
             CertificateDer::pem_file_iter(chain).and_then(Iterator::collect).map_err(io::Error::other)?;
-        // The parser's own error may quote a line of the key.
+        // The parser's error is dropped, because it may quote a line of the private key.
         let key = PrivateKeyDer::from_pem_slice(&std::fs::read(key)?)
             .map_err(|_| io::Error::other("the file holds no private key in PEM"))?;
         let config = ServerConfig::builder_with_provider(tideline_transport::tls::cryptography().into())
@@ -81,7 +88,8 @@ impl Listener {
         Ok(format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.listener.local_addr()?))
     }
 
-    /// Each connection is one of `tasks`. Once `stopping`, they end after their running requests.
+    /// Accepts connections for ever, and runs each as one of `tasks`. Once `stopping` is cancelled,
+    /// each connection ends after its running requests.
     pub(crate) async fn serve(
         &self,
         router: Router,

@@ -1,5 +1,6 @@
-//! Bounds on the requests of one connection. HTTP/2 lets a client open thousands at once, and hold up any of
-//! their answers while the connection itself stays busy. `SECURITY.md` lists the limits.
+//! Limits the requests of one connection. HTTP/2 lets a client open thousands at once, and stall
+//! any one of their responses while the connection itself stays busy. `SECURITY.md` lists the
+//! limits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,20 +15,22 @@ use tokio::time::{Instant, sleep};
 
 /// How many streams a connection may have open until one of its requests has been authenticated.
 pub(super) const MAX_ANONYMOUS_STREAMS: usize = 16;
-/// How many times in each timeout a connection is checked for it.
+/// How many times a connection is checked during one timeout.
 const CHECKS_PER_TIMEOUT: u32 = 10;
 
-/// The open requests of one connection. Each request carries this as an extension.
+/// The open requests of one connection. Each request carries this as an extension, so that the
+/// `auth` middleware can mark the connection as authenticated.
 pub(crate) struct Streams {
     is_authenticated: AtomicBool,
-    /// For the HTTP/2 streams of all of the node's authenticated connections.
+    /// Permits for HTTP/2 streams, shared by all of the node's authenticated connections.
     node_permits: Arc<Semaphore>,
     state: Mutex<State>,
 }
 
 struct State {
     opened: u64,
-    /// For each open stream whose answer is ready, when the client last took some of that.
+    /// The open streams by number. Once a stream's response is ready, its value is the time at
+    /// which the client last read some of it.
     open: BTreeMap<u64, Option<Instant>>,
     last_closed_at: Instant,
 }
@@ -39,7 +42,8 @@ pub(super) struct Stream {
     _permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Bytes of an answer, which tell their stream when some of them are written.
+/// A piece of a response. It tells its stream whenever some of it is written, which is how a
+/// stalled client is noticed.
 pub(super) struct AnswerBytes {
     pub bytes: Bytes,
     pub stream: Arc<Stream>,
@@ -51,12 +55,13 @@ impl Streams {
         Arc::new(Self { is_authenticated: AtomicBool::new(false), node_permits, state: Mutex::new(state) })
     }
 
-    /// Lifts the bound on strangers from this connection.
+    /// Lifts the low limit that applies to a connection until it has shown a valid key.
     pub fn mark_authenticated(&self) {
         self.is_authenticated.store(true, Relaxed);
     }
 
-    /// `None` if there is no room. A connection that is not multiplexed always has room for its one request.
+    /// Opens a stream, or returns `None` if there is no room. An HTTP/1.1 connection is not
+    /// multiplexed, and always has room for its one request.
     pub(super) fn open(self: &Arc<Self>, is_multiplexed: bool) -> Option<Stream> {
         let mut state = self.state.lock();
         let mut permit = None;
@@ -71,13 +76,13 @@ impl Streams {
         Some(Stream { streams: self.clone(), number, _permit: permit })
     }
 
-    /// Ends once no request has been open for `timeout`.
+    /// Resolves once no request has been open for `timeout`.
     pub(super) async fn idle_for(&self, timeout: Duration) {
         self.check_until(timeout, |state| state.open.is_empty() && state.last_closed_at.elapsed() >= timeout)
             .await
     }
 
-    /// Ends once the client has taken nothing of some answer for `timeout`.
+    /// Resolves once the client has read nothing of some response for `timeout`.
     pub(super) async fn stalled_for(&self, timeout: Duration) {
         self.check_until(timeout, |state| state.open.values().flatten().any(|at| at.elapsed() >= timeout))
             .await
@@ -94,7 +99,7 @@ impl Streams {
 }
 
 impl Stream {
-    /// From now on it is the client that the stream waits for.
+    /// Restarts the stall timer: from now on, the stream is waiting for the client to read.
     pub fn wait_for_client(&self) {
         self.streams.state.lock().open.insert(self.number, Some(Instant::now()));
     }

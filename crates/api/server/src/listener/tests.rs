@@ -1,3 +1,6 @@
+//! Checks that slow, idle and unauthenticated clients can't use up a listener's connections or
+//! streams.
+
 use std::future::pending;
 
 use axum::Extension;
@@ -16,7 +19,7 @@ use super::streams::MAX_ANONYMOUS_STREAMS;
 use super::*;
 
 const SHORT: Duration = Duration::from_millis(200);
-/// Only a test that has failed waits for this.
+/// A timeout that only a failing test ever reaches.
 const LONG: Duration = Duration::from_secs(120);
 
 async fn start(limits: Limits) -> SocketAddr {
@@ -49,7 +52,8 @@ impl Http2Client {
         Ok(self.sender.clone().ready().await?.send_request(request, true)?.0)
     }
 
-    /// Sends one request more than `room` that never end, sees one refused, and returns the others.
+    /// Sends `room + 1` requests that never end, checks that one is refused, and returns the
+    /// others.
     async fn overfill(&self, room: usize) -> Vec<ResponseFuture> {
         let mut waiting = Vec::new();
         for _ in 0..=room {

@@ -1,3 +1,5 @@
+//! The routes under `/v1/cluster`, with which operators inspect the cluster and change its members.
+
 use axum::extract::State;
 use tideline_api::{
     ClusterBody, Done, LocalReplica, MoveBody, NodeBody, ReplicaBody, ReplicaState, ReplicasBody, ShardBody,
@@ -43,7 +45,8 @@ pub async fn status(State(app): Shared) -> HandlerResult {
 
 /// Show the state of every replica
 ///
-/// Each node is asked for its own. One that doesn't answer within a second is left out.
+/// Every node is asked about its own replicas. A node that doesn't answer within a second is left
+/// out.
 #[utoipa::path(get, path = "/v1/cluster/replicas", responses((status = 200, body = ReplicasBody)))]
 pub async fn replicas(State(app): Shared) -> HandlerResult {
     let reports = app.node.replication.replicas_everywhere().await;
@@ -57,7 +60,7 @@ pub async fn replicas(State(app): Shared) -> HandlerResult {
 
 /// Drain a node
 ///
-/// Its replicas and its vote move to other nodes in the background.
+/// The node's replicas, and its vote if it has one, move to other nodes in the background.
 #[utoipa::path(put, path = "/v1/cluster/nodes/{node}/drain", params(("node" = String, Path)),
     responses((status = 200, body = Done)))]
 pub async fn drain(State(app): Shared, Path(node): Path<String>) -> HandlerResult {
@@ -73,9 +76,9 @@ pub async fn stop_draining(State(app): Shared, Path(node): Path<String>) -> Hand
     Ok(json(&Done {}))
 }
 
-/// Remove a node for good
+/// Remove a node permanently
 ///
-/// A conflict while it holds a replica.
+/// This fails with `conflict` while the node still holds a replica, so drain it first.
 #[utoipa::path(delete, path = "/v1/cluster/nodes/{node}", params(("node" = String, Path)),
     responses((status = 200, body = Done)))]
 pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> HandlerResult {
@@ -83,10 +86,10 @@ pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> Handle
     Ok(json(&Done {}))
 }
 
-/// Go on without the voters that are gone
+/// Force recovery without the voters that are gone
 ///
-/// Lets this voter resume from the best log of a bare majority. If one of them has an old disk,
-/// acknowledged writes may be lost.
+/// Lets this voter resume from the best log among a bare majority of the voters. If one of those
+/// has an old disk, acknowledged writes may be lost.
 #[utoipa::path(post, path = "/v1/cluster/force-recovery", responses((status = 200, body = Done)))]
 pub async fn force_recovery(State(app): Shared) -> HandlerResult {
     tracing::warn!("an operator forced the log's recovery");
@@ -94,7 +97,7 @@ pub async fn force_recovery(State(app): Shared) -> HandlerResult {
     Ok(json(&Done {}))
 }
 
-/// `None` for one whose collection has been dropped.
+/// Describes a replica, or returns `None` if its collection has been dropped.
 fn local_replica(cluster_state: &ClusterState, replica: ReplicaStatus) -> Option<LocalReplica> {
     let state = match replica.phase {
         ReplicaPhase::Starting | ReplicaPhase::Serving => ReplicaState::Serving,
@@ -133,7 +136,8 @@ fn shards(cluster_state: &ClusterState) -> Vec<ShardBody> {
     shards.collect()
 }
 
-/// A voter may be known before it has put its name in the cluster state.
+/// A node's name, or its number if it has none yet. A voter can be known before it has registered
+/// in the cluster state.
 fn name_of(cluster_state: &ClusterState, node: NodeId) -> String {
     cluster_state.node(node).map_or_else(|| format!("#{node}"), |node| node.spec.name.clone())
 }

@@ -1,3 +1,5 @@
+//! The routes that create, describe, change and drop collections.
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
@@ -16,7 +18,7 @@ use crate::reply::{HandlerResult, json};
 
 const MAX_NAME_BYTES: usize = 128;
 
-/// List the key's collections
+/// List the collections that the key may use
 #[utoipa::path(get, path = "/v1/collections", responses((status = 200, body = CollectionList)))]
 pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let mut collections = app.node.collections().await?;
@@ -28,7 +30,8 @@ pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> H
 
 /// Create a collection
 ///
-/// Fine if it was created with these settings or has them now, and a conflict if with others.
+/// If the collection exists, this succeeds when it was created with these settings or has them now.
+/// Otherwise it fails with `conflict`.
 #[utoipa::path(put, path = "/v1/collections/{name}", params(("name" = String, Path)),
     request_body = CollectionSettings, responses((status = 200, body = CollectionBody)))]
 pub async fn create(
@@ -54,7 +57,9 @@ pub async fn create(
 
 /// Add attributes to a collection
 ///
-/// Earlier documents have no value for them. The same type again is fine, and another is a conflict.
+/// Documents that were written earlier have no value for the new attributes. Naming an existing
+/// attribute with its own type changes nothing, and naming it with another type fails with
+/// `conflict`.
 #[utoipa::path(patch, path = "/v1/collections/{name}", params(("name" = String, Path)),
     request_body = AddAttributes, responses((status = 200, body = CollectionBody)))]
 pub async fn add_attributes(
@@ -104,7 +109,8 @@ pub async fn remove(State(app): Shared, Path(name): Path<String>) -> HandlerResu
     Ok(json(&Done {}))
 }
 
-/// A name must pass unescaped through URLs, shells and metric labels.
+/// Checks the name of a collection or a key. It must be usable without escaping in URLs, shells and
+/// metric labels.
 pub fn check_name(name: &str) -> Result<()> {
     if Secret::redact(name) != name {
         return Err(Error::invalid("name: this is a key's secret, and names are stored in the clear"));
@@ -117,7 +123,8 @@ pub fn check_name(name: &str) -> Result<()> {
     Err(Error::invalid(format!("name: must be at most {MAX_NAME_BYTES} {rule}")))
 }
 
-/// A hold's label may name a matter on the other side of a filter.
+/// Describes a collection to a caller. A key with a filter or scopes is not shown the legal holds,
+/// because a hold's label may name a matter that the key must not know of.
 fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
     let body = described(app, collection);
     if caller.grant().is_confined() { CollectionBody { holds: Default::default(), ..body } } else { body }

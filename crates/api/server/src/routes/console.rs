@@ -1,11 +1,12 @@
-//! The console's files, built into the program so that it works offline. They hold no data: the
-//! page gets that from the API, with the user's key.
+//! Serves the console's files, which are built into the program so that it works offline. The files
+//! hold no data and need no key. The page gets its data from the API, with the user's key.
 
 use axum::Router;
 use axum::http::header;
 use axum::routing::get;
 
-/// Documents are hostile. The browser runs only these files, and refuses to parse any string as markup.
+/// Documents may contain anything, so the browser is told to run only these files and never to
+/// parse a string as markup.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
                       require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";

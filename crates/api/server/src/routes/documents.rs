@@ -1,3 +1,5 @@
+//! The routes that write, patch and fetch documents.
+
 use std::collections::BTreeSet;
 
 use axum::Extension;
@@ -22,7 +24,8 @@ use crate::responses::document_bytes;
 
 /// Write documents
 ///
-/// Atomic, and durable on a majority of each shard's replicas before it is acknowledged.
+/// The write is atomic. It is acknowledged only once it is durable on a majority of each shard's
+/// replicas.
 #[utoipa::path(post, path = "/v1/collections/{name}/write", params(("name" = String, Path)),
     request_body = WriteRequest, responses((status = 200, body = WriteResponse)))]
 pub async fn write(
@@ -53,7 +56,8 @@ pub async fn write(
 
 /// Patch every document that passes a filter
 ///
-/// One atomic write, of up to 1,048,576 documents. History records the ids that it chose.
+/// This is one atomic write of up to 1,048,576 documents. The collection's history records the ids
+/// that the filter chose.
 #[utoipa::path(post, path = "/v1/collections/{name}/patch", params(("name" = String, Path)),
     request_body = PatchRequest, responses((status = 200, body = PatchResponse)))]
 pub async fn patch(
@@ -90,7 +94,7 @@ pub async fn patch(
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct SnapshotParameter {
-    /// The newest if left out.
+    /// The snapshot to read. Defaults to the newest.
     snapshot: Option<u64>,
 }
 
@@ -112,13 +116,14 @@ pub async fn read(
 pub struct DocumentParameters {
     #[param(value_type = String)]
     id: DocId,
-    /// The newest if left out.
+    /// The snapshot to read. Defaults to the newest.
     snapshot: Option<u64>,
 }
 
-/// Read a document with any id
+/// Read a document whose id is in the query string
 ///
-/// Most clients can't put `.` or `..` in a path, escaped or not.
+/// Use this for the ids `.` and `..`, which most clients can't put in a path even when they are
+/// escaped.
 #[utoipa::path(get, path = "/v1/collections/{name}/documents", params(("name" = String, Path), DocumentParameters),
     responses((status = 200, body = DocumentBody)))]
 pub async fn read_by_query(
@@ -130,12 +135,14 @@ pub async fn read_by_query(
     fetch(&app, &caller, &name, id, snapshot).await
 }
 
-/// A document outside the caller's filter is absent, in the same words as one that is.
+/// Fetches a document. One that the caller's filter hides gets exactly the same error as one that
+/// doesn't exist.
 async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> HandlerResult {
     let asked = snapshot.map(Snapshot);
     let scopes = caller.grant().scopes.as_ref();
     let (snapshot, document) = match (app.node.searcher.document(name, id.clone(), asked).await, asked) {
-        // It may have been in another scope. Below, the key's own scopes decide the answer.
+        // The purged document may have been in a scope that this key must not know of. It counts
+        // as absent here, and `check_unpurged` below decides by the key's own scopes.
         (Err(error), Some(asked)) if error.code == ErrorCode::SnapshotPurged && scopes.is_some() => {
             (asked, None)
         }
@@ -160,8 +167,9 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
     ))
 }
 
-/// Fails with `snapshot_purged` if a search in one of `scopes` would. It is not told the id that was
-/// asked for, so that its answer can't reveal which documents were purged from other scopes.
+/// Fails with `snapshot_purged` if a search in one of `scopes` would. It deliberately does not take
+/// the id that was asked for, so that its result can't reveal which documents were purged from
+/// other scopes.
 async fn check_unpurged(
     app: &App,
     name: &str,

@@ -1,3 +1,5 @@
+//! The route that turns texts into vectors with a collection's embedding model.
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
@@ -13,7 +15,8 @@ use crate::reply::{HandlerResult, json};
 
 /// Embed texts
 ///
-/// With the collection's model. A model may give slightly different numbers for the same text each time.
+/// Returns a vector for each text, from the collection's model. A model may give slightly different
+/// numbers for the same text each time.
 #[utoipa::path(post, path = "/v1/collections/{name}/embed", params(("name" = String, Path)),
     request_body = EmbedRequest, responses((status = 200, body = EmbedResponse)))]
 pub async fn embed(
@@ -27,7 +30,7 @@ pub async fn embed(
     Ok(json(&EmbedResponse { model, vectors: vectors.into_iter().map(Vector::Packed).collect() }))
 }
 
-/// The name of the collection's model, and its vector for each text.
+/// Embeds texts for a collection. Returns the name of its model, and one vector for each text.
 pub async fn embed_for(
     app: &App,
     caller: &Caller,

@@ -1,3 +1,5 @@
+//! The routes for orchestrators and monitoring: `/livez`, `/readyz` and `/metrics`.
+
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -8,26 +10,27 @@ use tideline_node::Node;
 use super::Shared;
 use crate::reply::{HandlerResult, json};
 
-/// Whether the process runs
+/// Check that the process is running
 #[utoipa::path(get, path = "/livez", responses((status = 200, body = Done)))]
 pub async fn live() -> HandlerResult {
     Ok(json(&Done {}))
 }
 
-/// Whether the node has caught up
+/// Check that the node has caught up
 ///
-/// Every replica on it serves, and it votes if it is a voter.
+/// A node is ready when every replica on it is serving and, if it is a voter, when it can vote.
 #[utoipa::path(get, path = "/readyz", responses((status = 200, body = Done)))]
 pub async fn ready(State(app): Shared) -> HandlerResult {
     waiting_for(&app.node).map_or_else(|| Ok(json(&Done {})), |reason| Err(reason.into()))
 }
 
-/// Metrics in Prometheus's text format
+/// Get metrics in Prometheus's text format
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "text/plain")))]
 pub async fn metrics(State(app): Shared) -> HandlerResult {
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], app.metrics.render(&app.node)).into_response())
 }
 
+/// Why the node is not ready, or `None` if it is.
 pub fn waiting_for(node: &Node) -> Option<Error> {
     if node.is_ready() {
         return None;

@@ -1,3 +1,6 @@
+//! The routes from which backups and restores are made: sealing a collection, reading its history
+//! and writing that history back.
+
 use std::time::SystemTime;
 
 use axum::Extension;
@@ -20,12 +23,14 @@ use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json, to_json};
 use crate::responses::document_bytes;
 
-/// A restore moves the whole cluster's numbers above the archive's, and they must stay exact in JSON.
+/// The highest snapshot number that an archive may have. A restore raises the whole cluster's
+/// numbers above the archive's, and they must stay below 2^53 to be exact in JSON.
 const MAX_RESTORED_SNAPSHOT: Snapshot = Snapshot(1 << 50);
 
 /// Seal a collection
 ///
-/// A signed statement of its settings and its hash chain, as they are now. A backup begins with it.
+/// Returns a signed statement of the collection's current settings and hash chain. Every backup
+/// begins with one.
 #[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path)),
     responses((status = 200, body = Seal)))]
 pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
@@ -62,7 +67,8 @@ pub struct HistoryParameters {
 
 /// Read a collection's history
 ///
-/// The first few of the writes numbered above `after` and up to `through`, each whole.
+/// Returns one page of the writes whose numbers are above `after` and at most `through`. A write is
+/// never split between pages.
 #[utoipa::path(get, path = "/v1/collections/{name}/history", operation_id = "history",
     params(("name" = String, Path), HistoryParameters), responses((status = 200, body = HistoryBody)))]
 pub async fn read(
@@ -84,7 +90,8 @@ pub async fn read(
 
 /// Begin a restore
 ///
-/// Or resume one: the reply's `snapshot` says how far it got.
+/// If the restore has already begun, this resumes it, and the reply's `snapshot` says how far it
+/// got.
 #[utoipa::path(put, path = "/v1/collections/{name}/restore", params(("name" = String, Path)),
     request_body = BeginRestore, responses((status = 200, body = CollectionBody)))]
 pub async fn begin_restore(
@@ -110,7 +117,8 @@ pub async fn begin_restore(
 
 /// Restore writes
 ///
-/// Those that are there already are skipped. The collection opens once it has the seal's hash chain.
+/// Writes that the collection already has are skipped. The collection opens for use once its hash
+/// chain equals the one in the seal.
 #[utoipa::path(post, path = "/v1/collections/{name}/restore", params(("name" = String, Path)),
     request_body = RestoreRequest, responses((status = 200, body = Done)))]
 pub async fn restore(

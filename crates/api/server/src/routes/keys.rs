@@ -1,3 +1,5 @@
+//! The routes that create, list and revoke API keys.
+
 use std::sync::Arc;
 
 use axum::Extension;
@@ -13,10 +15,11 @@ use crate::auth::Caller;
 use crate::extract::Path;
 use crate::reply::{HandlerResult, json};
 
-/// Every node holds every key, and a filter travels with each search.
+/// A key's settings are limited because every node keeps every key in memory, and its filter is
+/// sent along with each search.
 const MAX_SETTINGS_BYTES: usize = 64 << 10;
 
-/// Describe the key that was sent
+/// Describe the key that this request was sent with
 #[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = KeyBody)))]
 pub async fn whoami(Extension(caller): Extension<Caller>) -> HandlerResult {
     Ok(json(&KeyBody::new(caller.name(), caller.grant())))
@@ -31,9 +34,10 @@ pub async fn list(State(app): Shared) -> HandlerResult {
     }))
 }
 
-/// Make a key
+/// Create a key
 ///
-/// The answer is the only place where its secret appears. A name can be used once.
+/// The key's secret appears in this response and nowhere else. A name can be used only once, even
+/// after its key is revoked.
 #[utoipa::path(put, path = "/v1/keys/{key}", operation_id = "create_key", params(("key" = String, Path)),
     request_body = KeySettings, responses((status = 200, body = NewKey)))]
 pub async fn create(
@@ -60,7 +64,7 @@ pub async fn create(
 
 /// Revoke a key
 ///
-/// Once this has answered, no node lets a request begin with it.
+/// Once this has answered, no node accepts a new request with the key.
 #[utoipa::path(delete, path = "/v1/keys/{key}", params(("key" = String, Path)),
     responses((status = 200, body = Done)))]
 pub async fn revoke(State(app): Shared, Path(name): Path<String>) -> HandlerResult {

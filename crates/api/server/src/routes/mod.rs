@@ -1,4 +1,5 @@
-//! The table of routes. The same table makes `/openapi.json`, so the two can't drift apart.
+//! The table of routes. `/openapi.json` is generated from the same table, so the two can't drift
+//! apart. The doc comment of each handler is its description there.
 
 mod cluster;
 mod collections;
@@ -35,7 +36,8 @@ use crate::reply::{ErrorResponse, json};
 
 type Shared = axum::extract::State<Arc<App>>;
 
-/// Status 200 means complete and exact. Any other has an `ErrorBody` and no hits.
+/// The HTTP API of Tideline. A response with status 200 is always complete and exact. Any other
+/// status comes with an `ErrorBody` and no hits.
 #[derive(OpenApi)]
 #[openapi(info(title = "Tideline"), components(schemas(Bounds, RelatedBody, ErrorBody)))]
 struct Description;
@@ -107,7 +109,8 @@ fn describe_errors(description: &mut openapi::OpenApi) {
     }
 }
 
-/// The empty requirement stands for a node that needs no key.
+/// Adds bearer authentication to the description. The empty requirement says that a node may also
+/// need no key.
 fn describe_keys(description: &mut openapi::OpenApi) {
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("key", bearer);
@@ -115,13 +118,15 @@ fn describe_keys(description: &mut openapi::OpenApi) {
         Some(vec![SecurityRequirement::new("key", [""; 0]), SecurityRequirement::default()]);
 }
 
-/// Reads the body first. A client that was still sending it would see a broken connection, and not the refusal.
+/// Reads the body before it refuses. Otherwise a client that was still sending would see a broken
+/// connection instead of the error.
 async fn refuse(refusal: ErrorResponse, body: Body) -> ErrorResponse {
     discard(&mut body.into_data_stream()).await;
     refusal
 }
 
-/// Not a 405: every status that a client can get belongs to one of the API's error codes.
+/// The status is 404 and not 405, because every status that a client can get must belong to one of
+/// the API's error codes.
 fn wrong_method(method: Method, uri: Uri) -> ErrorResponse {
     let message = format!("{} takes no {method}; the Allow header says what it takes", uri.path());
     Error::new(ErrorCode::NotFound, message).into()
@@ -137,7 +142,8 @@ fn unknown_route(uri: Uri, patterns: &[String]) -> ErrorResponse {
     Error::new(ErrorCode::NotFound, format!("there is no route {path}; {hint}")).into()
 }
 
-/// `pattern`, with each placeholder replaced by what `path` has in its place.
+/// Fills each placeholder of a route's `pattern` with the segment that `path` has at the same
+/// position.
 fn filled_from(path: &str, pattern: &str) -> String {
     let mut given = path.split('/');
     let fill =

@@ -1,4 +1,4 @@
-//! `explain` and the term report, which answer with counts instead of hits.
+//! The routes for `explain` and the term report, which answer with counts instead of hits.
 
 use std::time::SystemTime;
 
@@ -19,7 +19,8 @@ use crate::reply::{HandlerResult, to_json, with_audited_snapshot};
 
 /// Explain an expression
 ///
-/// Says how it is read, in our syntax, and which tokens each of its patterns stands for.
+/// Shows how the expression is read, written in Tideline's syntax, and which tokens each of its
+/// patterns stands for.
 #[utoipa::path(post, path = "/v1/collections/{name}/explain", params(("name" = String, Path)),
     request_body = ExplainRequest, responses((status = 200, body = ExplainResponse)))]
 pub async fn explain(
@@ -33,7 +34,8 @@ pub async fn explain(
 
 /// Report on a list of search terms
 ///
-/// Each term's hits, its hits with their families, and the hits of no other term, all at one snapshot.
+/// For each term, counts its hits, its hits together with their families, and the hits that no
+/// other term has. All counts are from one snapshot.
 #[utoipa::path(post, path = "/v1/collections/{name}/terms", params(("name" = String, Path)),
     request_body = TermsRequest, responses((status = 200, body = TermsResponse)))]
 pub async fn terms(
@@ -68,7 +70,8 @@ async fn report(app: &App, caller: Caller, name: &str, kind: ReceiptKind, body: 
     .await
 }
 
-/// `finish` completes the receipt. A large answer is hashed and written off the async threads.
+/// Sends a report's answer. `finish` completes the receipt, and runs off the async threads if the
+/// answer is large.
 pub(super) async fn send(
     app: &App,
     findings: Findings,

@@ -1,3 +1,5 @@
+//! The routes that rerun a receipt, and that list and rotate the keys which sign receipts.
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -18,7 +20,7 @@ use crate::auth::Caller;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
 use crate::responses::answer_bytes;
 
-/// What a receipt was issued for.
+/// The search or report that a receipt was issued for.
 enum OriginalRequest {
     Search(Box<Search>),
     Report(Box<(ReportRequest, Report)>),
@@ -26,7 +28,8 @@ enum OriginalRequest {
 
 /// Rerun a search or a report
 ///
-/// The same hits, order and score bits, or the same figures, as the receipt was issued for, or an error.
+/// Returns exactly the answer that the receipt was issued for: the same hits, order and score bits,
+/// or the same figures. If that is not possible, it fails.
 #[utoipa::path(post, path = "/v1/rerun", request_body = RerunRequest,
     responses((status = 200, body = RerunResponse)))]
 pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, body: Body) -> HandlerResult {
@@ -60,7 +63,7 @@ pub async fn rerun(State(app): Shared, Extension(caller): Extension<Caller>, bod
     }
 }
 
-/// A key may rerun only what it could have asked itself.
+/// Fails unless the caller's key could have made the original request itself.
 fn check_confinement(caller: &Caller, asked: &OriginalRequest) -> Result<()> {
     let access_filter = caller.forced_filter();
     let (scope, is_bound) = match asked {
@@ -92,7 +95,8 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
     ))
 }
 
-/// Whichever way the answer is found, it leaves only if it is the one in the receipt.
+/// Runs the receipt's search again. If its snapshot has lost documents to a purge, it searches
+/// those that are left. Either way, the answer is returned only if it matches the receipt's digest.
 async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: Options) -> Result<Answer> {
     let name = &receipt.collection;
     let (answer, mismatch) = match node.searcher.search(name, search.clone(), options.clone()).await {
@@ -106,7 +110,7 @@ async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: O
     receipt.is_for_answer(&answer).then_some(answer).ok_or(mismatch)
 }
 
-/// Likewise for a report.
+/// Like [`answer_again`], for a report.
 async fn findings_again(
     node: &Node,
     receipt: &Receipt,
@@ -141,7 +145,7 @@ fn check_chain(Receipt { collection, snapshot, chain, .. }: &Receipt, found: Dig
 
 /// List the keys that sign receipts
 ///
-/// Someone who verifies a receipt without the cluster must get this list from a source they trust.
+/// To verify a receipt without the cluster, get this list from a source that you trust.
 #[utoipa::path(get, path = "/v1/signers", responses((status = 200, body = SignerList)))]
 pub async fn signers(State(app): Shared) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
@@ -158,7 +162,8 @@ pub async fn signers(State(app): Shared) -> HandlerResult {
 
 /// Rotate the keys that sign receipts
 ///
-/// Every node makes a new key before it signs again. Old receipts stay good.
+/// Every node creates a new key before it signs again. Receipts that were signed earlier stay
+/// valid.
 #[utoipa::path(post, path = "/v1/signers/rotate", responses((status = 200, body = Done)))]
 pub async fn rotate_signers(State(app): Shared) -> HandlerResult {
     app.node.rotate_signers().await?;

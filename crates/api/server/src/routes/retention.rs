@@ -1,3 +1,6 @@
+//! The routes that decide what is kept: purges, which erase documents, and legal holds, which
+//! forbid that.
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
@@ -12,8 +15,9 @@ use crate::reply::{HandlerResult, json, with_audited_snapshot};
 
 /// Purge documents
 ///
-/// Deletes them and erases every version that they ever had. It can't be undone. From the reply on
-/// no request can read them; the collection's `erasing` names the nodes that may still store them.
+/// Deletes the documents and erases every version that they ever had. This can't be undone. Once it
+/// has answered, no request can read them. The collection's `erasing` field lists the nodes that
+/// may still have them on disk.
 #[utoipa::path(post, path = "/v1/collections/{name}/purge", params(("name" = String, Path)),
     request_body = PurgeRequest, responses((status = 200, body = WriteResponse)))]
 pub async fn purge(
@@ -30,7 +34,7 @@ pub async fn purge(
 
 /// Preview a purge
 ///
-/// Names the snapshots that a purge of these documents would make unsearchable. It changes nothing.
+/// Lists the snapshots that a purge of these documents would make unsearchable. It changes nothing.
 #[utoipa::path(post, path = "/v1/collections/{name}/purge/preview", params(("name" = String, Path)),
     request_body = PurgeRequest, responses((status = 200, body = PurgePreview)))]
 pub async fn preview_purge(State(app): Shared, Path(name): Path<String>, body: Body) -> HandlerResult {
@@ -48,7 +52,7 @@ pub async fn preview_purge(State(app): Shared, Path(name): Path<String>, body: B
 
 /// Place a legal hold
 ///
-/// While a collection has any, it can be neither purged nor dropped.
+/// While a collection has at least one hold, it can be neither purged nor dropped.
 #[utoipa::path(put, path = "/v1/collections/{name}/holds/{label}",
     params(("name" = String, Path), ("label" = String, Path)), responses((status = 200, body = Done)))]
 pub async fn place_hold(State(app): Shared, Path((name, label)): Path<(String, String)>) -> HandlerResult {

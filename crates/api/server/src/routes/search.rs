@@ -1,3 +1,5 @@
+//! The routes that run and cancel a search.
+
 use std::time::SystemTime;
 
 use axum::Extension;
@@ -18,12 +20,12 @@ use crate::responses::answer_bytes;
 
 enum ParsedSearch {
     Ready(Box<SearchParts>),
-    /// The rest of the request, which still lacks its vector.
+    /// A sentence that must first be embedded, and the rest of the request.
     BySentence(String, Box<SearchRequest>),
 }
 
 struct SearchParts {
-    /// As its receipt will have it.
+    /// The request as the receipt will record it.
     request: SearchRequest,
     is_watched: bool,
     search: Search,
@@ -41,8 +43,8 @@ impl SearchParts {
 
 /// Search
 ///
-/// The answer is the one that a single machine would give over the whole snapshot. Hanging up
-/// stops the work on every shard.
+/// Returns exactly the answer that a single machine would give over the whole snapshot. If the
+/// client hangs up, the work stops on every shard.
 #[utoipa::path(post, path = "/v1/collections/{name}/search", params(("name" = String, Path)),
     request_body = SearchRequest, responses((status = 200, body = SearchResponse)))]
 pub async fn search(
@@ -94,7 +96,8 @@ pub async fn search(
 
 /// Cancel a search
 ///
-/// It may be running on any node, and ends as `incomplete`. Only the key that sent it can cancel it.
+/// The search may be running on any node, and fails with `incomplete`. Only the key that sent it
+/// can cancel it.
 #[utoipa::path(delete, path = "/v1/searches/{request_id}", params(("request_id" = String, Path)),
     responses((status = 200, body = Done)))]
 pub async fn cancel(

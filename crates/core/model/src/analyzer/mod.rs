@@ -1,7 +1,8 @@
-//! Turns text into tokens. A token's position is its place in the sequence, from 0.
+//! Turns text into tokens. A token's position is its index in the sequence, from 0.
 //!
-//! Frozen: tokens decide scores. On ASCII a token is a maximal run of letters and digits,
-//! lowercased. The rule for other text is in `unicode.rs`, and agrees with that one on ASCII.
+//! Tokens decide scores, so these rules must never change. In ASCII text, a token is a maximal run
+//! of letters and digits, in lower case. `unicode.rs` has the rule for all other text, which gives
+//! the same result on ASCII.
 
 mod unicode;
 
@@ -10,16 +11,17 @@ use std::ops::Range;
 
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
-/// Calls `visit` with each token and the bytes of `text` that it came from.
+/// Calls `visit` with each token and the range of bytes in `text` that it came from.
 ///
-/// The ranges ascend. They repeat only where one character gives several tokens, as `½` does.
+/// The ranges ascend. A range is repeated only when one character gives several tokens, as `½`
+/// does.
 pub fn for_each_token(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
     let bytes = text.as_bytes();
     let mut scratch = String::new();
     let mut end = 0;
     while end < bytes.len() {
-        // An ASCII separator ends a token whatever surrounds it, so the stretches between such
-        // separators can be analyzed apart, each by the cheapest rule that covers its bytes.
+        // An ASCII separator always ends a token. So each stretch between two separators can be
+        // analyzed on its own, by the cheapest rule that covers the bytes in it.
         let start = end;
         let mut seen = 0;
         while let Some(kind @ 1..) = bytes.get(end).map(|&byte| BYTE_KINDS[usize::from(byte)]) {
@@ -46,7 +48,8 @@ pub fn tokens(text: &str) -> Vec<String> {
     tokens
 }
 
-/// `text` with its case folded and its characters normalised as in tokens, and nothing left out.
+/// Folds the case of `text` and normalizes its characters as tokens are normalized, but keeps its
+/// spaces and punctuation.
 pub fn fold_case(text: &str) -> Cow<'_, str> {
     if !text.is_ascii() {
         return unicode::fold(text).collect();
@@ -55,7 +58,8 @@ pub fn fold_case(text: &str) -> Cow<'_, str> {
     if has_capital { text.to_ascii_lowercase().into() } else { text.into() }
 }
 
-/// The tokens of `text`, each with the bytes that it came from, when the characters in `kept` count as letters.
+/// Like [`for_each_token`], except that the characters in `kept` count as letters. The parser of
+/// expressions uses this to keep wildcards in their words.
 pub(crate) fn tokens_keeping(text: &str, kept: &[char]) -> Vec<(String, Range<usize>)> {
     let mut tokens = Vec::new();
     unicode::split(text, 0..text.len(), kept, &mut |token, bytes| tokens.push((token.to_owned(), bytes)));
@@ -71,7 +75,7 @@ const PLAIN: u8 = 1;
 const CAPITAL: u8 = 2;
 const BEYOND_ASCII: u8 = 4;
 
-/// 0 for an ASCII separator.
+/// The kind of each byte, as one of the flags above, or 0 for an ASCII separator.
 const BYTE_KINDS: [u8; 256] = {
     let mut kinds = [BEYOND_ASCII; 256];
     let mut byte = 0;
@@ -122,7 +126,8 @@ mod tests {
         }
     }
 
-    /// A search is sent on as its tokens, in receipts for one, and then analyzed again.
+    /// Receipts and messages carry a search as its tokens, which are analyzed again on arrival.
+    /// That must not change them.
     #[test]
     fn a_token_analyzes_to_itself() {
         for c in char::MIN..=char::MAX {

@@ -27,27 +27,30 @@ enum Class {
     Separator,
 }
 
-/// What the rule needs to know of one character.
+/// The properties of one character that the token rule depends on.
 #[derive(Clone, Copy)]
 struct CharacterInfo {
     class: Class,
-    /// It is a mark, or NFKC makes it one.
+    /// Whether it attaches to the character before it, because it is a combining mark or normalizes
+    /// to one.
     is_attached: bool,
-    /// It is the vowel or the last consonant of a Hangul syllable.
+    /// Whether it is the vowel or the final consonant of a Hangul syllable.
     ends_syllable: bool,
-    /// What it folds to as a cluster by itself, if that is one character.
+    /// Its folded form when it stands alone, if that form is a single character.
     folded: Option<char>,
 }
 
 impl CharacterInfo {
-    /// The Unicode tables take binary searches, so each page of characters is worked out once.
+    /// Looks a character up. The Unicode tables need binary searches, so the results are cached for
+    /// a page of 128 characters at a time.
     fn of(c: char) -> Self {
         const PAGE: u32 = 128;
         static PAGES: [OnceLock<Box<[CharacterInfo]>>; 0x11_0000 / PAGE as usize] =
             [const { OnceLock::new() }; _];
         let page = u32::from(c) / PAGE;
         let place = u32::from(c) % PAGE;
-        // A page holds either no surrogates or nothing else, so no place shifts.
+        // Surrogates are not characters and are skipped. That shifts no index, because a page has
+        // either none or only surrogates.
         let characters = (page * PAGE..(page + 1) * PAGE).filter_map(char::from_u32);
         PAGES[page as usize].get_or_init(|| characters.map(Self::work_out).collect())[place as usize]
     }
@@ -88,7 +91,7 @@ pub fn split(text: &str, bytes: Range<usize>, kept: &[char], visit: &mut Visit) 
     token.finish();
 }
 
-/// The token being built.
+/// Builds tokens from clusters, and passes each finished one to `visit`.
 struct Token<'a, 'v> {
     text: String,
     bytes: Range<usize>,
@@ -100,7 +103,8 @@ struct Token<'a, 'v> {
 impl Token<'_, '_> {
     fn add_cluster(&mut self, cluster: &str, bytes: Range<usize>) {
         let Some(first) = cluster.chars().next() else { return };
-        // Judged before NFKC, or `Acme™` would become `acmetm`.
+        // The class is taken before normalization. Otherwise `™` would turn into letters, and
+        // `Acme™` would become `acmetm`.
         let class = class(first, self.kept);
         if class != Class::Joining {
             self.finish();
@@ -143,7 +147,8 @@ impl Token<'_, '_> {
     }
 }
 
-/// The standard's compatibility caseless form (definition D146), composed again.
+/// Folds case and normalizes. This is the Unicode standard's compatibility caseless form
+/// (definition D146), followed by recomposition.
 pub fn fold(cluster: &str) -> impl Iterator<Item = char> {
     cluster.nfd().default_case_fold().nfkd().default_case_fold().nfkc()
 }
@@ -173,7 +178,8 @@ fn classify(c: char) -> Class {
     }
 }
 
-/// The grapheme joiner, variation selectors, Hangul fillers and Khmer's inherent vowels.
+/// Whether `c` is classed as a letter or a mark but shows nothing: the grapheme joiner, variation
+/// selectors, Hangul fillers and Khmer's inherent vowels.
 fn is_invisible_letter_or_mark(c: char) -> bool {
     matches!(
         u32::from(c),
@@ -181,7 +187,8 @@ fn is_invisible_letter_or_mark(c: char) -> bool {
     )
 }
 
-/// Hangul has spaces, but attaches particles to its words, which would hide them from a search.
+/// Whether each character of this script is a token of its own. Korean does use spaces, but it
+/// attaches particles to its words, which would hide those words from a search.
 fn is_unspaced(c: char) -> bool {
     use Script::*;
     let is_long_vowel_sign = matches!(c, 'ー' | 'ｰ');

@@ -1,4 +1,5 @@
-//! The rules in which dtSearch differs from `parser.rs`. Operators have any case.
+//! The grammar rules in which dtSearch's syntax differs from the one in `parser.rs`. Its operators
+//! may be written in any case.
 //!
 //! ```text
 //! expression = or { "and" or }
@@ -6,8 +7,9 @@
 //! words      = name "contains" "(" expression ")"  |  ( word | "quoted phrase" ) { word | "quoted phrase" }
 //! ```
 //!
-//! Adjacent words are a phrase, so an operator that is not known here would silently become a word
-//! of one. Those of dtSearch and its neighbours are therefore refused by name.
+//! In dtSearch, adjacent words form a phrase. An operator that we don't support would therefore
+//! silently become a word of a phrase, so the operators of dtSearch and of similar tools are
+//! refused by name.
 
 use super::lexer::{Symbol, attribute_prefix, is_space};
 use super::parser::{Parsed, Parser, join};
@@ -17,9 +19,10 @@ use crate::{Match, Pattern};
 
 const FOREIGN_OPERATORS: [&str; 8] =
     ["and/or", "andany", "andnot", "butnot", "ornot", "xfirstword", "xlastword", "xfilter"];
-/// As in `w/s` or `near/5`.
+/// Names of proximity operators that come before a slash, as in `w/s` or `near/5`.
 const FOREIGN_PROXIMITY: [&str; 5] = ["w", "pre", "near", "within", "adj"];
-/// As in `p/5`. These count only before a number, since `n/a` and `p/e` are words.
+/// Short names, as in `p/5`. They count as operators only before a number, because `n/a` and `p/e`
+/// are ordinary words.
 const SHORT_PROXIMITY: [&str; 2] = ["p", "n"];
 
 impl Parser<'_> {
@@ -86,7 +89,8 @@ fn bare(word: &str) -> Result<Vec<Pattern>, SyntaxError> {
     words::bare(word)
 }
 
-/// In dtSearch, quotes turn operators into words, but its special characters keep their meaning.
+/// Reads a quoted phrase. In dtSearch, quotes turn operators into words, but special characters
+/// keep their meaning inside them.
 fn quoted(inside: &str) -> Result<Vec<Pattern>, SyntaxError> {
     words::refuse_quoted_operator(inside)?;
     let mut patterns = Vec::new();
@@ -114,7 +118,8 @@ fn has_special_character(word: &str) -> bool {
         })
 }
 
-/// Our phrases can't hold a word with `%` or `~`, so `PRE/1` joins such a word to its neighbours.
+/// Joins adjacent words into a phrase. Our phrases can't hold a fuzzy or a stemmed word, so such a
+/// word is joined to its neighbours with `PRE/1`, which means the same.
 fn phrase(patterns: &[Pattern]) -> Parsed {
     let is_exact = |pattern: &Pattern| !matches!(pattern, Pattern::Stem(_) | Pattern::Fuzzy(_));
     let mut runs = patterns.chunk_by(|a, b| is_exact(a) && is_exact(b));

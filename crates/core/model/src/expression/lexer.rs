@@ -1,4 +1,4 @@
-//! Cuts an expression into operators, parentheses, words and quoted phrases.
+//! Splits an expression into operators, parentheses, words and quoted phrases.
 
 use std::ops::Range;
 
@@ -6,7 +6,7 @@ use super::SyntaxError;
 use super::words::{is_digit_like, is_letter, is_word_character};
 use crate::Match;
 
-/// Word processors curl the quotes of search terms that lawyers exchange.
+/// Curly quotes count too, because lawyers exchange search terms in word processors.
 const QUOTES: [char; 3] = ['"', '“', '”'];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -18,9 +18,9 @@ pub(super) enum Dialect {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Symbol<'a> {
     Word(&'a str),
-    /// What stands between the quotes.
+    /// The text between a pair of quotes.
     Quoted(&'a str),
-    /// The `subject` of `subject:`.
+    /// The name of an attribute before a colon, such as `subject` in `subject:merger`.
     Prefix(&'a str),
     And,
     Or,
@@ -39,14 +39,15 @@ pub(super) struct Lexeme<'a> {
 }
 
 impl Lexeme<'_> {
-    /// The byte at which a word begins, or the inside of a quoted phrase.
+    /// The offset at which the lexeme's text begins, which for a quoted phrase is just after the
+    /// quote.
     pub fn start_of_text(&self, source: &str) -> usize {
         let unquoted = source[self.bytes.start..].strip_prefix(QUOTES);
         unquoted.map_or(self.bytes.start, |rest| source.len() - rest.len())
     }
 }
 
-/// The last one is `End`.
+/// Splits the whole source. The last lexeme is always `End`.
 pub(super) fn lexemes(source: &str, dialect: Dialect) -> Result<Vec<Lexeme<'_>>, SyntaxError> {
     let mut lexemes = Vec::new();
     let mut end = 0;
@@ -69,7 +70,8 @@ fn first_symbol(rest: &str, dialect: Dialect) -> Result<(Symbol<'_>, usize), Syn
         let (inside, after) = quoted.split_once(QUOTES).ok_or_else(unclosed)?;
         return Ok((Symbol::Quoted(inside), rest.len() - after.len()));
     }
-    // Looking no further than the prefix keeps a run of them from costing its length squared.
+    // Test for a prefix before looking for the end of the word. Otherwise a long run such as
+    // `a:a:a:...` would take quadratic time.
     if dialect == Dialect::Tideline
         && let Some(name) = attribute_prefix(rest)
     {
@@ -99,14 +101,16 @@ fn operator(word: &str, dialect: Dialect) -> Result<Option<Symbol<'static>>, Syn
     }
 }
 
-/// If `word` is `W/n` or `PRE/n` in any case: that name in capitals, and the digits.
+/// If `word` is `W/n` or `PRE/n` in any case, returns the operator's name in capitals and the
+/// digits of `n`.
 pub(super) fn proximity(word: &str) -> Option<(&'static str, &str)> {
     let (written, digits) = word.split_once('/')?;
     let name = ["W", "PRE"].into_iter().find(|name| name.eq_ignore_ascii_case(written))?;
     (!digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some((name, digits))
 }
 
-/// The name with which `text` begins, if a `:` follows that is not between digits, as that of `10:30` is.
+/// If `text` begins with an attribute's name and a colon, returns the name. A colon between digits,
+/// as in `10:30`, doesn't count.
 pub(super) fn attribute_prefix(text: &str) -> Option<&str> {
     let is_in_name = |c| is_word_character(c) || matches!(c, '_' | '-' | '.');
     let (name, rest) = text.split_at(text.find(|c| !is_in_name(c))?);
@@ -115,15 +119,17 @@ pub(super) fn attribute_prefix(text: &str) -> Option<&str> {
     (name.starts_with(|c| is_word_character(c) || c == '_') && !is_between_digits).then_some(name)
 }
 
-/// A fixed list, since `char::is_whitespace` follows the toolchain's Unicode version.
+/// This is a fixed list, because `char::is_whitespace` changes with the toolchain's version of
+/// Unicode.
 pub(super) fn is_space(c: char) -> bool {
     c.is_ascii_whitespace() || matches!(c, '\u{a0}' | '\u{2000}'..='\u{200a}' | '\u{202f}' | '\u{3000}')
 }
 
-/// Whether text that was typed where words to rank by are expected has quotes, operators or wildcards,
-/// ours or another tool's. Ranking would drop them and find every document with any of the words.
+/// Whether text that was given as words to rank by looks like a Boolean search instead: it has
+/// quotes, operators or wildcards, in our syntax or another tool's. Ranking would ignore those, and
+/// find every document with any of the words.
 ///
-/// The console has the same rule, in `reading.js`.
+/// The console applies the same rule, in `reading.js`.
 pub fn looks_like_expression(text: &str) -> bool {
     const MARKS: [char; 13] = ['*', '?', '=', '~', '!', '(', ')', '[', ']', '{', '}', '|', '\\'];
     let has_letter_after =

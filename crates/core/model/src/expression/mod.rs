@@ -1,8 +1,10 @@
-//! Boolean searches of a text: their tree, its limits, and the syntaxes that it is written in.
+//! Boolean searches of a text: their syntax tree, its limits, and the syntaxes that they are
+//! written in.
 //!
-//! An expression runs as its writer meant it, or is refused with a position and a way to write it.
-//! Review tools give many characters a meaning, and a wrong guess would silently change what is
-//! produced to a court. `docs/reference/query-syntax.md` has the syntax for users.
+//! An expression either runs as its author meant it, or is refused with the position of the problem
+//! and advice on how to write it. Review tools give special meanings to many characters, and a
+//! wrong guess here would silently change what is produced to a court.
+//! `docs/reference/query-syntax.md` describes the syntax for users.
 
 mod dtsearch;
 mod lexer;
@@ -27,9 +29,10 @@ use crate::{AttributeKind, Error, Filter, Result, Schema};
 pub enum Match {
     /// One or more tokens at consecutive positions.
     Phrase(Vec<Pattern>),
-    /// `W/n`: an occurrence of each side, in either order and not overlapping, with the later one's first
-    /// position 1 to `distance` past the earlier one's last. It occurs over the span of both.
-    /// A side is a `Phrase`, a `Near`, a `Before`, or an `Or` of such sides.
+    /// `W/n`: both sides occur, in either order and without overlapping, and the later one starts 1
+    /// to `distance` positions after the earlier one ends. The occurrence spans both sides.
+    ///
+    /// Each side is a `Phrase`, a `Near`, a `Before`, or an `Or` of such sides.
     Near {
         #[serde(deserialize_with = "nested")]
         left: Box<Match>,
@@ -40,7 +43,7 @@ pub enum Match {
     And(#[serde(deserialize_with = "nested")] Vec<Match>),
     Or(#[serde(deserialize_with = "nested")] Vec<Match>),
     Not(#[serde(deserialize_with = "nested")] Box<Match>),
-    /// `PRE/n`: as `Near`, with `left` first.
+    /// `PRE/n`: like `Near`, but `left` must come first.
     Before {
         #[serde(deserialize_with = "nested")]
         left: Box<Match>,
@@ -48,8 +51,8 @@ pub enum Match {
         right: Box<Match>,
         distance: u32,
     },
-    /// `NOT W/n`: some occurrence of `left` has no occurrence of `right` within `distance`. One that
-    /// overlaps it is within any distance, unless the two have the same first and last position.
+    /// `NOT W/n`: some occurrence of `left` has no occurrence of `right` within `distance`. An
+    /// overlapping occurrence counts as near, unless it covers exactly the same positions.
     NotNear {
         #[serde(deserialize_with = "nested")]
         left: Box<Match>,
@@ -57,12 +60,14 @@ pub enum Match {
         right: Box<Match>,
         distance: u32,
     },
-    /// The expression holds in a `text` attribute, which is empty if it has no value. It holds no other `Field`.
+    /// The inner expression matches a `text` attribute. A missing attribute counts as empty text.
+    /// One `Field` can't contain another.
     Field {
         attribute: String,
         #[serde(deserialize_with = "nested")]
         expression: Box<Match>,
-        /// For admission's errors: only the schema can tell that the attribute is wrong.
+        /// Where the attribute was named. It is kept for the error message, because only validation
+        /// against a schema can tell that the name is wrong.
         #[serde(skip)]
         position: Position,
     },
@@ -74,12 +79,12 @@ pub enum Syntax {
     #[default]
     Tideline,
     DtSearch,
-    /// That of receipts that name no syntax. No new search may use it.
+    /// Our first syntax. It is used only to rerun old receipts, which name no syntax.
     Tideline1,
 }
 
-/// Where something was written, in characters from 1. It is no part of an expression's meaning, so
-/// all positions are equal.
+/// Where something was written in an expression, in characters from 1. It has no bearing on what
+/// the expression means, so all positions compare as equal.
 #[derive(Clone, Copy, Debug, Default, Eq)]
 pub struct Position(Option<usize>);
 
@@ -107,17 +112,20 @@ impl Hash for Position {
 }
 
 impl Match {
-    /// Of the tree, so it bounds the stack of anything that walks one.
+    /// The limit on the depth of the tree, which bounds the stack of any code that walks it.
     pub const MAX_DEPTH: usize = 32;
     pub const MAX_BYTES: usize = 256 * 1024;
     pub const MAX_DISTANCE: u32 = 1_000_000;
-    /// A wildcard or a fuzzy word costs up to its length times a token's length to test.
+    /// The limit on a wildcard or a fuzzy word. Testing a token against one can take time in
+    /// proportion to the product of their lengths.
     pub const MAX_PATTERN_BYTES: usize = 256;
-    /// Each side of a W/n is read once for each order, so a word under `n` of them is read 2^n times.
-    /// This allows a chain of 14, or the most words that a filter may have under two.
+    /// The limit on how many times words are evaluated in all. Each side of a `W/n` is evaluated
+    /// once for each order, so a word under `n` of them is evaluated 2^n times. The limit allows a
+    /// chain of 14, or a filter's largest number of words under two.
     pub const MAX_READINGS: u64 = 4 * Filter::MAX_CLAUSES as u64;
 
-    /// Errors give a position in characters, from 1.
+    /// Parses an expression in the current syntax. An error gives the position of the problem, in
+    /// characters from 1.
     pub fn parse(source: &str) -> Result<Match> {
         Self::parse_as(source, Syntax::Tideline)
     }
@@ -148,14 +156,16 @@ impl Match {
         parts.iter().chain(last)
     }
 
-    /// Checks that the expression can be searched in a collection, and counts its words.
+    /// Checks that the expression can be searched in a collection with this schema, and returns the
+    /// number of its words.
     pub fn validate(&self, schema: &Schema) -> Result<usize> {
         let words = self.check()?;
         self.check_fields(schema)?;
         Ok(words)
     }
 
-    /// Checks the limits and the shape of a tree, however it was made, and counts its words.
+    /// Checks the tree's shape and limits, whether it came from a parser or from a peer, and
+    /// returns the number of its words.
     fn check(&self) -> Result<usize> {
         let words = self.count_words(1, false)?;
         if words > Filter::MAX_CLAUSES {
@@ -167,7 +177,7 @@ impl Match {
         Ok(words)
     }
 
-    /// Refuses a prefix that names no `text` attribute.
+    /// Fails if a prefix such as `subject:` does not name a `text` attribute.
     fn check_fields(&self, schema: &Schema) -> Result<()> {
         let Match::Field { attribute, position, .. } = self else {
             return self.operands().try_for_each(|part| part.check_fields(schema));
@@ -215,7 +225,7 @@ impl Match {
         }
     }
 
-    /// Whether it can be a side of W/n.
+    /// Whether its occurrences have positions, which each side of a `W/n` needs.
     fn has_positions(&self) -> bool {
         match self {
             Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => true,
@@ -233,7 +243,7 @@ fn too_deep() -> String {
     format!("nested more than {} deep", Match::MAX_DEPTH)
 }
 
-/// Why a piece of an expression is refused, and the byte of that piece at which the fault lies.
+/// Why a piece of an expression is refused, and the byte offset of the problem within that piece.
 struct SyntaxError {
     byte: usize,
     why: String,
@@ -244,13 +254,14 @@ impl SyntaxError {
         Self { byte, why: why.into() }
     }
 
-    /// The same refusal, for a text in which the piece begins at `start`.
+    /// The same error, with its offset counted from a larger text in which the piece begins at
+    /// `start`.
     fn shifted(self, start: usize) -> Self {
         Self { byte: start + self.byte, ..self }
     }
 }
 
-/// Keeps a refusal readable, however long the text that it quotes.
+/// Shortens text that an error message quotes, so that the message stays readable.
 fn abridged(text: &str) -> String {
     const MOST_CHARACTERS: usize = 300;
     match text.char_indices().nth(MOST_CHARACTERS) {

@@ -1,4 +1,5 @@
-//! The grammar of the current syntax. `dtsearch.rs` replaces its rules `expression` and `words`.
+//! A recursive-descent parser for the current syntax. `dtsearch.rs` replaces the rules `expression`
+//! and `words` for dtSearch's syntax.
 //!
 //! ```text
 //! expression = not { "OR" not }  |  not { "AND" not | "NOT" not }      a NOT b  is  a AND NOT b
@@ -8,8 +9,8 @@
 //! words      = word | "quoted phrase"
 //! ```
 //!
-//! Two operands with no operator between them are refused, and so are AND and OR side by side,
-//! because review tools disagree about both.
+//! Two operands with no operator between them are refused, and so is a mix of AND and OR without
+//! parentheses, because review tools disagree about what both mean.
 
 use std::ops::Range;
 
@@ -42,20 +43,21 @@ pub(super) struct Parser<'a> {
     pub source: &'a str,
     dialect: Dialect,
     lexemes: Vec<Lexeme<'a>>,
-    /// The index of the first lexeme that is not yet taken.
+    /// The index of the next lexeme to read.
     next: usize,
     depth: usize,
     is_in_field: bool,
-    /// How far the characters are counted, so that the positions of all attributes take one pass.
+    /// How much of the source has been counted in characters. Remembering this lets the positions
+    /// of all attribute prefixes be found in one pass.
     counted_bytes: usize,
     counted_characters: usize,
 }
 
-/// An operator of a chain of AND, NOT and OR, with the operand that follows it.
+/// One operator in a chain of AND, NOT and OR, together with the operand that follows it.
 struct Link {
     is_or: bool,
     bytes: Range<usize>,
-    /// Where the operand begins.
+    /// The byte offset at which the operand begins.
     operand: usize,
 }
 
@@ -75,7 +77,7 @@ impl<'a> Parser<'a> {
         while let operator @ (Symbol::And | Symbol::Or | Symbol::Not) = self.peek(0) {
             let operator_start = self.start();
             let operand = self.lexemes[self.next + 1].bytes.start;
-            // The NOT of `a NOT b` is left for `not` to take.
+            // The NOT of `a NOT b` is not consumed here, because the `not` rule reads it.
             if operator != Symbol::Not {
                 self.advance();
             }
@@ -90,6 +92,8 @@ impl<'a> Parser<'a> {
         }
     }
 
+    /// The error message for a mix of AND and OR. It shows the expression with parentheses placed
+    /// in each of the two ways.
     fn both_readings(&self, first: Range<usize>, links: &[Link]) -> String {
         let reading = |does_or_bind_first: bool| {
             let mut text = String::new();
@@ -177,7 +181,8 @@ impl<'a> Parser<'a> {
         words::phrase(patterns).map_err(|error| error.shifted(lexeme.bytes.start))
     }
 
-    /// The next operand, as a search of the attribute whose name was written at `start`.
+    /// Parses the next operand as a search of the attribute `name`, whose prefix begins at the
+    /// offset `start`.
     pub fn field(&mut self, name: &str, start: usize) -> Parsed {
         if self.is_in_field {
             return Err(SyntaxError::at(start, NESTED_FIELD));
@@ -210,7 +215,8 @@ impl<'a> Parser<'a> {
             (Symbol::Close, _) => self.error("this `)` closes nothing; leave it out"),
             (Symbol::Not, _) => self.error("write `and not` or `or not`"),
             (_, Dialect::DtSearch) => self.error("expected and, or, w/n or pre/n; `pre/1` makes a phrase"),
-            // In `spam -filter`, advice on the `-` helps more than advice on operators.
+            // If the unexpected word has a problem of its own, as in `spam -filter`, advice on
+            // that helps more than advice on operators.
             (Symbol::Word(word), _) if let Err(error) = words::bare(word) => error.shifted(self.start()),
             _ => self.error("expected AND, OR, NOT or W/n, in capitals; put a phrase in quotes"),
         })

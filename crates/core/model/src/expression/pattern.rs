@@ -1,4 +1,5 @@
-//! Which tokens a word of an expression stands for. Frozen, since receipts depend on it.
+//! Decides which tokens a word of an expression stands for. Receipts depend on these rules, so they
+//! must never change.
 
 use std::borrow::Cow;
 
@@ -9,7 +10,7 @@ use crate::analyzer;
 
 pub(super) const WILDCARDS: [char; 3] = ['*', '?', '='];
 
-/// What one token must be.
+/// A condition on one token.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Pattern {
     Term(String),
@@ -19,8 +20,8 @@ pub enum Pattern {
     Any,
     /// A token that has the same English stem as this word.
     Stem(String),
-    /// A word with one or two `%`. A token fits if it begins with what precedes the first, and is
-    /// within as many edits of the word as there are `%`.
+    /// A word with one or two `%` in it. A token fits if it begins with the letters before the
+    /// first `%`, and its edit distance from the word is at most the number of `%`.
     Fuzzy(String),
 }
 
@@ -51,19 +52,20 @@ impl Pattern {
         })
     }
 
-    /// For one token. [`Pattern::token_test`] is quicker for many.
+    /// Tests one token. To test many, [`Pattern::token_test`] is quicker.
     pub fn matches(&self, token: &str) -> bool {
         self.token_test().matches(token)
     }
 
-    /// By the pinned version of Snowball's English stemmer.
+    /// The token's stem, by the pinned version of Snowball's English stemmer.
     pub fn stem(token: &str) -> Cow<'_, str> {
         Stemmer::new(Algorithm::English).stem(token)
     }
 }
 
 impl TokenTest<'_> {
-    /// Every token that fits begins with this, so only that part of a dictionary need be read.
+    /// A prefix that every fitting token has, so that only this part of a dictionary needs to be
+    /// read.
     pub fn prefix(&self) -> &str {
         match &self.0 {
             Test::Term(prefix) | Test::Fuzzy { prefix, .. } => prefix,
@@ -86,15 +88,18 @@ impl TokenTest<'_> {
     }
 }
 
-/// The stemmer cuts suffixes, and what it puts in their place is at most two new letters, of which the last
-/// is `e`, `i`, `l` or `y`: `dying` becomes `die`, `possibility` `possibl`, and `skies` `sky`. It never
-/// changes the first letter.
+/// The part of a stem that every word with that stem begins with.
+///
+/// The stemmer removes a suffix and may put up to two new letters in its place, of which the last
+/// is `e`, `i`, `l` or `y`. For example, `dying` becomes `die`, `possibility` becomes `possibl` and
+/// `skies` becomes `sky`. It never changes the first letter.
 fn unchanged_by_stemming(stem: &str) -> &str {
     let mut changed = ["ie", "le", "e", "i", "l", "y"].into_iter().filter_map(|end| stem.strip_suffix(end));
     changed.find(|rest| !rest.is_empty()).unwrap_or(stem)
 }
 
-/// On a mismatch only the latest `*` need take one more character, so no pattern is exponential.
+/// On a mismatch, only the most recent `*` is made to take one more character. That is sufficient,
+/// and no pattern can take exponential time.
 fn wildcard_matches(wildcard: &str, token: &str) -> bool {
     let mut wanted = wildcard.chars();
     let mut given = token.chars();

@@ -1,5 +1,5 @@
-//! Writes an expression in the current syntax, with parentheses around every compound operand.
-//! Frozen: the receipt of a report covers how its expressions were spelled.
+//! Writes an expression in the current syntax, with parentheses around every compound operand. The
+//! receipt of a report covers this spelling, so it must never change.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -15,7 +15,7 @@ impl Display for Pattern {
     }
 }
 
-/// Whatever a parser made parses back to the same tree.
+/// Any tree that a parser produced is written so that it parses back to the same tree.
 impl Display for Match {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
@@ -32,7 +32,8 @@ impl Display for Match {
             Match::And(parts) => write_joined(f, parts.iter().map(Operand), " AND "),
             Match::Or(parts) => write_joined(f, parts.iter().map(Operand), " OR "),
             Match::Not(part) => write!(f, "NOT {}", Operand(part)),
-            // A `:` between digits would be read as in `10:30`.
+            // If the name ends in a digit, parentheses keep the colon from being read like the one
+            // in `10:30`.
             Match::Field { attribute, expression, .. } => match **expression {
                 Match::Phrase(_) if !attribute.ends_with(analyzer::is_digit) => {
                     write!(f, "{attribute}:{expression}")
@@ -59,7 +60,7 @@ fn write_phrase(f: &mut Formatter<'_>, patterns: &[Pattern]) -> fmt::Result {
     match patterns {
         [Pattern::Term(word)] if matches!(word.as_str(), "and" | "or" | "not") => write!(f, "\"{word}\""),
         [pattern] => pattern.fmt(f),
-        // `=` is no wildcard inside quotes.
+        // `=` is not a wildcard inside quotes, so such a phrase is written with hyphens instead.
         _ if patterns.iter().any(has_digit_wildcard) => write_joined(f, patterns.iter(), "-"),
         _ => {
             f.write_str("\"")?;

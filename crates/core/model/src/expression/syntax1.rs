@@ -1,5 +1,6 @@
-//! The first syntax of `match`. Frozen, and kept only so that the receipts that were issued under it
-//! keep their meaning. It shares no code with the current parser, so that no change there can move them.
+//! The first syntax of `match`. It is kept only so that receipts which were issued under it keep
+//! their meaning, and it must never change. It deliberately shares no code with the current parser,
+//! so that no change there can affect those receipts.
 //!
 //! ```text
 //! or      = and { "OR" and }
@@ -9,7 +10,7 @@
 //! operand = word | "quoted phrase" | "(" or ")"
 //! ```
 //!
-//! It drops any punctuation in a word, so `-draft` finds the documents that hold `draft`.
+//! This syntax drops any punctuation in a word, so `-draft` finds the documents that hold `draft`.
 
 use std::fmt;
 
@@ -17,10 +18,10 @@ use super::{NO_POSITIONS, too_deep};
 use crate::{Error, Match, Pattern, Result, analyzer};
 
 const WILDCARDS: [char; 2] = ['*', '?'];
-/// Other legal search tools read `fraud!` or `fraud~` as every form of the word. Dropping the mark as
-/// punctuation would silently find less.
+/// Other legal search tools read `fraud!` or `fraud~` as every form of the word. These characters
+/// are refused, because dropping them as punctuation would silently find fewer documents.
 const FOREIGN_WILDCARDS: [char; 2] = ['!', '~'];
-/// Word processors curl the quotes of search terms that lawyers exchange.
+/// Curly quotes count too, because lawyers exchange search terms in word processors.
 const QUOTES: [char; 3] = ['"', '“', '”'];
 
 pub(super) fn parse(source: &str) -> Result<Match> {
@@ -45,7 +46,7 @@ enum Symbol<'a> {
 
 struct Parser<'a> {
     source: &'a str,
-    /// The symbol at `source[start..end]`.
+    /// The next symbol, which is written at `source[start..end]`.
     next: Symbol<'a>,
     start: usize,
     end: usize,
@@ -178,12 +179,13 @@ fn first_symbol(rest: &str) -> Result<(Symbol<'_>, usize)> {
     Ok((symbol, word.len()))
 }
 
-/// A fixed list, since `char::is_whitespace` follows the toolchain's Unicode version.
+/// This is a fixed list, because `char::is_whitespace` changes with the toolchain's version of
+/// Unicode.
 fn is_space(c: char) -> bool {
     c.is_ascii_whitespace() || matches!(c, '\u{a0}' | '\u{2000}'..='\u{200a}' | '\u{202f}' | '\u{3000}')
 }
 
-/// A bare word is a phrase too, since `e-mail` or `東京` is several tokens.
+/// Even a word without quotes becomes a phrase, because `e-mail` or `東京` is several tokens.
 fn phrase(words: &str) -> Result<Match> {
     let pattern = |token: String| {
         if !token.contains(WILDCARDS) {

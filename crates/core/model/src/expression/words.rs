@@ -1,5 +1,5 @@
-//! Turns a word or a quoted phrase into patterns, and refuses the characters that would be dropped
-//! although their writer may have meant something by them.
+//! Turns a word or a quoted phrase into patterns. It refuses any character that the analyzer would
+//! drop although the author may have meant something by it.
 
 use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
@@ -8,11 +8,12 @@ use super::pattern::WILDCARDS;
 use super::{SyntaxError, abridged};
 use crate::{Match, Pattern, analyzer};
 
-/// They join the tokens of `e-mail`, `AT&T` or `1,000` into a phrase.
+/// Characters that may stand inside a word, as in `e-mail`, `AT&T` or `1,000`. The tokens around
+/// them form a phrase.
 const JOINERS: [char; 9] = ['.', ',', '\'', '’', '-', '_', '@', '/', '&'];
 const QUOTED_WILDCARDS: [char; 2] = ['*', '?'];
 
-/// A word outside quotes. It may be several tokens, as `e-mail` and `東京` are.
+/// Reads a word outside quotes. It may give several tokens, as `e-mail` and `東京` do.
 pub(super) fn bare(word: &str) -> Result<Vec<Pattern>, SyntaxError> {
     let word = word.strip_suffix('.').filter(|rest| !rest.is_empty()).unwrap_or(word);
     if let Some(stray) = characters(word).find(|character| !character.is_allowed_outside_quotes()) {
@@ -21,7 +22,7 @@ pub(super) fn bare(word: &str) -> Result<Vec<Pattern>, SyntaxError> {
     if word.contains(['%', '~']) { Ok(vec![inexact(word)?]) } else { patterns(word, &WILDCARDS) }
 }
 
-/// What stands between quotes, where punctuation only separates tokens.
+/// Reads the text between quotes, where punctuation only separates tokens.
 pub(super) fn quoted(inside: &str) -> Result<Vec<Pattern>, SyntaxError> {
     refuse_quoted_operator(inside)?;
     match first_quoted_form(inside) {
@@ -30,7 +31,7 @@ pub(super) fn quoted(inside: &str) -> Result<Vec<Pattern>, SyntaxError> {
     }
 }
 
-/// Patterns that follow one another.
+/// Makes a phrase of consecutive patterns. It must have at least one that is not a lone `*`.
 pub(super) fn phrase(patterns: Vec<Pattern>) -> Result<Match, SyntaxError> {
     if patterns.is_empty() {
         return Err(SyntaxError::at(0, "there is no letter or digit here to search for; leave it out"));
@@ -45,7 +46,8 @@ const LONE_WILDCARD: &str = "a wildcard must be joined to a letter or a digit, a
 
 fn patterns(text: &str, wildcards: &[char]) -> Result<Vec<Pattern>, SyntaxError> {
     let pattern = |(token, bytes): (String, std::ops::Range<usize>)| {
-        // In a script without spaces each character is a token, so the `*` of `東*` comes apart from it.
+        // In a script without spaces each character is a token, so the `*` of `東*` arrives as a
+        // separate token although it touches a word.
         let touches_word = text[..bytes.start].ends_with(is_word_character)
             || text[bytes.end..].starts_with(is_word_character);
         match token.as_str() {
@@ -64,7 +66,8 @@ fn patterns(text: &str, wildcards: &[char]) -> Result<Vec<Pattern>, SyntaxError>
     analyzer::tokens_keeping(text, wildcards).into_iter().map(pattern).collect()
 }
 
-/// A word with `%` or `~`, each of which is known to stand where it may.
+/// Reads a fuzzy word (with `%`) or a stemmed word (with `~`). The caller has checked that those
+/// characters are in legal places.
 fn inexact(word: &str) -> Result<Pattern, SyntaxError> {
     let mark = word.find(['%', '~']).unwrap_or(0);
     let unstemmed = word.strip_suffix('~');
@@ -100,7 +103,8 @@ fn within_limit(token: String) -> Result<String, SyntaxError> {
     Ok(token)
 }
 
-/// Says what other tools mean by the character, and how that is written here.
+/// The error message for a character that has no meaning here. It guesses what another tool would
+/// mean by it, and says how to write that.
 fn advice_on_stray(word: &str, stray: &Character) -> String {
     let advice = match (stray.before, stray.this, stray.after) {
         (None, '-', Some(_)) => "To exclude a word, write `AND NOT word`.",
@@ -133,7 +137,7 @@ fn advice_on_stray(word: &str, stray: &Character) -> String {
     }
 }
 
-/// Refuses a `w/5` or `pre/5` inside quotes.
+/// Refuses `w/5` or `pre/5` inside quotes, where it would be searched for as two words.
 pub(super) fn refuse_quoted_operator(inside: &str) -> Result<(), SyntaxError> {
     let mut start = 0;
     for piece in inside.split_inclusive(|c| !is_word_character(c) && c != '/') {
@@ -151,7 +155,8 @@ pub(super) fn refuse_quoted_operator(inside: &str) -> Result<(), SyntaxError> {
     Ok(())
 }
 
-/// The first thing inside quotes that would be a pattern outside them, or a regular expression.
+/// Finds the first thing inside quotes that looks like a pattern or a regular expression, and
+/// returns an error that explains it.
 pub(super) fn first_quoted_form(inside: &str) -> Option<SyntaxError> {
     characters(inside).find_map(|it| {
         let why = match it.this {
@@ -199,7 +204,8 @@ impl Character {
         let is_between =
             |test: fn(char) -> bool| self.before.is_some_and(test) && self.after.is_some_and(test);
         match self.this {
-            // With this mark it is the decomposed form of `≠`.
+            // An `=` followed by this combining mark is the decomposed form of `≠`, not a
+            // wildcard.
             '=' => self.after != Some('\u{338}'),
             ':' => is_between(is_digit_like),
             '%' => is_between(|c| is_letter(c) || c == '%'),
@@ -210,7 +216,7 @@ impl Character {
     }
 }
 
-/// A mark counts as part of the letter that it follows.
+/// Whether `c` is a letter. A combining mark counts as part of the letter that it follows.
 pub(super) fn is_letter(c: char) -> bool {
     matches!(c.general_category_group(), GeneralCategoryGroup::Letter | GeneralCategoryGroup::Mark)
 }

@@ -1,9 +1,9 @@
-//! How a term report counts families, whose members lie on any shards.
+//! How a term report counts families, whose members can be on any shards.
 //!
-//! Each segment lists its families, the number of members that it has of each, and which families each
-//! term hits. The coordinator joins the lists by the families' keys. If they are too long for one round,
-//! the families are divided into partitions by a hash of their keys. No family is in two, so the figures
-//! of the partitions simply add up.
+//! Each segment lists its families, how many members of each it has, and which families each term
+//! hits. The coordinator joins these lists on the families' keys. If the lists are too long for one
+//! round, the families are divided into partitions by a hash of their keys. Each family is in
+//! exactly one partition, so the figures of the partitions simply add up.
 
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZero;
@@ -18,49 +18,54 @@ pub struct ShardTerms {
     pub report: TermReport,
     pub within: Option<Filter>,
     pub partition: Partition,
-    /// If the shard's families would take more than about this, it asks for a finer partition instead.
+    /// If the shard's list of families would be larger than about this, the shard asks for a finer
+    /// partition instead of sending it.
     pub max_bytes: usize,
-    /// Count what purges have left of the snapshot, for a rerun that its receipt will check.
+    /// Whether to count the documents that purges have left of the snapshot, instead of failing.
+    /// Only a rerun does this, and its receipt then checks the result.
     pub is_salvage: bool,
 }
 
-/// A shard's share of one partition.
+/// A shard's answer for one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TermShare {
-    /// So far its `with_families` counts only the hits that have no family.
+    /// The shard's counts. At this stage `with_families` includes only the hits that have no
+    /// family; the coordinator adds the rest.
     pub table: TermTable,
     pub segments: Vec<SegmentFamilies>,
 }
 
-/// The families whose hash leaves one remainder.
+/// A subset of the families: those whose hash leaves `remainder` when it is divided by `modulus`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     remainder: u32,
     modulus: NonZero<u32>,
 }
 
-/// The families that have a member in one segment, numbered from 0. They lie end to end, since a million
-/// separate lists would take longer to make and to free than the terms take to count.
+/// The families that have a member in one segment, numbered from 0. Their data is stored end to
+/// end, because allocating and freeing a million separate lists would take longer than counting the
+/// terms.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SegmentFamilies {
     pub keys: String,
-    /// For each family: the length of its key, and how many entries of `members` are its own.
+    /// For each family, the length of its key in `keys` and the number of its entries in `members`.
     pub lengths: Vec<(u32, u32)>,
-    /// A group, and how many of a family's members are in it. Group 0 is that of all documents.
+    /// Pairs of a group's number and how many of a family's members are in that group. Group 0 has
+    /// all documents, and the others are those of the report's split.
     pub members: Vec<(u32, u32)>,
-    /// The values of the groups from 1 on.
+    /// The split's value for each group from 1 on.
     pub groups: Vec<Option<Value>>,
-    /// For each row of the report, the families in which it has a hit.
+    /// For each row of the report, the families in which that row has a hit.
     pub hit: Vec<FamilySet>,
 }
 
-/// A set of numbers, as the varints of the gaps between them.
+/// A set of families' numbers, stored as the varint-encoded gaps between them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FamilySet(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl Partition {
     pub const WHOLE: Self = Self { remainder: 0, modulus: NonZero::<u32>::MIN };
-    /// A partition this fine is not divided again.
+    /// A partition whose modulus has reached this is not divided again.
     const FINEST: u32 = 1 << 16;
     const MAX_PIECES: usize = 256;
 
@@ -69,7 +74,7 @@ impl Partition {
             || twox_hash::XxHash3_64::oneshot(family.as_bytes()) as u32 % self.modulus == self.remainder
     }
 
-    /// The one that takes the documents without a family.
+    /// Whether this is the partition that also counts the documents without a family.
     pub fn is_first(self) -> bool {
         self.remainder == 0
     }
@@ -78,7 +83,7 @@ impl Partition {
         self.modulus.get() < Self::FINEST
     }
 
-    /// Two or more partitions that together are this one.
+    /// Divides this partition into about `pieces` smaller ones, and at least two.
     pub fn divided(self, pieces: usize) -> impl Iterator<Item = Self> {
         let pieces = pieces.clamp(2, Self::MAX_PIECES) as u32;
         let modulus = self.modulus.saturating_mul(NonZero::new(pieces).expect("it is at least two"));
@@ -87,7 +92,7 @@ impl Partition {
 }
 
 impl FamilySet {
-    /// The numbers must ascend.
+    /// Builds the set from numbers in ascending order.
     pub fn of(numbers: impl Iterator<Item = u32>) -> Self {
         let mut bytes = Vec::new();
         let mut previous = 0;
@@ -123,7 +128,8 @@ impl SegmentFamilies {
         self.lengths.is_empty()
     }
 
-    /// Adds a family. `groups` has each group of each of its members.
+    /// Adds a family. `groups` lists every group of every member, so a group appears once for each
+    /// member in it.
     pub fn push(&mut self, key: &str, groups: &mut [usize]) {
         groups.sort_unstable();
         let before = self.members.len();
@@ -133,7 +139,7 @@ impl SegmentFamilies {
         self.lengths.push((key.len() as u32, (self.members.len() - before) as u32));
     }
 
-    /// About what it takes in a message.
+    /// About how many bytes this takes in a message.
     pub fn bytes(&self) -> usize {
         const PAIR_BYTES: usize = 3;
         let hit: usize = self.hit.iter().map(FamilySet::bytes).sum();
@@ -141,21 +147,22 @@ impl SegmentFamilies {
     }
 }
 
-/// The families of all segments, joined by their keys.
+/// The families of all segments, joined on their keys and numbered anew.
 struct Joined {
-    /// For each segment, the joined number of each of its families.
+    /// For each segment, the new number of each of its families.
     numbers: Vec<Vec<u32>>,
-    /// The values of the groups from 1 on.
+    /// The split's value for each group from 1 on.
     groups: Vec<Option<Value>>,
-    /// A family, a group and a number of members, sorted.
+    /// Sorted triples of a family, a group, and how many of the family's members are in the group.
     members: Vec<(u32, u32, u32)>,
-    /// Where each family's entries begin in `members`, and where the last one's end.
+    /// The index in `members` at which each family's entries begin, followed by the total length.
     starts: Vec<usize>,
 }
 
 impl TermTable {
-    /// Adds the members of each family to the rows that hit it. The segments must be all that the snapshot
-    /// has of one partition. `None` if one of them is garbled.
+    /// Completes `with_families`, by adding the members of each family to every row that hits it.
+    /// `segments` must be all of the snapshot's segments, for one partition. Returns `None` if one
+    /// of them is malformed.
     pub fn add_families(&mut self, segments: &[SegmentFamilies]) -> Option<()> {
         let joined = Joined::new(segments)?;
         let mut last_rows = vec![usize::MAX; joined.starts.len()];
@@ -185,7 +192,8 @@ impl Joined {
     fn new(segments: &[SegmentFamilies]) -> Option<Self> {
         let mut joined =
             Self { numbers: Vec::new(), groups: Vec::new(), members: Vec::new(), starts: Vec::new() };
-        // It is never iterated over, so its order can't show.
+        // A hash map is safe here: it is never iterated over, so its order can't affect the
+        // result.
         let mut families = HashMap::with_capacity(segments.iter().map(SegmentFamilies::len).sum());
         let mut groups = BTreeMap::new();
         for segment in segments {

@@ -1,5 +1,5 @@
-//! Requests that are answered with counts instead of hits: what an expression's patterns stand for,
-//! and the term report.
+//! Reports, which are answered with counts instead of hits. There are two: `explain`, which lists
+//! the tokens that an expression's patterns stand for, and the term report.
 
 mod families;
 mod terms;
@@ -13,32 +13,33 @@ pub use terms::{GroupCounts, Split, TermCounts, TermReport, TermTable};
 
 use crate::{Digest, Error, ErrorCode, Filter, Match, Pattern, Result, Schema, Scope, Snapshot};
 
-/// With a snapshot, it fixes its [`Figures`].
+/// A request for a report. Once it is validated and has a snapshot, there is exactly one right set
+/// of [`Figures`] for it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub subject: Subject,
-    /// A document that fails this is in no figure. A key's filter goes here.
+    /// A document that fails this filter is not counted anywhere. An API key's filter is put here.
     pub within: Option<Filter>,
     pub scope: Option<Scope>,
-    /// `None` for one that holds every write acknowledged so far.
+    /// The snapshot to read. `None` asks for one that holds every write acknowledged so far.
     pub snapshot: Option<Snapshot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Subject {
-    /// The commonest tokens that fit each of the expression's patterns.
+    /// For `explain`: the most frequent tokens that fit each of the expression's patterns.
     Expansions(Match),
     Terms(TermReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Figures {
-    /// For each of [`Match::expandables`], in that order.
+    /// One expansion for each of [`Match::expandables`], in the same order.
     Expansions(Vec<Expansion>),
     Terms(TermTable),
 }
 
-/// Tokens, each with how many documents hold it.
+/// The tokens that a pattern stands for, each with the number of documents that hold it.
 pub type Expansion = Vec<(String, u64)>;
 
 /// A report's complete and exact result.
@@ -50,14 +51,15 @@ pub struct ReportResult {
     pub figures: Figures,
 }
 
-/// A pattern that stands for several tokens, and the `text` attribute in which it is sought, if any.
+/// A pattern that can stand for several tokens, and the `text` attribute that it is searched in, if
+/// any.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Expandable {
     pub attribute: Option<String>,
     pub pattern: Pattern,
 }
 
-/// As an expression would spell it.
+/// Writes the pattern as it would be written in an expression.
 impl fmt::Display for Expandable {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.attribute {
@@ -68,7 +70,8 @@ impl fmt::Display for Expandable {
 }
 
 impl Match {
-    /// Each once, in the byte order of their spellings. A lone `*` stands for every token, and is left out.
+    /// The expression's distinct patterns, in the byte order of their spellings. A lone `*` is left
+    /// out, because it stands for every token.
     pub fn expandables(&self) -> Vec<Expandable> {
         let mut found = BTreeSet::new();
         self.add_expandables(None, &mut found);
@@ -94,9 +97,10 @@ impl Match {
 }
 
 impl Report {
-    /// Of one pattern.
+    /// The most tokens that are listed for one pattern.
     pub const MAX_TOKENS: usize = 1000;
-    /// Each adds up to `MAX_TOKENS` to the answer.
+    /// The limit on the patterns of one `explain`, each of which adds up to `MAX_TOKENS` tokens to
+    /// the answer.
     pub const MAX_PATTERNS: usize = 2048;
 }
 

@@ -1,4 +1,5 @@
-//! The search-term report that parties exchange.
+//! The search-term report, which the parties to a case exchange to agree on search terms. It gives
+//! the number of hits of each term.
 
 use std::collections::BTreeMap;
 
@@ -9,34 +10,37 @@ use crate::{AttributeKind, Error, ErrorCode, Filter, Match, Period, Result, Sche
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TermReport {
     pub terms: Vec<Match>,
-    /// Only a document that passes can be a hit. Its family need not pass.
+    /// Only a document that passes this filter can be a hit. The other members of its family need
+    /// not pass.
     pub filter: Option<Filter>,
     /// The `keyword` attribute whose value a document shares with the rest of its family.
     pub family: Option<String>,
     pub split: Option<Split>,
 }
 
-/// Repeats the figures for each value of an attribute.
+/// Asks for the figures to be repeated for each value of an attribute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Split {
     pub by: String,
-    /// Present for a `date`, and for no other type.
+    /// The period to group by. It is required for a `date`, and not allowed for any other type.
     pub per: Option<Period>,
 }
 
+/// The figures of a term report: for all documents, and for each group of its split.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TermTable {
     pub whole: GroupCounts,
-    /// Each document counts under each of its own values, or under `None` if it has none.
+    /// The figures for each value. A document counts under each of its own values, or under `None`
+    /// if it has none.
     pub split: BTreeMap<Option<Value>, GroupCounts>,
 }
 
 /// The figures for some group of documents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupCounts {
-    /// Those that pass the report's filter.
+    /// How many of the group's documents pass the report's filter.
     pub documents: u64,
-    /// One for each term, and last one for all terms together.
+    /// One row for each term, followed by one for all terms together.
     pub rows: Vec<TermCounts>,
 }
 
@@ -44,17 +48,18 @@ pub struct GroupCounts {
 #[serde(from = "[u64; 3]", into = "[u64; 3]")]
 pub struct TermCounts {
     pub hits: u64,
-    /// The hits, and every document in the family of one.
+    /// The hits, together with every document that is in the family of a hit.
     pub with_families: u64,
-    /// The hits of no other term. In the row of all terms, those of exactly one.
+    /// The hits that no other term has. In the row for all terms, the documents that exactly one
+    /// term hits.
     pub unique_hits: u64,
 }
 
 impl TermReport {
-    /// Of all terms together, as they are written.
+    /// The limit on the total length of all terms, as they are written.
     pub const MAX_BYTES: usize = 1 << 20;
     pub const MAX_SPLIT_VALUES: usize = 10_000;
-    /// The terms times the values of a split.
+    /// The limit on the number of terms times the number of a split's values.
     pub const MAX_CELLS: usize = 500_000;
 
     /// Fails if a split has too many values.
@@ -68,7 +73,8 @@ impl TermReport {
         Ok(())
     }
 
-    /// One error for all the terms that are refused, so that a list can be mended in one go.
+    /// Calls `read` on every term. All failures are joined into one error, so that a user can
+    /// correct a whole list at once.
     pub fn each_term<T, U>(terms: &[T], read: impl Fn(&T) -> Result<U>) -> Result<Vec<U>> {
         let mut read_terms = Vec::new();
         let mut faults = Vec::new();
@@ -83,7 +89,8 @@ impl TermReport {
 }
 
 impl Split {
-    /// The group of one value, or of one keyword of a list.
+    /// The group that a value belongs to: its period if it is a date, and otherwise the value
+    /// itself.
     pub fn group_of(&self, value: Value) -> Value {
         match (value, self.per) {
             (Value::Date(date), Some(period)) => Value::Keyword(period.name(date)),
@@ -109,7 +116,7 @@ impl TermTable {
         }
     }
 
-    /// Without the groups in which every figure is 0.
+    /// Removes the groups in which every figure is 0.
     pub fn finished(mut self) -> Self {
         self.split
             .retain(|_, group| group.documents > 0 || group.rows.iter().any(|row| row.with_families > 0));

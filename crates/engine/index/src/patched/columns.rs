@@ -1,9 +1,11 @@
-//! The columns that searches read for a patched attribute.
+//! Builds the columns that searches read for an attribute that has been patched.
 //!
-//! A *fold* is a whole column as of some prefix of the log, and is as quick to search as one that was
-//! never patched. Making one takes a pass over all of the attribute's values, which is too much for
-//! each patch of a steady stream. So a snapshot near a fold, before it or after it, gets that fold and
-//! a small *overlay* with the documents that differ. No file is read, except for very long lists.
+//! A *fold* is a complete column with some prefix of the patch log applied. It is as quick to
+//! search as a column that was never patched. But making one takes a pass over all of the
+//! attribute's values, which is too slow to repeat for each patch in a steady stream. So a snapshot
+//! that is close to an existing fold, before or after it, uses that fold and a small *overlay*
+//! column with only the documents that differ. None of this reads a file, except for very long
+//! lists of keywords.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,24 +18,28 @@ use tideline_postings::DocSet;
 use super::log::Log;
 use crate::segment::{Column, Segment, keys_of};
 
-/// Searching a key's holders for one document costs about as much as reading this many of them in turn.
+/// A binary search for one document among a key's holders costs about as much as reading this many
+/// holders in sequence.
 const HOLDERS_PER_PROBE: usize = 16;
 
-/// An attribute's values at one prefix of its log.
+/// An attribute's values after some prefix of its patch log.
 #[derive(Clone)]
 pub(crate) struct PatchedColumns {
-    /// `None` stands for the segment's own column, which has the values as they were upserted.
+    /// The base column. `None` stands for the segment's own column, which has the values as they
+    /// were upserted.
     pub fold: Option<Arc<Column>>,
-    /// The documents whose values are in `overlay`, and not in the fold.
+    /// The documents whose values must be read from `overlay` instead of the fold.
     pub overlaid: DocSet,
     pub overlay: Arc<Column>,
 }
 
-/// Each of these comes with the length of the prefix that it is for.
+/// The columns that are kept for one attribute, each with the length of the log prefix that it
+/// reflects.
 #[derive(Default)]
 pub(super) struct Cache {
     newest_fold: Option<(usize, Arc<Column>)>,
-    /// For searches of an old snapshot, which must not take the newest fold from those of the present.
+    /// A second fold for searches of an old snapshot, so that they don't evict the one that
+    /// searches of the present need.
     old_fold: Option<(usize, Arc<Column>)>,
     last_asked: Option<(usize, PatchedColumns)>,
 }
@@ -45,6 +51,8 @@ pub(super) struct Source<'a> {
 }
 
 impl Cache {
+    /// The attribute's values after `seen` operations. It starts from the nearest fold, and makes a
+    /// new one if that is more than `max_unfolded` operations away.
     pub fn columns(&mut self, source: &Source, seen: usize, max_unfolded: usize) -> Result<PatchedColumns> {
         let folds = [&self.newest_fold, &self.old_fold].into_iter().flatten();
         let folds = folds.map(|(length, fold)| (*length, Some(fold.clone()))).chain([(0, None)]);
@@ -81,10 +89,11 @@ impl Source<'_> {
         self.segment.rows.columns.get(self.name)
     }
 
-    /// The values of `documents` after the first `seen` operations.
+    /// A column with the values that `documents` have after the first `seen` operations.
     fn column_of(&self, documents: &DocSet, seen: usize) -> Result<Column> {
         let mut decisions = Decisions::default();
-        // Those that keep their upserted values, except where a decision says otherwise.
+        // The documents whose lists were only amended. They keep their upserted keywords, except
+        // where a decision says otherwise.
         let mut amended = Vec::new();
         for ordinal in documents.iter() {
             let operations = self.log.lock().operations_on(ordinal, seen);
@@ -106,27 +115,32 @@ impl Source<'_> {
         Ok(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended))
     }
 
-    /// A column knows neither the order of a list nor its duplicates. Which keywords an amended list
-    /// holds depends on those only if it becomes full, and each keyword takes a byte of the record at least.
+    /// Whether amending this document's list could reach the limit on its length. Only then do the
+    /// list's order and duplicates matter, which a column doesn't record, so only then must the
+    /// stored list be read. Each keyword takes at least a byte, so the record's size bounds the
+    /// list's length.
     fn may_fill_up(&self, ordinal: u32, operations: &[Arc<Operation>]) -> bool {
         let named: usize = operations.iter().map(|operation| operation.values()).sum();
         self.segment.rows.records.bytes(ordinal) + named > Value::MAX_KEYWORDS
     }
 }
 
-/// For each key, the documents that patches have given it to or taken it from, in ascending order.
+/// For each key, the documents that patches have added it to (`true`) or removed it from (`false`),
+/// in ascending order.
 #[derive(Default)]
 struct Decisions(BTreeMap<Vec<u8>, Vec<(u32, bool)>>);
 
 impl Decisions {
-    /// Documents come in ascending order. A later decision on the same key and document replaces the earlier.
+    /// Records a decision. Documents must come in ascending order, and a later decision about the
+    /// same key and document replaces the earlier one.
     fn decide(&mut self, key: Vec<u8>, ordinal: u32, holds: bool) {
         let decided = self.0.entry(key).or_default();
         decided.pop_if(|last| last.0 == ordinal);
         decided.push((ordinal, holds));
     }
 
-    /// For a list that has room: it holds a keyword if the last operation that named it added it.
+    /// Records an amendment of a list that can't fill up. Such a list holds a keyword if the last
+    /// operation that named the keyword added it.
     fn amend(&mut self, ordinal: u32, operation: &Operation) {
         if let Operation::Amend { remove, add } = operation {
             remove.iter().for_each(|word| self.decide(Value::key_of_keyword(word), ordinal, false));
@@ -134,7 +148,8 @@ impl Decisions {
         }
     }
 
-    /// A column with the values that the ascending `kept` have in `upserted`, as changed by the decisions.
+    /// Builds a column from the values that the documents in `kept` have in `upserted`, with the
+    /// decisions applied. `kept` must be in ascending order.
     fn applied_to(&self, upserted: &Column, kept: &[u32]) -> Column {
         let kept_set: DocSet = kept.iter().copied().collect();
         let mut column = Column::default();

@@ -1,4 +1,5 @@
-//! The operations on one attribute of one segment's documents. The log only ever grows.
+//! The log of the operations that patches have performed on one attribute of one segment's
+//! documents. It only ever grows.
 
 use std::sync::Arc;
 
@@ -9,32 +10,33 @@ use tideline_postings::DocSet;
 
 use super::Logged;
 
-/// In place of an entry's place, where a document has no earlier entry.
+/// The value of `Entry::previous` for a document's first entry.
 const NONE: u32 = u32::MAX;
 
-/// An entry in a vector that may be half empty, and its share of `Log::newest`.
+/// The memory for one entry, allowing for a vector that is half empty and for its share of
+/// `Log::newest`.
 const ENTRY_BYTES: usize = 48;
-/// A value's holder, in the newest fold and in an old one.
+/// The memory for listing a document under one value, in both the newest fold and an old one.
 const VALUE_BYTES: usize = 8;
 
-/// About what an operation on one document comes to take on the heap, in the log and in columns.
+/// About how much memory one operation on one document takes, in the log and in columns together.
 pub(crate) fn logged_bytes(operation: &Operation) -> usize {
     ENTRY_BYTES + VALUE_BYTES * operation.values()
 }
 
 #[derive(Default)]
 pub(super) struct Log {
-    /// The sum of [`logged_bytes`].
+    /// The sum of [`logged_bytes`] over all entries.
     pub heap_bytes: usize,
     entries: Vec<Entry>,
-    /// The place of each patched document's newest entry, by ordinal.
+    /// The index of each patched document's newest entry, by the document's ordinal.
     newest: HashMap<u32, u32, RandomState>,
 }
 
 struct Entry {
     number: Snapshot,
     ordinal: u32,
-    /// The place of the same document's entry before this one.
+    /// The index of the same document's previous entry, so that its entries form a linked list.
     previous: u32,
     operation: Arc<Operation>,
 }
@@ -50,24 +52,25 @@ impl Log {
         }
     }
 
-    /// How long a prefix of the log the snapshot sees.
+    /// How many entries of the log the snapshot sees.
     pub fn seen_at(&self, snapshot: Snapshot) -> usize {
         self.entries.partition_point(|entry| entry.number <= snapshot)
     }
 
-    /// Those after `after`, up to and with `through`.
+    /// The operations whose numbers are above `after` and at most `through`.
     pub fn between(&self, after: Snapshot, through: Snapshot) -> Vec<Logged> {
         let entries = &self.entries[self.seen_at(after)..self.seen_at(through)];
         entries.iter().map(|entry| (entry.number, entry.ordinal, entry.operation.clone())).collect()
     }
 
-    /// The documents whose value may differ between two prefixes, of which either may be the longer.
+    /// The documents whose value may differ between two prefixes of the log. Either prefix may be
+    /// the longer.
     pub fn changed_between(&self, one: usize, other: usize) -> DocSet {
         self.entries[one.min(other)..one.max(other)].iter().map(|entry| entry.ordinal).collect()
     }
 
-    /// The operations among the first `seen` that decide a document's value, oldest first. Those before
-    /// its last `set` or `unset` are left out.
+    /// The operations that decide a document's value after the first `seen` entries, oldest first.
+    /// Those before its last `set` or `unset` no longer matter and are left out.
     pub fn operations_on(&self, ordinal: u32, seen: usize) -> Vec<Arc<Operation>> {
         let mut operations = Vec::new();
         let mut place = self.newest.get(&ordinal).copied().unwrap_or(NONE);

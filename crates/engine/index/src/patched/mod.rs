@@ -1,10 +1,11 @@
-//! What patches have made of the attributes of a segment's documents.
+//! Keeps track of what patches have done to the attributes of a segment's documents.
 //!
-//! A patch is stored as a change of its own, in a later segment, so the document's file is never
-//! written again for it. Beside the document's segment, in memory only, each patched attribute has a
-//! log of the operations on it, in the order of their numbers. It is filled as the log of removals is:
-//! when a write is applied, when the shard opens, and when a merge moves the documents. A snapshot sees
-//! a prefix of the log. `columns` turns such a prefix into what searches read.
+//! A patch is stored as a change of its own in a later segment, so the document's file is never
+//! rewritten for it. Instead, the document's segment has a log for each patched attribute, in
+//! memory only, with the operations in the order of their numbers. Like the log of removals, it is
+//! filled when a write is applied, when the shard opens, and when a merge moves the documents. A
+//! snapshot sees a prefix of the log, and the `columns` module turns that prefix into something
+//! that searches can read.
 
 mod columns;
 mod log;
@@ -23,22 +24,26 @@ pub(crate) use log::logged_bytes;
 
 use crate::segment::Segment;
 
-/// An operation on one attribute: its write's number, and the ordinal of the document that it changed.
+/// One operation on one attribute: the number of its write, the ordinal of the document, and the
+/// operation.
 type Logged = (Snapshot, u32, Arc<Operation>);
 
+/// The logs of all of a segment's patched attributes, by name.
 #[derive(Default)]
 pub(crate) struct PatchLog(Mutex<BTreeMap<String, Arc<Attribute>>>);
 
 #[derive(Default)]
 struct Attribute {
-    /// Held only briefly, since applying a write waits for it.
+    /// This lock is held only briefly, because applying a write has to wait for it.
     log: Mutex<Log>,
-    /// Held while columns are made, so that searches which need the same ones wait for them.
+    /// This lock is held while columns are built, so that other searches wait for the result
+    /// instead of building the same.
     cache: Mutex<Cache>,
 }
 
 impl PatchLog {
-    /// Takes each patch's number, its document's ordinal and its edit. None is older than those here already.
+    /// Appends patches, each given as its number, its document's ordinal and its edit. None may be
+    /// older than those that the log already has.
     pub fn extend(&self, mut patches: Vec<(Snapshot, u32, &Edit)>) {
         patches.sort_unstable_by_key(|&(number, ordinal, _)| (number, ordinal));
         let mut by_attribute = BTreeMap::<&str, Vec<Logged>>::new();
@@ -50,8 +55,8 @@ impl PatchLog {
         by_attribute.into_iter().for_each(|(name, operations)| self.append(name, operations));
     }
 
-    /// Copies the operations after `after` and up to `through` from the logs of a merge's inputs, each
-    /// of which comes with the new ordinals of its documents.
+    /// Copies the operations numbered above `after` and up to `through` from the logs of a merge's
+    /// inputs. Each input comes with the ordinals that its documents have in the merged segment.
     pub fn carry<'a>(
         &self,
         inputs: impl Iterator<Item = (&'a PatchLog, &'a [u32])>,
@@ -73,7 +78,7 @@ impl PatchLog {
         }
     }
 
-    /// Brings a document's attributes from how they were upserted to how `snapshot` shows them.
+    /// Turns a document's attributes as they were upserted into its attributes at `snapshot`.
     pub fn apply(&self, ordinal: u32, snapshot: Snapshot, attributes: &mut BTreeMap<String, Value>) {
         for (name, attribute) in self.attributes() {
             let operations = {
@@ -102,8 +107,9 @@ impl PatchLog {
 }
 
 impl Segment {
-    /// The attribute's values at `snapshot`, or `None` if no patch up to it has named the attribute here.
-    /// A column is folded anew if over `max_unfolded` operations lie between it and the snapshot.
+    /// The attribute's values at `snapshot`, or `None` if no patch up to then has touched the
+    /// attribute in this segment. A new fold is made if the nearest one is more than `max_unfolded`
+    /// operations away.
     pub fn patched_columns(
         &self,
         name: &str,
@@ -119,7 +125,8 @@ impl Segment {
         attribute.cache.lock().columns(&source, seen, max_unfolded).map(Some)
     }
 
-    /// Folds the patches up to `snapshot` into whole columns, so that no search has to.
+    /// Folds all patches up to `snapshot` into complete columns now, so that no search has to wait
+    /// for that.
     pub fn fold_patches(&self, snapshot: Snapshot) -> Result<()> {
         if self.removals.is_history() {
             return Ok(());

@@ -1,4 +1,5 @@
-//! A segment's families, numbered from 0, and how many members of each it has.
+//! Finds the families that have members in one segment, numbers them from 0, and counts their
+//! members.
 
 use tideline_model::{Error, Partition, Result, SegmentFamilies};
 use tideline_postings::{DocSet, Pacer};
@@ -10,12 +11,13 @@ const FAMILY_EFFORT: usize = 100;
 const NO_FAMILY: u32 = u32::MAX;
 
 pub(super) struct Families {
-    /// Those that belong to the partition.
+    /// The documents that belong to the partition being counted.
     pub documents: DocSet,
-    /// Its `hit` is empty.
+    /// The list of families for the coordinator. Its `hit` field is filled in later.
     pub table: SegmentFamilies,
     first_ordinal: u32,
-    /// Each document's family, from `first_ordinal` on. Empty if the report has no families.
+    /// The number of each document's family, starting with the document `first_ordinal`. It is
+    /// empty if the report doesn't count families.
     numbers: Vec<u32>,
 }
 

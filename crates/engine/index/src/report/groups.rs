@@ -1,4 +1,4 @@
-//! The groups of a term report's split that each document counts in.
+//! Finds the groups of a term report's split that each of a segment's documents counts in.
 
 use std::collections::BTreeMap;
 
@@ -8,16 +8,18 @@ use tideline_postings::{DocSet, Pacer};
 use super::DOCUMENT_EFFORT;
 use crate::SegmentView;
 
-/// What it takes to read one value and find its group.
+/// The effort of reading one value and finding its group.
 const VALUE_EFFORT: usize = 200;
 
-/// Group 0 is that of all documents. Those of a split follow, and the first of them is for no value.
+/// The groups of each document. Group 0 has all documents. If the report has a split, group 1 has
+/// the documents without a value, and each value has a group after that.
 #[derive(Default)]
 pub(super) struct Groups {
-    /// Of the groups from 1 on. Empty if the report has no split.
+    /// The value of each group from 1 on. It is empty if the report has no split.
     values: Vec<Option<Value>>,
     first_ordinal: u32,
-    /// Where each document's groups begin in `groups`, from `first_ordinal` on, and where the last one's end.
+    /// The index in `groups` at which each document's groups begin, starting with the document
+    /// `first_ordinal`, and followed by the total length.
     starts: Vec<u32>,
     groups: Vec<u32>,
 }
@@ -59,7 +61,7 @@ impl Groups {
         Ok(Self::by_ordinal(values, documents, &pairs))
     }
 
-    /// A counting sort of the pairs of an ordinal and a group.
+    /// Arranges pairs of an ordinal and a group by ordinal, with a counting sort.
     fn by_ordinal(values: Vec<Option<Value>>, documents: &DocSet, pairs: &[(u32, u32)]) -> Self {
         let first_ordinal = documents.bounds().start;
         let mut starts = vec![0; documents.bounds().len() + 1];
@@ -67,7 +69,8 @@ impl Groups {
         for place in 1..starts.len() {
             starts[place] += starts[place - 1];
         }
-        // Each entry is now a document's end, and falls to its start as its groups are filled in.
+        // Each entry now marks the end of a document's groups. It moves down to their start as
+        // they are filled in.
         let mut groups = vec![0; pairs.len()];
         for &(ordinal, group) in pairs {
             let start = &mut starts[(ordinal - first_ordinal) as usize];
@@ -85,7 +88,8 @@ impl Groups {
         &self.values
     }
 
-    /// The document must be one of those that it was made for.
+    /// The groups that a document counts in. It must be one of the documents that were passed to
+    /// [`Self::new`].
     #[inline]
     pub fn of(&self, ordinal: u32) -> impl Iterator<Item = usize> {
         let place = (ordinal - self.first_ordinal) as usize;

@@ -1,9 +1,10 @@
-//! One segment's part of a term report.
+//! Counts one segment's part of a term report.
 //!
-//! Hits and unique hits are decided here. A family's members lie on any shards, so for those the segment
-//! only says which families it has, how many members of each, and which of them each term hits.
+//! Hits and unique hits can be decided here. A family's members can be on any shards, so for
+//! families the segment only reports which ones it has, how many members of each, and which of them
+//! each term hits. The coordinator does the rest.
 //!
-//! The terms may be counted in any order and on several threads at once.
+//! The terms may be counted in any order, and on several threads at once.
 
 mod families;
 mod groups;
@@ -18,9 +19,11 @@ use self::families::Families;
 use self::groups::Groups;
 use crate::SegmentView;
 
-/// What it takes to count one document, as [`Pacer::spend`] counts it.
+/// The effort of counting one document, in the units of [`Pacer::spend`].
 const DOCUMENT_EFFORT: usize = 5;
 
+/// Counts a term report in one segment. Call [`Self::count`] for each term, and then
+/// [`Self::finish`].
 pub struct TermCounter {
     view: SegmentView,
     /// The documents that can be hits.
@@ -30,30 +33,32 @@ pub struct TermCounter {
     overlap: Mutex<Overlap>,
 }
 
-/// Which documents the terms so far have hit once, and which more often.
+/// Tracks which documents have been hit by one term so far and which by several, to find the unique
+/// hits.
 struct Overlap {
     hit: DocSet,
     hit_again: DocSet,
-    /// The first term to hit each document, from the start of the searched ones.
+    /// The first term that hit each document, indexed from the first searched ordinal.
     first_terms: Vec<u32>,
 }
 
 /// What one term hits in a segment.
 pub struct TermHits {
-    /// For each group: all hits, and those that have no family.
+    /// For each group, the number of hits, and the number of hits that have no family.
     counts: Vec<(u32, u32)>,
     families: FamilySet,
 }
 
 impl TermHits {
-    /// What it adds to the shard's answer.
+    /// How many bytes this adds to the shard's answer.
     pub fn bytes(&self) -> usize {
         self.families.bytes()
     }
 }
 
 impl TermCounter {
-    /// Only the documents that pass `within` and whose family is in the partition take part.
+    /// Prepares to count. Only the documents that pass `within` and whose family is in `partition`
+    /// take part.
     pub async fn new(
         view: SegmentView,
         report: &TermReport,
@@ -74,12 +79,13 @@ impl TermCounter {
         Ok(Self { view, searched, groups, families, overlap })
     }
 
-    /// What the segment sends about its families, apart from which of them the terms hit.
+    /// The segment's list of families, still without the terms' hits.
     pub fn families(&self) -> &SegmentFamilies {
         &self.families.table
     }
 
-    /// `term` is the expression's place in the report. Each is counted once.
+    /// Counts one term, whose index in the report is `term`. Each term must be counted exactly
+    /// once.
     pub async fn count(&self, term: usize, expression: &Match, pace: &mut Pacer) -> Result<TermHits> {
         let mut hits = DocSet::default();
         if !self.searched.is_empty() {
@@ -92,7 +98,8 @@ impl TermCounter {
         Ok(self.tally(&hits, pace).await)
     }
 
-    /// Takes the hits of every term, in the report's order. Members of families are not yet in the table.
+    /// Combines the hits of all terms, which must be in the report's order. The table does not
+    /// count members of families yet; the coordinator adds those.
     pub async fn finish(&self, mut rows: Vec<TermHits>, pace: &mut Pacer) -> (TermTable, SegmentFamilies) {
         let terms = rows.len();
         let (hit, unique, first_terms) = {
@@ -139,7 +146,7 @@ impl TermCounter {
             }
             pace.spend(DOCUMENT_EFFORT).await;
         }
-        // A bitset is the quickest way to sort them and drop the repeats.
+        // Going through a bitset is the quickest way to sort the families and remove duplicates.
         TermHits { counts, families: FamilySet::of(DocSet::from_iter(families).iter()) }
     }
 }

@@ -1,4 +1,4 @@
-//! Indexes the changes of one write, or of a run of small ones.
+//! Builds a segment in memory from one write, or from a run of small writes.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,10 +14,10 @@ use super::file::aligned_copy;
 use super::patch_rows::PatchRows;
 use super::{Body, Rows, Segment, Tombstone};
 
-/// A write that is indexed and lacks only its number.
+/// A write that has been indexed, and only needs its number to be applied.
 pub struct PreparedWrite(Option<Segment>, Digest);
 
-/// A shard's share of a write that the log has numbered, not yet indexed.
+/// One shard's part of a write that the log has numbered, and that has not been indexed yet.
 pub struct CommittedWrite {
     pub number: Snapshot,
     /// The collection's hash chain after this write.
@@ -25,14 +25,15 @@ pub struct CommittedWrite {
     pub changes: Vec<Change>,
 }
 
-/// Does all the heavy work of a write. The changes were admitted under `schema`, so no id is there
-/// twice and every vector has its dimensions.
+/// Indexes a write, which is nearly all the work of applying it. The changes must have been
+/// validated under `schema`, so that no id appears twice and every vector has the right length.
 pub fn prepare(schema: &Schema, changes: &[Change]) -> PreparedWrite {
     let unnumbered = changes.iter().map(|change| (Snapshot::default(), change));
     PreparedWrite(build(schema, unnumbered.collect()), Digest::default())
 }
 
-/// One segment for all the writes, which are in the order of their numbers and share no id.
+/// Builds one segment for several writes. They must be in the order of their numbers, and no two
+/// may change the same id.
 pub(crate) fn build_run(schema: &Schema, writes: &[CommittedWrite]) -> Option<Segment> {
     let numbered = writes.iter().flat_map(|write| write.changes.iter().map(|change| (write.number, change)));
     let mut segment = build(schema, numbered.collect())?;
@@ -65,7 +66,8 @@ fn build(schema: &Schema, mut changes: Vec<(Snapshot, &Change)>) -> Option<Segme
 }
 
 impl PreparedWrite {
-    /// Stores the collection's hash chain after this write with it, for [`crate::View::chain`].
+    /// Attaches the collection's hash chain after this write, which [`crate::View::chain`] later
+    /// returns.
     pub fn chained(self, chain: Digest) -> Self {
         Self(self.0, chain)
     }
@@ -81,7 +83,8 @@ impl PreparedWrite {
     }
 }
 
-/// Of the attributes that the documents have. A replica's own schema may lack those added since it opened.
+/// Builds a column for each attribute that the documents have. It doesn't consult the schema,
+/// because the replica's copy may lack attributes that were added after it opened.
 fn columns(documents: &[&Document]) -> BTreeMap<String, Column> {
     let mut pairs = BTreeMap::<&str, Vec<_>>::new();
     for (ordinal, document) in (0..).zip(documents) {
@@ -93,7 +96,8 @@ fn columns(documents: &[&Document]) -> BTreeMap<String, Column> {
     pairs.into_iter().map(|(name, pairs)| (name.to_owned(), Column::new(pairs))).collect()
 }
 
-/// Of the texts, and of each `text` attribute that a document has.
+/// Builds the inverted index of the documents' texts, and of each `text` attribute that one of them
+/// has.
 fn postings(documents: &[&Document]) -> Vec<u8> {
     let mut index = tideline_postings::build(documents.iter().map(|document| document.text.as_str()));
     let attributes = documents.iter().flat_map(|document| &document.attributes);

@@ -1,14 +1,17 @@
-//! Where each value of `cluster_by` lies in a segment.
+//! A hash table from each value of `cluster_by` to the range of ordinals that it occupies in a
+//! segment.
 //!
-//! Most searches are inside one such value, and ask every segment where it is. The column knows, but takes
-//! a dozen cache misses to say so, each of which must wait for the last. This table takes two.
+//! Most searches stay within one such value, and ask every segment where it is. The attribute's
+//! column could answer that, but its binary search takes a dozen cache misses, one after another.
+//! This table takes two.
 
 use foldhash::HashMap;
 use tideline_postings::DocSet;
 
 use super::Rows;
 
-/// The length of a name or key, and then its bytes. Longer ones are left to the column.
+/// A short string stored in place: its length, followed by its bytes. Longer names and keys are
+/// looked up in the column instead.
 type Inline = [u8; 40];
 
 fn inline(bytes: &[u8]) -> Option<Inline> {
@@ -18,17 +21,18 @@ fn inline(bytes: &[u8]) -> Option<Inline> {
     Some(inline)
 }
 
-/// With more values, the table would take more memory than it is worth.
+/// With more values than this, the table would take more memory than it is worth.
 const MAX_VALUES: usize = 4096;
 
 pub(crate) struct Clusters {
     attribute: Inline,
-    /// The first and the last ordinal of each key that fits.
+    /// The first and the last ordinal of each key that is short enough.
     runs: HashMap<Inline, (u32, u32)>,
 }
 
 impl Clusters {
-    /// `None` if the column is better asked, or is not in the order of the rows.
+    /// Builds the table. Returns `None` if there are too many values, or if some value's documents
+    /// are not consecutive.
     pub fn new(rows: &Rows, cluster_by: &str) -> Option<Self> {
         let column = rows.columns.get(cluster_by).filter(|column| column.places().len() <= MAX_VALUES)?;
         let mut runs = HashMap::default();
@@ -43,7 +47,8 @@ impl Clusters {
         Some(Self { attribute: inline(cluster_by.as_bytes())?, runs })
     }
 
-    /// The members of `within` that have this key of the attribute, if the table knows.
+    /// The members of `within` that have this key of the attribute, or `None` if the table can't
+    /// tell.
     pub fn holders(&self, attribute: &str, key: &[u8], within: &DocSet) -> Option<DocSet> {
         if inline(attribute.as_bytes())? != self.attribute {
             return None;

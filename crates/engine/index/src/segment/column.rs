@@ -1,7 +1,10 @@
-//! One attribute of one segment, inverted: its distinct values in order, and who holds each.
+//! A column: one attribute of one segment, stored inverted as its distinct values in order, each
+//! with the documents that hold it.
 //!
-//! A filter is then a search among the values and a slice of ordinals, so it costs what it passes.
-//! A value's *place* is its number in that order. A document with a list holds each of its keywords.
+//! A filter then needs only a binary search among the values and a slice of ordinals, so its cost
+//! depends on how many documents pass. Three words are used throughout. A *key* is a value encoded
+//! by [`Value::key`], a value's *place* is its index in the sorted order, and its *holders* are the
+//! documents that have it. A document with a list is a holder of each keyword in the list.
 
 use std::borrow::Cow;
 use std::ops::{Bound, Range};
@@ -13,22 +16,22 @@ use tideline_postings::DocSet;
 
 use crate::filter::places_within;
 
-/// Searching a column for one key takes about as long as stepping through this many of its keys.
+/// A binary search for one key takes about as long as stepping through this many keys in sequence.
 const STEPS_A_SEARCH: usize = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Column {
-    /// The distinct keys, end to end.
+    /// The distinct keys in ascending order, stored end to end.
     #[serde(with = "serde_bytes")]
     keys: Vec<u8>,
     key_ends: Vec<usize>,
-    /// Ordered by key, then ordinal.
+    /// The ordinals of all holders, sorted by key and then by ordinal.
     holders: Vec<u32>,
-    /// Where each key's holders start.
+    /// The index in `holders` at which each key's holders begin.
     starts: Vec<u32>,
 }
 
-/// The keys under which a column lists the holder of `value`.
+/// The keys under which a column lists a document that has `value`.
 pub(crate) fn keys_of(value: &Value) -> Vec<Vec<u8>> {
     match value {
         Value::Keywords(_) => value.members().iter().map(Value::key).collect(),
@@ -37,7 +40,8 @@ pub(crate) fn keys_of(value: &Value) -> Vec<Vec<u8>> {
 }
 
 impl Column {
-    /// From keys and their holders, in any order. A pair may come more than once.
+    /// Builds a column from pairs of a key and a holder. They may come in any order, and more than
+    /// once.
     pub fn new(mut pairs: Vec<(Cow<[u8]>, u32)>) -> Self {
         pairs.sort_unstable();
         pairs.dedup();
@@ -48,8 +52,8 @@ impl Column {
         column
     }
 
-    /// This column, except that the documents in `replaced` have their values from `other`, which
-    /// holds no other documents. It takes one pass over both.
+    /// A copy of this column in which the documents in `replaced` have their values from `other`
+    /// instead. `other` must hold no other documents. It takes one pass over both columns.
     pub fn overlaid(&self, replaced: &DocSet, other: &Column) -> Self {
         let mut column = Self::default();
         column.holders.reserve(self.holders.len() + other.holders.len());
@@ -63,7 +67,7 @@ impl Column {
         column
     }
 
-    /// Adds a key above all the others, unless it has no holder.
+    /// Appends a key, which must be greater than all the others. A key without holders is left out.
     pub fn push(&mut self, key: &[u8], holders: impl Iterator<Item = u32>) {
         let start = self.holders.len();
         self.holders.extend(holders);
@@ -74,7 +78,7 @@ impl Column {
         }
     }
 
-    /// Each key, ascending, with its holders.
+    /// Each key with its holders, in ascending order.
     pub fn lists(&self) -> impl Iterator<Item = (&[u8], &[u32])> {
         self.places().map(|place| (self.key(place), self.holders(place..place + 1)))
     }
@@ -97,7 +101,7 @@ impl Column {
         0..self.starts.len()
     }
 
-    /// The places of those of `values` that are here, ascending and each once.
+    /// The places of those `values` that the column has, in ascending order and without duplicates.
     pub fn places_of(&self, values: &[Value]) -> Vec<usize> {
         let mut places: Vec<usize> = values.iter().filter_map(|value| self.place_of(&value.key())).collect();
         places.sort_unstable();
@@ -105,7 +109,8 @@ impl Column {
         places
     }
 
-    /// The same for keys that are in order, of which there may be far more or far fewer than here.
+    /// Like [`Self::places_of`], for keys that are already sorted. It is efficient whether they are
+    /// far more or far fewer than the column's own.
     pub fn places_among(&self, keys: &Counts) -> Vec<usize> {
         let Some((first, last)) = keys.key_range() else { return Vec::new() };
         let places = self.keys_while(|key| key < first)..self.keys_while(|key| key <= last);
@@ -121,7 +126,7 @@ impl Column {
         keys.iter().filter_map(place_of).collect()
     }
 
-    /// Those of `places` whose value a member of `documents` holds.
+    /// Iterates over those `places` whose value at least one of `documents` holds.
     pub fn held<'a>(&'a self, places: Range<usize>, documents: &'a DocSet) -> HeldValues<'a> {
         HeldValues { column: self, places, documents }
     }
@@ -138,32 +143,33 @@ impl Column {
         })
     }
 
-    /// Ordered by value, then ordinal.
+    /// The holders of a range of values, sorted by value and then by ordinal.
     #[inline]
     pub fn holders(&self, places: Range<usize>) -> &[u32] {
         &self.holders[self.start(places.start)..self.start(places.end)]
     }
 
-    /// The index, among all holders, of this value's first.
+    /// The index of this value's first holder among all holders.
     #[inline]
     pub fn start(&self, place: usize) -> usize {
         self.starts.get(place).map_or(self.holders.len(), |&start| start as usize)
     }
 
-    /// The place of the value that the holder at `index` is listed under. It is not before `first`.
+    /// The place of the value under which the holder at `index` is listed. The caller knows that it
+    /// is at least `first`.
     #[inline]
     pub fn place_of_holder(&self, index: usize, first: usize) -> usize {
         partition_point(first + 1..self.starts.len(), |place| self.starts[place] as usize <= index) - 1
     }
 
-    /// Every key with each of its holders.
+    /// Every pair of a key and one of its holders.
     pub fn pairs(&self) -> impl Iterator<Item = (&[u8], u32)> {
         let of =
             move |place| self.holders(place..place + 1).iter().map(move |&holder| (self.key(place), holder));
         self.places().flat_map(of)
     }
 
-    /// Each document's key, by ordinal, for an attribute that is not a list.
+    /// Each document's key, indexed by ordinal. The attribute must not be a list.
     pub fn keys_by_ordinal(&self, documents: u32) -> Vec<Option<&[u8]>> {
         let mut keys = vec![None; documents as usize];
         self.pairs().for_each(|(key, ordinal)| keys[ordinal as usize] = Some(key));
@@ -175,7 +181,7 @@ impl Column {
         &self.keys[super::rows::span(&self.key_ends, place)]
     }
 
-    /// `None` beyond the last place.
+    /// The value at a place, or `None` if that is beyond the last.
     pub fn value(&self, place: usize) -> Option<Value> {
         self.places().contains(&place).then(|| Value::of_key(self.key(place)))?
     }
@@ -184,7 +190,7 @@ impl Column {
         Value::keyword_of_key(self.key(place))
     }
 
-    /// How many keys come before the first that fails the test.
+    /// The number of leading keys that pass the test, as in [`slice::partition_point`].
     pub fn keys_while(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
         let mut low = 0;
         let mut high = self.starts.len();
@@ -196,7 +202,8 @@ impl Column {
     }
 }
 
-/// Runs along the holders and not the values, so a value that nobody in the set holds costs next to nothing.
+/// The iterator of [`Column::held`]. It walks along the holders instead of the values, so skipping
+/// a value that no document in the set holds costs almost nothing.
 pub(crate) struct HeldValues<'a> {
     column: &'a Column,
     places: Range<usize>,
@@ -204,7 +211,8 @@ pub(crate) struct HeldValues<'a> {
 }
 
 impl HeldValues<'_> {
-    /// The place of the value that the holder at this offset among the remaining ones is listed under.
+    /// The place of the value whose holders include the one at `offset`, counted among the holders
+    /// that remain.
     fn place_at(&self, offset: usize) -> usize {
         self.column.place_of_holder(self.column.start(self.places.start) + offset, self.places.start)
     }

@@ -1,9 +1,10 @@
-//! What is read for one document at a time: its f32 vector, and its record.
+//! The content that is read for one document at a time: its f32 vector and its record.
 //!
-//! A vector is little-endian f32, or no bytes at all. A record is the attributes and the text's
-//! length in postcard, then the text as one zstd frame. Documents are compressed singly so that a
-//! merge copies them as they are, and a fetch inflates nothing that was not asked for.
-//! So records of every age lie side by side, and have no room for tags: see [`StoredValue`].
+//! A vector is stored as little-endian f32, or as no bytes if the document has none. A record is
+//! the attributes and the text's length in postcard, followed by the text as one zstd frame. Each
+//! document is compressed on its own, so that a merge can copy it unchanged and a fetch
+//! decompresses nothing else. As a result one file can hold records that different releases wrote,
+//! and they carry no version. [`StoredValue`] says what that means for changing the format.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -17,19 +18,22 @@ use super::rows::span;
 use crate::folder::verify;
 
 const ZSTD_LEVEL: i32 = 1;
-/// Twice the largest write. Room for the text is taken on the record's word.
+/// The limit on a text's length, which is twice the largest write. It is checked because the buffer
+/// is allocated from the length that the record states.
 const MAX_TEXT_BYTES: usize = 128 << 20;
 
 thread_local! {
-    /// Making one costs more than inflating a document. It keeps nothing between uses.
+    /// Kept for reuse, because creating one costs more than decompressing a document. It holds no
+    /// state between uses.
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-    /// Likewise, making one costs more than a small write's text.
+    /// Kept for reuse, because creating one costs more than compressing a small write's text.
     static COMPRESSOR: RefCell<Compressor<'static>> =
         RefCell::new(Compressor::new(ZSTD_LEVEL).expect("zstd has this level"));
 }
 
-/// Where each document's bytes lie in a section, and their CRC-32. These stay on the heap, apart
-/// from the bytes, so a sector that was written to the wrong place fails the check too.
+/// Where each document's bytes are in a section of the file, and their CRC-32. The checksums are
+/// kept on the heap, away from the bytes, so a sector that was written to the wrong place also
+/// fails the check.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Blobs {
     ends: Vec<usize>,
@@ -42,13 +46,14 @@ impl Blobs {
         self.checksums.push(crc32fast::hash(bytes));
     }
 
-    /// Whether there are `documents` of them, each of a size that `fits`.
+    /// Whether there is exactly one blob for each document, and each has a size that `fits`.
     pub fn are_well_formed(&self, documents: usize, fits: impl Fn(usize) -> bool) -> bool {
         let is_counted = self.ends.len() == documents && self.checksums.len() == documents;
         is_counted && self.ends.is_sorted() && (0..documents).all(|place| fits(span(&self.ends, place).len()))
     }
 
-    /// The copy is what gets checked, since a mapped page can change under its reader.
+    /// Copies one blob and verifies the copy. Verifying the mapped bytes would not be enough, since
+    /// they could change afterwards.
     pub fn read(&self, section: &[u8], ordinal: u32) -> Result<Vec<u8>> {
         let copy = self.unchecked(section, ordinal)?.to_vec();
         verify(&copy, self.checksums[ordinal as usize]).map(|()| copy)
@@ -77,7 +82,8 @@ impl Blobs {
         &self.checksums[ordinal as usize]
     }
 
-    /// For blobs that have `size` bytes or none. Mostly all have, and then finding one misses no cache.
+    /// Like [`Self::unchecked`], for blobs that are either `size` bytes long or empty. Usually none
+    /// is empty, and then the offset can be computed without a cache miss.
     #[inline]
     pub fn unchecked_of_size<'a>(&self, section: &'a [u8], ordinal: u32, size: usize) -> Result<&'a [u8]> {
         let start = ordinal as usize * size;
@@ -97,8 +103,8 @@ pub(super) fn out_of_range() -> Error {
     Error::corrupt("a vector is out of range")
 }
 
-/// An attribute's value in a record. Postcard numbers the variants by their place, so new ones go at the end
-/// and the others never change.
+/// An attribute's value as a record stores it. Postcard numbers variants by their position, so add
+/// new ones at the end and never change the others.
 #[derive(Serialize, Deserialize)]
 enum StoredValue<'a> {
     Keyword(Cow<'a, str>),

@@ -1,4 +1,5 @@
-//! Exact scores of scattered rows, each checked by the pass that scores it.
+//! Computes exact dot products with scattered f32 vectors. The pass that scores a vector also
+//! verifies its checksum, so each is read only once.
 
 use std::time::{Duration, Instant};
 
@@ -8,24 +9,27 @@ use tideline_model::{Document, Result};
 use super::content::{Blobs, out_of_range};
 use crate::folder::compare;
 
-/// Both ends of this many rows are asked for together, so that the processor looks their pages up side by side.
+/// The first and last bytes of this many rows are prefetched together, so that the CPU walks their
+/// page tables in parallel.
 const LOOKED_UP_ROWS: usize = 64;
-/// Asking for pages that are in memory costs more than reading them, so time tells where they are:
-/// this many rows that take this long came from the disk.
+/// Asking the kernel to read ahead costs more than reading rows that are already in memory. So the
+/// time decides: if this many rows take this long, they are assumed to have come from the disk.
 const TIMED_ROWS: usize = 4 * READ_ROWS;
 const DISK_READ: Duration = Duration::from_micros(40);
-/// The thread may only have lost its core, so the first slow read asks for no more rows than this.
+/// One slow read may only mean that the thread was preempted, so the first request to read ahead is
+/// limited to this many rows.
 const FIRST_READ_AHEAD: usize = 64;
 
 struct Row<'a> {
     bytes: &'a [u8],
     checksum: u32,
-    /// Among the ordinals that were asked for.
+    /// The row's index among the ordinals that were asked for.
     place: usize,
 }
 
 impl Blobs {
-    /// The dot product of `query` with the vector of each of `ordinals`, or 0 where there is none.
+    /// The dot product of `query` with the vector of each of `ordinals`, or 0 for a document
+    /// without a vector.
     pub fn dots(&self, section: &[u8], isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
         ordinals.iter().for_each(|&ordinal| prefetch(self.checksum(ordinal)));
         let mut rows = Vec::with_capacity(ordinals.len());
@@ -35,7 +39,8 @@ impl Blobs {
                 rows.push(Row { bytes, checksum: *self.checksum(ordinal), place });
             }
         }
-        // The last row stands in for those beyond it.
+        // The kernel takes a fixed number of rows, so the last group is padded with copies of the
+        // last row.
         let group = |first: usize| std::array::from_fn(|i| rows[(first + i).min(rows.len() - 1)].bytes);
         let mut dots = vec![0.0; ordinals.len()];
         let mut disk = ReadAhead::new();
@@ -62,7 +67,7 @@ impl Blobs {
 
 struct ReadAhead {
     timed: Instant,
-    /// The rows before this one were read or asked for. 0 until a read was slow.
+    /// How many rows have been read or requested from the disk. It is 0 until a read has been slow.
     asked: usize,
 }
 

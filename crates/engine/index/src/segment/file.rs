@@ -1,4 +1,4 @@
-//! A segment's file. Integers are little-endian.
+//! Writes and reads a segment's file, which has these sections. Integers are little-endian.
 //!
 //! ```text
 //! vectors    see `content`
@@ -9,7 +9,7 @@
 //! footer     for each section its length (u64) and CRC-32; "TLSG"; the version (u32); CRC-32 of the footer
 //! ```
 //!
-//! Zeros pad each section to a multiple of 64 bytes.
+//! Each section is padded with zeros to a multiple of 64 bytes.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -26,17 +26,20 @@ use crate::folder::{Folder, SegmentFile, compare, unreadable, unwritable, verify
 use crate::scrub::READ_BYTES;
 
 const MAGIC: &[u8] = b"TLSG";
-/// Of the footer and the list of sections. A change within a section is announced by a field of the rows.
+/// The version of the footer and of the list of sections. A change inside a section is announced by
+/// a field of the rows instead.
 const VERSION: u32 = 1;
 const SECTIONS: usize = 5;
 const FOOTER_BYTES: usize = SECTIONS * 12 + MAGIC.len() + 8;
 const ALIGNMENT: usize = 64;
-/// Writes are whole multiples of a huge page, so that Linux can cache and map them as such. A scattered
-/// read then seldom waits for the page tables.
+/// Files are written in multiples of a huge page, so that Linux can cache and map them in huge
+/// pages. A random read then seldom misses the TLB.
 const WRITE_BYTES: usize = 2 << 20;
-/// Smaller files are mapped once: a process has only so many maps, and reading ahead costs them little.
+/// A file of at least this size is mapped a second time, without read-ahead. Smaller files are not,
+/// because a process can have only so many maps and read-ahead wastes little on them.
 const SECOND_MAP_BYTES: usize = 16 << 20;
-/// A large merge syncs as it goes, or its dirty pages would delay the syncs that clients wait for.
+/// A large merge syncs after every so many bytes. Otherwise its dirty pages would pile up, and
+/// delay the syncs that clients are waiting for.
 const SYNC_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +51,7 @@ pub(crate) enum Section {
     Rows,
 }
 
-/// Takes a segment's sections in the order of the file.
+/// Receives a new segment's sections, in the order in which the file has them.
 pub(crate) trait Sink {
     fn write(&mut self, bytes: &[u8]) -> Result<()>;
 
@@ -57,6 +60,7 @@ pub(crate) trait Sink {
     fn finish(self, rows: Rows) -> Result<Segment>;
 }
 
+/// Collects a segment that stays in memory.
 #[derive(Default)]
 pub(crate) struct MemorySink {
     sections: Vec<Bytes>,
@@ -82,7 +86,7 @@ impl Sink for MemorySink {
     }
 }
 
-/// A file that is being written.
+/// Writes a segment to a draft file.
 pub(crate) struct FileSink<'a> {
     disk: &'a dyn Disk,
     path: &'a str,
@@ -135,7 +139,8 @@ impl Sink for FileSink<'_> {
         Ok(())
     }
 
-    /// Opens the synced file as a restart would, so what is served is known to be what is stored.
+    /// Finishes the file and then opens it as a restart would, so that what is served is known to
+    /// be what was stored.
     fn finish(mut self, rows: Rows) -> Result<Segment> {
         self.write(&tideline_codec::stored::encode(&rows))?;
         self.end_section()?;
@@ -148,12 +153,13 @@ impl Sink for FileSink<'_> {
     }
 }
 
-/// An open file. It stays readable after it is removed.
+/// A segment's file, memory-mapped. It stays readable even after it has been deleted.
 pub(crate) struct Mapped {
     pub listed: SegmentFile,
-    /// For reading long runs.
+    /// The map for sequential reads.
     pub whole: Bytes,
-    /// The same bytes, for reading one row without pulling its neighbours into the page cache.
+    /// A map of the same bytes for random reads, which don't pull a row's neighbours into the page
+    /// cache.
     scattered: Bytes,
     sections: [(Range<usize>, u32); SECTIONS],
 }
@@ -191,13 +197,14 @@ impl Mapped {
         open(self.unchecked(Section::Postings), self.sections[Section::Postings as usize].1)
     }
 
-    /// A checked copy on the heap.
+    /// Copies a section to the heap, and verifies the copy.
     pub(super) fn copy(&self, disk: &dyn Disk, path: &str, section: Section) -> Result<Bytes> {
         let copy = self.read(self.sections[section as usize].0.clone(), Some((disk, path)))?;
         self.check(section, &[&copy]).map(|()| copy)
     }
 
-    /// Checked, and on the heap. They are copied from the map if the file's `place` is not known.
+    /// Copies the codes to the heap, and verifies them. `place` is the file's disk and path, if it
+    /// still has one.
     pub(super) fn codes(&self, rows: &Rows, place: Option<(&dyn Disk, &str)>) -> Result<Option<Codes>> {
         let Range { start, end } = self.sections[Section::Codes as usize].0;
         let peeked = self.read(start..end.min(start + Head::PEEK_BYTES), place)?;
@@ -211,7 +218,8 @@ impl Mapped {
         Codes::new(head, blocks, dimensions, rows.documents()).map(Some)
     }
 
-    /// It is read from its `place` if there is one, and not from the map, so that a bad sector is just an error.
+    /// Reads from the file if its `place` is known, and otherwise from the map. Reading the file is
+    /// better, because a bad sector then gives an error instead of a signal that kills the process.
     fn read(&self, range: Range<usize>, place: Option<(&dyn Disk, &str)>) -> Result<Bytes> {
         let Some((disk, path)) = place else { return Ok(aligned_copy(&self.whole[range])) };
         aligned_bytes(range.len(), |copy: &mut [u8]| {

@@ -1,4 +1,5 @@
-//! Which of a column's holders belong to a set of documents, in a form that counts any stretch of them at once.
+//! A rank structure over a column's holders. It records which of them are in a set of documents,
+//! and counts those in any range in constant time.
 
 use std::ops::Range;
 
@@ -6,10 +7,11 @@ use tideline_postings::DocSet;
 
 const WORD_BITS: usize = u64::BITS as usize;
 
-/// One bit for each holder. Filling it takes no branch that depends on the set, which matters because
-/// the members of a set are scattered at random among a column's holders.
+/// One bit for each holder. It is filled without branching on membership, because a set's members
+/// are scattered at random among the holders and such a branch would often be mispredicted.
 pub(crate) struct MembershipBits {
-    /// Each word of bits, with the number of members before it. The last word has no members.
+    /// Each word of bits, with the number of members before it. An extra word with no members comes
+    /// last.
     words: Vec<(u64, u64)>,
 }
 
@@ -31,13 +33,13 @@ impl MembershipBits {
         Self { words }
     }
 
-    /// How many of these holders are members.
+    /// How many of the holders in this range are members.
     #[inline]
     pub fn count(&self, indexes: Range<usize>) -> u64 {
         self.count_before(indexes.end) - self.count_before(indexes.start)
     }
 
-    /// The first member from the holder at `index` on.
+    /// The index of the first member at or after `index`.
     #[inline]
     pub fn next_from(&self, index: usize) -> Option<usize> {
         let mut at = index / WORD_BITS;

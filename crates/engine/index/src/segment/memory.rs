@@ -1,4 +1,5 @@
-//! Estimates of a segment's memory, for the node's account. What they miss is found by measuring the process.
+//! Estimates how much memory a segment takes, for the node's memory account. The node also measures
+//! the whole process, which catches what these estimates miss.
 
 use tideline_runtime::SMALL_FILE_BYTES;
 use tideline_vectors::Codes;
@@ -6,19 +7,22 @@ use tideline_vectors::Codes;
 use super::file::{Mapped, Section};
 use super::{Clusters, Segment};
 
-/// The structs of a segment, however little it holds.
+/// The size of a segment's structs, however little it holds.
 const FIXED_BYTES: u64 = 2 << 10;
-/// Rows are stored with short integers, and in memory also have a table of ids and a log of removals.
+/// How much larger a row is in memory than on disk. Its integers are no longer packed, and it has
+/// entries in the id table and the log of removals.
 const UNPACKED_BYTES_PER_ROW: u64 = 48;
-/// A merge builds the postings in sections that grow, and then joins them.
+/// A merge builds the postings in growing buffers and then concatenates those, so they are in
+/// memory several times.
 const COPIES_OF_POSTINGS: u64 = 3;
 
 impl Segment {
-    /// What it keeps on the heap now.
+    /// About how much the segment holds on the heap at the moment.
     pub fn heap_bytes(&self) -> u64 {
         let patched_bytes = self.patch_log.heap_bytes();
         let Some(file) = &self.file else { return FIXED_BYTES + self.bytes + patched_bytes };
-        // If it is locked, a view is loading the readers of an old snapshot, which don't stay for long.
+        // If the lock is taken, a view is loading the readers for an old snapshot. They won't stay
+        // long, so don't wait to count them.
         let readers = self.resident.try_lock().and_then(|resident| resident.readers.clone());
         let readers_bytes = match readers {
             Some(readers) => {
@@ -31,7 +35,8 @@ impl Segment {
         FIXED_BYTES + self.rows_bytes(file) + readers_bytes + read_bytes + patched_bytes
     }
 
-    /// What a rewrite adds for this input. The rows are there twice: as they are built, and as they are read back.
+    /// About how much more memory a rewrite takes because of this input. The rows count twice,
+    /// since they are built and then read back from the new file.
     pub fn memory_to_rewrite(&self) -> u64 {
         let Some(file) = &self.file else { return self.bytes };
         let postings_bytes = COPIES_OF_POSTINGS * file.section_bytes(Section::Postings);

@@ -1,7 +1,8 @@
-//! Writes chosen changes of several segments as one.
+//! Writes chosen changes from several segments as one new segment.
 //!
-//! Vectors, records and codes stream through. Only the rows and the postings are built in memory.
-//! All that is read is checked first, so damage cannot pass into a file with a fresh checksum.
+//! Vectors, records and codes are streamed, and only the rows and the postings are built in memory.
+//! Everything that is read is verified first, so that damage can't be copied into a new file and
+//! get a valid checksum there.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +21,7 @@ use super::file::{Section, Sink};
 use super::patch_rows::PatchRows;
 use super::{Rows, Segment, Tombstone, Vectors};
 
-/// A change's place among the inputs.
+/// Locates a change among a merge's inputs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Source {
     pub input: usize,
@@ -30,17 +31,17 @@ pub(crate) struct Source {
 pub(crate) struct Merge<'a> {
     schema: &'a Schema,
     inputs: &'a [Arc<Segment>],
-    /// By new ordinal.
+    /// Where each change of the new segment comes from, indexed by its new ordinal.
     sources: Vec<Source>,
     documents: usize,
-    /// The upserts and patches that lose their content.
+    /// The upserts and patches whose content is dropped, each with the tombstone that replaces it.
     erased: BTreeMap<Source, Tombstone>,
     basis: Option<Arc<Basis>>,
     closed: &'a AtomicBool,
 }
 
 impl<'a> Merge<'a> {
-    /// The merge stops soon after `closed` is set.
+    /// Plans a merge of the changes in `sources`. The merge fails soon after `closed` is set.
     pub fn new(
         schema: &'a Schema,
         inputs: &'a [Arc<Segment>],
@@ -58,7 +59,7 @@ impl<'a> Merge<'a> {
         Self { schema, inputs, sources, documents, erased: BTreeMap::new(), basis: None, closed }
     }
 
-    /// Leaves only a mark of these upserts and patches.
+    /// Makes the merge replace these upserts and patches by tombstones.
     pub fn erasing(mut self, purged: &[Source]) -> Result<Self> {
         for &source in purged {
             let erased =
@@ -75,7 +76,7 @@ impl<'a> Merge<'a> {
         Vectors::new(self.inputs, self.upserts().iter().copied())
     }
 
-    /// Codes the vectors by this basis.
+    /// Makes the merge rotate the vectors by this basis before it compresses them.
     pub fn rotating(self, basis: Option<Arc<Basis>>) -> Self {
         Self { basis, ..self }
     }
@@ -127,7 +128,8 @@ impl<'a> Merge<'a> {
         rows
     }
 
-    /// Of the attributes that the inputs have, since more can be added while the shard is open.
+    /// Merges the column of every attribute that an input has. It doesn't consult the schema,
+    /// because attributes can be added while the shard is open.
     fn columns(&self) -> BTreeMap<String, Column> {
         let new_ordinals = self.new_ordinals();
         let names: BTreeSet<&String> = self.inputs.iter().flat_map(|it| it.rows.columns.keys()).collect();
@@ -171,7 +173,8 @@ impl<'a> Merge<'a> {
         tideline_postings::merge(&inputs.collect::<Vec<_>>())
     }
 
-    /// Codes are made again from the f32 vectors, unless they keep their basis.
+    /// Writes the compressed vectors. A vector's codes are reused if its basis stays the same, and
+    /// are otherwise computed again from the f32 vector.
     fn write_codes(&self, dimensions: u32, sink: &mut impl Sink) -> Result<()> {
         let sections = self.sections(Section::Vectors);
         let mut vector = Vec::new();
@@ -192,7 +195,7 @@ impl<'a> Merge<'a> {
         sink.write(&codes)
     }
 
-    /// Each input's vectors or records, through the map that reads ahead.
+    /// Each input's section of vectors or of records, through the map that reads ahead.
     fn sections(&self, section: Section) -> Vec<Bytes> {
         let of = |input: &Arc<Segment>| match (&input.file, section) {
             (Some(file), _) => file.unchecked(section),

@@ -1,7 +1,8 @@
-//! A segment: an immutable batch of changes, in memory or in one file.
+//! A segment is an immutable batch of changes, either in memory or in one file.
 //!
-//! Each change has an ordinal. Upserts come first, ordered by `cluster_by`, id and number, and only
-//! they have postings, codes and content. Deletes, purges and erased changes follow, and patches come last.
+//! Each change has an *ordinal*, which is its index in the segment. Upserts come first, sorted by
+//! `cluster_by`, id and number, and only they have postings, codes and content. Deletes, purges and
+//! erased changes follow, and patches come last.
 
 mod build;
 mod clusters;
@@ -43,24 +44,26 @@ use crate::patched::PatchLog;
 use file::Section;
 use rows::IdTable;
 
-/// Less than a token of any ordinary text takes on disk.
+/// A lower bound on the disk space that one token of ordinary text takes.
 const LEAST_TOKEN_BYTES: u64 = 2;
 
 pub(crate) struct Segment {
     pub rows: Rows,
     pub removals: Removals,
-    /// What later writes have patched in its documents.
+    /// The patches that later writes have applied to this segment's documents.
     pub patch_log: PatchLog,
-    /// `None` until a checkpoint.
+    /// The segment's file. It is `None` until a checkpoint has saved the segment.
     pub file: Option<Mapped>,
-    /// What it takes on disk, or about what it will.
+    /// The size of the file, or an estimate of it for a segment in memory.
     pub bytes: u64,
-    /// The same, unless its text repeats itself. That takes next to nothing, but a merge unpacks every token.
+    /// The size that the merge policy uses. It equals `bytes` unless the text is very repetitive.
+    /// Such text takes almost no space, but a merge still has to unpack every token.
     pub merge_bytes: u64,
     pub id_descents: Box<[u32]>,
-    /// Set by the first view, which knows the schema.
+    /// Built by the first view of the segment, because a segment doesn't know the schema.
     pub clusters: OnceLock<Option<Clusters>>,
-    /// When a basis was last sought for it in vain: see [`crate::ShardStore::file_to_rotate`].
+    /// The round in which no basis was found for this segment, so that
+    /// [`crate::ShardStore::file_to_rotate`] doesn't try it again in the same round.
     pub basis_round: AtomicU64,
     ids: IdTable,
     vectors: Bytes,
@@ -70,21 +73,23 @@ pub(crate) struct Segment {
 
 #[derive(Default)]
 struct Resident {
-    /// Held for as long as the present may need them, or old snapshots go on asking for them.
+    /// The postings and codes. They are kept while the segment has live documents, and afterwards
+    /// for as long as searches of old snapshots keep using them.
     readers: Option<Arc<Readers>>,
     was_asked_for: bool,
-    /// This process did not write the file, and has yet to check the shape of its postings and codes.
+    /// Whether the structure of the postings and codes still has to be checked, because this
+    /// process did not write the file.
     is_untrusted: bool,
 }
 
-/// What a scan reads, already checked.
+/// The parts of a segment that a scan reads, already verified.
 pub(crate) struct Readers {
     pub postings: Postings,
-    /// `None` in a collection without vectors.
+    /// The compressed vectors, or `None` in a collection without vectors.
     pub codes: Option<Codes>,
 }
 
-/// All of a segment that is only in memory, but for its rows.
+/// The sections of a segment that exists only in memory, except for its rows.
 struct Body {
     vectors: Bytes,
     records: Bytes,
@@ -138,11 +143,13 @@ impl Segment {
         segment
     }
 
-    /// Leaves the postings and codes on disk, until [`Self::make_resident`].
+    /// Opens a file and reads its rows. The postings and codes stay on disk until
+    /// [`Self::make_resident`].
     pub fn open(disk: &dyn Disk, path: &str, listed: SegmentFile, is_untrusted: bool) -> Result<Self> {
         let open = || {
             let file = Mapped::open(disk, path, listed)?;
-            // Decoding leaves up to half of each vector spare, and a clone none.
+            // Decoding grows each `Vec` by doubling, which leaves up to half of it unused. A clone
+            // has no spare capacity.
             let rows = decode::<Rows>(&file.copy(disk, path, Section::Rows)?)?.clone();
             if is_untrusted && !rows.are_well_formed() {
                 return Err(Error::corrupt("malformed rows"));
@@ -155,7 +162,8 @@ impl Segment {
         open().map_err(|error: Error| error.within(path))
     }
 
-    /// Copies what scans read to the heap, where later damage to the file cannot reach it.
+    /// Copies the parts that scans read to the heap, where later damage to the file can't affect
+    /// them.
     pub fn make_resident(&self, disk: &dyn Disk, path: &str) -> Result<()> {
         let Some(file) = self.file.as_ref().filter(|_| !self.removals.is_history()) else { return Ok(()) };
         let mut resident = self.resident.lock();
@@ -166,16 +174,17 @@ impl Segment {
         Ok(())
     }
 
-    /// Gives the heap copy up if only old snapshots can need it.
+    /// Frees the copy on the heap if only old snapshots can need it.
     pub fn release_if_history(&self) {
         if self.file.is_some() && self.removals.is_history() {
             self.resident.lock().readers = None;
         }
     }
 
-    /// Likewise, unless a view has asked for it since the last call.
+    /// Like [`Self::release_if_history`], but keeps the copy if a view has used it since the last
+    /// call.
     pub fn release_if_idle(&self) {
-        // If it is locked, a view is asking right now.
+        // If the lock is taken, a view is using the segment right now.
         if self.resident.try_lock().is_some_and(|mut it| !std::mem::take(&mut it.was_asked_for)) {
             self.release_if_history();
         }
@@ -188,12 +197,14 @@ impl Segment {
         Ok(resident.readers.insert(readers).clone())
     }
 
-    /// A lock that is held for more than a moment is held by a view that is reading the file.
+    /// Whether the postings and codes are in memory. A lock that is taken counts as no, since it is
+    /// held for long only by a view that is reading the file.
     pub fn is_resident(&self) -> bool {
         self.resident.try_lock().is_some_and(|resident| resident.readers.is_some())
     }
 
-    /// From the map, since a merge may have removed the file's name.
+    /// Loads the postings and codes for an old snapshot. It reads them from the map, because a
+    /// merge may have deleted the file since.
     fn copy_history(&self, resident: &mut Resident) -> Result<Arc<Readers>> {
         let file = self.file.as_ref().expect("a segment without a file stays resident");
         let readers = file.codes(&self.rows, None).and_then(|codes| self.load(file, codes, resident));
@@ -209,7 +220,7 @@ impl Segment {
         Ok(readers)
     }
 
-    /// That of its codes, if they are in memory.
+    /// The basis of the segment's codes, if it has one and the codes are in memory.
     pub fn basis(&self) -> Option<Arc<Basis>> {
         self.resident.lock().readers.as_ref()?.codes.as_ref()?.basis().cloned()
     }
@@ -219,7 +230,7 @@ impl Segment {
         self.rows.dimensions.map_or(0, |it| self.rows.vectors.total_bytes() / vector_bytes(it))
     }
 
-    /// Every change to `id` here, oldest first.
+    /// The ordinals of all changes to `id` in this segment, oldest first.
     pub fn versions_of(&self, id: &str) -> impl Iterator<Item = u32> {
         self.ids.versions_of(&self.rows, id)
     }
@@ -228,7 +239,7 @@ impl Segment {
         self.rows.vectors.dots(&self.vectors, isa, query, ordinals).map_err(|error| self.with_location(error))
     }
 
-    /// As it was upserted, without any patch.
+    /// Reads a document as it was upserted, without any later patch.
     pub fn document(&self, ordinal: u32) -> Result<Document> {
         let mut vector = Vec::new();
         self.rows
@@ -242,7 +253,7 @@ impl Segment {
         Ok(Document { id: self.rows.id(ordinal).into(), text, vector, attributes })
     }
 
-    /// The change as it was written, proven by its digest.
+    /// Reads a change as it was written, and verifies it against its digest.
     pub fn change(&self, ordinal: u32) -> Result<Change> {
         let id = self.rows.id(ordinal).into();
         let change = match self.rows.tombstones.get(&ordinal) {

@@ -1,7 +1,8 @@
-//! The content of the patches that a segment holds as changes. They are its last rows.
+//! The content of the patches that a segment holds as changes. They are the segment's last rows.
 //!
-//! These are the stored form, which history, digests and copies use. Searches read what the patches
-//! did to documents from `crate::patched`, beside the segments that hold those documents.
+//! This is the stored form, which history, digests and copies use. Searches don't read it. They get
+//! the effect of patches from `crate::patched`, which keeps it beside the segments that hold the
+//! patched documents.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,9 +12,10 @@ use tideline_model::{Edit, Salt};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PatchRows {
-    /// The distinct edits. A review uses few, again and again.
+    /// The distinct edits. A review applies the same few edits again and again, so each is stored
+    /// once.
     edits: Vec<Arc<Edit>>,
-    /// For each patch, the place of its edit and its salt.
+    /// For each patch, the index of its edit in `edits`, and its salt.
     rows: Vec<(u32, Salt)>,
 }
 

@@ -1,4 +1,5 @@
-//! What a segment knows of each change without reading its content.
+//! A segment's rows: what it knows about each change without reading the content, such as the id,
+//! the number, the digest and the attribute columns.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -17,45 +18,50 @@ use super::column::Column;
 use super::content::Blobs;
 use super::patch_rows::PatchRows;
 
-/// Stored under the names of its fields. A new field needs a default that is right for older segments.
+/// The rows are stored under the names of their fields. A new field needs a default that is right
+/// for older segments.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
     pub dimensions: Option<u32>,
-    /// End to end.
+    /// The ids of all changes, end to end.
     ids: String,
     id_ends: Vec<usize>,
-    /// If all ids have one length, as Bates numbers and UUIDs do, finding one saves a cache miss.
+    /// The length of every id, if all have the same, as Bates numbers and UUIDs do. Finding an id
+    /// then doesn't need `id_ends`, which saves a cache miss.
     #[serde(skip)]
     id_length: Option<usize>,
     pub numbers: Vec<Snapshot>,
-    /// Apart from the content, so that hash chains need none of it.
+    /// Each change's digest. They are stored apart from the content, so that hash chains can be
+    /// computed without reading it.
     pub digests: Vec<Digest>,
-    /// The ordinals by id, then number.
+    /// All ordinals, sorted by id and then by number.
     pub by_id: Vec<u32>,
     pub first_number: Snapshot,
     pub last_number: Snapshot,
-    /// Each upsert's tokens.
+    /// The number of tokens in each upsert's text.
     pub lengths: Vec<u32>,
     pub columns: BTreeMap<String, Column>,
     pub vectors: Blobs,
     pub records: Blobs,
-    /// The changes without content that are not plain deletes, by ordinal.
+    /// The changes that have no content and are not plain deletes, by ordinal.
     #[serde(rename = "marks")]
     pub tombstones: BTreeMap<u32, Tombstone>,
-    /// Each number here, ascending, with the whole collection's hash chain after that write.
+    /// Each write that has changes here, in ascending order, with the whole collection's hash chain
+    /// after it.
     pub chains: Vec<(Snapshot, Digest)>,
     #[serde(default)]
     pub patches: PatchRows,
 }
 
+/// What is stored for a purge, and for a change that a purge has erased.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Tombstone {
     Purge,
-    /// An upsert whose content had this digest, and whose scope is not known.
+    /// An erased upsert whose content had this digest. Its scope was not recorded.
     Erased(Digest),
-    /// Likewise, with its value of `cluster_by`.
+    /// An erased upsert whose content had this digest, with its value of `cluster_by`.
     ErasedFrom(Digest, Option<Value>),
-    /// A patch whose content had this digest.
+    /// An erased patch whose content had this digest.
     ErasedPatch(Digest),
 }
 
@@ -76,7 +82,8 @@ impl Tombstone {
 impl Stored for Rows {
     type V1 = v1::data::Rows;
 
-    /// The longest lists are moved, which spares a large segment most of the conversion.
+    /// Converts rows of format 1. The longest lists are moved instead of converted, which is most
+    /// of the work for a large segment.
     fn from_v1(mut old: Self::V1) -> Result<Self, DecodeError> {
         let ids = std::mem::take(&mut old.ids);
         let digests = std::mem::take(&mut old.digests).into_iter().map(Digest).collect();
@@ -84,10 +91,11 @@ impl Stored for Rows {
     }
 }
 
-/// A row's share of the fields above, beside its id.
+/// About how much memory one row takes, not counting its id.
 const BYTES_PER_ROW: usize = 64;
 
-/// The place of an item among items that lie end to end.
+/// The range that one item occupies among items that are stored end to end, given where each one
+/// ends.
 #[inline]
 pub(crate) fn span(ends: &[usize], place: usize) -> Range<usize> {
     place.checked_sub(1).map_or(0, |before| ends[before])..ends[place]
@@ -111,28 +119,30 @@ impl Rows {
         self.digests.push(digest);
     }
 
-    /// Follows the last `push`.
+    /// Builds the order by id and the range of numbers. Call it after the last `push`.
     pub fn finish(&mut self) {
         let mut by_id: Vec<u32> = (0..self.changes()).collect();
-        // The stable sort finds the runs, one for each value of `cluster_by`, that are already there.
+        // The rows of each value of `cluster_by` are already in this order, and the stable sort
+        // takes advantage of such runs.
         by_id.sort_by_key(|&ordinal| (self.id(ordinal), self.number(ordinal)));
         self.by_id = by_id;
         self.first_number = self.numbers.iter().copied().min().unwrap_or_default();
         self.last_number = self.numbers.iter().copied().max().unwrap_or_default();
     }
 
-    /// For rows that will change no more.
+    /// Notes whether all ids have the same length. No rows may be added afterwards.
     pub fn with_id_length(self) -> Self {
         let fits_all = |&length: &usize| (1..).zip(&self.id_ends).all(|(count, &end)| end == count * length);
         Self { id_length: self.id_ends.first().copied().filter(fits_all), ..self }
     }
 
-    /// The upserts whose id is less than the one before, ascending. Each begins a value of `cluster_by`.
+    /// The upserts whose id is less than the previous one's, in ascending order. Each is the first
+    /// document of some value of `cluster_by`.
     pub fn id_descents(&self) -> Box<[u32]> {
         (1..self.documents()).filter(|&ordinal| self.id(ordinal) < self.id(ordinal - 1)).collect()
     }
 
-    /// For rows that were read from a file: whether no use of them can panic.
+    /// Checks rows that were read from a file. If this returns true, no use of them can panic.
     pub fn are_well_formed(&self) -> bool {
         let changes = self.numbers.len();
         let documents = self.lengths.len();
@@ -163,7 +173,8 @@ impl Rows {
         self.last_number = number;
     }
 
-    /// The ordinals that have one key of `cluster_by`. Segments are ordered by it, so they are a run.
+    /// The ordinals of the documents that have one key of `cluster_by`. They are consecutive,
+    /// because segments are sorted by that attribute.
     pub fn run_of(&self, cluster_by: &str, key: &[u8]) -> Result<Range<u32>> {
         let Some(column) = self.columns.get(cluster_by) else { return Ok(0..0) };
         let holders = column.place_of(key).map_or(&[][..], |place| column.holders(place..place + 1));
@@ -192,7 +203,7 @@ impl Rows {
         ordinal < self.documents()
     }
 
-    /// Whether it is an upsert, or was one before its content was erased.
+    /// Whether the change is an upsert, or was one before its content was erased.
     pub fn is_version(&self, ordinal: u32) -> bool {
         self.is_upsert(ordinal)
             || matches!(self.tombstones.get(&ordinal), Some(Tombstone::Erased(_) | Tombstone::ErasedFrom(..)))
@@ -207,23 +218,25 @@ impl Rows {
         })
     }
 
-    /// Those of the patches that have not been erased.
+    /// The ordinals of the patches that have not been erased.
     pub fn patch_ordinals(&self) -> Range<u32> {
         self.changes() - self.patches.count()..self.changes()
     }
 
-    /// `None` for any other change, and for a patch that has been erased.
+    /// The edit and salt of the patch at `ordinal`. It is `None` for an erased patch and for any
+    /// other change.
     pub fn patch(&self, ordinal: u32) -> Option<(&Arc<Edit>, Salt)> {
         Some(self.patches.get(ordinal.checked_sub(self.patch_ordinals().start)?))
     }
 
-    /// Whether it ends the version before it, as every change does but a patch, erased or not.
+    /// Whether the change ends the previous version of its id. Every change does, except a patch or
+    /// an erased patch.
     pub fn supersedes(&self, ordinal: u32) -> bool {
         ordinal < self.patch_ordinals().start
             && !matches!(self.tombstones.get(&ordinal), Some(Tombstone::ErasedPatch(_)))
     }
 
-    /// Whether a purge would have anything to erase.
+    /// Whether the change has content that a purge would erase.
     pub fn has_content(&self, ordinal: u32) -> bool {
         self.is_upsert(ordinal) || self.patch_ordinals().contains(&ordinal)
     }
@@ -233,7 +246,8 @@ impl Rows {
         &self.ids[id_span(&self.id_ends, self.id_length, ordinal)]
     }
 
-    /// Finding an id and reading it may each miss the cache, so each is begun for all before it is needed.
+    /// The ids of many ordinals. Both an id's offset and its bytes may miss the cache, so all of
+    /// them are prefetched first.
     #[inline]
     pub fn ids(&self, ordinals: impl Iterator<Item = u32> + Clone) -> impl Iterator<Item = &str> {
         let ids = self.ids.as_str();
@@ -260,8 +274,9 @@ impl Rows {
     }
 }
 
-/// Finds an id's first place in `by_id`. Every write and every fetch asks every segment, and most
-/// say no; this takes one cache miss to say it, where a binary search takes dozens.
+/// A hash table from an id to its first index in `Rows::by_id`. Every write and every fetch looks
+/// its ids up in every segment, and most segments don't have them. This table says so after one
+/// cache miss, where a binary search would take dozens.
 pub(crate) struct IdTable {
     places: HashTable<u32>,
     hasher: RandomState,

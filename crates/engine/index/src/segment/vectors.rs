@@ -1,4 +1,5 @@
-//! The vectors that are about to be written to one file.
+//! The vectors that are about to be written to one file, from which a sample is drawn to choose the
+//! file's basis.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ pub(crate) struct Vectors<'a> {
 }
 
 impl<'a> Vectors<'a> {
-    /// Those of the `upserts` that have one.
+    /// Takes those of the `upserts` that have a vector.
     pub fn new(inputs: &'a [Arc<Segment>], upserts: impl Iterator<Item = Source>) -> Self {
         let sources = upserts.filter(|it| inputs[it.input].rows.vectors.has_bytes(it.ordinal));
         Self { inputs, sources: sources.collect() }
@@ -22,7 +23,7 @@ impl<'a> Vectors<'a> {
         self.sources.len()
     }
 
-    /// Up to `count` of them, evenly spread.
+    /// Reads up to `count` of the vectors, evenly spaced.
     pub fn sample(&self, count: usize) -> Result<Vec<Vec<f32>>> {
         let count = count.min(self.len());
         let read = |number: usize| {

@@ -1,4 +1,4 @@
-//! When a shard fits a basis, and which files get it.
+//! Checks when a shard fits a basis, and which of its files get that basis.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use crate::world::{FOLDER, copy, scrub};
 
 const FILE_DOCUMENTS: u64 = 1500;
 
-/// Each seed is another model.
+/// Each seed stands for a different embedding model.
 fn corpus(seed: u64, shape: Shape) -> Corpus {
     Corpus::new(tideline_corpus::Settings { seed, documents: 1 << 30, dimensions: 192, words: 1, shape })
 }
@@ -31,7 +31,8 @@ fn save(shard: &ShardStore, changes: &[Change]) {
     shard.checkpoint().unwrap();
 }
 
-/// Each is followed by the merges that are due. These files are too few and too large to be joined.
+/// Saves some files, and runs the merges that are due after each. The files are too few and too
+/// large to be merged with each other.
 fn save_files(shard: &ShardStore, corpus: &Corpus, files: Range<u64>) {
     for file in files {
         save(shard, &corpus.write(file * FILE_DOCUMENTS..(file + 1) * FILE_DOCUMENTS).changes);
@@ -39,7 +40,7 @@ fn save_files(shard: &ShardStore, corpus: &Corpus, files: Range<u64>) {
     }
 }
 
-/// Of each segment, oldest first.
+/// The basis of each segment, oldest first.
 fn bases(shard: &ShardStore) -> Vec<Option<Arc<Basis>>> {
     let view = shard.view(shard.applied());
     view.segments().unwrap().iter().map(|segment| segment.codes().unwrap().basis().cloned()).collect()

@@ -1,3 +1,6 @@
+//! Checks copying a checkpoint to another replica: during merges, after interruptions, and with
+//! damage on the way.
+
 use std::sync::Arc;
 
 use tideline_index::{CheckpointExport, CheckpointImport, FileListing, SegmentFile};

@@ -1,3 +1,5 @@
+//! Checks that a crash or a disk error at any step loses nothing that was durable.
+
 use tideline_index::{ShardStore, prepare};
 use tideline_model::{ErrorCode, Result};
 use tideline_runtime::{DiskFault, MemoryDisk};
@@ -6,8 +8,9 @@ use crate::world::{World, assert_no_leftovers, copy, scrub};
 
 const POWER_LOSSES: u64 = 4;
 
-/// Stops the machine after each change to the disk in turn, until `work` gets to its end, and hands
-/// `recover` what the disk may hold then. Returns the number of changes.
+/// Runs `work` again and again, and crashes one change to the disk later each time, until `work`
+/// finishes. After each crash, `recover` gets what the disk may hold. Returns the number of
+/// changes.
 fn crash_everywhere<T>(
     start: &MemoryDisk,
     work: impl Fn(&MemoryDisk) -> (T, Result<()>),

@@ -1,3 +1,5 @@
+//! Checks that damage to a file is always reported, and never changes an answer.
+
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -25,7 +27,8 @@ fn assert_right_or_corrupt(outcome: Result<()>) {
     }
 }
 
-/// About `count` places, spread evenly, and every byte of the end, where a segment has its footer.
+/// About `count` evenly spaced offsets in a file, plus every byte of its end, where a segment has
+/// its footer.
 fn offsets(length: u64, count: u64) -> impl Iterator<Item = u64> {
     (0..length).step_by((length / count) as usize | 1).chain(length.saturating_sub(72)..length)
 }
@@ -67,7 +70,8 @@ fn a_merge_does_not_give_damage_a_fresh_checksum() {
     }
 }
 
-/// Each document's length and the bounds on its score, which no comparison with the writes covers.
+/// Each document's length and the bound on its score. Comparing a shard with its writes doesn't
+/// cover these.
 fn scan_inputs(view: &View) -> Result<Vec<(u32, f32)>> {
     let query = vec![0.5; view.schema().dimensions.unwrap() as usize];
     let mut inputs = Vec::new();
@@ -81,14 +85,14 @@ fn scan_inputs(view: &View) -> Result<Vec<(u32, f32)>> {
     Ok(inputs)
 }
 
-/// On a real disk, where a change to the file shows through its maps at once.
+/// This uses a real disk, where a change to a file shows in its memory maps at once.
 #[test]
 fn nor_does_a_bit_that_flips_while_the_shard_is_open() {
     let mut world = World::new(3);
     let root = tempfile::tempdir().unwrap();
     let shard = world.open_on(Arc::new(RealDisk::open(root.path().into()).unwrap())).unwrap();
     world.grow(&shard, 5);
-    // Some of these hold segments that have nothing live.
+    // Some of these views keep segments that have no live documents.
     let held: Vec<View> = world.writes.iter().rev().step_by(3).map(|write| shard.view(write.0)).collect();
     let sound_scans: Vec<_> = held.iter().map(|view| scan_inputs(view).unwrap()).collect();
     for entry in std::fs::read_dir(root.path().join(FOLDER)).unwrap() {

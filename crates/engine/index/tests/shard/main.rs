@@ -1,4 +1,4 @@
-//! A shard against a list of its writes, through merges, crashes, damage and copies.
+//! Compares a shard with a plain list of its writes, through merges, crashes, damage and copies.
 
 mod bases;
 mod copies;

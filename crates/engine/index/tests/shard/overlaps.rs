@@ -1,4 +1,5 @@
-//! Writes that land in the middle of a checkpoint or a merge, at every step and without threads.
+//! Applies writes in the middle of a checkpoint or a merge, at each of its steps in turn. No
+//! threads are involved, so every run is the same.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -11,7 +12,7 @@ use crate::world::World;
 
 type Interruption = Box<dyn FnOnce() + Send>;
 
-/// Runs an interruption from inside one of its operations, after letting some pass.
+/// A disk that lets a number of operations pass, and then runs a closure from inside the next one.
 struct InterruptingDisk {
     disk: MemoryDisk,
     planned: Mutex<Option<(u32, Interruption)>>,
@@ -71,7 +72,8 @@ impl Disk for InterruptingDisk {
     }
 }
 
-/// False if `rewrite` ended before that many steps.
+/// Applies writes after `steps` disk operations of `rewrite`. Returns false if `rewrite` finished
+/// before that.
 fn interrupt(seed: u64, steps: u32, rewrite: fn(&ShardStore)) -> bool {
     let disk = Arc::new(InterruptingDisk { disk: MemoryDisk::default(), planned: Mutex::new(None) });
     let mut world = World::new(seed);

@@ -1,4 +1,5 @@
-//! What is special to patches. `World` mixes them into the writes of every other test.
+//! Checks what is particular to patches. `World` also mixes patches into the writes of every other
+//! test.
 
 use std::sync::Arc;
 
@@ -32,7 +33,8 @@ fn holders(shard: &ShardStore, snapshot: u64, tag: &str) -> u32 {
     view.segments().unwrap().iter().map(|it| it.passing(Some(&filter), &|| false).unwrap().len()).sum()
 }
 
-/// Each snapshot starts from whichever fold the ones before it left, newer or older.
+/// The order matters, because each snapshot starts from whichever fold the earlier searches left,
+/// be it newer or older.
 #[test]
 fn patched_attributes_are_right_in_whatever_order_snapshots_are_searched() {
     for seed in 0..20 {

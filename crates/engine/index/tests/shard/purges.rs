@@ -1,4 +1,5 @@
-//! A purged shard must look the same before and after its files are rewritten.
+//! Checks that a purged shard looks the same before and after its files are rewritten, and that the
+//! content really leaves the disk.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 
 use crate::world::{FOLDER, World, assert_no_leftovers};
 
-/// `world` does not know of the purge.
+/// Checks a shard from which `purged` has been purged. `world` does not know about that purge.
 fn check(world: &mut World, shard: &ShardStore, purged: &BTreeSet<DocId>) {
     let mut whole = History::default();
     let mut left = History::default();
@@ -98,7 +99,8 @@ fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
     erase();
     assert!(!is_on_disk("before") && shard.erased_through() == Snapshot(2));
 
-    // The purge comes to share a file with later writes, and is not owed again for that.
+    // The purge ends up in one file with later writes. That must not make it count as unerased
+    // again.
     for number in 3..=9 {
         apply(number, version("between"));
         shard.checkpoint().unwrap();
@@ -112,8 +114,8 @@ fn the_files_lose_the_versions_before_a_saved_purge_and_no_others() {
     assert_eq!(["between", "afterwards"].map(is_on_disk), [false, true]);
 }
 
-/// The machine stops at each step of an erasure in turn, and comes back with a disk that can't sync,
-/// so that opening the shard can't tidy it.
+/// Crashes at each step of an erasure in turn. The shard then reopens on a disk that can't sync, so
+/// opening it can't remove the leftover files.
 #[test]
 fn an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone() {
     let mut world = World::new(1);

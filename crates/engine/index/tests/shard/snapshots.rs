@@ -1,3 +1,6 @@
+//! Checks that every snapshot stays readable through merges and restarts, and that the layout of
+//! segments keeps searches cheap.
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -1,4 +1,5 @@
-//! Seeded writes, and the check of a shard against what they must amount to.
+//! The fixture of these tests: it generates writes from a seed, and checks a shard against the
+//! reference's view of them.
 
 use std::sync::Arc;
 
@@ -43,7 +44,7 @@ impl World {
         self.writes.last().map_or(Snapshot(0), |write| write.0)
     }
 
-    /// Makes up more writes, with gaps between their numbers.
+    /// Generates more writes, with gaps between their numbers.
     pub fn invent(&mut self, writes: usize) {
         for _ in 0..writes {
             let number = Snapshot(self.last().0 + 1 + self.adversary.rng().below(3));
@@ -55,7 +56,8 @@ impl World {
         }
     }
 
-    /// Applies what the shard lacks, as after a restart: half of the time as one run, or else write by write.
+    /// Applies the writes that the shard lacks, as after a restart. Half of the time it applies
+    /// them as one run, and otherwise one by one.
     pub fn replay(&self, shard: &ShardStore) {
         if self.last().0.is_multiple_of(2) {
             let committed = |(number, write): &(Snapshot, Write)| CommittedWrite {
@@ -71,7 +73,8 @@ impl World {
         }
     }
 
-    /// Writes, checkpoints and merges until there are several files, history among them.
+    /// Writes, checkpoints and merges until there are several files, some of which hold only dead
+    /// versions.
     pub fn grow(&mut self, shard: &ShardStore, rounds: usize) {
         for _ in 0..rounds {
             self.invent(3);
@@ -86,7 +89,8 @@ impl World {
         Snapshot(self.adversary.rng().below(end))
     }
 
-    /// Panics at a wrong answer, and returns the first refusal.
+    /// Compares a view with the reference. It panics on a wrong answer, and returns the first error
+    /// that the view gives.
     pub fn check(&mut self, view: &View) -> Result<()> {
         let at = view.snapshot();
         for _ in 0..3 {
@@ -112,7 +116,7 @@ impl World {
         self.check_history(view, after)
     }
 
-    /// Reads every version that there ever was.
+    /// Checks enough snapshots, and the history, to read every version that ever existed.
     pub fn check_all(&mut self, shard: &ShardStore) -> Result<()> {
         let end = shard.applied();
         for at in (0..=end.0).step_by(5).map(Snapshot).chain([end]) {

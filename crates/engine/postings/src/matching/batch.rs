@@ -1,7 +1,8 @@
-//! Some candidates laid end to end, so that each of their tokens has a place.
+//! A batch of candidate documents laid end to end, so that every token in it has a number, called
+//! its *place*.
 //!
-//! A document begins on a multiple of 64, and at least one unused place follows it. No word is ever
-//! found in such a place, so no phrase can run from one document into the next.
+//! Each document begins at a multiple of 64, and is followed by at least one unused place. No word
+//! is ever found at an unused place, so a phrase can't run from one document into the next.
 
 use tideline_kernels::Isa;
 use tideline_model::Result;
@@ -15,44 +16,49 @@ use crate::packing::RunReader;
 use crate::pages::PageBuffer;
 use crate::{DocSet, Pacer, Postings};
 
-/// Efforts, as [`Pacer::spend`] counts them: to look into a block, and to read one posting's positions.
+/// The efforts of looking into a block and of reading one posting's positions, in the units of
+/// [`Pacer::spend`].
 const BLOCK_EFFORT: usize = 200;
 const POSTING_EFFORT: usize = 8;
-/// To look a document up in a block costs about as much as to test this many postings.
+/// Looking one document up in a block costs about as much as testing this many postings in
+/// sequence.
 const POSTINGS_PER_PROBE: f64 = 16.0;
 const DOCUMENTS_AT_ONCE: usize = 256;
-/// A posting's positions are handled in groups of this many, so that most postings take one.
+/// A posting's positions are processed in groups of this many, so that most postings need only one
+/// group.
 const LANES: usize = RunReader::SPARE;
 
 pub struct CandidateBatch<'a> {
     postings: &'a Postings,
     pub documents: DocSet,
-    /// Ascending.
+    /// The ordinals of the batch's documents, in ascending order.
     ordinals: Vec<u32>,
-    /// For each of them, and for the end, its first word in a [`Places`].
+    /// For each document, the index of its first 64-bit word in a [`Places`], followed by the total
+    /// number of words.
     first_words: Vec<u32>,
-    /// For each 64 ordinals within the bounds, which are here, and how many before them are.
+    /// For every 64 ordinals within the bounds: a bit for each one that is in the batch, and the
+    /// number of the batch's documents before them.
     ranks: Vec<(u64, u32)>,
 }
 
 #[derive(Clone, Copy)]
 struct Wanted<'a> {
     documents: &'a DocSet,
-    /// Of the ordinals within their bounds.
+    /// The fraction of the ordinals within their bounds that are wanted.
     share: f64,
 }
 
-/// Room for reading one block after another.
+/// Scratch space that is reused from one block to the next.
 struct Buffers {
     lists: PageBuffer,
     positions: PageBuffer,
-    /// Which of the block's postings are wanted, and the place of each one's document.
+    /// The indexes of the block's wanted postings, and the first place of each one's document.
     hits: Vec<u32>,
     first_places: [u32; BLOCK],
-    /// For each posting, how many positions precede its own.
+    /// For each posting, how many of the block's positions come before its own.
     starts: [usize; BLOCK + 1],
     totals: Vec<u32>,
-    /// The places that the block has given.
+    /// The places at which the term was found in this block.
     found: Vec<u32>,
 }
 
@@ -71,7 +77,8 @@ impl Default for Buffers {
 }
 
 impl<'a> CandidateBatch<'a> {
-    /// The first of the candidates: as many as fit in about `places`, and at least one if there is any.
+    /// Makes a batch of the first candidates: as many as fit in about `places` places, and at least
+    /// one unless there are none.
     pub fn first_of(postings: &'a Postings, candidates: &DocSet, places: usize) -> Self {
         Isa::best().vectorize(
             #[inline(always)]
@@ -88,7 +95,8 @@ impl<'a> CandidateBatch<'a> {
         let mut indexes = bounds.start / 64..bounds.end.div_ceil(64);
         let mut words = 0;
         let most_words = (places / WORD_BITS) as u32;
-        // Finding ordinals and reading their lengths are separate loops, so that the cache misses overlap.
+        // Finding the ordinals and reading their lengths are separate loops, so that the cache
+        // misses of the second can overlap.
         while words < most_words && !indexes.is_empty() {
             let known = ordinals.len();
             while ordinals.len() < known + DOCUMENTS_AT_ONCE
@@ -109,7 +117,7 @@ impl<'a> CandidateBatch<'a> {
         Self { postings, documents, ordinals, first_words, ranks }
     }
 
-    /// The length of a [`Places`] of this batch.
+    /// The number of 64-bit words in a [`Places`] of this batch.
     pub fn words(&self) -> usize {
         self.first_words[self.ordinals.len()] as usize
     }
@@ -118,7 +126,7 @@ impl<'a> CandidateBatch<'a> {
         Places::none(self.words())
     }
 
-    /// The places that have a token.
+    /// The places that hold a token.
     pub fn tokens(&self) -> Places {
         let mut places = Places { words: vec![u64::MAX; self.words()] };
         for (&ordinal, &end) in self.ordinals.iter().zip(&self.first_words[1..]) {
@@ -127,16 +135,18 @@ impl<'a> CandidateBatch<'a> {
         places
     }
 
-    /// As [`Places::followers`] takes it.
+    /// For each 64-bit word, whether it belongs to the same document as the previous one.
+    /// [`Places::followers`] needs this.
     pub fn continuations(&self) -> Vec<bool> {
         let mut continues = vec![true; self.words()];
         self.first_words[..self.ordinals.len()].iter().for_each(|&first| continues[first as usize] = false);
         continues
     }
 
-    /// The documents that have one of the places.
+    /// The documents that contain at least one of the places.
     pub fn documents_with(&self, places: &Places) -> DocSet {
-        // A bit for each word that is in use spares most documents a loop of their own length.
+        // With one bit for each non-zero word, most documents can be tested in one step instead of
+        // by a loop over their length.
         let used = places.words_in_use();
         let mut kept = Vec::new();
         for (first, ordinals) in (0..).step_by(64).zip(self.ordinals.chunks(64)) {
@@ -150,7 +160,8 @@ impl<'a> CandidateBatch<'a> {
         builder.into_set()
     }
 
-    /// The ordinal of the document that each place is in, and its position there. The places ascend.
+    /// Converts places, which must be in ascending order, into a document's ordinal and a position
+    /// in that document.
     pub fn locate(&self, places: impl Iterator<Item = usize>) -> impl Iterator<Item = (u32, u32)> {
         let mut rank = 0;
         places.map(move |place| {
@@ -161,7 +172,7 @@ impl<'a> CandidateBatch<'a> {
         })
     }
 
-    /// Where the word is in the `wanted` documents, which are some of this batch's.
+    /// The places at which the word occurs in the `wanted` documents, which must be in this batch.
     pub async fn places_of(&self, word: &Word, wanted: &DocSet, pace: &mut Pacer) -> Result<Places> {
         let mut places = self.no_places();
         let mut buffers = Box::<Buffers>::default();
@@ -179,7 +190,7 @@ impl<'a> CandidateBatch<'a> {
         Ok(places)
     }
 
-    /// Returns the effort.
+    /// Adds the places of one term to `places`, and returns the effort that this took.
     #[inline(always)]
     fn insert_term(
         &self,
@@ -235,7 +246,7 @@ impl<'a> CandidateBatch<'a> {
     }
 }
 
-/// Lists the places in the block of the wanted documents' postings.
+/// Fills `hits` with the indexes of the block's postings that belong to wanted documents.
 #[inline(always)]
 fn find_wanted(block: &DecodedBlock, wanted: &DocSet, is_sparse: bool, hits: &mut Vec<u32>) {
     let ordinals = block.ordinals();
@@ -255,8 +266,9 @@ fn find_wanted(block: &DecodedBlock, wanted: &DocSet, is_sparse: bool, hits: &mu
     }
 }
 
-/// Writes a posting's places from `at` on, and junk after them. A loop as long as the frequency would end
-/// in a mispredicted branch for every posting, which costs more than the places do.
+/// Writes one posting's places to `found` from the index `at` on, followed by some garbage. It
+/// writes whole groups, because a loop of exactly `frequency` steps would end in a mispredicted
+/// branch for every posting, which costs more than the extra writes.
 #[inline(always)]
 fn write_places(found: &mut Vec<u32>, at: usize, first_place: u32, totals: &[u32], frequency: usize) {
     if found.len() < at + frequency + LANES {
@@ -272,7 +284,8 @@ fn write_places(found: &mut Vec<u32>, at: usize, first_place: u32, totals: &[u32
     }
 }
 
-/// Appends the places of a word's set bits, counted from `base`. It goes four at a time for the same reason.
+/// Appends the positions of a word's set bits, each added to `base`. It takes four at a time and
+/// then cuts off the excess, to mispredict fewer branches.
 #[inline(always)]
 fn push_ones(out: &mut Vec<u32>, mut word: u64, base: u32) {
     let end = out.len() + word.count_ones() as usize;

@@ -1,4 +1,5 @@
-//! Looks a condition's words up in a segment, and decides in which order to read them.
+//! Compiles a condition for one segment: looks its words up in the dictionary, and decides in which
+//! order to evaluate its parts.
 
 use std::sync::Arc;
 
@@ -8,15 +9,16 @@ use super::word::Word;
 use super::{Arrangement, Condition, Field, Node, Phrase, Side};
 use crate::{DocSet, Pacer, Postings};
 
-/// The most terms whose places a matcher remembers, at 40 bytes each. A pattern with more terms than
-/// are left of these walks the dictionary each time that it is read.
+/// The most dictionary entries that one matcher remembers, at 40 bytes each. A pattern with more
+/// terms than there is room for walks the dictionary again each time that it is evaluated.
 const MAX_LISTED_TERMS: usize = 1 << 16;
 
 pub struct Compiler<'a> {
     postings: &'a Postings,
     pace: &'a mut Pacer,
     field: Field,
-    /// Whether the words are in an attribute of which no document here has a token.
+    /// Whether the current attribute has no tokens in this segment, so that no word can occur in
+    /// it.
     is_field_empty: bool,
     room_for_terms: usize,
 }
@@ -130,7 +132,8 @@ impl<'a> Compiler<'a> {
         Arc::new(word)
     }
 
-    /// Holds wherever the side occurs, and reads no positions.
+    /// A condition that every document in which the side occurs must meet, and that can be checked
+    /// without reading positions.
     fn words_needed(&self, side: &Side) -> Node {
         match side {
             Side::Phrase(Phrase { words }) => all_of(
@@ -142,7 +145,7 @@ impl<'a> Compiler<'a> {
     }
 }
 
-/// The patterns of an expression that is one word, or a choice among single words.
+/// If the expression is a single word or an OR of single words, returns their patterns.
 fn as_one_word(expression: &Match) -> Option<Vec<&Pattern>> {
     fn alone(expression: &Match) -> Option<&Pattern> {
         let Match::Phrase(patterns) = expression else { return None };
@@ -154,7 +157,8 @@ fn as_one_word(expression: &Match) -> Option<Vec<&Pattern>> {
     }
 }
 
-/// The rarest part leads, so that the others can skip the blocks that hold none of its documents.
+/// Builds an AND. Its rarest part comes first, so that the others can skip the blocks that hold
+/// none of that part's documents.
 fn all_of(parts: Vec<Node>) -> Node {
     let mut flat = Vec::with_capacity(parts.len());
     for part in parts {
@@ -172,7 +176,8 @@ fn any_of(mut parts: Vec<Node>) -> Node {
     Node::Or(parts)
 }
 
-/// Only orders the work. A set counts as empty, since it costs next to nothing to apply.
+/// An upper bound on a node's matches, which is used only to order the work. A ready set counts as
+/// empty, so that it comes first, because applying it costs almost nothing.
 fn most_matches(node: &Node) -> usize {
     match node {
         Node::Among(_) => 0,

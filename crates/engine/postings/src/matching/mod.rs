@@ -1,10 +1,12 @@
-//! Evaluates `match` expressions on one segment, in two phases, as Lucene's `TwoPhaseIterator` does.
+//! Evaluates `match` expressions on one segment in two phases, as Lucene's `TwoPhaseIterator` does.
 //!
-//! The first phase reads only which documents hold which words, rarest word first, and gives the
-//! candidates. The second reads positions, for those candidates that the caller still cares about.
+//! The first phase finds candidates. It reads only which documents hold which words, starting with
+//! the rarest word. The second phase reads positions, and only for the candidates that the caller
+//! still cares about.
 //!
-//! Nothing is refused for its size. Memory stays bounded however many terms a pattern stands for,
-//! and all work is done in short [steps](crate::Steps), between which it can be paused or cancelled.
+//! No expression is refused for being too expensive. Memory stays bounded however many terms a
+//! pattern stands for, and all work is done in short [steps](crate::Steps), between which it can be
+//! paused or cancelled.
 
 mod batch;
 mod compile;
@@ -21,7 +23,7 @@ use crate::{DocSet, Pacer, Postings, run_steps};
 use compile::Compiler;
 use word::Word;
 
-/// What a document must meet: `match` expressions, and sets that were found by other means.
+/// A condition on documents, made of `match` expressions and of sets that were computed elsewhere.
 pub enum Condition<'a> {
     Match(&'a Match),
     Among(DocSet),
@@ -30,30 +32,33 @@ pub enum Condition<'a> {
     Not(Box<Condition<'a>>),
 }
 
-/// A condition with its words looked up in one segment. Its methods take that segment's postings.
+/// A condition that has been compiled for one segment. Its methods must be given that segment's
+/// postings.
 pub struct Matcher(Node);
 
-/// The `text` attribute that a word is in, by its place among the segment's. `None` is the text itself.
+/// Where a word is searched: the index of a `text` attribute among the segment's, or `None` for the
+/// main text.
 type Field = Option<usize>;
 
 enum Node {
     Among(DocSet),
     Holds(Field, Arc<Word>),
-    /// Always beside the nodes that say which words it needs, in an `And`.
+    /// A test of positions. It is always part of an `And`, beside nodes that require its words to
+    /// be present.
     Positions(Field, Arrangement),
-    /// The parts are in the order in which to try them. So are those of `Or`.
+    /// The parts of `And` and `Or` are in the order in which they should be evaluated.
     And(Vec<Node>),
     Or(Vec<Node>),
     Not(Box<Node>),
 }
 
-/// How words must lie in a document.
+/// A condition on where words occur in a document.
 enum Arrangement {
     Occurs(Side),
     NotNear { left: Side, right: Side, distance: u32 },
 }
 
-/// What occurs over spans of positions.
+/// An expression whose occurrences span positions, and which can therefore be one side of `W/n`.
 enum Side {
     Phrase(Phrase),
     Near { left: Box<Side>, right: Box<Side>, distance: u32, is_ordered: bool },
@@ -61,7 +66,8 @@ enum Side {
 }
 
 struct Phrase {
-    /// Rarest first, each with the number of tokens that follow it. `None` is any token.
+    /// The words, rarest first, each with the number of tokens that follow it in the phrase. `None`
+    /// stands for any token.
     words: Vec<(Option<Arc<Word>>, usize)>,
 }
 
@@ -70,29 +76,32 @@ impl Matcher {
         Compiler::new(postings, pace).condition(condition).await.map(Self)
     }
 
-    /// If not, every candidate matches.
+    /// Whether there is a second phase. If not, every candidate matches.
     pub fn needs_positions(&self) -> bool {
         self.0.needs_positions()
     }
 
-    /// Members of `within`, among them all that match. It reads no positions.
+    /// The first phase. Returns a subset of `within` that includes every match, without reading any
+    /// positions.
     pub async fn candidates(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         self.0.candidates(postings, within, pace).await
     }
 
-    /// Those that match, of some or all of what [`Self::candidates`] gave.
+    /// The second phase. Returns those of `candidates` that match. They may be all or some of what
+    /// [`Self::candidates`] returned.
     pub async fn confirm(&self, postings: &Postings, candidates: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         self.0.confirm(postings, candidates, pace).await
     }
 
-    /// The members of `within` that match.
+    /// Runs both phases, and returns the members of `within` that match.
     pub async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         self.0.matching(postings, within, pace).await
     }
 }
 
 impl Postings {
-    /// The members of `within` that match. Fails with `incomplete` soon after `is_cancelled` holds.
+    /// The members of `within` that match. It fails with `incomplete` soon after `is_cancelled`
+    /// returns true.
     pub fn matching(
         &self,
         expression: &Match,
@@ -117,7 +126,8 @@ impl Node {
         match self {
             Node::Among(_) | Node::Holds(..) => false,
             Node::Positions(..) => true,
-            // Those that need positions come last.
+            // The compiler puts the parts that need positions last, so it is enough to look at the
+            // last one.
             Node::And(parts) | Node::Or(parts) => parts.last().is_some_and(Node::needs_positions),
             Node::Not(part) => part.needs_positions(),
         }
@@ -146,7 +156,8 @@ impl Node {
                 }
                 Ok(found)
             }
-            // A document that has the words may still lack the phrase.
+            // A document that has all the words may still lack the phrase, so no document can be
+            // ruled out yet.
             Node::Not(part) if part.needs_positions() => Ok(within),
             Node::Not(part) => {
                 Ok(within.and_not(&Box::pin(part.candidates(postings, within.clone(), pace)).await?))
@@ -175,7 +186,8 @@ impl Node {
 
     async fn matching(&self, postings: &Postings, within: DocSet, pace: &mut Pacer) -> Result<DocSet> {
         match self {
-            // A document that one part has settled needs no positions read for the others.
+            // Once one part has matched a document, no positions need to be read for the other
+            // parts.
             Node::Or(parts) if self.needs_positions() => {
                 let mut unsettled = within.clone();
                 for part in parts {
@@ -195,7 +207,7 @@ impl Node {
     }
 }
 
-/// Of a few passes over the set's bits, as [`Pacer::spend`] counts it.
+/// The effort of a few passes over the set's bits, in the units of [`Pacer::spend`].
 fn effort_of_pass(set: &DocSet) -> usize {
     100 + set.bounds().len() / 32
 }

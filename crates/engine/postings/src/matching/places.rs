@@ -1,7 +1,8 @@
-//! A set of places in a [batch](super::batch) of documents, as one bit for each token.
+//! A set of places in a [batch](super::batch) of documents, with one bit for each token.
 //!
-//! Phrases and proximity are then shifts, ANDs and ORs of whole words. Unlike a merge of sorted lists
-//! of positions, that has no branch to mispredict, and the terms of a wildcard need no sorting.
+//! Phrases and proximity then become shifts, ANDs and ORs of 64-bit words. Unlike merging sorted
+//! lists of positions, that has no branches to mispredict, and the positions of a wildcard's terms
+//! need no sorting.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -11,7 +12,7 @@ use tideline_kernels::Isa;
 use crate::doc_set::{ones, set_bits};
 
 pub const WORD_BITS: usize = u64::BITS as usize;
-/// Several passes over this many words stay in the first-level cache.
+/// This many words fit in the first-level cache, so several passes over them are cheap.
 const CHUNK_WORDS: usize = 512;
 
 #[derive(Clone)]
@@ -33,7 +34,8 @@ impl Places {
         self.words.iter().all(|&word| word == 0)
     }
 
-    /// A place for each word of this set that has a member. One spare word follows them.
+    /// A summary with one bit for each 64-bit word of this set, which is set if the word is not
+    /// zero. One spare word follows, as [`Self::has_any`] requires.
     pub fn words_in_use(&self) -> Self {
         let (chunks, rest) = self.words.as_chunks::<WORD_BITS>();
         let mut used = Self::none(chunks.len() + 2);
@@ -49,7 +51,7 @@ impl Places {
         used
     }
 
-    /// Whether a member lies in a range that is not empty and ends before the last word.
+    /// Whether the range holds a member. It must not be empty, and must end before the last word.
     #[inline]
     pub fn has_any(&self, mut range: Range<usize>) -> bool {
         loop {
@@ -65,7 +67,7 @@ impl Places {
         }
     }
 
-    /// Ascending.
+    /// The members, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = usize> {
         let words = self.words.iter().enumerate();
         words.flat_map(|(index, &word)| ones(word, 0).map(move |bit| index * WORD_BITS + bit as usize))
@@ -81,7 +83,8 @@ impl Places {
         self
     }
 
-    /// Moves every place on by `steps`. Those that pass the end of the batch are lost.
+    /// Moves every place forward by `steps`. Places that would pass the end of the batch are
+    /// dropped.
     pub fn advanced(self, steps: usize) -> Self {
         if steps == 0 {
             return self;
@@ -95,7 +98,7 @@ impl Places {
             #[inline(always)]
             || {
                 for ((out, before), word) in rest.iter_mut().zip(&self.words).zip(&self.words[1..]) {
-                    // Two shifts, since one by 64 is not defined.
+                    // This takes two shifts, because a single shift by 64 would overflow.
                     *out = word << bits | before >> 1 >> (63 - bits);
                 }
             },
@@ -103,12 +106,12 @@ impl Places {
         advanced
     }
 
-    /// The places that are 1 to `distance` past a member in the same document. `continues` says of each
-    /// word whether it is in the same document as the one before.
+    /// The places that are 1 to `distance` after a member in the same document. `continues` says
+    /// for each 64-bit word whether it belongs to the same document as the previous one.
     pub fn followers(&self, distance: u32, continues: &[bool]) -> Self {
         let mut followers = Self::none(self.words.len());
         let chunks = followers.words.chunks_mut(CHUNK_WORDS).zip(self.words.chunks(CHUNK_WORDS));
-        // How many places of the next word the members before it reach.
+        // How many places at the start of the next word are within reach of earlier members.
         let mut carried: u32 = 0;
         Isa::best().vectorize(
             #[inline(always)]
@@ -128,7 +131,7 @@ impl Places {
     }
 }
 
-/// Each pass doubles how far a member reaches.
+/// Finds the followers within each 64-bit word. Each pass doubles the distance that is covered.
 #[inline(always)]
 fn follow_within_words(members: &[u64], distance: u32, followers: &mut [u64]) {
     followers.iter_mut().zip(members).for_each(|(word, members)| *word = members << 1);

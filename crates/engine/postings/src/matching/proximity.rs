@@ -1,8 +1,8 @@
-//! Finds phrases and words that are near each other, a batch of candidates at a time.
+//! Finds phrases, and words that are near each other, in one batch of candidates at a time.
 //!
-//! An expression runs like a regular expression over sets of places. Given where it may start, each
-//! part yields the places where it can end. Spans are never listed, since nested proximity has
-//! quadratically many of them.
+//! An expression runs like a regular expression over sets of places: given the places where it may
+//! start, each part yields the places where it can end. The occurrences themselves are never
+//! listed, because nested proximity can have quadratically many.
 
 use tideline_model::Result;
 
@@ -12,16 +12,19 @@ use super::{Arrangement, Phrase, Side, spans};
 use crate::doc_set::DocSetBuilder;
 use crate::{DocSet, Pacer, Postings};
 
-/// The places of a batch, so that a few sets of them fit a second-level cache.
+/// The usual number of places in a batch, chosen so that a few sets of them fit in the second-level
+/// cache.
 const LEAST_BATCH_PLACES: usize = 1 << 19;
-/// Each batch opens every term's list anew, so a word of many terms gets larger batches, up to a limit.
+/// Each batch has to open every term's list again, so a pattern with many terms gets larger
+/// batches, up to a limit.
 const BATCH_PLACES_PER_TERM: usize = 1 << 13;
 const MOST_BATCH_PLACES: usize = 1 << 23;
-/// `NOT W/n` lists occurrences, and cannot pause in the middle of a list.
+/// The limit for `NOT W/n` is lower, because it lists occurrences and can't pause in the middle of
+/// a list.
 const MOST_LISTED_PLACES: usize = 1 << 20;
 
 impl Arrangement {
-    /// The candidates in which the words lie so.
+    /// The candidates in which the words are arranged in this way.
     pub async fn holders(
         &self,
         postings: &Postings,
@@ -56,9 +59,10 @@ impl Arrangement {
     }
 }
 
-/// A side of W/n, which is needed once for each order.
+/// One side of `W/n`, which is evaluated twice: once for each order of the two sides.
 enum Operand<'a> {
-    /// All occurrences of a phrase have one length, so its positions need to be read only once.
+    /// A phrase. All its occurrences have the same length, so its positions are read once and used
+    /// for both orders.
     Found {
         ends: Places,
         length: usize,
@@ -75,7 +79,8 @@ impl Side {
         }
     }
 
-    /// The last places of the occurrences that begin at one of `starts`, or anywhere if that is `None`.
+    /// The places at which the side's occurrences end. Only occurrences that begin at one of
+    /// `starts` count, or all of them if that is `None`.
     async fn ends(
         &self,
         batch: &CandidateBatch<'_>,
@@ -146,7 +151,8 @@ impl Phrase {
         self.words.len()
     }
 
-    /// As [`Side::ends`]. Each word is read only in the documents where the rarer ones were in place.
+    /// Like [`Side::ends`]. Each word is read only in the documents where the rarer words were in
+    /// the right positions.
     pub async fn ends(
         &self,
         batch: &CandidateBatch<'_>,
@@ -155,7 +161,7 @@ impl Phrase {
     ) -> Result<Places> {
         let mut ends = starts.map(|starts| starts.clone().advanced(self.length() - 1));
         for (read, (word, following)) in self.words.iter().enumerate() {
-            // One word alone rules out no candidate, since all of them have it.
+            // The first word alone can't rule out a candidate, since every candidate has it.
             let wanted = match &ends {
                 Some(ends) if starts.is_some() || read > 1 => batch.documents_with(ends),
                 _ => batch.documents.clone(),

@@ -1,7 +1,8 @@
-//! Evaluates `a NOT W/n b`, which must know where occurrences start as well as where they end.
+//! Evaluates `a NOT W/n b`, which needs to know where occurrences start as well as where they end.
 //!
-//! A side with proximity in it can have quadratically many occurrences. But of those that end in one
-//! place, only the one that starts first and the one that starts last can matter, so only those are kept.
+//! A side that contains proximity can have quadratically many occurrences. But among those that end
+//! at the same place, only the one that starts first and the one that starts last can matter, so
+//! only those two are kept.
 
 use std::collections::VecDeque;
 
@@ -11,11 +12,12 @@ use super::Side;
 use super::batch::CandidateBatch;
 use crate::Pacer;
 
-/// To handle one [`Ending`], as [`Pacer::spend`] counts it.
+/// The effort of handling one [`Ending`], in the units of [`Pacer::spend`].
 const ENDING_EFFORT: usize = 20;
 
-/// A document's ordinal and a position in it, in one number that sorts by both. Two documents are
-/// further apart than any distance. No segment has the 2^30 documents at which this would overflow.
+/// A document's ordinal and a position in it, packed into one number that sorts by both. Points in
+/// different documents are further apart than any distance can be. It would overflow at 2^30
+/// documents, which no segment has.
 type Point = i64;
 
 const POSITION_BITS: u32 = 33;
@@ -24,7 +26,8 @@ fn point(ordinal: u32, position: u32) -> Point {
     Point::from(ordinal) << POSITION_BITS | Point::from(position)
 }
 
-/// The occurrences of a side that end at one point.
+/// All of a side's occurrences that end at one point, summarized by the earliest and the latest of
+/// their starts.
 #[derive(Clone, Copy)]
 struct Ending {
     end: Point,
@@ -36,12 +39,13 @@ struct Ending {
 #[derive(Clone, Copy)]
 enum Start<'a> {
     Anywhere,
-    /// 1 to `distance` past one of these, which ascend. It then counts as starting where that one does.
+    /// Only 1 to `distance` positions after one of these endings, which are in ascending order. The
+    /// occurrence then counts as starting where that ending's occurrence starts.
     After(&'a [Ending], u32),
 }
 
-/// The ordinals of the documents in which an occurrence of `left` has no other occurrence of `right`
-/// within `distance`, in any order and perhaps more than once.
+/// The documents in which some occurrence of `left` has no other occurrence of `right` within
+/// `distance`. The ordinals come in any order, and may be repeated.
 pub async fn holders_not_near(
     batch: &CandidateBatch<'_>,
     left: &Side,
@@ -57,9 +61,10 @@ pub async fn holders_not_near(
     let mut alone = rights.far_from(&lefts);
     pace.spend(ENDING_EFFORT * lefts.len()).await;
 
-    // An occurrence is also alone if its only neighbour is itself. So `left` is tried from the start of
-    // each occurrence of `right` that has no neighbour. Those don't overlap, so if `left` reaches the end
-    // of one from its start, no start that is tried is a later one.
+    // An occurrence of `left` also counts if the only occurrence of `right` near it covers exactly
+    // the same positions. To find these, `left` is matched from the start of each isolated
+    // occurrence of `right`. Isolated occurrences don't overlap. So if `left` reaches the end of
+    // one from its start, that start is the latest one recorded for this end.
     let ends_a_left = |right: &Ending| lefts.binary_search_by_key(&right.end, |it| it.end).is_ok();
     let isolated = Vec::from_iter(rights.isolated().filter(ends_a_left));
     let before_starts = Vec::from_iter(isolated.iter().map(|&it| Ending { end: it.last_start - 1, ..it }));
@@ -72,10 +77,11 @@ pub async fn holders_not_near(
     Ok(alone.into_iter().map(|end| (end >> POSITION_BITS) as u32).collect())
 }
 
-/// A side's occurrences, prepared for asking whether one is near a span.
+/// The occurrences of a side, prepared for asking whether any of them is near a given span.
 struct Neighbours {
     endings: Vec<Ending>,
-    /// For each ending, and for the end of the list, the first start of it and all later ones.
+    /// For each ending, the earliest start among it and all later endings. One more entry stands
+    /// for the end of the list.
     first_starts: Vec<Point>,
     distance: Point,
 }
@@ -89,8 +95,9 @@ impl Neighbours {
         Self { endings, first_starts, distance: distance.into() }
     }
 
-    /// The ends of those `others` whose shortest occurrence none of these overlaps or is near. Of the
-    /// occurrences with one end, the shortest has the fewest neighbours.
+    /// The ends of those `others` whose shortest occurrence is neither near nor overlapping any of
+    /// these. It is enough to test the shortest, because it has the fewest neighbours among the
+    /// occurrences with the same end.
     fn far_from(&self, others: &[Ending]) -> Vec<Point> {
         let mut later = 0;
         let is_far = |other: &&Ending| {
@@ -100,14 +107,16 @@ impl Neighbours {
         others.iter().filter(is_far).map(|other| other.end).collect()
     }
 
-    /// Whether the endings before `earlier` and those from `later` on are all far from the shortest
-    /// occurrence of `other`. The former end no later than it, and the latter end later.
+    /// Whether the endings before the index `earlier`, and those from `later` on, are all far from
+    /// the shortest occurrence of `other`. The former must end no later than `other`, and the
+    /// latter after it.
     fn is_far_between(&self, earlier: usize, later: usize, other: &Ending) -> bool {
         self.endings[..earlier].last().is_none_or(|before| before.end < other.last_start - self.distance)
             && self.first_starts[later] > other.end + self.distance
     }
 
-    /// Those that no other is near. Each is the only occurrence with its end.
+    /// The occurrences that no other one is near. Each is necessarily the only occurrence with its
+    /// end.
     fn isolated(&self) -> impl Iterator<Item = Ending> {
         let is_isolated = |&(place, it): &(usize, &Ending)| {
             it.first_start == it.last_start && self.is_far_between(place, place + 1, it)
@@ -116,7 +125,7 @@ impl Neighbours {
     }
 }
 
-/// Ascending.
+/// The side's occurrences, grouped by their end, in ascending order.
 async fn endings(
     batch: &CandidateBatch<'_>,
     side: &Side,
@@ -157,8 +166,8 @@ async fn endings(
     Ok(found)
 }
 
-/// Keeps the occurrences of a phrase that start 1 to `distance` past an earlier ending, and gives each
-/// the first and last start of those.
+/// Keeps the occurrences of a phrase that start 1 to `distance` positions after an earlier ending.
+/// Each inherits the earliest and the latest start of those endings.
 fn continuing(earlier: &[Ending], mut phrases: Vec<Ending>, distance: u32) -> Vec<Ending> {
     let mut first = SlidingMinimum::default();
     let mut last = SlidingMinimum::default();
@@ -179,7 +188,7 @@ fn continuing(earlier: &[Ending], mut phrases: Vec<Ending>, distance: u32) -> Ve
 
 fn merged(mut endings: Vec<Ending>, others: Vec<Ending>) -> Vec<Ending> {
     endings.extend(others);
-    // The stable sort merges the two runs that are already there.
+    // The stable sort notices the two sorted runs and merges them in linear time.
     endings.sort_by_key(|ending| ending.end);
     endings.dedup_by(|other, kept| {
         if other.end == kept.end {
@@ -191,8 +200,8 @@ fn merged(mut endings: Vec<Ending>, others: Vec<Ending>) -> Vec<Ending> {
     endings
 }
 
-/// The least value in a window whose two ends only move forward. It holds pairs of a point and a value,
-/// ascending in both.
+/// The minimum of a sliding window whose ends only move forward. It is the usual monotonic queue,
+/// of pairs of a point and a value that ascend in both.
 #[derive(Default)]
 struct SlidingMinimum(VecDeque<(Point, Point)>);
 

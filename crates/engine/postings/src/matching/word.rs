@@ -1,4 +1,4 @@
-//! The terms of one segment that can stand in one place of an expression.
+//! A word of an expression, resolved to the terms of one segment that it stands for.
 
 use std::collections::BTreeMap;
 
@@ -9,21 +9,23 @@ use crate::doc_set::DocSetBuilder;
 use crate::pages::PageBuffer;
 use crate::{DocSet, Pacer, Postings, run_steps};
 
-/// Efforts, as [`Pacer::spend`] counts them: to test a term against a pattern, and to open its list.
+/// The efforts of testing a term against a pattern and of opening a term's list, in the units of
+/// [`Pacer::spend`].
 const TEST_EFFORT: usize = 60;
 pub const LIST_EFFORT: usize = 150;
 
 #[derive(Default)]
 pub struct Word {
     listed: Vec<TermEntry>,
-    /// Patterns with too many terms to list.
+    /// Patterns with too many terms to remember. Their terms are looked up again each time.
     unlisted: Vec<Pattern>,
     terms: usize,
     postings: usize,
 }
 
 impl Word {
-    /// Adds the terms that fit. It lists them if there is `room`, which they then use up.
+    /// Adds the terms that fit the pattern. If there are at most `room` of them they are
+    /// remembered, and `room` is reduced accordingly.
     pub async fn add(&mut self, postings: &Postings, pattern: &Pattern, room: &mut usize, pace: &mut Pacer) {
         if let Pattern::Term(term) = pattern {
             if let Some(entry) = postings.dictionary.get(term) {
@@ -61,12 +63,13 @@ impl Word {
         self.terms
     }
 
-    /// Of all its terms together, so no fewer than the documents that hold it.
+    /// The total number of postings of all its terms, which is an upper bound on the documents that
+    /// hold the word.
     pub fn postings(&self) -> usize {
         self.postings
     }
 
-    /// Calls `visit` for each term, which returns the effort that it took.
+    /// Calls `visit` for each term. `visit` returns the effort that it took.
     pub async fn for_each_term(
         &self,
         postings: &Postings,
@@ -103,7 +106,8 @@ impl Word {
     }
 }
 
-/// Calls `visit` for each term that fits, ascending, which returns the effort that it took.
+/// Calls `visit` for each term that fits the pattern, in ascending order. `visit` returns the
+/// effort that it took.
 async fn for_each_fitting(
     postings: &Postings,
     pattern: &Pattern,
@@ -123,8 +127,9 @@ async fn for_each_fitting(
 }
 
 impl Postings {
-    /// Adds to `counts`, for each token that fits `pattern`, how many members of `within` hold it in the
-    /// text or in the `text` attribute. A token that none of them holds is not added.
+    /// For each token that fits `pattern`, adds to `counts` the number of members of `within` that
+    /// hold it. It searches the `text` attribute if one is given, and otherwise the main text. A
+    /// token that none of them holds gets no entry.
     pub fn count_fitting_tokens(
         &self,
         attribute: Option<&str>,

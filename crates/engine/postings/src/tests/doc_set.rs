@@ -1,3 +1,5 @@
+//! Checks `DocSet` against an ordered set, under random operations.
+
 use std::collections::BTreeSet;
 
 use proptest::proptest;

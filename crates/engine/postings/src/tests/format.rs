@@ -1,3 +1,5 @@
+//! Checks the stored format: building, merging, its frozen bytes, and what damage does.
+
 use std::os::unix::fs::FileExt;
 
 use proptest::prelude::ProptestConfig;
@@ -73,7 +75,7 @@ let mut fates = inputs.each_ref().map(|input| vec![DROPPED; input.len()]);
     }
 }
 
-/// Each document is a text, a subject and a title.
+/// Builds an index of documents that each have a text, a subject and a title.
 fn with_attributes(documents: &[[String; 3]]) -> Vec<u8> {
     let values = |place: usize| documents.iter().map(move |document| document[place].as_str());
     let mut bytes = build(values(0));
@@ -135,7 +137,7 @@ fn damaged_bytes_do_not_open() {
     }
 }
 
-/// Through a real map, where a change to the file shows at once.
+/// This uses a real memory map, in which a change to the file shows at once.
 #[test]
 fn later_damage_is_named_and_never_changes_an_answer() {
     let mut rng = seeded(1);

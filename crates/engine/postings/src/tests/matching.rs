@@ -1,3 +1,5 @@
+//! Checks the matcher against a slow twin that lists every occurrence.
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -83,7 +85,7 @@ fn random_side(rng: &mut ChaCha8Rng, depth: u32) -> Match {
     }
 }
 
-/// The sides are often alike, since an occurrence is not near itself.
+/// The two sides are often the same, to exercise the rule that an occurrence is not near itself.
 fn random_not_near(rng: &mut ChaCha8Rng) -> Match {
     let depth = rng.random_range(0..3);
     let left = random_side(rng, depth);
@@ -165,7 +167,7 @@ let mut expected = BTreeMap::new();
     }
 }
 
-/// Confirms only those candidates that are among `some`.
+/// Runs the two phases separately, and confirms only the candidates that are in `some`.
 fn in_two_phases(postings: &Postings, expression: &Match, within: &DocSet, some: &DocSet) -> DocSet {
     let work = async {
         let pace = &mut Pacer::default();
@@ -176,7 +178,8 @@ fn in_two_phases(postings: &Postings, expression: &Match, within: &DocSet, some:
     run_steps(work, &|| false).unwrap()
 }
 
-/// Only this many documents give lists that are kept as bitsets, and several batches of places.
+/// It takes this many documents to get lists that are cached as bitsets, and more than one batch of
+/// places.
 #[test]
 fn a_large_mapped_index_matches_as_listing_every_span_does() {
     let rng = &mut seeded(7);
@@ -228,7 +231,7 @@ fn nested_proximity_in_enormous_documents_lists_no_spans() {
 #[test]
 fn a_wildcard_is_expanded_in_full_unless_cancelled() {
     let phrase = Match::Phrase(vec![Pattern::Term("x".into()), Pattern::Wildcard("w*".into())]);
-    // The larger has more terms than a matcher lists.
+    // The larger corpus has more terms than a matcher remembers.
     let [smaller, corpus] =
         [20_000, 70_000].map(|size| Corpus::of((0..size).map(|n| format!("x w{n}")).collect()));
     assert_eq!(matching(&smaller, &phrase).len(), 20_000);

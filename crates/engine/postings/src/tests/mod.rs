@@ -1,4 +1,5 @@
-//! Every shortcut against a slow twin, on corpora made to have ties, skew and long lists.
+//! Compares every shortcut with a slow twin, on corpora that are made to have ties, skew and long
+//! lists.
 
 mod doc_set;
 mod format;

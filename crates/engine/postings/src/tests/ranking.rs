@@ -1,3 +1,5 @@
+//! Checks MaxScore and its bounds against scoring every document.
+
 use proptest::prelude::ProptestConfig;
 use proptest::proptest;
 use rand::Rng;
@@ -10,7 +12,7 @@ use super::{Corpus, WORDS, random_set, seeded};
 use crate::list::{BLOCK, BLOCKS_PER_GROUP, DecodedBlock, List};
 use crate::{DocSet, Scored, Scorer, WINDOW, least_units};
 
-/// Under statistics that have nothing to do with the segment's own.
+/// A random query, scored under statistics that have nothing to do with the segment's own.
 fn random_query(rng: &mut ChaCha8Rng) -> (TextQuery, Bm25) {
     let words: Vec<&str> = (0..rng.random_range(1..10)).map(|_| *WORDS.choose(rng).unwrap()).collect();
     let query = TextQuery::new(&(words.join(" ") + " absent"));
@@ -32,7 +34,8 @@ fn score_everything(corpus: &Corpus, query: &TextQuery, bm25: &Bm25) -> Vec<Scor
     scored.collect()
 }
 
-/// Each frontier's bound is the best score under it: never less, and, with nothing capped, no more.
+/// Compares each frontier's bound with the best score that it covers. The bound must never be less,
+/// and must be equal unless a length or a frequency was capped.
 fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64, &u64) -> bool) {
     for (term, text) in query.terms.iter().enumerate() {
         let found = crate::look_up([(&corpus.postings, &*text.term)].into_iter()).next().unwrap();
@@ -55,7 +58,8 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
     }
 }
 
-/// The thresholds are the scores themselves, where one unit decides, and most are the window's best.
+/// The thresholds are actual scores, so that a single unit decides, and most of them are the best
+/// score in the window.
 fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25: &Bm25) {
     let everything = score_everything(corpus, query, bm25);
     let allowed = random_set(rng, corpus.all());
@@ -124,7 +128,8 @@ fn thresholds_beyond_every_score_are_harmless() {
 fn frequencies_and_lengths_beyond_sixteen_bits_are_still_bounded() {
     let rng = &mut seeded(1);
     for (frequency, padding) in [(65_535, 0), (65_536, 0), (200_000, 0), (1, 65_535), (70_000, 70_000)] {
-        // Only a list of more than one block has frontiers. The long text is alone in the last.
+        // Only a list of more than one block has frontiers. The long text is alone in the last
+        // block.
         let mut texts = vec!["a b".to_owned(); BLOCK];
         texts.push("a ".repeat(frequency) + &"b ".repeat(padding));
         let corpus = Corpus::of(texts);
@@ -159,7 +164,7 @@ fn a_window_is_longer_the_fewer_postings_it_must_score() {
     let mut scorer = Scorer::new(&corpus.postings, &query, &bm25).unwrap();
     let least = bm25.units(1, 1, 2);
     assert_eq!(scorer.reaching(&DocSet::range(0..8192), 0..64, least).len(), 16);
-    // With no threshold both terms are scored, and with this one only the rarer.
+    // With no threshold both terms are scored, and with this threshold only the rarer one is.
     assert_eq!([0, least].map(|least| scorer.good_window(least, 1.0)), [2048, 8192]);
     assert_eq!(scorer.good_window(0, 0.001), crate::WINDOW);
 }
