@@ -1,5 +1,5 @@
-//! Small, nasty writes and searches. Few ids, few words and few distinct vectors make rewrites and
-//! ties the rule rather than the exception.
+//! Generates small writes and searches that are likely to find bugs. It uses few ids, few words and
+//! few distinct vectors, so that rewrites and ties are the rule instead of the exception.
 
 mod attributes;
 mod patches;
@@ -16,7 +16,8 @@ use tideline_model::{
 use self::attributes::{ADDED, ATTRIBUTES};
 use crate::rng::{SeededRng, Zipf};
 
-/// Commonest first. Several are prefixes of others, and some differ only before analysis.
+/// The vocabulary, most frequent first. Several words are prefixes of others, and some are equal
+/// after analysis.
 const WORDS: [&str; 28] = [
     "the",
     "bid",
@@ -50,7 +51,7 @@ const WORDS: [&str; 28] = [
 const SEPARATORS: [&str; 8] = [" ", " ", " ", " ", ", ", "\n", "—", "\0"];
 const WILDCARDS: [&str; 12] =
     ["rig*", "*ing", "b?d", "pri*e", "*i*", "caf?", "?id*", "z?", "r*g*d", "q*", "bid*", "ω*α"];
-/// Those that can't stand inside quotes.
+/// Patterns that are not allowed inside quotes.
 const BARE_PATTERNS: [&str; 10] =
     ["rigs~", "bidding~", "fixed~", "b%id", "r%%ig", "c%af%e", "pr%ic", "=", "4=", "=-=*"];
 
@@ -59,30 +60,31 @@ pub struct Limits {
     /// How many different ids there are.
     pub ids: u64,
     pub changes_per_write: u64,
-    /// The length of the one text in a hundred that is enormous.
+    /// The number of words in an enormous text. One text in a hundred is enormous.
     pub enormous_words: u64,
 }
 
 impl Limits {
-    /// Cheap enough to simulate many thousands of times.
+    /// Limits that are cheap enough to simulate many thousands of times.
     pub const SMALL: Limits = Limits { ids: 40, changes_per_write: 8, enormous_words: 200 };
-    /// Enough documents to fill blocks of postings, and lengths that overflow 16 bits.
+    /// Limits with enough documents to fill blocks of postings, and with lengths that overflow 16
+    /// bits.
     pub const LARGE: Limits = Limits { ids: 3_000, changes_per_write: 600, enormous_words: 70_000 };
 }
 
-/// Its writes and searches are already admitted by its schema.
+/// A seeded generator of writes and searches. They are already validated under its schema.
 #[derive(Clone, Debug)]
 pub struct Adversary {
     rng: SeededRng,
     schema: Schema,
     limits: Limits,
     words: Zipf,
-    /// Seeds the few texts and vectors that keep coming back.
+    /// The seed of the few texts and vectors that are generated again and again.
     favourites: u64,
 }
 
 impl Adversary {
-    /// The seed also picks the schema, which always has vectors.
+    /// The seed also chooses the schema, which always has vectors.
     pub fn new(seed: u64) -> Self {
         Self::with_limits(seed, Limits::SMALL)
     }
@@ -105,12 +107,13 @@ impl Adversary {
         &self.schema
     }
 
-    /// For the caller's own choices, such as when to merge.
+    /// The random numbers, for the caller's own choices such as when to merge.
     pub fn rng(&mut self) -> &mut SeededRng {
         &mut self.rng
     }
 
-    /// At least one change. A fifth are deletes, of absent ids too.
+    /// A write with at least one change. A fifth of the changes are deletes, some of them of ids
+    /// that don't exist.
     pub fn write(&mut self) -> Write {
         let size = 1 + self.rng.below(self.limits.changes_per_write);
         let mut seen = BTreeSet::new();
@@ -128,7 +131,8 @@ impl Adversary {
         self.schema.validate_write(Write { changes }).expect("the adversary keeps to the limits")
     }
 
-    /// A search with any ranking and filter that a shard can answer by itself, and with no snapshot.
+    /// A search without a snapshot. It has any ranking, and any filter that a shard can evaluate by
+    /// itself.
     pub fn search(&mut self) -> Search {
         let mut k = *self.rng.pick(&[1, 1, 2, 3, 3, 5, 10, 10, 30, 200, Search::MAX_K]);
         let query = self.query();
@@ -145,14 +149,15 @@ impl Adversary {
         self.schema.validate_search(search).expect("the adversary keeps to the limits")
     }
 
-    /// Now and then, if the schema has scopes.
+    /// Sometimes returns a scope, if the schema has scopes.
     pub fn scope(&mut self) -> Option<Scope> {
         let attribute = self.schema.scoped_by()?.0.to_owned();
         let value = self.rng.percent(30).then(|| self.value(&attribute))??;
         Some(Scope { attribute, value })
     }
 
-    /// A key for `after` or a cutoff: one of `hits`, one tied with it, or one a bit away from it.
+    /// A key to use as `after` or as a cutoff. It is one of `hits`, ties with one, or differs from
+    /// one in the last bit of its score.
     pub fn key_among(&mut self, hits: &[RankKey]) -> RankKey {
         if hits.is_empty() {
             let score = *self.rng.pick(&[0.0, 0.0, 1.0, 0.5, 0.02, -1.0, 3.0, f32::MAX, f32::MIN]);
@@ -167,7 +172,8 @@ impl Adversary {
         }
     }
 
-    /// Byte order differs from the order of numbers, of letters and of UTF-16 among these.
+    /// An id. The ids are chosen so that their byte order differs from numeric, alphabetical and
+    /// UTF-16 order.
     pub fn id(&mut self) -> DocId {
         let number = self.rng.below(self.limits.ids);
         let id = match number % 13 {
@@ -194,7 +200,7 @@ impl Adversary {
         (0..length).flat_map(|_| [WORDS[words.draw(&mut rng) as usize], *rng.pick(&SEPARATORS)]).collect()
     }
 
-    /// Not yet scaled. It is the zero vector only under `dot`.
+    /// A vector that has not been scaled. It can be the zero vector only under `dot`.
     pub fn vector(&mut self) -> Vec<f32> {
         let mut rng = if self.rng.percent(35) { self.favourite() } else { self.fresh() };
         let size = rng.weighted(&[(1.0, 30), (0.0, 1), (1e-44, 1), (1e-22, 1), (1e-3, 2), (2.8e11, 1)]);
@@ -220,7 +226,7 @@ impl Adversary {
         self.filter_within(3)
     }
 
-    /// Its written form parses back to it.
+    /// An expression whose written form parses back to the same tree.
     pub fn expression(&mut self) -> Match {
         self.expression_within(3, false)
     }
@@ -299,7 +305,7 @@ impl Adversary {
         }
     }
 
-    /// An expression that may be a side of W/n.
+    /// An expression that is allowed as one side of `W/n`.
     fn located(&mut self, depth: u32) -> Match {
         match self.rng.below(if depth == 0 { 1 } else { 7 }) {
             0..3 if self.rng.percent(15) => {

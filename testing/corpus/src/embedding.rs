@@ -1,13 +1,14 @@
-//! Vectors that a scan can prune about as well as real embeddings of text, and no better.
+//! Generates vectors that a scan can prune about as well as real embeddings of text, and no better.
 //!
-//! Two things decide that: how fast the strength of the principal axes falls, and how far the best matches
-//! stand out from the rest. The first is copied from all-mpnet-base-v2. The second comes from topics and
-//! subtopics, whose shares were chosen to match. `benchmarks/embeddings/` compares the two sets.
+//! Two things decide how well pruning works: how quickly the variance falls from one principal axis
+//! to the next, and how far the best matches stand out from the rest. The first is copied from
+//! all-mpnet-base-v2. The second comes from topics and subtopics, whose weights were chosen to
+//! match that model. `benchmarks/embeddings/` compares the two sets of vectors.
 
 use crate::rng::SeededRng;
 
-/// Up to this many of 768 principal axes, the real documents and the real queries have this share of their
-/// squared length, beside the mean.
+/// Each entry is a number of principal axes out of 768, with the share of their squared length that
+/// real documents and real queries have in those axes. The mean accounts for the rest.
 const SPECTRUM: [(u32, [f32; 2]); 17] = [
     (1, [0.052, 0.034]),
     (2, [0.089, 0.058]),
@@ -28,16 +29,18 @@ const SPECTRUM: [(u32, [f32; 2]); 17] = [
     (768, [0.900, 0.965]),
 ];
 const SUBTOPICS: u64 = 64;
-/// The most of its variance that a vector has from its topic, and from its subtopic. The rest is its own.
+/// The largest shares of a vector's variance that come from its topic and from its subtopic. The
+/// rest is noise of its own.
 const TOPIC_SHARE: f32 = 0.41;
 const SUBTOPIC_SHARE: f32 = 0.24;
-/// Some vectors are more typical of their topics than others. Each has between this and all of those shares.
+/// Some vectors are more typical of their topic than others. Each gets between this fraction and
+/// all of the shares above.
 const LEAST_TYPICAL: f32 = 0.5;
 
 #[derive(Clone, Copy)]
 pub enum Role {
     Document,
-    /// A short text, which has less of its length in the strongest axes.
+    /// A short text, which has less of its length in the strongest axes than a document has.
     Query,
 }
 
@@ -45,7 +48,7 @@ pub enum Role {
 pub struct Embeddings {
     /// For each role, the standard deviation along each principal axis.
     deviations: [Vec<f32>; 2],
-    /// For each round of [`Self::mix`], 1 or -1 for each dimension.
+    /// The random signs, 1 or -1, that each round of [`Self::mix`] gives to each dimension.
     signs: Vec<Vec<f32>>,
     seed: u64,
 }
@@ -59,7 +62,8 @@ impl Embeddings {
         Self { deviations, signs, seed: rng.next_u64() }
     }
 
-    /// Its length is about 1. `centre` is the topic's, and is standard normal.
+    /// A vector of about unit length. `centre` is the topic's centre, with standard normal
+    /// components.
     pub fn vector(&self, role: Role, topic: u64, centre: &[f32], rng: &mut SeededRng) -> Vec<f32> {
         let mut subtopic = SeededRng::new(&[self.seed, topic, rng.below(SUBTOPICS)]);
         let typical = LEAST_TYPICAL + (1.0 - LEAST_TYPICAL) * rng.fraction() as f32;
@@ -76,7 +80,8 @@ impl Embeddings {
         self.mix(vector)
     }
 
-    /// A fixed rotation, so that no dimension is a principal axis, as none is in a real model.
+    /// Applies a fixed rotation, so that no single dimension is a principal axis. That is so in
+    /// real models too.
     fn mix(&self, mut vector: Vec<f32>) -> Vec<f32> {
         let half = vector.len() / 2;
         for signs in &self.signs {

@@ -1,7 +1,9 @@
-//! Seeded documents and searches. The same seed gives the same bits on every machine.
+//! Generates documents and searches from a seed. The same seed gives the same bits on every
+//! machine.
 //!
-//! - [`Corpus`] is large and statistically lifelike, for benchmarks. Any slice of it can be made alone.
-//! - [`Adversary`] is small and nasty, for property tests and the simulation.
+//! - [`Corpus`] is large and statistically realistic, for benchmarks. Any slice of it can be
+//!   generated on its own.
+//! - [`Adversary`] is small and full of edge cases, for property tests and the simulation.
 //! - [`litigation`] is readable, for the demo.
 
 mod adversary;

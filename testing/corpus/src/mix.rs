@@ -1,4 +1,4 @@
-//! The searches that a day of review sends to a [`Corpus`].
+//! Generates the mix of searches that a day of review sends to a [`Corpus`].
 
 use std::fmt;
 
@@ -8,10 +8,10 @@ use crate::embedding::Role;
 use crate::synthetic::{Purpose, STOP_WORDS, WINNING_TOPIC, matter_name, spell};
 use crate::{Corpus, SeededRng, Shape};
 
-/// How many words a query has, and the weight of that.
+/// The possible numbers of words in a query, each with its weight.
 const QUERY_WORDS: [(u32, u32); 5] = [(1, 10), (2, 35), (3, 25), (5, 20), (12, 10)];
 
-/// Shares of the traffic, as (choice, weight).
+/// The shares of the traffic, as pairs of a choice and its weight.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mix {
     pub kinds: Vec<(Kind, u32)>,
@@ -37,7 +37,7 @@ pub enum Kind {
     Rrf,
 }
 
-/// Searches of one class cost about the same.
+/// A class of searches that all cost about the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Class {
     pub kind: Kind,
@@ -46,8 +46,8 @@ pub struct Class {
 }
 
 impl Corpus {
-    /// The `number`-th search of a mix. Big matters and common topics are also the most searched.
-    /// A corpus without vectors gets text searches only.
+    /// The `number`-th search of a mix. Large matters and common topics are also the ones searched
+    /// most often. A corpus without vectors gets only text searches.
     pub fn search(&self, mix: &Mix, number: u64) -> (Class, Search) {
         let mut rng = self.rng(Purpose::Search, number);
         let kind = if self.settings.dimensions == 0 { Kind::Text } else { rng.weighted(&mix.kinds) };
@@ -71,7 +71,8 @@ impl Corpus {
         match class.kind {
             Kind::Text => Ranking::Text(text).into(),
             Kind::Vector => Ranking::Vector(vector()).into(),
-            // A good text score is about 10, and a good cosine leads the field by about 0.3.
+            // The weights balance the two sides: a good text score is about 10, and a good cosine
+            // is about 0.3 above the rest.
             Kind::Sum => {
                 Ranking::Sum { text, vector: vector(), weights: Weights { text: 0.03, vector: 1.0 } }.into()
             }
@@ -82,7 +83,8 @@ impl Corpus {
         }
     }
 
-    /// The first word is of the topic. Of the others half are, and a fifth are stop words.
+    /// A query's words. The first belongs to the topic. Of the others, half do too, and a fifth are
+    /// stop words.
     fn query_text(&self, topic: u64, rng: &mut SeededRng) -> TextQuery {
         let mut text = String::new();
         spell(self.topic_word(topic, rng), &mut text);

@@ -1,12 +1,15 @@
-/// SplitMix64 (Steele, Lea and Flood, 2014), and the few distributions that corpora need.
+//! Random numbers that are the same on every machine and with every version of our dependencies.
+
+/// SplitMix64 (Steele, Lea and Flood, 2014), and the few distributions that the corpora need.
 ///
-/// `rand` may change its samplers in any minor release, and the platform's `exp` differs between
-/// machines. This uses integers, basic float operations and the pinned `libm` alone.
+/// The `rand` crate is not used because it may change its samplers in any minor release, and the
+/// platform's `exp` differs between machines. This uses only integers, basic float operations and
+/// the pinned `libm`.
 #[derive(Clone, Debug)]
 pub struct SeededRng(u64);
 
 impl SeededRng {
-    /// Each `path`, such as `[seed, purpose, number]`, names a sequence of its own.
+    /// Each `path`, such as `[seed, purpose, number]`, gives an independent sequence.
     pub fn new(path: &[u64]) -> Self {
         Self(path.iter().fold(0, |state, step| Self(state ^ step).next_u64()))
     }
@@ -30,7 +33,8 @@ impl SeededRng {
         &choices[self.below(choices.len() as u64) as usize]
     }
 
-    /// Picks among (choice, weight) pairs. Some weight must be above 0.
+    /// Picks one choice, with a probability in proportion to its weight. At least one weight must
+    /// be above 0.
     pub fn weighted<T: Copy>(&mut self, choices: &[(T, u32)]) -> T {
         let mut left = self.below(choices.iter().map(|&(_, weight)| u64::from(weight)).sum());
         for &(choice, weight) in choices {
@@ -42,30 +46,31 @@ impl SeededRng {
         panic!("every weight is 0")
     }
 
-    /// In [0, 1).
+    /// A uniform number in [0, 1).
     pub fn fraction(&mut self) -> f64 {
         (self.next_u64() >> 11) as f64 / (1u64 << 53) as f64
     }
 
-    /// Nearly normal, with mean 0 and variance 1: the sum of four uniform numbers.
+    /// A nearly normal number with mean 0 and variance 1, made as the sum of four uniform numbers.
     pub fn normal(&mut self) -> f32 {
         let x = self.next_u64();
         let sum = (x & 0xffff) + (x >> 16 & 0xffff) + (x >> 32 & 0xffff) + (x >> 48);
         (sum as i32 - 131_070) as f32 * (1.0 / 37_837.0)
     }
 
-    /// With mean 1.
+    /// An exponentially distributed number with mean 1.
     pub fn exponential(&mut self) -> f64 {
         -libm::log(1.0 - self.fraction())
     }
 
-    /// With mean 1; `spread` is the standard deviation of its logarithm.
+    /// A log-normal number with mean 1. `spread` is the standard deviation of its logarithm.
     pub fn log_normal(&mut self, spread: f32) -> f32 {
         libm::expf(spread * self.normal() - spread * spread / 2.0)
     }
 }
 
-/// Ranks from 0, each about as likely as 1 / (rank + flatness).
+/// A Zipf-like distribution of ranks from 0, in which the probability of a rank is about
+/// proportional to 1 / (rank + flatness).
 #[derive(Clone, Copy, Debug)]
 pub struct Zipf {
     ranks: u64,

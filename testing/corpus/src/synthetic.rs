@@ -1,7 +1,7 @@
-//! A corpus in which each document is a function of the settings and its own number.
+//! A synthetic corpus in which each document depends only on the settings and its own number.
 //!
-//! A document has a topic. The topic gives it some of its words and the centre of its embedding,
-//! so text and vector rankings agree in part, as they do in real mail.
+//! Each document has a topic, which gives it some of its words and the centre of its embedding.
+//! Text and vector rankings therefore partly agree, as they do in real mail.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,19 +14,19 @@ use crate::rng::{SeededRng, Zipf};
 const VOCABULARY: u64 = 500_000;
 const TOPICS: u64 = 512;
 const WORDS_PER_TOPIC: u64 = 200;
-/// The commonest words belong to no topic.
+/// This many of the most frequent words belong to no topic.
 pub(crate) const STOP_WORDS: u64 = 100;
 const TOPICAL_WORDS_PERCENT: u64 = 15;
 const MATTERS: u64 = 200;
 const CUSTODIANS: u64 = 1_000;
-/// Days since 1970: ten years from 2010.
+/// The range of dates, in days since 1970. It covers ten years from 2010.
 const DATES: Range<u64> = 14_610..18_262;
-/// Only the winners of a lopsided [`Shape`] have this topic.
+/// In the shapes that put all the best hits together, only those documents have this topic.
 pub(crate) const WINNING_TOPIC: u64 = TOPICS;
-/// It holds 2% of the documents.
+/// This matter holds 2% of the documents.
 const WINNING_MATTER: u64 = 8;
 
-/// What a sequence of rng is for, so that no two uses share one.
+/// What a sequence of random numbers is used for, so that no two uses share a sequence.
 pub(crate) enum Purpose {
     Centre,
     Mean,
@@ -42,9 +42,9 @@ pub(crate) enum Purpose {
 pub struct Settings {
     pub seed: u64,
     pub documents: u64,
-    /// 0 for a corpus without vectors.
+    /// The length of the vectors, or 0 for a corpus without them.
     pub dimensions: u32,
-    /// The mean length of a text. Lengths are log-normal.
+    /// The mean number of words in a text. The lengths are log-normal.
     pub words: u32,
     pub shape: Shape,
 }
@@ -57,9 +57,10 @@ impl Default for Settings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shape {
-    /// Unit vectors under `cosine`; a tenth of the documents are copies.
+    /// Unit vectors under `cosine`. A tenth of the documents are duplicates.
     Plain,
-    /// Under `dot`: a large common mean, outsize dimensions and uneven lengths; half are copies.
+    /// Vectors that are hard to compress, under `dot`: they have a large common mean, some outsize
+    /// dimensions and uneven lengths. Half of the documents are duplicates.
     Hard,
     /// Every search is about a topic that only the last 2% of the documents have.
     WinnersLast,
@@ -84,7 +85,7 @@ impl std::str::FromStr for Shape {
     }
 }
 
-/// Its documents and searches are what a client sends: they are not yet admitted.
+/// A generator of documents and searches as a client would send them. They are not validated yet.
 #[derive(Clone, Debug)]
 pub struct Corpus {
     pub(crate) settings: Settings,
@@ -94,13 +95,14 @@ pub struct Corpus {
     topic_words: Zipf,
     custodians: Zipf,
     families: Zipf,
-    /// For each topic, the common mean included.
+    /// The centre of each topic's vectors, including the common mean.
     centres: Vec<Vec<f32>>,
     embeddings: Option<Embeddings>,
 }
 
 impl Corpus {
-    /// The attribute that says which [`Corpus::revision`] a document is. Originals lack it.
+    /// The attribute that says which [`Corpus::revision`] a document is. Original documents don't
+    /// have it.
     pub const REVISION: &str = "revision";
     const MAX_REVISABLE: u64 = 2_048;
 
@@ -149,7 +151,7 @@ impl Corpus {
         }
     }
 
-    /// Ids ascend with numbers.
+    /// The id of a document. Ids are in the same order as their numbers.
     pub fn id(number: u64) -> DocId {
         format!("DOC-{number:010}").into()
     }
@@ -169,7 +171,8 @@ impl Corpus {
         Write { changes: numbers.map(|number| Change::Upsert(self.document(number))).collect() }
     }
 
-    /// New content for one of the [revisable](Self::is_revisable) documents. `revision` is below 2^63.
+    /// New content for one of the [revisable](Self::is_revisable) documents. `revision` must be
+    /// below 2^63.
     pub fn revision(&self, revision: u64) -> Document {
         let mut rng = self.rng(Purpose::Revision, revision);
         let stride = self.revisable_stride();
@@ -179,7 +182,8 @@ impl Corpus {
         document
     }
 
-    /// Revisions touch a few thousand documents, spread evenly, so that a checker can list them all.
+    /// Whether revisions may replace this document. Only a few thousand evenly spread ones can be,
+    /// so that a checker can list them all.
     pub fn is_revisable(&self, number: u64) -> bool {
         number.is_multiple_of(self.revisable_stride())
     }
@@ -239,7 +243,8 @@ impl Corpus {
         text
     }
 
-    /// Topics take their words from the middle of the vocabulary, and so share some.
+    /// A word of the topic. Topics take their words from the middle of the vocabulary, so they
+    /// share some.
     pub(crate) fn topic_word(&self, topic: u64, rng: &mut SeededRng) -> u64 {
         let place = topic * WORDS_PER_TOPIC + self.topic_words.draw(rng);
         10 * STOP_WORDS + self.rng(Purpose::TopicWord, place).below(VOCABULARY / 10)
@@ -263,7 +268,8 @@ impl Corpus {
         score::to_unit_length(&vector)
     }
 
-    /// Beside noise of size 1, plain vectors have a cosine of 0.2 across topics and 0.5 within one.
+    /// A topic's centre. With noise of size 1 added, plain vectors have a cosine of 0.2 across
+    /// topics and 0.5 within one.
     fn centre(&self, topic: u64) -> Vec<f32> {
         let mut common = self.rng(Purpose::Mean, 0);
         let mut own = self.rng(Purpose::Centre, topic);
@@ -284,7 +290,7 @@ pub(crate) fn matter_name(matter: u64) -> Value {
     Value::Keyword(format!("m{matter:03}"))
 }
 
-/// Appends the word of this rank, and a space. Commoner words have fewer syllables.
+/// Appends the word of this rank, followed by a space. More frequent words have fewer syllables.
 pub(crate) fn spell(mut rank: u64, text: &mut String) {
     const CONSONANTS: &[u8; 16] = b"bcdfghklmnprstvz";
     const VOWELS: &[u8; 4] = b"aeio";

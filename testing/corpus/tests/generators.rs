@@ -1,3 +1,6 @@
+//! Checks that the generators give the same bits as always, and have the distributions that they
+//! promise.
+
 use std::collections::BTreeMap;
 
 use tideline_corpus::{Adversary, Corpus, Kind, Mix, Settings, Shape, litigation};
@@ -15,7 +18,8 @@ fn loaded(corpus: &Corpus) -> History {
     history
 }
 
-/// Machines that share a load must agree on every bit, and figures must stay comparable.
+/// Machines that share a load must agree on every bit, and benchmark figures must stay comparable
+/// over time.
 #[test]
 fn the_corpus_is_frozen() {
     let digests = [Shape::Plain, Shape::Hard, Shape::WinnersLast, Shape::WinnersInOneMatter]

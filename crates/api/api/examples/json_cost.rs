@@ -1,4 +1,4 @@
-//! Times the reading of a full-size write and the writing of a long answer.
+//! Measures how long it takes to parse a write of the largest size, and to encode a long answer.
 
 use std::hint::black_box;
 use std::time::Instant;

@@ -1,4 +1,5 @@
-//! What a receipt adds to a search on its coordinator: made, signed and written out as JSON.
+//! Measures what a receipt adds to a search on its coordinator: creating it, signing it and
+//! encoding it as JSON.
 
 use std::hint::black_box;
 use std::time::{Instant, SystemTime};

@@ -1,3 +1,5 @@
+//! The JSON of a search's answer, and a fast path for encoding many hits.
+
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -12,37 +14,44 @@ use crate::document::converted;
 use crate::sort::{converted_buckets, present};
 use crate::{After, Attribute, BucketBody, Receipt, Vector};
 
-/// In JSON, about.
+/// Estimates of how long a receipt and a hit without content are in JSON.
 const RECEIPT_BYTES: usize = 1024;
 const BARE_HIT_BYTES: usize = 88;
 
-/// A complete and exact result.
+/// The answer to a search. It is always complete and exact.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SearchResponse {
+    /// The snapshot that was searched. Pass it with `after` to get the next page.
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
+    /// The hits, best first.
     pub hits: Vec<HitBody>,
+    /// The number of all matches. Present if the request had `count`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
-    /// For each attribute that the request's `facets` named.
+    /// The buckets of each attribute that the request named in `facets`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub facets: BTreeMap<String, Vec<BucketBody>>,
-    /// Keep it to have this search rerun, or verified without the cluster.
+    /// A signed record of this search and its answer. Keep it to rerun the search later, or to
+    /// verify it without the cluster.
     pub receipt: Receipt,
-    /// What the search cost: `hits_received`, `bytes_received`, `repairs` and more.
+    /// What the search cost, such as `hits_received`, `bytes_received` and `repairs`. Present if
+    /// the request had `profile`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub profile: Option<Profile>,
 }
 
+/// One document of an answer. Its content is present only if the request named it in `include`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HitBody {
     #[schema(value_type = String)]
     pub id: DocId,
-    /// The exact value of the f32 in `score_bits`.
+    /// The score as a number. It is exactly the value of the f32 in `score_bits`.
     pub score: f64,
     pub score_bits: ScoreBits,
-    /// In a search with `sort`: the value, `null` if the document has none, or a sample's digest.
+    /// Present in a search with `sort`. It is the value that the hit was sorted by, `null` if the
+    /// document has none, or the document's digest in a sample.
     #[schema(value_type = Option<Attribute>)]
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub sort: Option<Option<Attribute>>,
@@ -56,23 +65,24 @@ pub struct HitBody {
     pub highlights: Option<Vec<Highlight>>,
 }
 
-/// A stretch of the document's text that matched.
+/// A part of the document's text that matched.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Highlight {
-    /// In bytes of UTF-8.
+    /// The offset at which it starts, in bytes of UTF-8.
     pub start: usize,
-    /// One past the last byte.
+    /// The offset just after its last byte.
     pub end: usize,
     pub text: String,
 }
 
-/// The bits of an f32, as 8 hex digits.
+/// The bits of a score, which is an f32, as 8 hex digits.
 #[derive(Clone, Copy, Debug, ToSchema)]
 #[schema(value_type = String, pattern = "^[0-9a-fA-F]{8}$", example = "3f800000")]
 pub struct ScoreBits(pub Score);
 
 impl SearchResponse {
-    /// The JSON of the response to `answer`. Its hits are written one by one, and never all held twice.
+    /// Encodes the response to `answer` as JSON. The hits are converted one at a time and spliced
+    /// into the empty `hits` list, so that they are never all in memory twice.
     pub fn write(answer: Answer, receipt: Receipt, include: Include, profile: bool) -> Vec<u8> {
         let Answer { snapshot, hits, count, details: Details { sorts, facets }, .. } = answer;
         let facets = converted_buckets(facets);
@@ -100,7 +110,8 @@ fn append(json: &mut Vec<u8>, value: &impl Serialize) {
     serde_json::to_writer(json, value).expect("responses have only strings for keys");
 }
 
-/// What [`HitBody`] would give, with a comma after each. Hits that tie share the spelling of their score.
+/// Writes hits that have no content, each followed by a comma. The bytes are the same as serde
+/// would write for [`HitBody`], but hits with equal scores share the work of formatting the score.
 fn append_bare_hits(json: &mut Vec<u8>, hits: &[Hit]) {
     let mut tail = Vec::new();
     for tied in hits.chunk_by(|a, b| a.key.score == b.key.score) {
@@ -131,7 +142,7 @@ impl From<SearchResponse> for Answer {
 }
 
 impl HitBody {
-    /// The `after` of the page that follows this hit.
+    /// The `after` with which to request the page that follows this hit.
     pub fn after(&self) -> After {
         let score_bits = self.sort.is_none().then_some(self.score_bits);
         After { score_bits, sort: self.sort.clone(), id: self.id.clone() }

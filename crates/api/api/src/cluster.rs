@@ -1,24 +1,29 @@
+//! The JSON that describes the cluster's nodes, shards and replicas.
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// What one node has heard of the cluster. It is given without a quorum too, so it may be behind.
+/// The cluster as one node knows it. A node answers this even without a quorum, so it may be out of
+/// date.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ClusterBody {
     /// The node that answered.
     pub node: String,
-    /// Why that node is not ready, if it is not.
+    /// Why that node is not ready, or null if it is.
     pub waiting_for: Option<String>,
-    /// How far it has followed the log.
+    /// The last position of the cluster's log that this node has applied.
     pub position: u64,
-    /// The cluster's version. Features of a later one are refused until every node supports it.
+    /// The cluster's version. Features of a later version are refused until every node supports
+    /// that version.
     #[serde(default = "first_version")]
     pub version: u32,
     pub leader: Option<String>,
     pub nodes: Vec<NodeBody>,
     pub shards: Vec<ShardBody>,
-    /// The replicas on the node that answered. Only a replica's own node knows its state.
+    /// The replicas on the node that answered. Only a replica's own node knows its state;
+    /// `/v1/cluster/replicas` asks all nodes.
     pub replicas: Vec<LocalReplica>,
 }
 
@@ -29,13 +34,13 @@ pub struct NodeBody {
     pub machine: String,
     pub zone: String,
     pub voter: bool,
-    /// Whether the leader has heard of it lately.
+    /// Whether the leader has heard from the node recently.
     pub alive: bool,
     pub draining: bool,
-    /// The newest cluster version that its program supports.
+    /// The newest cluster version that the node's program supports.
     #[serde(default = "first_version")]
     pub supports_version: u32,
-    /// How many shards it holds or is being given.
+    /// How many replicas the node holds or is receiving.
     pub replicas: usize,
 }
 
@@ -51,7 +56,7 @@ pub struct ShardBody {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaBody {
     pub node: String,
-    /// How far its checkpoint goes. Later writes are on its disk as parts.
+    /// The last write in the replica's checkpoint. Later writes are in its node's write-ahead log.
     pub checkpoint: Option<u64>,
 }
 
@@ -64,7 +69,7 @@ pub struct MoveBody {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReplicasBody {
-    /// What each node that answered says of its own replicas.
+    /// For each node that answered, the state of its own replicas.
     pub nodes: BTreeMap<String, Vec<LocalReplica>>,
 }
 
@@ -75,7 +80,7 @@ pub struct LocalReplica {
     #[serde(flatten)]
     pub state: ReplicaState,
     pub applied: u64,
-    /// The writes that it knows of and has yet to apply.
+    /// How many writes the replica knows of and has not applied yet.
     pub lag_writes: u64,
 }
 
@@ -89,17 +94,17 @@ pub enum ReplicaState {
         copied_bytes: u64,
         total_bytes: u64,
     },
-    /// What it needs is damaged or missing on every replica.
+    /// The data that the replica needs is damaged or missing on every replica.
     Lost {
         cause: String,
     },
 }
 
-/// The answer to a request that has nothing to say but that it succeeded.
+/// An empty object, which answers a request that has nothing to return.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Done {}
 
-/// Nodes of version 1 name none.
+/// The default for a reply from a node of version 1, which names no version.
 fn first_version() -> u32 {
     tideline_model::Version::V1.0
 }

@@ -1,3 +1,5 @@
+//! The JSON with which collections are created, changed and described.
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -6,35 +8,42 @@ use utoipa::ToSchema;
 
 use crate::json::{UniqueMap, object};
 
-/// What a collection is made with. Attributes and replicas can be added later, and nothing else can change.
+/// The settings of a new collection. Attributes and replicas can be added later, but nothing else
+/// can change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct CollectionSettings {
-    /// Left out for a collection without vectors.
+    /// The length of the vectors. Leave it out for a collection without vectors.
     #[schema(minimum = 1, maximum = 8192)]
     pub dimensions: Option<u32>,
+    /// How vectors are compared: `cosine`, which is the default, or `dot`.
     #[schema(value_type = String, pattern = "^(dot|cosine)$")]
     pub metric: Metric,
+    /// The number of shards. Defaults to one for each node, but at least 4 and at most 32.
     #[schema(minimum = 1)]
     pub shards: Option<u32>,
+    /// The number of replicas of each shard. Defaults to 3, or to the number of nodes if that is
+    /// less.
     #[schema(minimum = 1)]
     pub replicas: Option<u32>,
-    /// Each attribute's kind: `keyword`, `keywords`, `integer`, `date`, `boolean` or `text`.
+    /// The type of each attribute: `keyword`, `keywords`, `integer`, `date`, `boolean` or `text`.
     #[schema(value_type = BTreeMap<String, String>)]
     pub attributes: UniqueMap<AttributeKind>,
-    /// The attribute that most searches filter on. It changes speed only.
+    /// The attribute that most searches filter on. Documents are stored in its order, which speeds
+    /// those searches up, and a search can name one of its values as its `scope`.
     pub cluster_by: Option<String>,
-    /// An embedding model that the nodes are configured for. With it, `dimensions` may be left out.
+    /// The name of an embedding model that the nodes are configured for. With one, `dimensions` may
+    /// be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
 }
 object!(CollectionSettings);
 
-/// Documents and snapshots from before have no value for them.
+/// Attributes to add to a collection. Existing documents and snapshots have no value for them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct AddAttributes {
-    /// Each one's kind. One that the collection has must be given the kind that it has.
+    /// The type of each attribute. One that the collection already has must be given the same type.
     #[schema(value_type = BTreeMap<String, String>)]
     pub attributes: UniqueMap<AttributeKind>,
 }
@@ -43,7 +52,8 @@ object!(AddAttributes);
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct RaiseReplicas {
-    /// How many each shard should have: at least as many as now, and at most one for each node.
+    /// How many replicas each shard should have. It must be at least the current number, and at
+    /// most the number of nodes.
     #[schema(minimum = 1)]
     pub replicas: u32,
 }
@@ -74,17 +84,18 @@ pub struct CollectionBody {
     pub cluster_by: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
-    /// The number of its last write, or of its creation.
+    /// The number of the collection's last write, or of its creation if it has had none.
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
-    /// While there is a legal hold, it can be neither purged nor dropped.
+    /// The labels of its legal holds. While it has any, it can be neither purged nor dropped.
     pub holds: Vec<String>,
-    /// No purge has a greater number; 0 if there has been none.
+    /// A number that no purge is above, or 0 if there has been no purge.
     #[schema(value_type = u64)]
     pub last_purge: Snapshot,
-    /// The nodes that have yet to confirm that they have erased all purged content.
+    /// The nodes that have not yet confirmed that they erased all purged content.
     pub erasing: Vec<String>,
-    /// It is only partly restored, and can be neither searched nor written.
+    /// Whether a restore is still in progress. Until it ends, the collection can be neither
+    /// searched nor written.
     pub restoring: bool,
 }
 

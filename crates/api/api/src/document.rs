@@ -1,3 +1,5 @@
+//! The JSON of documents and of the writes that change them.
+
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -9,24 +11,28 @@ use utoipa::ToSchema;
 use crate::json::{UniqueMap, check_label, object};
 use crate::{PatchBody, Vector};
 
-/// Changes that take effect together. No id may appear twice.
+/// Changes that take effect atomically. No id may appear twice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct WriteRequest {
-    /// Each replaces the whole document of its id.
+    /// Documents to store. Each replaces any earlier document with the same id as a whole.
     pub upsert: Vec<DocumentBody>,
-    /// If one of their documents doesn't exist, the whole write is `not_found`.
+    /// Changes to the attributes of existing documents. If one of those documents doesn't exist,
+    /// the whole write fails with `not_found`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub patch: Vec<PatchBody>,
+    /// The ids of documents to delete. Earlier snapshots still have them.
     #[schema(value_type = Vec<String>)]
     pub delete: Vec<DocId>,
-    /// A write sent again with its key takes effect once and returns the same number.
+    /// Makes the write safe to retry. If it is sent again with the same key, it takes effect once
+    /// and returns the same number.
     pub idempotency_key: Option<String>,
 }
 object!(WriteRequest);
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct WriteResponse {
+    /// The write's number. Every snapshot from this one on includes the write.
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
 }
@@ -34,7 +40,7 @@ pub struct WriteResponse {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct DocumentBody {
-    /// 1 to 256 bytes.
+    /// The document's id, of 1 to 256 bytes.
     #[schema(value_type = String, min_length = 1, max_length = 256)]
     pub id: DocId,
     pub text: Option<String>,
@@ -46,7 +52,8 @@ pub struct DocumentBody {
 }
 object!(DocumentBody);
 
-/// A keyword, a date and a text are all strings. The collection says which an attribute is.
+/// The value of an attribute. Keywords, dates and texts are all strings in JSON, and the
+/// collection's schema says which type an attribute has.
 #[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 #[serde(untagged)]
 pub enum Attribute {
@@ -72,7 +79,7 @@ impl WriteRequest {
         request
     }
 
-    /// The write, upserts first, and its key.
+    /// Converts the request into a write, with its upserts first, and its idempotency key.
     pub fn into_parts(self) -> tideline_model::Result<(Write, Option<String>)> {
         check_label("idempotency_key", self.idempotency_key.as_deref())?;
         let upserts = self.upsert.into_iter().map(|document| Change::Upsert(document.into()));
@@ -126,7 +133,8 @@ impl From<Attribute> for Value {
     }
 }
 
-/// By hand, since serde's untagged enums buffer their input and can't say what was wrong with it.
+/// This is written by hand because serde's untagged enums buffer their input, and can't say what
+/// was wrong with it.
 impl<'de> Deserialize<'de> for Attribute {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
         input.deserialize_any(AnyKind)
@@ -158,7 +166,8 @@ impl<'de> Visitor<'de> for AnyKind {
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Attribute, A::Error> {
         let mut words = Vec::new();
         while let Some(word) = list.next_element()? {
-            // An empty string takes eight times as much memory as JSON, so admission would be too late.
+            // Validation checks this limit too, but that would be too late: an empty string takes
+            // eight times as much memory as its JSON.
             if words.len() == Value::MAX_KEYWORDS {
                 return Err(A::Error::custom(format_args!("a list holds {} keywords at most", words.len())));
             }

@@ -1,3 +1,5 @@
+//! The JSON of requests for embeddings.
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -8,7 +10,7 @@ use crate::json::object;
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct EmbedRequest {
-    /// None may be blank. Only the beginning of a long one is read.
+    /// The texts to embed. None may be blank, and only the beginning of a long one is used.
     #[schema(min_items = 1, max_items = 32)]
     pub texts: Vec<String>,
     #[serde(rename = "as")]
@@ -17,11 +19,13 @@ pub struct EmbedRequest {
 object!(EmbedRequest);
 
 impl EmbedRequest {
-    /// As many as Text Embeddings Inference takes by default.
+    /// The limit on texts in one request. It is the default limit of Hugging Face's Text Embeddings
+    /// Inference server.
     pub const MAX_TEXTS: usize = 32;
 }
 
-/// Some models embed a question differently from a document that may answer it.
+/// What a text is used as. Some models embed a query differently from a document that may answer
+/// it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TextRole {
@@ -32,6 +36,6 @@ pub enum TextRole {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct EmbedResponse {
     pub model: String,
-    /// One for each text, in their order.
+    /// One vector for each text, in the same order.
     pub vectors: Vec<Vector>,
 }

@@ -1,3 +1,5 @@
+//! The JSON of errors.
+
 use serde::{Deserialize, Serialize};
 use tideline_model::{Error, ErrorCode, ShardId};
 use utoipa::ToSchema;
@@ -15,7 +17,7 @@ pub struct ErrorDetail {
     pub message: String,
     /// Whether the same request may succeed later.
     pub retryable: bool,
-    /// The shards at fault, if any are.
+    /// The shards that caused the failure, if it was caused by any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<u32>)]
     pub shards: Vec<ShardId>,

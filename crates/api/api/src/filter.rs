@@ -1,3 +1,5 @@
+//! The JSON of filters, and how an API key's own filter is added to a request's.
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -8,8 +10,10 @@ use utoipa::ToSchema;
 use crate::Attribute;
 use crate::json::{UniqueMap, object};
 
-/// Which documents a search may return. `eq`, `in`, `range` and `like` each name one attribute, or
-/// `_id` for the id. They fail for a document without it, and hold for a list if any keyword fits.
+/// Chooses the documents that a search may return.
+///
+/// `eq`, `in`, `range` and `like` each name one attribute, or `_id` for the id. A document that
+/// lacks the attribute doesn't pass them. A list of keywords passes if any of its keywords does.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 #[schema(no_recursion)]
@@ -25,28 +29,30 @@ pub enum FilterBody {
     Not(Box<FilterBody>),
     /// A Boolean search of the text, such as `"price fixing" AND (bid W/5 rig*)`.
     Match(String),
-    /// The attribute of this name has a value.
+    /// Passes the documents that have a value for the attribute of this name.
     Exists(String),
-    /// A whole keyword fits the pattern in any case, such as `*@firm.com`. `?` is one character.
+    /// Matches a whole keyword against a pattern such as `*@firm.com`, ignoring case. `*` stands
+    /// for any characters and `?` for exactly one.
     #[schema(value_type = BTreeMap<String, String>)]
     Like(UniqueMap<String>),
     Related(RelatedBody),
 }
 object!(FilterBody);
 
-/// The documents that pass `to`, and those that have the same value of `by` as one that does. The
-/// filters beside it don't narrow `to`.
+/// Passes the documents that pass `to`, and all documents that have the same value of `by` as one
+/// of those. Other filters beside this one don't restrict `to`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct RelatedBody {
-    /// A keyword, such as the id of a family or a thread.
+    /// The keyword attribute that related documents share, such as the id of a family or a thread.
     pub by: String,
     #[schema(no_recursion)]
     pub to: Box<FilterBody>,
 }
 object!(RelatedBody);
 
-/// Integers, dates or keywords. A bare day stands for all its milliseconds.
+/// The bounds of a range of integers, dates or keywords. A date without a time stands for its whole
+/// day.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Bounds {
@@ -75,7 +81,8 @@ impl Bounds {
         }
     }
 
-    /// The least and the greatest value allowed, if every limit that is given is an integer.
+    /// The smallest and the largest value that the bounds allow, or `None` if one of them is not an
+    /// integer.
     fn integers(&self) -> Option<(i64, i64)> {
         let integer = |limit: &Option<Attribute>, step: i128, absent: i64| match limit {
             None => Some(i128::from(absent)),
@@ -84,7 +91,8 @@ impl Bounds {
         };
         let min = integer(&self.gte, 0, i64::MIN)?.max(integer(&self.gt, 1, i64::MIN)?);
         let max = integer(&self.lte, 0, i64::MAX)?.min(integer(&self.lt, -1, i64::MAX)?);
-        // A strict bound at the very end lets nothing through.
+        // A strict bound at the very end of the integers, such as `gt: i64::MAX`, gives an empty
+        // range.
         Some(i64::try_from(min).ok().zip(i64::try_from(max).ok()).unwrap_or((i64::MAX, i64::MIN)))
     }
 
@@ -110,8 +118,9 @@ impl FilterBody {
         }
     }
 
-    /// The filter that a key with `access_filter` runs when it asks for `asked`. The wall also goes into each
-    /// `related`, or a hidden document could show itself by bringing in its visible relatives.
+    /// The filter that runs when a key with an access filter asks for `asked`. The access filter is
+    /// also added inside each `related`, since otherwise a hidden document could reveal itself by
+    /// bringing in its visible relatives.
     pub fn within(asked: Option<Self>, access_filter: &AccessFilter) -> Result<Self> {
         let forced = Self::from(access_filter.filter());
         let Some(mut asked) = asked else { return Ok(forced) };
@@ -119,7 +128,9 @@ impl FilterBody {
         Ok(Self::And(vec![asked, forced]))
     }
 
-    /// Admission has the same limit, but by then a long filter would have made millions of copies.
+    /// Adds `forced` to the inner filter of each `related`, and counts those. Validation has the
+    /// same limit on their number, but by then a long access filter could have been copied millions
+    /// of times.
     fn narrow_related(&mut self, forced: &Self, count: &mut usize) -> Result<()> {
         match self {
             Self::And(parts) | Self::Or(parts) => {
@@ -142,7 +153,7 @@ impl FilterBody {
         }
     }
 
-    /// `path` is where this filter stands in the request, for errors.
+    /// Converts the filter. `path` says where it is in the request, for error messages.
     pub(crate) fn into_filter(self, path: &str, syntax: Syntax) -> Result<Filter> {
         let each = |parts: Vec<Self>, key| {
             let parts = parts.into_iter().enumerate();

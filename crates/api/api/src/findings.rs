@@ -1,4 +1,5 @@
-//! The answers of `explain` and the term report, and their digests.
+//! The JSON answers of `explain` and the term report, and the digests by which their receipts cover
+//! them.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +9,7 @@ use utoipa::ToSchema;
 
 use crate::{Attribute, Receipt, SearchResponse};
 
-/// Any answer that has a receipt, such as a rerun gives.
+/// The answer to a rerun, which has the same shape as the original answer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
 pub enum RerunResponse {
@@ -35,7 +36,7 @@ pub struct TermsResponse {
     pub receipt: Receipt,
 }
 
-/// All of a report's answer that its receipt's digest covers.
+/// The part of a report's answer that the digest in its receipt covers.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Findings {
     Explain(Explanation),
@@ -46,42 +47,46 @@ pub enum Findings {
 pub struct Explanation {
     #[serde(flatten)]
     pub reading: Reading,
-    /// For each pattern, its 1,000 commonest tokens, by falling count and then by their bytes.
+    /// For each pattern, the 1,000 most frequent tokens that it stands for, by descending count and
+    /// then in byte order.
     pub expansions: BTreeMap<String, Vec<TokenBody>>,
 }
 
-/// How an expression is read.
+/// How an expression was understood.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Reading {
-    /// In our syntax.
+    /// The expression in Tideline's syntax, with explicit parentheses.
     #[serde(rename = "match")]
     pub expression: String,
-    /// The patterns that dtSearch may expand to other words. Empty unless it was translated from dtSearch.
+    /// The patterns that dtSearch might expand to different words. It is empty unless the
+    /// expression was translated from dtSearch.
     pub approximate: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenBody {
     pub token: String,
-    /// How many documents hold it.
+    /// How many documents hold the token.
     pub count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TermFigures {
-    /// How many pass the filter.
+    /// How many documents pass the filter.
     pub documents: u64,
     pub terms: Vec<TermBody>,
-    /// For all terms together. Its unique hits are the documents that exactly one term hits.
+    /// The counts for all terms together. Its unique hits are the documents that exactly one term
+    /// hits.
     pub total: CountsBody,
-    /// By rising value, and then the documents without one.
+    /// The figures for each value of the split, in ascending order, and last those for documents
+    /// without a value.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub split: Option<Vec<GroupBody>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TermBody {
-    /// As it was sent.
+    /// The term as it was sent.
     pub term: String,
     #[serde(flatten)]
     pub reading: Reading,
@@ -92,31 +97,33 @@ pub struct TermBody {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CountsBody {
     pub hits: u64,
-    /// The hits, and every document in the family of one. Present if `families` was given.
+    /// The hits, together with every document in the family of a hit. Present if the request had
+    /// `families`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hits_with_families: Option<u64>,
-    /// The hits of no other term.
+    /// The hits that no other term has.
     pub unique_hits: u64,
 }
 
-/// The figures for the documents that have one value.
+/// The figures for the documents that have one value of the split's attribute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GroupBody {
-    /// Null for those that have none.
+    /// The value, or null for the documents that have none.
     pub value: Option<Attribute>,
     pub documents: u64,
-    /// In the order of the report's terms.
+    /// The counts of each term, in the order of the report's terms.
     pub terms: Vec<CountsBody>,
     pub total: CountsBody,
 }
 
 impl Findings {
-    /// Frozen. `docs/guides/reruns.md` spells it out.
+    /// The digest that a receipt holds. It must never change, and `docs/guides/reruns.md` describes
+    /// it for people who verify receipts themselves.
     pub fn digest(&self) -> Digest {
         Digest::of_fields(self.lines().iter().map(String::as_bytes))
     }
 
-    /// What the digest is made of.
+    /// The lines of text that the digest is computed from.
     pub fn lines(&self) -> Vec<String> {
         match self {
             Findings::Explain(explanation) => explanation.lines(),
@@ -154,7 +161,7 @@ impl RerunResponse {
         }
     }
 
-    /// `None` for a search.
+    /// The findings of a report, or `None` if this is the answer to a search.
     pub fn findings(&self) -> Option<Findings> {
         match self {
             Self::Search(_) => None,

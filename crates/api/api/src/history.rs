@@ -1,5 +1,5 @@
-//! A collection's history, as backups read it and restores send it. Archives store these same
-//! shapes, so they are frozen.
+//! The JSON of a collection's history, as backups read it and restores send it, and of purges.
+//! Archives store these same shapes, so they must stay readable for ever.
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{Change, Digest, DocId, ErasedScope, Error, PatchGroup, Result, Snapshot, Write};
@@ -17,15 +17,16 @@ pub struct PurgeRequest {
 }
 object!(PurgeRequest);
 
-/// What a purge of some ids takes from the collection's past.
+/// What a purge of some documents would do to the collection's past snapshots.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PurgePreview {
-    /// The newest snapshot that was looked at.
+    /// The newest snapshot that the preview took into account.
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
     /// How many of the ids ever had a document.
     pub documents: u64,
-    /// The snapshots that show one of them, in order. Those that earlier purges of the ids took are included.
+    /// The ranges of snapshots that show one of those documents, in order. They include any that
+    /// earlier purges of the same ids have already made unsearchable.
     pub unsearchable: Vec<SnapshotRange>,
 }
 
@@ -33,12 +34,14 @@ pub struct PurgePreview {
 pub struct SnapshotRange {
     #[schema(value_type = u64)]
     pub first: Snapshot,
-    /// `null` if one of the documents still exists: the range then ends just before the purge.
+    /// The last snapshot of the range. It is `null` if one of the documents still exists, in which
+    /// case the range ends just before the purge.
     #[schema(value_type = Option<u64>)]
     pub last: Option<Snapshot>,
 }
 
-/// A node's signed word on what a collection was at one moment. It heads an archive.
+/// A node's signed statement of a collection's settings and hash chain at one moment. An archive's
+/// manifest holds one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Seal {
@@ -48,22 +51,23 @@ pub struct Seal {
     pub created: Snapshot,
     #[schema(value_type = u64)]
     pub last_write: Snapshot,
-    /// The newest snapshot that existed.
+    /// The cluster's newest snapshot when the seal was made.
     #[schema(value_type = u64)]
     pub through: Snapshot,
-    /// The hash chain of every write.
+    /// The hash chain of all the collection's writes.
     pub chain: String,
     pub holds: Vec<String>,
-    /// Every key whose receipts the collection honours.
+    /// Every public key whose receipts are valid for this collection.
     pub signers: Vec<String>,
-    /// RFC 3339.
+    /// When the seal was made, in RFC 3339.
     pub sealed_at: String,
     pub signer: String,
     pub signature: String,
 }
 object!(Seal);
 
-/// One write, with its documents as they are stored: under `cosine`, already scaled.
+/// One write, with its documents as they are stored. Under `cosine`, their vectors are already
+/// scaled.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct ArchivedWrite {
@@ -86,15 +90,16 @@ pub struct ArchivedWrite {
 }
 object!(ArchivedWrite);
 
-/// An upsert or a patch that a later write purged.
+/// What remains of an upsert or a patch that a later write purged.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Erased {
     #[schema(value_type = String)]
     pub id: DocId,
-    /// The digest of what it held.
+    /// The digest of the content that was erased.
     pub content: String,
-    /// For an upsert, its value of `cluster_by`, or nothing if it had none. Left out if that is not known.
+    /// For an upsert, a list with its value of `cluster_by`, or an empty list if it had none. The
+    /// field is left out if that value was not recorded.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(max_items = 1)]
     pub scopes: Option<Vec<Attribute>>,
@@ -123,10 +128,11 @@ impl Erased {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HistoryBody {
     pub writes: Vec<ArchivedWrite>,
-    /// No write up to here is left out. The next page comes after it.
+    /// The page is complete up to this snapshot. Pass it as `after` to get the next page.
     #[schema(value_type = u64)]
     pub through: Snapshot,
-    /// The numbers of earlier writes that purges have changed, so copies of them are out of date.
+    /// The numbers of earlier writes whose content was erased by the purges on this page. Any copy
+    /// of those writes is out of date.
     #[schema(value_type = Vec<u64>)]
     pub purged: Vec<Snapshot>,
 }
@@ -135,7 +141,8 @@ pub struct HistoryBody {
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct BeginRestore {
     pub seal: Seal,
-    /// Chosen as for a new collection if left out.
+    /// The number of shards. It has the same default as for a new collection, and so has
+    /// `replicas`.
     pub shards: Option<u32>,
     pub replicas: Option<u32>,
 }
@@ -145,7 +152,7 @@ object!(BeginRestore);
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct RestoreRequest {
     pub writes: Vec<ArchivedWrite>,
-    /// The hash chain after the last of them.
+    /// The hash chain after the last of these writes.
     pub chain: String,
 }
 object!(RestoreRequest);
@@ -157,13 +164,14 @@ impl Seal {
         self
     }
 
-    /// The key that signed it, if it is unaltered.
+    /// Verifies the signature, and returns the key that made it.
     pub fn check(&self) -> Result<PublicKey> {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         signer.map_err(|error| error.within("seal"))
     }
 
-    /// The numbers of shards and replicas are only a reminder, and are not signed.
+    /// The digest that is signed. It leaves out the numbers of shards and replicas, which are only
+    /// for information.
     fn message(&self) -> Digest {
         let CollectionSettings { dimensions, metric, attributes, cluster_by, model, .. } = &self.settings;
         let Self {
@@ -173,7 +181,8 @@ impl Seal {
         let values =
             (collection, schema, created, last_write, through, chain, holds, signers, sealed_at, signer);
         let values = serde_json::to_vec(&values).expect("plain data");
-        // A field of its own, so that seals without a model are signed as they always were.
+        // The model is a separate, optional field, so that seals without one have the same digest
+        // as before models existed.
         Digest::of_fields(
             [&b"tideline seal"[..], &values].into_iter().chain(model.as_deref().map(str::as_bytes)),
         )

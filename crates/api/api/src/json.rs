@@ -1,4 +1,4 @@
-//! Strict reading of JSON, with errors that say where the fault is.
+//! Strict parsing of JSON, with error messages that say where the problem is.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -9,16 +9,19 @@ use serde::de::{DeserializeOwned, Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use tideline_model::{Error, Result};
 
-/// Errors quote the input, which may be one string of 64 MiB.
+/// Error messages are shortened to this, because they quote the input, which may be a single string
+/// of 64 MiB.
 const MAX_QUOTED_CHARS: usize = 400;
 const MAX_LABEL_BYTES: usize = 1024;
-/// A comparison takes the product of the two lengths, and a stranger may choose both.
+/// No spelling is suggested for a longer name. Comparing two names takes time by the product of
+/// their lengths, and a client can choose both.
 const MAX_MISSPELT_BYTES: usize = 256;
 
-/// Reads a request body. Nesting is bounded by `serde_json`, at 128 levels.
+/// Parses a request's body. `serde_json` limits nesting to 128 levels.
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     serde_json::from_slice(body).map_err(|fault| {
-        // Tracking the path costs an allocation for each key, so only a bad body pays for it.
+        // Tracking the path costs an allocation for each key, so it is done only in a second pass
+        // over a body that has failed.
         let tracked =
             serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(body));
         let path = tracked.err().map(|fault| fault.path().to_string());
@@ -36,13 +39,14 @@ fn shortened(mut text: String) -> String {
     text
 }
 
-/// Serde words these as "unknown field `a`, expected one of `b`, `c`".
+/// Suggests a spelling for an unknown field. It takes the candidates from serde's message, which
+/// has the form "unknown field `a`, expected one of `b`, `c`".
 fn spelling_hint(message: &str) -> Option<String> {
     let mut quoted = message.strip_prefix("unknown ")?.split('`').skip(1).step_by(2);
     Some(format!("; did you mean `{}`?", nearest(quoted.next()?, quoted)?))
 }
 
-/// The valid spelling that `wrong` was probably meant to be.
+/// The valid name that `wrong` was probably meant to be, if one is similar enough.
 pub fn nearest<'a>(wrong: &str, valid: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
     if wrong.len() > MAX_MISSPELT_BYTES {
         return None;
@@ -52,7 +56,8 @@ pub fn nearest<'a>(wrong: &str, valid: impl IntoIterator<Item = &'a str>) -> Opt
     likeness.filter(|(likeness, _)| *likeness > 0.7).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, name)| name)
 }
 
-/// For a name that a client gives to its request. An empty one is most likely an unset variable.
+/// Checks a name that a client chose, such as an idempotency key. An empty one is refused, because
+/// it most likely comes from an unset variable.
 pub fn check_label(field: &str, label: Option<&str>) -> Result<()> {
     if label.is_none_or(|label| (1..=MAX_LABEL_BYTES).contains(&label.len())) {
         return Ok(());
@@ -60,9 +65,10 @@ pub fn check_label(field: &str, label: Option<&str>) -> Result<()> {
     Err(Error::invalid(format!("{field}: must be 1 to {MAX_LABEL_BYTES} bytes")))
 }
 
-/// Finishes the serde impls of a type that derives them with `remote = "Self"`, so that it is read
-/// from an object only. Left alone, serde takes `["a", 3]` for a struct's fields in order, and
-/// calls a second key beside an enum's a syntax error.
+/// Implements `Serialize` and `Deserialize` for a type that derives them with `remote = "Self"`, so
+/// that it can be read only from a JSON object. By default serde would also accept an array such as
+/// `["a", 3]` as a struct's fields, and would report a second key beside an enum's as a syntax
+/// error.
 macro_rules! object {
     ($name:ty) => {
         impl serde::Serialize for $name {
@@ -102,8 +108,8 @@ macro_rules! object {
 }
 pub(crate) use object;
 
-/// An object whose keys are names that the user chose. A key that appears twice is refused:
-/// parsers disagree on which one counts.
+/// A JSON object whose keys are names that the user chose. A repeated key is refused, because JSON
+/// parsers disagree about which of the two counts.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct UniqueMap<V>(pub BTreeMap<String, V>);
 

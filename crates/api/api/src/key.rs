@@ -1,3 +1,5 @@
+//! The JSON with which API keys are created and described.
+
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 
@@ -8,24 +10,26 @@ use utoipa::ToSchema;
 use crate::json::object;
 use crate::{Attribute, FilterBody};
 
-/// What a key may do. None of it can change later.
+/// What a new key may do. None of this can be changed later.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct KeySettings {
     #[schema(value_type = String, pattern = "^(read|write|admin)$")]
     pub role: AccessRole,
-    /// Left out for all collections, those of the future too.
+    /// The collections that the key may use. Leave it out for all collections, including those that
+    /// are created later.
     #[schema(value_type = Option<Vec<String>>)]
     #[serde(default)]
     pub collections: Option<BTreeSet<String>>,
-    /// The key sees and changes only documents that pass this. It may test attributes only.
+    /// The key can see and change only the documents that pass this filter. It may test only
+    /// attributes.
     #[serde(default)]
     pub filter: Option<FilterBody>,
-    /// Values of `cluster_by`. Each search must name one as its `scope`, and the key sees and changes only
-    /// documents that have one of them.
+    /// Values of `cluster_by` that the key is confined to. Each search must name one of them as its
+    /// `scope`, and the key can see and change only documents that have one of them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scopes: Option<Vec<Attribute>>,
-    /// Its share of a busy cluster's time, against those of other keys. 1 if left out.
+    /// The key's share of a busy cluster's time, relative to other keys. Defaults to 1.
     #[schema(value_type = Option<u16>, minimum = 1)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weight: Option<NonZeroU16>,
@@ -58,7 +62,7 @@ impl KeySettings {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyBody {
-    /// Null on a node that needs no key.
+    /// The key's name, or null on a node that requires no key.
     pub name: Option<String>,
     #[schema(value_type = String)]
     pub role: AccessRole,
@@ -96,7 +100,7 @@ pub struct KeyList {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewKey {
     pub name: String,
-    /// To be sent as `Authorization: Bearer SECRET`. It is shown this once.
+    /// The secret, to be sent as `Authorization: Bearer SECRET`. It is never shown again.
     #[schema(value_type = String)]
     pub secret: crate::Secret,
 }

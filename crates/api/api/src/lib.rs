@@ -1,8 +1,10 @@
-//! The JSON that clients send and get, as `docs/reference/api.md` describes it.
+//! The JSON of the HTTP API, and its conversion to and from the types of `tideline-model`.
+//! `docs/reference/api.md` describes it for users, and the doc comments on these types become the
+//! descriptions in `/openapi.json`.
 //!
-//! Reading a request checks only its shape. Whether it fits a collection is for the model's
-//! admission to say. Requests refuse unknown fields; responses allow them, so that an old client
-//! can talk to a newer node.
+//! Parsing a request checks only its shape. Whether it fits a collection is decided later, by
+//! validation against the schema. Requests refuse unknown fields, which catches typing errors.
+//! Responses allow them, so that an old client can talk to a newer node.
 
 mod answer;
 mod cluster;
@@ -53,8 +55,10 @@ pub use sort::{BucketBody, FacetBody, SortBody};
 pub use vector::Vector;
 
 pub const MAX_BODY_BYTES: usize = 64 << 20;
-/// An old write can't be divided, and the largest grow when they are spelled as archives spell them.
+/// The limit on the body of a restore. It is larger because an archived write can't be split, and
+/// can be longer than the request that it came from.
 pub const MAX_RESTORE_BYTES: usize = 4 * MAX_BODY_BYTES;
 
-/// Names the person behind a shared key, for the audit log and for fair shares. It grants nothing.
+/// The header that names the person behind a shared key, for the audit log and for fair scheduling.
+/// It grants no permission.
 pub const USER_HEADER: &str = "Tideline-User";

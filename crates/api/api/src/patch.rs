@@ -1,4 +1,4 @@
-//! Patches, in a write and by filter.
+//! The JSON of patches: by id within a write, by filter, and as archives store them.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -15,8 +15,8 @@ use utoipa::ToSchema;
 use crate::json::{UniqueMap, check_label, object};
 use crate::{Attribute, FilterBody, SearchRequest};
 
-/// Declares a JSON object that has the four fields of an edit after its own. Serde's `flatten` would
-/// do, but it can't refuse unknown fields.
+/// Declares a JSON object that has its own fields followed by the four fields of an edit. Serde's
+/// `flatten` would do the same, but can't be combined with refusing unknown fields.
 macro_rules! with_edit {
     ($(#[$meta:meta])* pub struct $name:ident { $($fields:tt)* }) => {
         $(#[$meta])*
@@ -24,18 +24,19 @@ macro_rules! with_edit {
         #[serde(remote = "Self", deny_unknown_fields)]
         pub struct $name {
             $($fields)*
-            /// New values. A `text` attribute and the collection's `cluster_by` can't be patched.
+            /// New values for attributes. Neither a `text` attribute nor the collection's
+            /// `cluster_by` can be patched.
             #[serde(default, skip_serializing_if = "UniqueMap::is_empty")]
             #[schema(value_type = BTreeMap<String, Attribute>)]
             pub set: UniqueMap<Attribute>,
-            /// Attributes that lose their value.
+            /// Attributes whose value is removed.
             #[serde(default, skip_serializing_if = "Vec::is_empty")]
             pub unset: Vec<String>,
-            /// Keywords to drop from lists, wherever they occur in them.
+            /// Keywords to remove from lists, wherever they occur in them.
             #[serde(default, skip_serializing_if = "UniqueMap::is_empty")]
             #[schema(value_type = BTreeMap<String, Vec<String>>)]
             pub remove: UniqueMap<Attribute>,
-            /// Keywords to append, after any removal, to lists that lack them.
+            /// Keywords to append to lists that don't have them yet. This happens after `remove`.
             #[serde(default, skip_serializing_if = "UniqueMap::is_empty")]
             #[schema(value_type = BTreeMap<String, Vec<String>>)]
             pub add: UniqueMap<Attribute>,
@@ -65,12 +66,14 @@ with_edit! {
     /// One atomic patch of every document that passes a filter.
     pub struct PatchRequest {
         pub filter: FilterBody,
-        /// A value of the collection's `cluster_by`, as in a search.
+        /// A value of the collection's `cluster_by` that confines the filter, as it does in a
+        /// search.
         pub scope: Option<Attribute>,
-        /// Where the filter looks. A fresh one if left out.
+        /// The snapshot at which the filter is evaluated. Defaults to the newest.
         #[schema(value_type = Option<u64>)]
         pub snapshot: Option<Snapshot>,
-        /// A patch sent again with its key takes effect once and returns its first answer.
+        /// Makes the patch safe to retry. If it is sent again with the same key, it takes effect
+        /// once and returns its first answer.
         pub idempotency_key: Option<String>,
     }
 }
@@ -80,7 +83,7 @@ with_edit! {
     pub struct ArchivedPatches {
         #[schema(value_type = Vec<String>)]
         pub ids: Vec<DocId>,
-        /// Each id's salt of 16 bytes, end to end, in base64.
+        /// The 16-byte salt of each id, concatenated and encoded in base64.
         pub salts: String,
     }
 }
@@ -89,7 +92,8 @@ with_edit! {
 pub struct PatchResponse {
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
-    /// How many documents passed the filter, those that have been deleted since included.
+    /// How many documents passed the filter. This includes any that were deleted before the patch
+    /// took effect.
     pub count: u64,
 }
 
@@ -159,7 +163,7 @@ fn list(field: &str, value: Attribute) -> Result<Vec<String>> {
 }
 
 impl PatchBody {
-    /// The salt is left out: the node draws it.
+    /// The patch's salt is not sent, because the node generates it.
     pub fn new(patch: Patch) -> Self {
         let EditBody { set, unset, remove, add } = EditBody::new(&patch.edit);
         Self { id: patch.id, set, unset, remove, add }
@@ -172,13 +176,14 @@ impl PatchBody {
 }
 
 impl PatchRequest {
-    /// Of a fresh snapshot, and without a key.
+    /// A patch by filter at the newest snapshot, without an idempotency key.
     pub fn new(filter: FilterBody, edit: &Edit) -> Self {
         let EditBody { set, unset, remove, add } = EditBody::new(edit);
         Self { filter, scope: None, snapshot: None, idempotency_key: None, set, unset, remove, add }
     }
 
-    /// The patch, not yet admitted, and its key. It chooses only among the documents within `access_filter`.
+    /// Converts the request into a patch, which is not validated yet, and its idempotency key. The
+    /// patch can choose only documents that pass `access_filter`.
     pub fn into_parts(
         mut self,
         access_filter: Option<&AccessFilter>,

@@ -1,8 +1,10 @@
-//! Receipts, version 1. Frozen: one that was ever issued must stay good.
+//! Receipts, version 1. Every receipt that was ever issued must stay valid, so this format must
+//! never change.
 //!
-//! What is signed is a digest of the values, not the JSON, so the order of keys and the spacing don't
-//! matter. Outside `request`, which is one string, there are no floats and no integer above 2^53, so
-//! a receipt survives any JSON library. `docs/guides/reruns.md` spells the digests out.
+//! The signature covers a digest of the values and not the JSON, so the order of keys and the
+//! spacing don't matter. Apart from `request`, which is one string, a receipt has no floats and no
+//! integer above 2^53, so it survives a round trip through any JSON library.
+//! `docs/guides/reruns.md` describes the digests.
 
 use std::time::SystemTime;
 
@@ -18,51 +20,55 @@ use crate::json::object;
 use crate::{FilterBody, Findings, ReportRequest, SearchRequest, parse};
 
 const VERSION: u32 = 1;
-/// The version of the syntax of `match` in which new searches are read.
+/// The version of the `match` syntax in which new searches are read.
 const SYNTAX: u32 = 2;
 
-/// A node's signed word that this request had this answer at this snapshot.
+/// A node's signed statement that this request had this answer at this snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Receipt {
     pub version: u32,
-    /// Absent for a search.
+    /// Which kind of report the receipt is for. Absent for a search.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kind: Option<ReceiptKind>,
     pub collection: String,
-    /// The search, as JSON. Its filter includes any that the asker's key forces.
+    /// The request, as a string of JSON. Its filter includes the one that the caller's key forces,
+    /// if any.
     pub request: String,
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
-    /// The hash chain of every write up to the snapshot.
+    /// The hash chain of all the collection's writes up to the snapshot.
     pub chain: String,
     /// The version of the score formulas.
     pub scoring: u32,
-    /// The version of the syntax in which the request's `match` expressions are read. Absent for the first, and for a search without any.
+    /// The version of the syntax in which the request's `match` expressions are read. It is absent
+    /// for the first version, and for a search without such expressions.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub syntax: Option<u32>,
-    /// What the text was scored with. Absent without text, and in the earliest receipts of a key with a filter.
+    /// The statistics that the text was scored with. They are absent if the search had no text, and
+    /// in the earliest receipts of keys with a filter.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statistics: Option<StatisticsBody>,
     /// How many hits were returned.
     pub hits: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
-    /// Of the hits' ids and score bits, in order, and of any `sort` values and facets.
+    /// The digest of the answer: the hits' ids and score bits in order, and any `sort` values and
+    /// facets.
     pub digest: String,
-    /// The name of the API key. Absent on a cluster without keys.
+    /// The name of the API key that made the request. Absent on a cluster without keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub asked_by: Option<String>,
-    /// RFC 3339, by the clock of the node that signed.
+    /// When the request arrived, in RFC 3339 and by the clock of the node that signed.
     pub asked_at: String,
-    /// An Ed25519 public key.
+    /// The Ed25519 public key that signed the receipt.
     pub signer: String,
     pub signature: String,
 }
 object!(Receipt);
 
-/// The route that a report's receipt is from. It has no hits, count or statistics, and its digest is that
-/// of its [`Findings`].
+/// Which kind of report a receipt is for. Such a receipt has no hits, count or statistics, and its
+/// digest is that of the report's figures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ReceiptKind {
@@ -71,7 +77,7 @@ pub enum ReceiptKind {
 }
 
 impl ReceiptKind {
-    /// As JSON spells it, and as the last part of its route does.
+    /// The kind's name in JSON, which is also the last segment of its route.
     pub fn name(self) -> &'static str {
         match self {
             Self::Explain => "explain",
@@ -85,9 +91,9 @@ impl ReceiptKind {
 pub struct StatisticsBody {
     pub documents: u64,
     pub tokens: u64,
-    /// How many documents hold each distinct term of the text, in the terms' byte order. For a key with
-    /// a filter it is `null` unless a document that the key can see holds the term. If all are `null`,
-    /// `documents` and `tokens` are withheld too, as 0.
+    /// How many documents hold each distinct term of the text, in the byte order of the terms. For
+    /// a key with a filter, an entry is `null` unless a document that the key can see holds the
+    /// term. If all entries are `null`, then `documents` and `tokens` are withheld too, and are 0.
     pub holding: Vec<Option<u64>>,
 }
 object!(StatisticsBody);
@@ -109,18 +115,19 @@ pub struct SignerList {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SignerBody {
     pub key: String,
-    /// Absent for a key that came with a restored collection.
+    /// The node that owns the key. Absent for a key that came with a restored collection.
     pub node: Option<String>,
-    /// It signs no more here. What it has signed stays good.
+    /// Whether the key no longer signs in this cluster. What it has signed stays valid.
     pub retired: bool,
 }
 
 impl Receipt {
-    /// Not yet signed, and without an asker.
+    /// The receipt for a search. The caller still has to fill in `asked_by` and sign it.
     pub fn new(collection: &str, request: &SearchRequest, answer: &Answer, asked_at: SystemTime) -> Self {
         let keys = answer.hits.iter().map(|hit| &hit.key);
         Self {
-            // Programs of 0.1 refuse a field that they don't know, and can go on reading the other receipts.
+            // Version 0.1 refuses fields that it doesn't know. Leaving this one out where it isn't
+            // needed lets that version read such receipts.
             syntax: request.filter.as_ref().is_some_and(FilterBody::has_match).then_some(SYNTAX),
             statistics: answer.statistics.clone().map(Into::into),
             hits: answer.hits.len() as u64,
@@ -130,7 +137,8 @@ impl Receipt {
         }
     }
 
-    /// Not yet signed, and without an asker or a digest.
+    /// The receipt for a report. The caller still has to fill in `asked_by` and `digest`, and sign
+    /// it.
     pub fn for_report(
         collection: &str,
         request: &ReportRequest,
@@ -170,7 +178,8 @@ impl Receipt {
         self
     }
 
-    /// The key that signed it, if it is unaltered. Whether to trust that key is the caller's question.
+    /// Verifies the signature, and returns the key that made it. The caller must decide whether to
+    /// trust that key.
     pub fn check(&self) -> Result<PublicKey> {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("receipt"))?;
@@ -180,7 +189,7 @@ impl Receipt {
         }
     }
 
-    /// The search at the receipt's snapshot, not yet admitted.
+    /// The receipt's search, at the receipt's snapshot. It is not validated yet.
     pub fn search(&self) -> Result<Search> {
         if self.kind.is_some() {
             return Err(Error::invalid("receipt: it is for a report, not a search"));
@@ -191,7 +200,8 @@ impl Receipt {
         Ok(Search { snapshot: Some(self.snapshot), ..search })
     }
 
-    /// The request, and its report at the receipt's snapshot, not yet admitted.
+    /// The receipt's request, and the report that it asks for at the receipt's snapshot. The report
+    /// is not validated yet.
     pub fn report(&self) -> Result<(ReportRequest, Report)> {
         let kind = self.kind.ok_or_else(|| Error::invalid("receipt: it is for a search, not a report"))?;
         let in_request = |error: Error| error.within("receipt.request");
@@ -204,7 +214,7 @@ impl Receipt {
         findings.digest().to_string() == self.digest
     }
 
-    /// Whether these are the hits, the count and the details that it was issued for.
+    /// Whether the receipt was issued for exactly these hits, this count and these details.
     pub fn is_for<'a>(
         &self,
         hits: impl Iterator<Item = &'a RankKey>,
@@ -241,7 +251,8 @@ impl Receipt {
             &self.asked_at,
             &self.signer,
         ];
-        // These come last, and only if present, so that older signatures stay good.
+        // These fields were added later. They come last, and only when present, so that older
+        // signatures stay valid.
         let syntax = self.syntax.map(|syntax| format!("syntax={syntax}"));
         let kind = self.kind.map(|kind| format!("kind={}", kind.name()));
         Digest::of_fields(
@@ -250,7 +261,8 @@ impl Receipt {
     }
 }
 
-/// Laid out first and hashed in one piece, since BLAKE3 is fastest on long inputs.
+/// The digest of a list of hits. They are copied into one buffer first, because BLAKE3 is fastest
+/// on long inputs.
 fn digest_of<'a>(hits: impl Iterator<Item = &'a RankKey>) -> Digest {
     let mut bytes = Vec::with_capacity(hits.size_hint().0 * size_of::<RankKey>());
     for RankKey { score, id } in hits {

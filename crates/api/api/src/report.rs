@@ -1,4 +1,4 @@
-//! The requests of `explain` and the term report. Their answers are in `findings.rs`.
+//! The JSON requests of `explain` and the term report. Their answers are in `findings.rs`.
 
 use std::time::Duration;
 
@@ -27,10 +27,10 @@ pub enum SyntaxBody {
 pub struct ExplainRequest {
     #[serde(rename = "match")]
     pub expression: String,
-    /// How the expression is written. Ours if left out.
+    /// The syntax that the expression is written in. Defaults to `tideline`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub syntax: Option<SyntaxBody>,
-    /// Count only the documents that pass this. A key's filter is joined to it.
+    /// Count only the documents that pass this filter. The API key's own filter is added to it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub within: Option<FilterBody>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -47,12 +47,13 @@ object!(ExplainRequest);
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct TermsRequest {
-    /// Each is an expression, as `match` takes it.
+    /// The search terms. Each is an expression, as a `match` filter takes it.
     pub terms: Vec<String>,
-    /// How the terms are written. Ours if left out.
+    /// The syntax that the terms are written in. Defaults to `tideline`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub syntax: Option<SyntaxBody>,
-    /// Only a document that passes this can be a hit. The rest of its family need not pass.
+    /// Only a document that passes this filter can be a hit. The other members of its family need
+    /// not pass.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<FilterBody>,
     /// The `keyword` attribute whose value a document shares with the rest of its family.
@@ -60,7 +61,8 @@ pub struct TermsRequest {
     pub families: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub split: Option<SplitBody>,
-    /// A document that fails this is not counted even as a member of a family. A key's filter is joined to it.
+    /// A document that fails this filter is not counted at all, not even as a member of a family.
+    /// The API key's own filter is added to it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub within: Option<FilterBody>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -74,19 +76,20 @@ pub struct TermsRequest {
 }
 object!(TermsRequest);
 
-/// Repeats the figures for each value of an attribute.
+/// Asks for the figures to be repeated for each value of an attribute.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct SplitBody {
     pub by: String,
-    /// For a date, and only for one: `year`, `month` or `day`, in UTC.
+    /// The period to group dates by: `year`, `month` or `day`, in UTC. It is required for a date,
+    /// and not allowed for other types.
     #[schema(value_type = Option<String>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub per: Option<Period>,
 }
 object!(SplitBody);
 
-/// A request to either route.
+/// A request for either kind of report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum ReportRequest {
@@ -153,7 +156,8 @@ impl ReportRequest {
         }
     }
 
-    /// Leaves what a receipt keeps, which is all that bears on the answer.
+    /// Removes the timeout and returns it. What remains is everything that affects the answer,
+    /// which is what a receipt records.
     pub fn take_timeout(&mut self) -> Result<Option<Duration>> {
         let (Self::Explain(ExplainRequest { timeout_ms, .. }) | Self::Terms(TermsRequest { timeout_ms, .. })) =
             self;
@@ -163,9 +167,9 @@ impl ReportRequest {
         }
     }
 
-    /// The same request, of only what `access_filter` admits.
+    /// The same request, restricted to the documents that pass an API key's filter.
     pub fn within(mut self, access_filter: &AccessFilter) -> Result<Self> {
-        // `within` doesn't narrow a `related` in the filter.
+        // `within` alone is not enough, because it doesn't restrict a `related` inside `filter`.
         if let Self::Terms(TermsRequest { filter: filter @ Some(_), .. }) = &mut self {
             *filter = Some(FilterBody::within(filter.take(), access_filter)?);
         }
@@ -175,7 +179,7 @@ impl ReportRequest {
         Ok(self)
     }
 
-    /// Not yet admitted.
+    /// Converts the request into a report, which is not validated yet.
     pub fn report(&self) -> Result<Report> {
         let (Self::Explain(ExplainRequest { within, scope, snapshot, .. })
         | Self::Terms(TermsRequest { within, scope, snapshot, .. })) = self;
@@ -187,7 +191,8 @@ impl ReportRequest {
             Self::Explain(asked) => {
                 Subject::Expansions(read(&asked.expression).map_err(|it| it.within("match"))?)
             }
-            // Parsing, and the error that names every bad term, take far more memory than the terms do.
+            // Check the size before parsing, because the parsed terms, or an error that names each
+            // bad one, take far more memory than their text.
             Self::Terms(asked) if asked.is_too_long() => {
                 let terms = Filter::MAX_CLAUSES;
                 let mib = TermReport::MAX_BYTES >> 20;
@@ -211,7 +216,7 @@ impl ReportRequest {
         syntax.map_or(Syntax::Tideline, Syntax::from)
     }
 
-    /// What to answer, given this request's `report` and that report's figures.
+    /// Builds the answer to this request from its `report` and that report's figures.
     pub fn findings(&self, report: &Report, figures: Figures) -> Findings {
         match (self, &report.subject, figures) {
             (Self::Explain(_), Subject::Expansions(expression), Figures::Expansions(expansions)) => {

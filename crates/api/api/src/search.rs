@@ -1,3 +1,5 @@
+//! The JSON of a search request, and its conversion to and from [`Search`].
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,62 +16,73 @@ use crate::{Attribute, FacetBody, FilterBody, ScoreBits, SortBody, Vector};
 
 const DEFAULT_K: u32 = 10;
 
-/// With neither `text` nor `vector`, a listing in id order, or in that of `sort`.
+/// A search. It ranks by `text`, by `vector` or by both. With neither, it lists the matching
+/// documents in the order of their ids, or in the order that `sort` gives.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct SearchRequest {
+    /// Words to rank by, with BM25. A document matches if it has any of them. For a Boolean search,
+    /// use a `match` filter.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector: Option<Vector>,
-    /// In place of `vector`: words that the collection's model turns into one. The receipt holds that vector.
+    /// An alternative to `vector`: a sentence that the collection's model turns into a vector. The
+    /// receipt records that vector.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sentence: Option<String>,
-    /// Only with both `text` and `vector`. Reciprocal rank fusion if left out.
+    /// How to combine `text` and `vector`, when both are given. Defaults to reciprocal rank fusion.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fusion: Option<Fusion>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<FilterBody>,
-    /// A value of the collection's `cluster_by`. The answer is that of a collection which only ever held the
-    /// documents with that value, the statistics behind text scores included.
+    /// A value of the collection's `cluster_by`. The search is answered as if the collection had
+    /// only ever held the documents with that value. Unlike a filter, this also applies to the
+    /// statistics behind text scores.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scope: Option<Attribute>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<SortBody>,
+    /// How many hits to return.
     #[schema(minimum = 1, maximum = 100_000, default = 10)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub k: Option<u32>,
-    /// If left out, one that holds every write acknowledged so far.
+    /// The snapshot to search. Defaults to one that holds every write acknowledged so far.
     #[schema(value_type = Option<u64>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub snapshot: Option<Snapshot>,
-    /// The last hit of the page before.
+    /// For paging: the last hit of the previous page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<After>,
-    /// Also count all matches, whatever `k` and `after` are.
+    /// Also count all matches, regardless of `k` and `after`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub count: bool,
-    /// Also count all matches by the values of these attributes. Not with rank fusion.
+    /// Also count all matches by the values of these attributes. This can't be combined with rank
+    /// fusion.
     #[schema(value_type = BTreeMap<String, FacetBody>)]
     #[serde(skip_serializing_if = "UniqueMap::is_empty")]
     pub facets: UniqueMap<FacetBody>,
+    /// Which parts of each hit's document to return.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub include: Vec<Included>,
+    /// The search fails with `incomplete` if it takes longer than this.
     #[schema(format = Int64, minimum = 1, maximum = 4_294_967_295u32, default = 30_000)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u32>,
+    /// Also return what the search cost.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub profile: bool,
-    /// Have nodes report as they scan even where that doesn't pay, so that `profile` shows the cutoff rising.
+    /// Make nodes report their progress even when that saves no work, so that `profile` shows how
+    /// the cutoff rose.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub watch: bool,
-    /// A name to cancel this search by, through any node.
+    /// A name by which this search can be cancelled, through any node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,
 }
 object!(SearchRequest);
 
-/// The parts of a request that can't change its hits.
+/// The parts of a request that don't affect its answer.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SearchOptions {
     pub timeout: Option<Duration>,
@@ -85,7 +98,7 @@ pub enum Fusion {
 }
 object!(Fusion);
 
-/// The weight of each side, above 0 and at most 1e6.
+/// The weights of a weighted sum of the two scores. Each must be above 0 and at most 1e6.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct SumBody {
@@ -97,7 +110,7 @@ object!(SumBody);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct RrfBody {
-    /// How deep each side's ranking goes. At least `k`.
+    /// How many hits of each of the two rankings are fused. It must be at least `k`.
     #[schema(minimum = 1, maximum = 100_000)]
     pub window: u32,
     #[schema(maximum = 10_000)]
@@ -114,10 +127,10 @@ impl Default for RrfBody {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct After {
-    /// For a search without `sort`.
+    /// The hit's `score_bits`. Give this in a search without `sort`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub score_bits: Option<ScoreBits>,
-    /// For a search with `sort`. It is `null` if the hit's was.
+    /// The hit's `sort`, which may be `null`. Give this in a search with `sort`.
     #[schema(value_type = Option<Attribute>)]
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub sort: Option<Option<Attribute>>,
@@ -190,14 +203,16 @@ impl SearchRequest {
         }
     }
 
-    /// What a receipt keeps: all that bears on the answer, with the vector in its short form.
+    /// The request as a receipt records it: everything that affects the answer, with the vector in
+    /// base64.
     pub fn essentials(&self) -> Self {
         let copy = self.clone();
         let vector = copy.vector.map(|vector| Vector::Packed(vector.into()));
         Self { vector, timeout_ms: None, profile: false, watch: false, request_id: None, ..copy }
     }
 
-    /// Removes the sentence, for the caller to put its vector in its place.
+    /// Removes the sentence and returns it. The caller embeds it, and stores the result in
+    /// `vector`.
     pub fn take_sentence(&mut self) -> Result<Option<String>> {
         match (self.sentence.take(), &self.vector, &self.after) {
             (Some(_), Some(_), _) => Err(Error::invalid("sentence: give it or `vector`, not both")),
@@ -208,17 +223,18 @@ impl SearchRequest {
         }
     }
 
-    /// The same search, of only what `access_filter` admits.
+    /// The same search, restricted to the documents that pass an API key's filter.
     pub fn within(self, access_filter: &AccessFilter) -> Result<Self> {
         Ok(Self { filter: Some(FilterBody::within(self.filter, access_filter)?), ..self })
     }
 
-    /// The search, not yet admitted, and how to run it.
+    /// Converts the request into a search, which is not validated yet, and the options for running
+    /// it.
     pub fn into_parts(self) -> Result<(Search, SearchOptions)> {
         self.into_parts_as(Syntax::Tideline)
     }
 
-    /// The same, with each `match` read in `syntax`.
+    /// Like [`Self::into_parts`], but reads each `match` in the given syntax.
     pub(crate) fn into_parts_as(self, syntax: Syntax) -> Result<(Search, SearchOptions)> {
         if self.sentence.is_some() {
             return Err(Error::invalid("sentence: only a vector can stand here"));
@@ -280,7 +296,7 @@ fn sorted(query: Query, sort: Option<SortBody>) -> Result<Query> {
     }
 }
 
-/// A text that the analyzer turns back into `query`.
+/// A text that the analyzer turns back into exactly this query.
 fn spelled_out(query: &TextQuery) -> String {
     let words = query.terms.iter().flat_map(|term| std::iter::repeat_n(&*term.term, term.repeats as usize));
     words.collect::<Vec<_>>().join(" ")

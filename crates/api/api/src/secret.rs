@@ -1,3 +1,5 @@
+//! The secret of an API key, in a type that keeps it out of logs.
+
 use std::convert::Infallible;
 use std::fmt;
 use std::str::FromStr;
@@ -5,10 +7,11 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use tideline_model::Digest;
 
-/// Lets scanners of source code and logs know a key when they see one.
+/// Every secret begins with this, so that tools which scan source code and logs can recognize one.
 const PREFIX: &str = "tideline_";
 
-/// An API key as its holder has it. It has no `Display`, and `Debug` hides it.
+/// The secret of an API key. It has no `Display`, and its `Debug` hides it, so only
+/// [`Self::expose`] reveals it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Secret(String);
 
@@ -25,7 +28,8 @@ impl Secret {
         &self.0
     }
 
-    /// `text` without any secret in it, for what a client put in the wrong place.
+    /// Replaces every secret in `text`. Use it before logging anything that a client sent, in case
+    /// it put its key in the wrong place.
     pub fn redact(text: &str) -> String {
         const DIGITS: usize = 2 * size_of::<Digest>();
         let mut pieces = text.split(PREFIX);

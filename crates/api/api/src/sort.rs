@@ -9,16 +9,18 @@ use utoipa::ToSchema;
 use crate::Attribute;
 use crate::json::object;
 
-/// The order of a search with neither `text` nor `vector`. It takes either `by` or `sample`.
+/// The order of a search that has neither `text` nor `vector`. Give either `by` or `sample`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct SortBody {
-    /// A keyword, integer, date or boolean. Documents without a value come last, and ties go by id.
+    /// The attribute to sort by: a keyword, an integer, a date or a boolean. Documents without a
+    /// value come last, and ties are broken by id.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub by: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub descending: Option<bool>,
-    /// A seed. The order is that of SHA-256 of the seed, a zero byte and the id.
+    /// The seed of a repeatable random order. Documents are sorted by the SHA-256 of the seed, a
+    /// zero byte and their id.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sample: Option<String>,
 }
@@ -27,9 +29,9 @@ object!(SortBody);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum FacetBody {
-    /// So many of the commonest values, from 1 to 10,000.
+    /// Count this many of the most frequent values, from 1 to 10,000.
     Top(u32),
-    /// For a date: every `year`, `month` or `day`, in UTC, that has a document.
+    /// For a date: count each `year`, `month` or `day`, in UTC, that has a document.
     #[schema(value_type = String)]
     Per(Period),
 }
@@ -101,7 +103,8 @@ pub(crate) fn converted_buckets<A, B: From<A>>(facets: BTreeMap<String, Vec<A>>)
     facets.into_iter().map(|(name, buckets)| (name, buckets.into_iter().map(B::from).collect())).collect()
 }
 
-/// For a `sort` field, where `null` says that the document has no value, and so differs from no field.
+/// Deserializes a `sort` field so that `null`, which says that the document has no value, differs
+/// from a missing field.
 pub(crate) fn present<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Option<Attribute>>, D::Error> {
     Option::deserialize(input).map(Some)
 }

@@ -1,3 +1,6 @@
+//! Checks the error messages of the parser, and that requests and receipts survive conversion to
+//! JSON and back.
+
 use serde::de::DeserializeOwned;
 use tideline_model::{Change, Filter, Match, Query, Ranking, Search};
 
@@ -25,7 +28,8 @@ fn an_error_quotes_only_the_start_of_a_huge_input() {
 
 #[test]
 fn a_number_is_rounded_to_f64_and_then_to_f32() {
-    // Just above a midpoint between two f32, by less than an f64 can tell. Rounded once it goes up.
+    // This is just above the midpoint of two f32, by less than an f64 can represent. Rounding it
+    // directly to f32 would go up.
     let Query::Ranked(Ranking::Vector(vector)) = search(r#"{"vector": [1.00000005960464477539063]}"#).query
     else {
         panic!("not a vector search")

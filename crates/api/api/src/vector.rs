@@ -1,3 +1,5 @@
+//! The two JSON forms of a vector: an array of numbers, and a string of base64.
+
 use std::fmt;
 
 use base64::Engine;
@@ -12,9 +14,9 @@ const MAX_COMPONENTS: usize = Schema::MAX_DIMENSIONS as usize;
 #[derive(Clone, Debug, PartialEq, ToSchema)]
 #[serde(untagged)]
 pub enum Vector {
-    /// Each number is read as the nearest f64, then rounded to f32.
+    /// An array of numbers. Each is read as the nearest f64, and then rounded to f32.
     Numbers(Vec<f32>),
-    /// Base64 of little-endian f32.
+    /// The components as little-endian f32, encoded in base64.
     #[schema(value_type = String)]
     Packed(Vec<f32>),
 }
@@ -28,7 +30,8 @@ impl From<Vector> for Vec<f32> {
 impl Serialize for Vector {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
         match self {
-            // An f32's shortest decimal does not always survive the way back through f64.
+            // Each is written as an f64, because the shortest decimal of an f32 does not always
+            // give the same f32 when it is read through f64.
             Vector::Numbers(components) => output.collect_seq(components.iter().map(|&x| f64::from(x))),
             Vector::Packed(components) => {
                 let bytes: Vec<[u8; 4]> = components.iter().map(|x| x.to_le_bytes()).collect();

@@ -1,7 +1,7 @@
-//! Brings an archive up to a seal of the live collection.
+//! Backs a live collection up to an archive, by adding the writes that the archive lacks.
 //!
-//! New files are written first, then the manifest, and only then is anything deleted, so a backup
-//! that is cut short leaves the last whole one.
+//! New files are written first and the manifest next, and only then is anything deleted. A backup
+//! that is interrupted therefore leaves the previous one intact.
 
 use std::collections::BTreeSet;
 
@@ -13,16 +13,18 @@ use tideline_model::Snapshot;
 use crate::format::{ArchiveManifest, ChainHead, RUN_SUFFIX, Run, RunWriter, VERSION, head_of};
 use crate::{Archive, with_retries};
 
-/// How often a backup goes on to a newer seal because a purge overtook it.
+/// How many times a backup starts over with a newer seal, because a purge happened while it was
+/// copying.
 const MAX_SEALS: usize = 16;
 
-/// What one backup added.
+/// What one backup added to its archive.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BackupSummary {
     pub last_write: Snapshot,
     pub files: u64,
     pub bytes: u64,
-    /// Earlier files that were written again, because of a purge or because they were missing.
+    /// How many existing files were written again, because a purge changed them or because they
+    /// were missing.
     pub replaced: u64,
 }
 
@@ -30,12 +32,13 @@ struct Backup<'a> {
     client: &'a Client,
     archive: &'a Archive,
     collection: &'a str,
-    /// The earlier writes that the purges copied so far reach back into.
+    /// The numbers of the earlier writes whose content was erased by the purges copied so far.
     purged: BTreeSet<Snapshot>,
     copied: BackupSummary,
 }
 
-/// One backup of a collection at a time may write to an archive.
+/// Brings the archive up to date with a collection. Only one backup of a collection may write to an
+/// archive at a time.
 pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Result<BackupSummary> {
     let before = archive.manifest(collection).await?;
     let mut backup =
@@ -47,7 +50,8 @@ pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Res
             |old: &ArchiveManifest| old.seal.created == seal.created && old.seal.through <= seal.through;
         ensure!(before.as_ref().is_none_or(is_sequel), backup.other_history());
         runs = backup.extend(runs, &seal).await?;
-        // Otherwise the archive might lack content without holding the purge that explains it.
+        // If a purge came after the seal, the archive might lack content without holding the purge
+        // that explains it. In that case, go round again.
         if with_retries(|| client.collection(collection)).await?.last_purge <= seal.last_write {
             ensure!(
                 archive.manifest(collection).await? == before,
@@ -82,7 +86,8 @@ impl Backup<'_> {
         Ok([runs, new].concat())
     }
 
-    /// Stores the writes after `head` and up to `through`, which must lead to `chain`.
+    /// Copies the writes after `head` and up to `through` into new files. It fails unless they lead
+    /// to the hash chain `chain`.
     async fn copy(&mut self, head: ChainHead, through: Snapshot, chain: &str) -> Result<Vec<Run>> {
         let mut writer = RunWriter::after(head);
         let mut after = head.number;

@@ -1,12 +1,13 @@
-//! An archive's files, version 1. Frozen: every later version must read them.
+//! The files of an archive, version 1. Every later release must be able to read them.
 //!
 //! ```text
 //! <collection>/manifest.json                  a `ArchiveManifest`; replacing it is what ends a backup
 //! <collection>/<write>-<digest>.jsonl.zst     a run of writes, one `ArchivedWrite` a line, in zstd
 //! ```
 //!
-//! Nothing in it depends on shards or on an index. The list of runs is not signed and need not be:
-//! each run must carry the hash chain from its predecessor's to its own, and the last is the seal's.
+//! Nothing here depends on shards or on an index. The list of runs is not signed, and doesn't need
+//! to be: each run must lead from the previous run's hash chain to its own, and the last chain must
+//! be the one in the signed seal.
 
 use std::io::Read;
 
@@ -19,7 +20,8 @@ pub const VERSION: u32 = 1;
 pub const MANIFEST: &str = "manifest.json";
 pub const RUN_SUFFIX: &str = ".jsonl.zst";
 const ZSTD_LEVEL: i32 = 3;
-/// A run is restored by one commit, and is fetched again whole after a purge. A write is never divided.
+/// The limits on one run. Runs are kept small because each is restored in one commit, and is
+/// fetched again as a whole after a purge. A single write is never split, even if it is larger.
 const RUN_BYTES: usize = 8 << 20;
 const RUN_WRITES: usize = 2048;
 
@@ -27,14 +29,15 @@ const RUN_WRITES: usize = 2048;
 pub struct ArchiveManifest {
     pub version: u32,
     pub seal: Seal,
-    /// Oldest first.
+    /// The files of writes, oldest first.
     pub runs: Vec<Run>,
 }
 
+/// One file of consecutive writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub last_write: Snapshot,
-    /// The collection's hash chain after that write.
+    /// The collection's hash chain after `last_write`.
     pub chain: String,
     pub changes: u64,
     /// The file's length, and its BLAKE3 hash.
@@ -42,7 +45,8 @@ pub struct Run {
     pub digest: String,
 }
 
-/// A write's number, and the collection's hash chain after it. The default is before any write.
+/// A point in a collection's history: a write's number, and the hash chain after that write. The
+/// default is the point before any write.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ChainHead {
     pub number: Snapshot,
@@ -85,8 +89,8 @@ impl Run {
         format!("{:016}-{:.16}{RUN_SUFFIX}", self.last_write.0, self.digest)
     }
 
-    /// The writes in `file`, each with the head after it, if they are exactly those that lead here
-    /// from `head`.
+    /// Decodes the run's file, and returns each write with the point after it. It fails unless the
+    /// writes lead exactly from `head` to the end of this run.
     pub fn decode(
         &self,
         file: &[u8],
@@ -110,7 +114,7 @@ impl Run {
     }
 }
 
-/// Cuts a stream of writes into runs.
+/// Divides a stream of writes into runs, and compresses each into a file.
 pub struct RunWriter {
     head: ChainHead,
     lines: Vec<u8>,
@@ -123,7 +127,8 @@ impl RunWriter {
         Self { head, lines: Vec::new(), writes: 0, changes: 0 }
     }
 
-    /// Returns the run before this write, and its file, if the write doesn't fit in it.
+    /// Adds a write. If it doesn't fit in the current run, that run is finished first, and is
+    /// returned with its file.
     pub fn push(&mut self, write: ArchivedWrite) -> Result<Option<(Run, Vec<u8>)>> {
         let line = serde_json::to_vec(&write)?;
         let is_full = self.writes >= RUN_WRITES || self.lines.len() + line.len() > RUN_BYTES;
@@ -137,7 +142,7 @@ impl RunWriter {
         Ok(ended)
     }
 
-    /// `None` if it would be empty.
+    /// Finishes the current run and returns it with its file, or returns `None` if it is empty.
     pub fn end_run(&mut self) -> Result<Option<(Run, Vec<u8>)>> {
         let Self { head, lines, writes: 1.., changes } = std::mem::replace(self, Self::after(self.head))
         else {

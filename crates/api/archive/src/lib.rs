@@ -1,7 +1,9 @@
-//! Archives: a collection's whole history, in a folder or on S3, in a form that outlives this program.
+//! Archives, which hold a collection's whole history in a folder or on S3, in a format that is
+//! meant to outlive this program.
 //!
-//! [`backup`] and [`restore`] work on a live cluster through its HTTP API. [`verify`] needs none.
-//! The format is in `format`, and `docs/guides/reruns.md` says what each of them proves.
+//! [`backup`] and [`restore`] work on a live cluster, through its HTTP API. [`verify`] checks a
+//! receipt against an archive, and needs no cluster. `format.rs` describes the files, and
+//! `docs/guides/reruns.md` explains what each operation proves.
 
 mod backup;
 mod format;
@@ -19,7 +21,8 @@ pub use verify::verify;
 
 const ATTEMPTS: usize = 40;
 
-/// Repeats a request for about a minute, which outlasts an election or a node's restart.
+/// Retries a request for about a minute, which is longer than an election or a node's restart
+/// takes.
 pub async fn with_retries<T, F>(send: impl Fn() -> F) -> tideline_client::Result<T>
 where
     F: Future<Output = tideline_client::Result<T>>,

@@ -1,7 +1,8 @@
-//! Works out a snapshot's documents from its changes, which come newest first.
+//! Reconstructs a snapshot's documents from its changes, which are read newest first.
 //!
-//! The first change that is met for an id, patches aside, is the one that the snapshot shows. So only
-//! the hashes of the ids met so far are kept, and the patches that still wait for their documents.
+//! Apart from patches, the first change that is seen for an id is the one that the snapshot shows.
+//! So it is enough to remember a hash of each id that has been seen, and the patches whose
+//! documents have not been reached yet.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -14,15 +15,17 @@ type IdHash = [u8; 16];
 pub(crate) struct Replay<'a> {
     scope: Option<&'a Scope>,
     settled: HashSet<IdHash>,
-    /// Newest first. `None` is a patch that a purge has erased.
+    /// The patches of each id that is not settled yet, newest first. `None` stands for a patch that
+    /// a purge has erased.
     patches: HashMap<IdHash, Vec<Option<Arc<Edit>>>>,
 }
 
-/// What the snapshot has under an id.
+/// What the snapshot has under one id.
 pub(crate) enum ReplayedVersion {
     Present(Document),
     Purged,
-    /// Purged from another scope, as far as the archive's word goes.
+    /// The document was purged, and the archive says that it was in another scope. That claim can't
+    /// be checked.
     PurgedElsewhere,
 }
 
@@ -31,7 +34,8 @@ impl<'a> Replay<'a> {
         Self { scope, ..Self::default() }
     }
 
-    /// Returns the snapshot's version of the change's id, if this change completes one that is in scope.
+    /// Takes the next change. If that completes the snapshot's version of its id, and the version
+    /// is in scope, this returns it.
     pub fn take(&mut self, change: Change) -> Option<ReplayedVersion> {
         let id: IdHash = Digest::of(change.id().as_str().as_bytes()).0.as_chunks().0[0];
         if self.settled.contains(&id) {
@@ -55,8 +59,9 @@ impl<'a> Replay<'a> {
     }
 }
 
-/// Without one of its patches a document is not the snapshot's, so it counts as purged too. Otherwise
-/// a forger could hide a patch of any document that a later write purges.
+/// Applies a document's patches. If one of them was erased, the document can't be reconstructed and
+/// counts as purged. Otherwise a forger could hide a patch of any document that a later write
+/// purges.
 fn patched(mut document: Document, newest_first: Vec<Option<Arc<Edit>>>) -> ReplayedVersion {
     for edit in newest_first.into_iter().rev() {
         let Some(edit) = edit else { return ReplayedVersion::Purged };

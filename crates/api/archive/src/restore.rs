@@ -1,3 +1,5 @@
+//! Restores a collection from an archive into a live cluster.
+
 use std::collections::BTreeSet;
 use std::pin::pin;
 
@@ -9,8 +11,8 @@ use tideline_model::{Change, DocId, Write};
 
 use crate::{Archive, with_retries};
 
-/// Brings the collection back under its name and its old numbers, on any layout. If it is cut short,
-/// the collection stays closed, and calling this again goes on from there.
+/// Restores the collection under its old name and with its old write numbers, on any number of
+/// shards. If it is interrupted, the collection stays closed, and calling this again resumes.
 pub async fn restore(
     client: &Client,
     collection: &str,
@@ -29,7 +31,8 @@ pub async fn restore(
             continue;
         };
         let chain = head.chain.to_string();
-        // The last run opens the collection.
+        // Sending the last run opens the collection, so every erasure must be explained before
+        // that.
         if let Some(id) = unexplained.first().filter(|_| chain == manifest.seal.chain) {
             bail!("the content of {id} is missing from the archive, and no purge explains it");
         }
@@ -42,7 +45,7 @@ pub async fn restore(
     Ok(restored)
 }
 
-/// Keeps the ids whose content is erased, until a purge of them comes.
+/// Tracks the ids whose content is erased and whose purge has not been seen yet.
 fn note_erasures(write: &Write, unexplained: &mut BTreeSet<DocId>) {
     for change in &write.changes {
         match change {

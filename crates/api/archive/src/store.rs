@@ -1,4 +1,4 @@
-//! Where an archive's files are kept.
+//! Reads and writes an archive's files, in a local folder or on S3.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use tideline_model::Write;
 
 use crate::format::{ArchiveManifest, ChainHead, MANIFEST, Run, head_of};
 
-/// Runs that are fetched and checked ahead of the one in use.
+/// How many runs are fetched and checked ahead of the one being used.
 const READ_AHEAD: usize = 8;
 
 pub struct Archive {
@@ -23,7 +23,8 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// A folder, or `s3://bucket/prefix` with the usual `AWS_*` variables.
+    /// Opens an archive. `location` is a folder, or `s3://bucket/prefix` with the usual `AWS_*`
+    /// environment variables.
     pub fn open(location: &str) -> Result<Self> {
         let store: Arc<dyn ObjectStore> = match location.strip_prefix("s3://") {
             Some(rest) => {
@@ -32,7 +33,7 @@ impl Archive {
                     reason = "ring is the program's one provider, and needs only a C compiler"
                 )]
                 let provider = rustls::crypto::ring::default_provider();
-                // It fails only if one is installed already.
+                // This fails only if a provider is already installed, which is fine.
                 _ = provider.install_default();
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 Arc::new(PrefixStore::new(
@@ -50,7 +51,7 @@ impl Archive {
         Ok(Self { store, location: location.to_owned() })
     }
 
-    /// Like [`Self::open`], but makes the folder if need be.
+    /// Like [`Self::open`], but creates the folder if it doesn't exist.
     pub fn create(location: &str) -> Result<Self> {
         if !location.starts_with("s3://") {
             ensure!(!location.contains("://"), "{location} is neither a folder nor s3://bucket/prefix");
@@ -59,7 +60,7 @@ impl Archive {
         Self::open(location)
     }
 
-    /// Those that have had a whole backup.
+    /// The collections of which the archive holds a complete backup.
     pub async fn collections(&self) -> Result<Vec<String>> {
         let mut names = Vec::new();
         for folder in self.store.list_with_delimiter(None).await?.common_prefixes {
@@ -70,7 +71,8 @@ impl Archive {
         Ok(names)
     }
 
-    /// With its seal's signature checked. `None` before the collection's first whole backup.
+    /// Reads a collection's manifest and verifies its seal. It is `None` until the first backup has
+    /// completed.
     pub(crate) async fn manifest(&self, collection: &str) -> Result<Option<ArchiveManifest>> {
         let Some(json) = self.get(collection, MANIFEST).await? else { return Ok(None) };
         let manifest = ArchiveManifest::decode(&json).with_context(|| format!("{collection}/{MANIFEST}"))?;
@@ -84,7 +86,8 @@ impl Archive {
             .with_context(|| format!("{} has no backup of {collection}", self.location))
     }
 
-    /// The runs at these places in the manifest. Each is checked whenever it is read.
+    /// Reads the runs with these indexes in the manifest. A run is verified every time that it is
+    /// read.
     pub(crate) fn runs(
         &self,
         manifest: &ArchiveManifest,
@@ -117,7 +120,7 @@ impl Archive {
         Ok(())
     }
 
-    /// The length of each of a collection's files.
+    /// The name and length of each of a collection's files.
     pub(crate) async fn files(&self, collection: &str) -> Result<BTreeMap<String, u64>> {
         let files = self.store.list(Some(&Path::from(collection)));
         let named = files.map_ok(|file| (file.location.filename().unwrap_or_default().to_owned(), file.size));

@@ -1,4 +1,4 @@
-//! What a successful verification says, in words for a reader who is no engineer.
+//! The report of a successful verification, worded for a reader who is not an engineer.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -16,7 +16,7 @@ pub struct Verdict {
     pub(crate) keys_are_trusted: bool,
 }
 
-/// The answer that the receipt was issued for, as the archive gave it again.
+/// The answer that the receipt was issued for, as recomputed from the archive.
 pub(crate) enum VerifiedAnswer {
     Hits(Vec<RankKey>),
     Findings(Findings),

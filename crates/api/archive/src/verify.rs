@@ -1,7 +1,8 @@
-//! Checks a receipt against an archive, with the single-machine reference and no cluster.
+//! Verifies a receipt against an archive, without a cluster, by running its search again with
+//! `tideline-reference`.
 //!
-//! The archive is read newest first, as `replay` describes. If its changes are too many to keep track
-//! of, the ids are divided among several readings.
+//! The archive is read newest first, as `replay.rs` explains. If it has too many ids to keep in
+//! memory, they are divided by hash, and the archive is read once for each part.
 
 use std::collections::HashSet;
 use std::num::NonZero;
@@ -20,7 +21,7 @@ use crate::replay::{Replay, ReplayedVersion};
 use crate::verdict::VerifiedAnswer;
 use crate::{Archive, Verdict};
 
-/// The documents of a receipt's snapshot and scope.
+/// Reads the documents of a receipt's snapshot and scope from an archive.
 struct SnapshotReader<'a> {
     archive: &'a Archive,
     manifest: &'a ArchiveManifest,
@@ -29,16 +30,17 @@ struct SnapshotReader<'a> {
     readings: u32,
 }
 
-/// How many documents a snapshot had.
+/// How many of a snapshot's documents are present in the archive, and how many have been purged.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct DocumentCounts {
     pub present: u64,
     pub purged: u64,
-    /// Purged too, but from outside the search's scope.
+    /// Documents that were purged from outside the search's scope.
     pub purged_elsewhere: u64,
 }
 
-/// Fails unless the archive proves the receipt. `trusted` are the only keys to accept, if given.
+/// Fails unless the archive proves the receipt right. If `trusted` is given, both the receipt and
+/// the archive must be signed by keys in it.
 pub async fn verify(
     receipt: &Receipt,
     archive: &Archive,
@@ -76,7 +78,8 @@ pub async fn verify(
 }
 
 impl SnapshotReader<'_> {
-    /// The outcome is `None` unless it is the one that the receipt was issued for.
+    /// Runs the receipt's search. The answer is `None` if it differs from the one that the receipt
+    /// was issued for.
     async fn search_again(mut self) -> Result<(DocumentCounts, Option<VerifiedAnswer>)> {
         let mut search = self.manifest.schema().validate_search(self.receipt.search()?)?;
         self.scope.clone_from(&search.scope);
@@ -92,7 +95,7 @@ impl SnapshotReader<'_> {
         Ok((counts, is_same.then_some(VerifiedAnswer::Hits(expected.hits))))
     }
 
-    /// Likewise.
+    /// Like [`Self::search_again`], for a report.
     async fn report_again(mut self) -> Result<(DocumentCounts, Option<VerifiedAnswer>)> {
         let (request, report) = self.receipt.report()?;
         let mut report = self.manifest.schema().validate_report(report)?;
@@ -109,7 +112,9 @@ impl SnapshotReader<'_> {
         Ok((counts, self.receipt.is_for_findings(&findings).then_some(VerifiedAnswer::Findings(findings))))
     }
 
-    /// Counted afresh. Only for what purged documents added to them is the receipt's word taken.
+    /// The statistics to score with, counted from the archive. If documents have been purged, their
+    /// contribution can't be counted, and the receipt's statistics are used provided that they are
+    /// consistent with the rest.
     async fn statistics(&self, search: &Search) -> Result<Statistics> {
         let mut statistics_collector = StatisticsCollector::new(search);
         if search.query.text().is_none() {
@@ -149,7 +154,8 @@ impl SnapshotReader<'_> {
         Ok(counts)
     }
 
-    /// Checks the whole archive, and shows `visit` the snapshot's changes, newest first.
+    /// Verifies the whole archive, and calls `visit` with each change up to the receipt's snapshot,
+    /// newest first.
     async fn read_changes(&self, mut visit: impl FnMut(Change)) -> Result<()> {
         let mut runs = pin!(self.archive.runs(self.manifest, (0..self.manifest.runs.len()).rev()));
         let mut purges = HashSet::<DocId>::new();
@@ -175,7 +181,8 @@ impl SnapshotReader<'_> {
     }
 }
 
-/// Content may be missing only if a later write purged it.
+/// Fails if a change's content is missing and no later write purged it. `purges` collects the
+/// purges seen so far.
 fn explain(change: &Change, purges: &mut HashSet<DocId>) -> Result<()> {
     match change {
         Change::Purge(id) => _ = purges.insert(id.clone()),

@@ -1,4 +1,5 @@
-//! Retries, for requests that are safe to repeat: reads, and writes that carry a key.
+//! Retries and failover, for requests that are safe to repeat: reads, and writes with an
+//! idempotency key.
 
 use std::net::TcpStream;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,8 +14,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const ROUNDS_BEFORE_WARNING: usize = 5;
 
-/// Repeats `send`, after ever longer pauses, while its failure is retryable and `should_retry`. Both are
-/// told how many tries have failed.
+/// Calls `send` until it succeeds, with exponential backoff. It stops at a failure that is not
+/// retryable, or when `should_retry` returns false. Both functions are given the number of failures
+/// so far.
 pub async fn retry<T, F>(
     send: impl Fn(usize) -> F,
     should_retry: impl Fn(usize, &Failure) -> bool,
@@ -42,21 +44,24 @@ where
 }
 
 impl Failure {
-    /// A live node's reason says more than a dead one's closed port.
+    /// Chooses which failure to report. An earlier error from a live node is more informative than
+    /// a failure to connect to a dead one.
     fn after(self, earlier: Option<Failure>) -> Failure {
         earlier.filter(|_| matches!(self, Failure::NotSent(_))).unwrap_or(self)
     }
 }
 
 impl Client {
-    /// Whether the node's port takes a connection. It blocks, for a few seconds at most.
+    /// Whether the node accepts a TCP connection. This blocks the thread, for a few seconds at
+    /// most.
     pub fn is_listening(&self) -> bool {
         let mut addresses = self.node.socket_addrs(|| None).into_iter().flatten();
         addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_WITHIN).is_ok())
     }
 }
 
-/// Stays with one node until it fails, and then moves on to the next.
+/// A client of several nodes. It keeps using one node until that fails, and then moves on to the
+/// next.
 #[derive(Debug)]
 pub struct Failover {
     nodes: Vec<Client>,
@@ -70,8 +75,8 @@ impl Failover {
         Self { nodes, current: 0.into(), has_connected: false.into() }
     }
 
-    /// Repeats `send` while its failure is retryable, for up to two minutes. It gives up at once on
-    /// nodes that were never there, which are more likely a wrong address than an outage.
+    /// Repeats `send` for up to two minutes while its failure is retryable. It gives up at once if
+    /// no node has ever been reached, because that is more likely a wrong address than an outage.
     pub async fn with_retries<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,

@@ -1,7 +1,8 @@
-//! Talks to one node over HTTP. It never retries: [`retry`] and [`Failover`] do, for callers that want it.
+//! An async Rust client of Tideline's HTTP API. A [`Client`] talks to one node and never retries.
+//! Callers that want retries can use [`retry`] or [`Failover`].
 //!
-//! Writes and searches are sent as their author made them. The node admits them, so a vector that
-//! was already scaled for `cosine` would be scaled twice.
+//! Send writes and searches without validating them first. The node validates them, so a vector
+//! that has already been scaled for `cosine` would be scaled twice.
 
 mod failover;
 mod protocol;
@@ -41,7 +42,7 @@ pub enum Failure {
     /// No connection was made, so the request had no effect.
     #[error("not sent: {0}")]
     NotSent(String),
-    /// No whole answer came. A write may have taken effect, or may still.
+    /// No complete answer arrived. A write may have taken effect, or may still do so.
     #[error("no answer: {0}")]
     NoAnswer(String),
 }
@@ -74,7 +75,7 @@ impl From<reqwest::Error> for Failure {
     }
 }
 
-/// Clones share their connections.
+/// A client of one node. Cloning it is cheap, and clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
     connections: Arc<Connections>,
@@ -85,7 +86,8 @@ pub struct Client {
 }
 
 impl Client {
-    /// `url` is a node's, such as `http://127.0.0.1:7700`.
+    /// A client of the node at `url`, such as `http://127.0.0.1:7700`. It connects when it first
+    /// needs to.
     pub fn new(url: &str) -> Result<Self> {
         let node = Url::parse(url).ok().filter(Url::has_host);
         let node =
@@ -103,12 +105,12 @@ impl Client {
         Self { key: Some(key), ..self }
     }
 
-    /// Names the person behind a shared key, for the audit log and for fair shares.
+    /// Names the person behind a shared key, for the audit log and for fair scheduling.
     pub fn with_user(self, user: impl Into<String>) -> Self {
         Self { user: Some(user.into()), ..self }
     }
 
-    /// For HTTPS, trusts the authorities in `pem` in place of the public ones.
+    /// For HTTPS, trusts only the certificate authorities in `pem`, instead of the public ones.
     pub fn trusting(self, pem: &[u8]) -> Result<Self> {
         let authorities = Some(Certificate::from_pem_bundle(pem)?);
         Ok(Self {
@@ -122,7 +124,7 @@ impl Client {
         Ok(Self { connections: Connections::new(&self.node, protocol, authorities)?, ..self })
     }
 
-    /// How long to wait for a whole answer before giving up with [`Failure::NoAnswer`].
+    /// Sets how long to wait for a complete answer before failing with [`Failure::NoAnswer`].
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -135,7 +137,8 @@ impl Client {
         read(self.request(Method::PUT, &["v1", "collections", name]).json(settings)).await
     }
 
-    /// Safe to send again, since an attribute that is there already with its kind is fine.
+    /// Adds attributes to a collection. It is safe to retry, because adding an existing attribute
+    /// with the same type does nothing.
     pub async fn add_attributes(
         &self,
         name: &str,
@@ -145,7 +148,8 @@ impl Client {
         read(self.request(Method::PATCH, &["v1", "collections", name]).json(&body)).await
     }
 
-    /// Returns before the new replicas are copied. Safe to send again.
+    /// Gives each shard more replicas, and returns before they have been copied. It is safe to
+    /// retry.
     pub async fn raise_replicas(&self, name: &str, replicas: u32) -> Result<CollectionBody> {
         let request = self.request(Method::PUT, &["v1", "collections", name, "replicas"]);
         read(request.json(&RaiseReplicas { replicas })).await
@@ -163,19 +167,22 @@ impl Client {
         perform(self.request(Method::DELETE, &["v1", "collections", name])).await
     }
 
-    /// With a `key`, it is safe to send again after any failure.
+    /// Commits a write and returns its number. With an idempotency `key`, it is safe to retry after
+    /// any failure.
     pub async fn write(&self, collection: &str, write: &Write, key: Option<&str>) -> Result<Snapshot> {
         let body = WriteRequest::new(write.clone(), key.map(str::to_owned));
         let request = self.request(Method::POST, &["v1", "collections", collection, "write"]).json(&body);
         Ok(read::<WriteResponse>(request).await?.snapshot)
     }
 
-    /// Patches every document that passes a filter. With a key in it, it is safe to send again after any failure.
+    /// Patches every document that passes a filter. If the request has an idempotency key, it is
+    /// safe to retry after any failure.
     pub async fn patch(&self, collection: &str, request: &PatchRequest) -> Result<PatchResponse> {
         read(self.request(Method::POST, &["v1", "collections", collection, "patch"]).json(request)).await
     }
 
-    /// Dropping the future hangs up, which cancels the search.
+    /// Runs a search. Dropping the future closes the request, which cancels the search on the
+    /// cluster.
     pub async fn search(&self, collection: &str, search: &Search, options: &SearchOptions) -> Result<Answer> {
         Ok(self.search_with_receipt(collection, &SearchRequest::new(search, options)).await?.into())
     }
@@ -200,7 +207,7 @@ impl Client {
         read(self.report_request(collection, "terms", request.timeout_ms).json(request)).await
     }
 
-    /// A report may rightly take minutes, so its own timeout is added to the client's.
+    /// A report can legitimately take minutes, so its own timeout is added to the client's.
     fn report_request(&self, collection: &str, route: &str, timeout_ms: Option<u32>) -> RequestBuilder {
         let timeout = self.timeout + Duration::from_millis(timeout_ms.unwrap_or(0).into());
         self.request(Method::POST, &["v1", "collections", collection, route]).timeout(timeout)
@@ -215,7 +222,8 @@ impl Client {
         Ok(read::<DocumentBody>(request.query(&[("id", id)]).query(&[("snapshot", at)])).await?.into())
     }
 
-    /// After a failure the key may exist with a secret that no one has: revoke it, and take a new name.
+    /// Creates an API key and returns its secret. After a failure the key may exist although nobody
+    /// has its secret, so revoke it and choose a new name.
     pub async fn create_key(&self, name: &str, settings: &KeySettings) -> Result<Secret> {
         Ok(read::<NewKey>(self.request(Method::PUT, &["v1", "keys", name]).json(settings)).await?.secret)
     }
@@ -236,28 +244,29 @@ impl Client {
         read(self.request(Method::GET, &["v1", "cluster", "replicas"])).await
     }
 
-    /// Starts or stops moving the node's replicas to others.
+    /// Starts or stops moving the node's replicas to other nodes.
     pub async fn set_draining(&self, node: &str, draining: bool) -> Result<()> {
         let method = if draining { Method::PUT } else { Method::DELETE };
         perform(self.request(method, &["v1", "cluster", "nodes", node, "drain"])).await
     }
 
-    /// Refused while the node holds a replica.
+    /// Removes a node from the cluster. This is refused while it still holds a replica.
     pub async fn remove_node(&self, node: &str) -> Result<()> {
         perform(self.request(Method::DELETE, &["v1", "cluster", "nodes", node])).await
     }
 
-    /// Lets this very node, a voter, go on from the best log of a bare majority. It may lose writes.
+    /// Lets the node that this client talks to, which must be a voter, resume from the best log
+    /// among a bare majority. Acknowledged writes may be lost.
     pub async fn force_recovery(&self) -> Result<()> {
         perform(self.request(Method::POST, &["v1", "cluster", "force-recovery"])).await
     }
 
-    /// Succeeds once the node has caught up.
+    /// Succeeds if the node has caught up and is ready to serve.
     pub async fn ready(&self) -> Result<()> {
         perform(self.request(Method::GET, &["readyz"])).await
     }
 
-    /// In Prometheus's text format.
+    /// The node's metrics, in Prometheus's text format.
     pub async fn metrics(&self) -> Result<String> {
         Ok(send(self.request(Method::GET, &["metrics"])).await?.text().await?)
     }

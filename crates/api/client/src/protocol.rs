@@ -1,8 +1,9 @@
-//! Chooses between HTTP/1.1 and HTTP/2. With HTTP/2 all requests to a node share one connection, so a burst of
-//! them starts no handshakes.
+//! Chooses between HTTP/1.1 and HTTP/2. With HTTP/2, all requests to a node share one connection,
+//! so a burst of them needs no new handshakes.
 //!
-//! Over TLS the handshake chooses. Without it there is no way to ask, and a proxy or an old node may not know
-//! HTTP/2. So requests go as HTTP/1.1 until a probe in the background has been answered in HTTP/2.
+//! Over TLS, the handshake negotiates the protocol. Without TLS there is no negotiation, and a
+//! proxy or an old node may not speak HTTP/2. So requests use HTTP/1.1 until a probe in the
+//! background has been answered in HTTP/2.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,8 +12,8 @@ use std::time::Duration;
 use reqwest::{Certificate, ClientBuilder, Url};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection that falls silent with requests on it is pinged, and then replaced. Otherwise every later request would
-/// join them, for as long as TCP keeps trying.
+/// A connection that has requests in flight and falls silent is pinged, and replaced if it doesn't
+/// answer. Otherwise every later request would be stuck on it for as long as TCP keeps retrying.
 const PING_AFTER: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(30);
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -32,10 +33,10 @@ pub enum Protocol {
 #[derive(Debug)]
 pub(crate) struct Connections {
     pub protocol: Protocol,
-    /// Trusted in place of the public authorities.
+    /// The certificate authorities to trust instead of the public ones.
     pub authorities: Option<Vec<Certificate>>,
     usual: reqwest::Client,
-    /// For HTTP/2 without TLS.
+    /// The client for HTTP/2 without TLS, if that may be used.
     cleartext: Option<reqwest::Client>,
     has_probed: AtomicBool,
     speaks_http2: AtomicBool,
@@ -81,7 +82,7 @@ impl Connections {
     async fn probe(self: Arc<Self>, request: reqwest::RequestBuilder) {
         match request.timeout(PROBE_TIMEOUT).send().await {
             Ok(_) => self.speaks_http2.store(true, Relaxed),
-            // The node is down, which says nothing of what it speaks.
+            // The node is down, which says nothing about its protocols, so probe again later.
             Err(error) if error.is_connect() || error.is_timeout() => self.has_probed.store(false, Relaxed),
             Err(error) => tracing::debug!(%error, "the node doesn't speak HTTP/2"),
         }
@@ -122,7 +123,7 @@ mod tests {
         }
     }
 
-    /// The version of a request that is sent once the probe, if there is one, has ended.
+    /// The HTTP version of a request that is sent after any probe has finished.
     async fn settled_version(protocols: auto::Builder<TokioExecutor>, protocol: Protocol) -> Version {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let node: Url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();

@@ -1,4 +1,5 @@
-//! Reruns, purges, holds, and the calls that backups and restores are made of.
+//! The calls for reruns, purges and legal holds, and those from which backups and restores are
+//! made.
 
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -11,7 +12,7 @@ use tideline_model::{DocId, Snapshot};
 use crate::{Client, Result, perform, read};
 
 impl Client {
-    /// Reruns a search. The node may take as long as this client will wait.
+    /// Reruns a search. The node is allowed as much time as this client's timeout.
     pub async fn rerun(&self, receipt: &Receipt) -> Result<SearchResponse> {
         self.rerun_as(receipt).await
     }
@@ -40,7 +41,7 @@ impl Client {
         Ok(read::<WriteResponse>(request.json(&PurgeRequest { ids: ids.to_vec() })).await?.snapshot)
     }
 
-    /// Which snapshots a purge of these documents would make unsearchable.
+    /// Lists the snapshots that a purge of these documents would make unsearchable.
     pub async fn preview_purge(&self, collection: &str, ids: &[DocId]) -> Result<PurgePreview> {
         let request = self.request(Method::POST, &["v1", "collections", collection, "purge", "preview"]);
         read(request.json(&PurgeRequest { ids: ids.to_vec() })).await

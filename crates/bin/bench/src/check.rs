@@ -31,7 +31,7 @@ const LISTINGS_AT_ONCE: usize = 8;
 /// An answer, with all that it takes to check it once the cluster is gone.
 #[derive(Serialize, Deserialize)]
 pub struct Sample {
-    /// Admitted.
+    /// The search, already validated.
     search: Search,
     /// The revision of each document that has one at the answer's snapshot.
     revisions: BTreeMap<DocId, u64>,

@@ -1,4 +1,6 @@
-//! Closed loops. They say nothing true about latency, so they only guess a rate and measure costs.
+//! Closed-loop measurements, in which each client waits for one answer before it sends the next
+//! search. They hide queueing delay, so they are used only to estimate a rate and to measure CPU
+//! cost, never latency.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,10 +17,11 @@ use crate::traffic::{RateStep, Traffic};
 const WARM_UP: Duration = Duration::from_secs(3);
 const WARM_UP_SEARCHES_PER_CORE: f64 = 4.0;
 const MAX_WARM_UP_SEARCHES_AT_ONCE: usize = 512;
-/// Searches share scans, so their CPU depends on how many run at once.
+/// How many searches of one class run at once. This is fixed because searches share scans, so their
+/// CPU cost depends on it.
 pub const CLASS_SEARCHES_AT_ONCE: usize = 16;
 
-/// Searches a second when the cluster is kept busy. It also warms the cluster up.
+/// The searches a second that the cluster answers when it is kept busy. This also warms it up.
 pub async fn saturated_rate(traffic: &Arc<Traffic>, cores: f64) -> Result<f64> {
     let at_once = ((cores * WARM_UP_SEARCHES_PER_CORE).ceil() as usize).min(MAX_WARM_UP_SEARCHES_AT_ONCE);
     let start = Instant::now();
@@ -27,8 +30,9 @@ pub async fn saturated_rate(traffic: &Arc<Traffic>, cores: f64) -> Result<f64> {
     Ok(answered as f64 / start.elapsed().as_secs_f64())
 }
 
-/// Searches a second that `clients` get from the cluster beside the writes, and the CPU seconds of
-/// all nodes for one. A first quarter of the time opens connections, and is not counted.
+/// Runs `clients` in a closed loop, with the writes going on. Returns the searches a second, and
+/// the CPU seconds of all nodes for one search. A warm-up of a quarter of the time opens the
+/// connections, and is not counted.
 pub async fn closed_loop(traffic: &Arc<Traffic>, clients: usize) -> Result<(f64, Option<f64>)> {
     let Bench { target, mix, step, .. } = &traffic.bench;
     keep_busy(traffic, mix, clients, *step / 4).await?;
@@ -43,8 +47,8 @@ pub async fn closed_loop(traffic: &Arc<Traffic>, clients: usize) -> Result<(f64,
     Ok((rate, cpu_seconds.map(|seconds| seconds / answered)))
 }
 
-/// CPU seconds over all nodes for one search of each class in `step`. A process's CPU can't be
-/// split among the searches of a mix, so each class runs alone for a moment.
+/// The CPU seconds, over all nodes, of one search of each class in `step`. A process's CPU time
+/// can't be attributed to the searches of a mix, so each class runs alone for a moment.
 pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &RateStep) -> Result<BTreeMap<Class, f64>> {
     let target = &traffic.bench.target;
     let time = traffic.bench.class_time;
@@ -64,7 +68,7 @@ pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &RateStep) -> Result<BTr
     Ok(costs)
 }
 
-/// Returns how many searches were answered.
+/// Keeps `at_once` searches in flight for `time`, and returns how many were answered.
 async fn keep_busy(traffic: &Arc<Traffic>, mix: &Mix, at_once: usize, time: Duration) -> Result<usize> {
     let deadline = Instant::now() + time;
     let mut users = JoinSet::new();

@@ -1,4 +1,5 @@
-//! One user who keeps many requests in flight, and sends the next as soon as one ends in any way.
+//! A greedy user, for testing fairness. It keeps many requests in flight, and sends the next as
+//! soon as one is answered or refused.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,7 +14,8 @@ use crate::Bench;
 
 const USER: &str = "greedy";
 const BULK_DOCUMENTS: u64 = 500;
-/// Making a bulk write costs the load generator as much as it costs a node, so a few are sent over and over.
+/// Generating a bulk write costs the load generator as much as it costs a node, so only this many
+/// are generated and then sent repeatedly.
 const DISTINCT_BULK_WRITES: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +29,7 @@ pub enum GreedyWorkload {
     BulkLoad,
 }
 
-/// A second.
+/// How many of the greedy user's requests were served and how many failed, each per second.
 pub struct GreedyRates {
     pub served: f64,
     pub failed: f64,
@@ -42,7 +44,7 @@ struct Greedy {
     failed: AtomicU64,
 }
 
-/// Requests that are still in flight at the end count for nothing.
+/// Runs the greedy user for one step. Requests that are still in flight at the end are not counted.
 pub async fn run(bench: Arc<Bench>, workload: GreedyWorkload, in_flight: usize) -> GreedyRates {
     let distinct = if workload == GreedyWorkload::BulkLoad { DISTINCT_BULK_WRITES } else { 0 };
     let bulk_write = |number| {

@@ -1,7 +1,8 @@
-//! Measures searches a second per core, with p99 under a second and the answers right.
+//! The load generator behind `tideline bench`. It measures how many searches a second per core a
+//! cluster answers correctly with a p99 latency under one second.
 //!
-//! [`load`] fills a collection, [`Bench::run`] offers it traffic and prints a report, and
-//! `docs/guides/bench.md` says how to read one.
+//! [`load`] fills a collection, and [`Bench::run`] sends it traffic and prints a report.
+//! `docs/guides/bench.md` explains how to read the report.
 
 mod check;
 mod cost;
@@ -29,36 +30,39 @@ use tideline_corpus::{Corpus, Mix};
 use crate::rate::RateSearch;
 use crate::traffic::{RateStep, Traffic};
 
-/// An answer that takes this long from its scheduled time is a miss, as a refusal is.
+/// A search whose answer comes this long after its scheduled time counts as a miss, just as a
+/// refusal does.
 const LATENCY_LIMIT: Duration = Duration::from_secs(1);
 const MISSES_ALLOWED_PERCENT: usize = 1;
 
 pub struct Bench {
     pub target: Target,
-    /// What the collection was loaded with.
+    /// The corpus that the collection was loaded with.
     pub corpus: Arc<Corpus>,
     pub mix: Mix,
-    /// Searches a second to hold. `None` finds the highest rate that passes.
+    /// The searches a second to send. `None` searches for the highest rate that passes.
     pub rate: Option<f64>,
-    /// How long each rate is held.
+    /// How long each rate is kept up.
     pub step: Duration,
     pub writes_per_second: f64,
-    /// How many users the searches are spread over. With 0, none is named.
+    /// How many users the searches are spread over. With 0, they name no user.
     pub users: u64,
-    /// Machines that share the work take different streams, so that their requests differ.
+    /// Selects the sequence of requests. Machines that share the work must use different streams,
+    /// so that their requests differ.
     pub stream: u16,
-    /// Answers to check, beside the first of each class. With 0, none is checked.
+    /// How many answers to check, in addition to the first of each class. With 0, none is checked.
     pub checks: usize,
-    /// Where to save every latency, and the answers to check in place of checking them.
+    /// A folder in which to save every latency, and the sampled answers for a later check.
     pub record: Option<PathBuf>,
-    /// How long each class runs alone to find its CPU. Zero skips that.
+    /// How long each class of search runs alone to measure its CPU cost. Zero skips that.
     pub class_time: Duration,
-    /// What the headline is divided by. `None` asks the nodes.
+    /// The number of cores that the final rate is divided by. `None` asks the nodes.
     pub cores: Option<f64>,
 }
 
 impl Bench {
-    /// Prints the report, headline last. Fails if an answer is wrong or if no rate passes.
+    /// Runs the benchmark and prints its report, with the main figure last. It fails if an answer
+    /// is wrong or if no rate passes.
     pub async fn run(self) -> Result<()> {
         let cores = match self.cores {
             Some(cores) => cores,
@@ -88,14 +92,15 @@ impl Bench {
         Ok(())
     }
 
-    /// Prints what the cluster can do when `clients` each wait for their last answer. None is checked.
+    /// Prints the cluster's rate when each of `clients` waits for one answer before it sends the
+    /// next search. No answer is checked.
     pub async fn saturate(self, clients: usize) -> Result<()> {
         let (rate, cpu_seconds) = cost::closed_loop(&Traffic::new(self), clients).await?;
         println!("{rate:.1} searches a second, {} ms of CPU each", report::milliseconds(cpu_seconds));
         Ok(())
     }
 
-    /// Prints what one user gets who keeps `in_flight` requests of one kind going.
+    /// Prints the rate that one user gets by keeping `in_flight` requests of one kind going.
     pub async fn run_greedy_user(self, workload: GreedyWorkload, in_flight: usize) {
         let greedy::GreedyRates { served, failed } = greedy::run(Arc::new(self), workload, in_flight).await;
         println!(

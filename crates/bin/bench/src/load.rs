@@ -1,3 +1,5 @@
+//! Loads a corpus into a collection, in parallel batches.
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,13 +15,13 @@ use tokio::time::Instant;
 use crate::Target;
 
 const MAX_BATCH_DOCUMENTS: u64 = 2_000;
-/// Well under the limit on a request's body, also in base64.
+/// This keeps a batch well below the limit on a request's body, even with its vectors in base64.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 const SIZE_SAMPLES: usize = 64;
 const BATCHES_AT_ONCE: usize = 8;
 
-/// Writes the documents with these numbers, showing its progress, and says how long it took.
-/// Batches carry idempotency keys, so a load that was interrupted may be run again.
+/// Writes the documents with these numbers, shows a progress bar, and returns how long it took.
+/// Batches have idempotency keys, so an interrupted load can simply be run again.
 pub async fn load(
     target: &Target,
     numbers: Range<u64>,

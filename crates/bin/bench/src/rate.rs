@@ -1,10 +1,13 @@
-//! Finds the highest rate that passes: strides until one rate passes and one fails, then bisects.
+//! Searches for the highest rate that passes. It steps up or down by a fixed factor until one rate
+//! has passed and one has failed, and then bisects.
 
 const STRIDE: f64 = 1.3;
-/// It stops once the lowest failure is within this factor of the highest pass.
+/// The search stops once the lowest rate that failed is within this factor of the highest that
+/// passed.
 const PRECISION: f64 = 1.07;
 const MAX_STEPS: u32 = 14;
-/// Bursts need headroom, so the first try is this share of what a closed loop achieved.
+/// The first rate to try, as a fraction of what a closed loop achieved. It is lower because bursts
+/// need headroom.
 const FIRST_SHARE: f64 = 0.9;
 
 pub struct RateSearch {
@@ -19,7 +22,8 @@ impl RateSearch {
         Self { first: saturated_rate * FIRST_SHARE, passed: None, failed: None, steps: 0 }
     }
 
-    /// Always above every rate that passed.
+    /// The next rate to try, which is above every rate that has passed, or `None` when the search
+    /// is over.
     pub fn next_rate(&self) -> Option<f64> {
         match (self.passed, self.failed) {
             _ if self.steps == MAX_STEPS => None,

@@ -1,4 +1,5 @@
-//! What a run leaves in its `--record` folder, so that a large cluster need not wait for the check:
+//! The files that a run saves in its `--record` folder, so that its answers can be checked after a
+//! large cluster has been shut down.
 //!
 //! ```text
 //! searches.csv   a line for each search of the reported step, with its time by phase

@@ -1,3 +1,5 @@
+//! Prints the benchmark's report: its setup, each step, and a table by class of search.
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -128,7 +130,8 @@ pub fn print_headline(step: &RateStep, cores: f64) {
     );
 }
 
-/// Ascending. A request without an answer counts as slower than any with one.
+/// Latencies in ascending order. A request without an answer counts as slower than every one that
+/// had an answer.
 struct Latencies(Vec<Duration>);
 
 impl Latencies {
@@ -139,7 +142,7 @@ impl Latencies {
         Self(latencies)
     }
 
-    /// In milliseconds, by nearest rank.
+    /// A percentile in milliseconds, by the nearest-rank method.
     fn percentile(&self, percent: usize) -> String {
         match self.0.get((self.0.len() * percent).div_ceil(100).saturating_sub(1)) {
             None => "-".to_owned(),

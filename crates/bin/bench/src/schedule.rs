@@ -1,10 +1,12 @@
-//! When requests are due. The times are fixed beforehand, so a slow cluster can't slow its load.
+//! The times at which requests are due. They are fixed in advance, so a slow cluster can't slow its
+//! own load down.
 
 use std::time::Duration;
 
 use tideline_corpus::SeededRng;
 
-/// In every cycle one second is a burst. The others are quieter, so that the mean is the rate.
+/// One second of every cycle is a burst. The other seconds are quieter, so that the mean equals the
+/// requested rate.
 const CYCLE_SECONDS: f64 = 5.0;
 const BURST_FACTOR: f64 = 1.5;
 const QUIET_FACTOR: f64 = (CYCLE_SECONDS - BURST_FACTOR) / (CYCLE_SECONDS - 1.0);
@@ -12,7 +14,8 @@ const BURST_STARTS_AT_SECONDS: f64 = 2.0;
 
 /// Poisson arrivals over `length`, at a mean of `rate` a second.
 pub fn arrivals(rate: f64, length: Duration, mut rng: SeededRng) -> Vec<Duration> {
-    // Arrivals are drawn at the burst's rate, and thinned outside bursts.
+    // Arrivals are drawn at the rate of a burst, and some of those outside bursts are then
+    // dropped.
     let mut arrivals = Vec::new();
     let mut seconds = 0.0;
     loop {

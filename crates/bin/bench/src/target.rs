@@ -1,3 +1,5 @@
+//! The cluster under test: how requests are spread over its nodes, and how its CPU time is read.
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,11 +18,11 @@ const SCRAPES_AT_ONCE: usize = 128;
 pub struct Target {
     pub collection: String,
     entry_nodes: Vec<Client>,
-    /// Every node of the cluster and its machine, for metrics.
+    /// Every node of the cluster with the name of its machine, for reading metrics.
     nodes: Vec<(Client, String)>,
 }
 
-/// CPU seconds so far of each node that answered.
+/// The CPU seconds that each node has used so far, or `None` for a node that didn't answer.
 pub(crate) struct CpuReading(Vec<Option<f64>>);
 
 impl Target {
@@ -34,7 +36,8 @@ impl Target {
         Ok(target)
     }
 
-    /// It is fine if another machine has made it already.
+    /// Creates the collection. It succeeds if another load generator has already created it with
+    /// the same schema.
     pub async fn create(&self, schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Result<()> {
         let settings = CollectionSettings::new(schema.clone(), shards, replicas);
         match self.with_retries(0, |node| node.create_collection(&self.collection, &settings)).await {
@@ -53,8 +56,8 @@ impl Target {
         self.nodes.len()
     }
 
-    /// Asks the node whose `turn` it is. As a load balancer would, it goes on to the next when a
-    /// connection fails. A refusal is final.
+    /// Sends a request to the node whose `turn` it is. Like a load balancer, it tries the next node
+    /// if the connection fails, but not if the node refuses.
     pub(crate) async fn fail_over<'a, T, F>(
         &'a self,
         turn: u64,
@@ -78,7 +81,8 @@ impl Target {
         outcome
     }
 
-    /// For requests that are not measured: tries each node in turn until the failure is final.
+    /// Retries a request on each node in turn until it succeeds or its failure is not retryable.
+    /// This is only for requests that are not measured.
     pub(crate) async fn with_retries<'a, T, F>(
         &'a self,
         turn: u64,
@@ -92,7 +96,8 @@ impl Target {
         retry(send, |_, _| began.elapsed() < RETRY_FOR).await
     }
 
-    /// Nodes on one machine share its cores.
+    /// The cluster's total cores. Nodes on one machine share its cores, so each machine counts
+    /// once.
     pub(crate) async fn cores(&self) -> Result<f64> {
         let mut by_machine = BTreeMap::new();
         for ((_, machine), cores) in self.nodes.iter().zip(self.scrape("tideline_cores").await) {
@@ -120,7 +125,9 @@ impl Target {
 }
 
 impl CpuReading {
-    /// `None` unless every node was read both times and did not restart, since a part would flatter.
+    /// The CPU seconds that all nodes used since an earlier reading. It is `None` unless every node
+    /// answered both times and did not restart, because a partial sum would make the result look
+    /// better than it is.
     pub fn seconds_since(&self, earlier: &CpuReading) -> Option<f64> {
         let spent = |(now, then): (&Option<f64>, &Option<f64>)| {
             Some((*now)? - (*then)?).filter(|&spent| spent >= 0.0)

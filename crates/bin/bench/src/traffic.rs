@@ -1,5 +1,5 @@
-//! One open-loop step: searches and small writes, each sent when it is due whatever became of the
-//! earlier ones, and timed from then.
+//! One step of open-loop load. Each search and small write is sent when it is due, whatever
+//! happened to the earlier ones, and its latency is measured from that time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,48 +18,51 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::schedule::arrivals;
 use crate::{Bench, LATENCY_LIMIT, MISSES_ALLOWED_PERCENT};
 
-/// Long enough to show how late a miss was, and short enough for an overload to drain.
+/// This is long enough to show how late a missed search was, and short enough for an overloaded
+/// cluster to recover before the next step.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each takes a connection. A search that is due beyond this many waits, on its own clock.
+/// The limit on searches in flight, each of which may need a connection. A search that is due
+/// beyond this waits, and the wait counts towards its latency.
 const MAX_SEARCHES_IN_FLIGHT: usize = 16_384;
 const MAX_DOCUMENTS_PER_WRITE: u64 = 4;
 
 pub struct Traffic {
     pub bench: Bench,
-    /// Numbers requests, so that none is sent twice and no cache can help.
+    /// The number of the next request. Every request is different, so no cache can help.
     next_number: AtomicU64,
-    /// The newest write acknowledged here. Every later search must see it.
+    /// The newest write that this process has seen acknowledged. Every later search must include
+    /// it.
     acknowledged: AtomicU64,
     in_flight: Semaphore,
 }
 
 pub struct RateStep {
-    /// As offered.
+    /// The searches a second that were offered.
     pub rate: f64,
     pub searches: Vec<SearchRecord>,
     pub writes: Vec<Latency>,
-    /// Until the last search ended, so that a backlog lowers the rate achieved.
+    /// The time until the last search ended, so that a backlog lowers the achieved rate.
     pub elapsed: Duration,
     pub cpu_seconds: Option<f64>,
 }
 
-/// The time from when a request was due until its answer, or why there was none.
+/// The time from when a request was due until its answer, or the reason why it had none.
 pub type Latency = Result<Duration, String>;
 
 pub struct SearchRecord {
     pub class: Class,
     pub outcome: Latency,
     pub due: Instant,
-    /// Until the answer, the refusal or the end of the wait.
+    /// The time until the answer, the refusal or the timeout.
     pub took: Duration,
-    /// What the coordinator received from shards.
+    /// The bytes and hits that the coordinator received from shards.
     pub bytes: u64,
     pub hits: u64,
     pub repairs: u32,
-    /// Milliseconds by phase.
+    /// The milliseconds spent in each phase.
     pub phases: BTreeMap<String, f32>,
-    /// Kept to be checked.
+    /// The search and its answer, if they were sampled to be checked.
     pub sample: Option<Box<(Search, Answer)>>,
 }
 
@@ -70,7 +73,8 @@ impl Traffic {
         Arc::new(Self { bench, next_number, acknowledged: AtomicU64::new(0), in_flight })
     }
 
-    /// Fails if a search misses an acknowledged write, which no rate excuses.
+    /// Sends searches at `rate` for one step. It fails if a search misses an acknowledged write,
+    /// since that is wrong at any rate.
     pub async fn run_step(self: &Arc<Self>, rate: f64) -> Result<RateStep> {
         let cpu_before = self.bench.target.cpu().await;
         let start = Instant::now();
@@ -82,7 +86,7 @@ impl Traffic {
         Ok(RateStep { rate, searches, writes, elapsed, cpu_seconds })
     }
 
-    /// Draws a search and sends it at once, unchecked.
+    /// Generates a search and sends it at once. Its answer is not checked.
     pub async fn search_now(&self, mix: &Mix) -> Result<SearchRecord> {
         let number = self.take_number();
         let (class, search) = self.bench.corpus.search(mix, number);
@@ -181,7 +185,8 @@ impl Traffic {
         let revisions = (0..=turn % MAX_DOCUMENTS_PER_WRITE).map(|_| corpus.revision(self.take_number()));
         let distinct: BTreeMap<_, _> = revisions.map(|document| (document.id.clone(), document)).collect();
         let write = Write { changes: distinct.into_values().map(Change::Upsert).collect() };
-        // It needs no key: if it takes effect twice, checks still find what each snapshot holds.
+        // No idempotency key is needed. If the write takes effect twice, the check still finds out
+        // what each snapshot holds.
         let sent = target.fail_over(turn, |node| node.write(&target.collection, &write, None));
         self.acknowledged.fetch_max(within(WRITE_TIMEOUT, due, sent).await?.0, SeqCst);
         Ok(due.elapsed())
@@ -199,7 +204,8 @@ impl Traffic {
     }
 }
 
-/// Names a failure by its kind alone, so that a report can count them.
+/// Waits for a request until `timeout` after it was due. A failure is described only by its kind,
+/// so that the report can count equal ones.
 async fn within<T>(
     timeout: Duration,
     due: Instant,
@@ -224,7 +230,8 @@ impl RateStep {
         self.searches.iter().filter(|search| search.is_miss()).count()
     }
 
-    /// Writes must get through too, or starving them would raise the score.
+    /// Whether at most 1% of the searches missed and at most 1% of the writes failed. Writes count
+    /// because starving them would otherwise raise the result.
     pub fn passed(&self) -> bool {
         let is_few = |bad: usize, all: usize| bad * 100 <= all * MISSES_ALLOWED_PERCENT;
         let failed_writes = self.writes.iter().filter(|write| write.is_err()).count();
@@ -233,7 +240,7 @@ impl RateStep {
             && is_few(failed_writes, self.writes.len())
     }
 
-    /// Searches answered in time, a second.
+    /// The searches a second that were answered in time.
     pub fn achieved(&self) -> f64 {
         (self.searches.len() - self.misses()) as f64 / self.elapsed.as_secs_f64()
     }

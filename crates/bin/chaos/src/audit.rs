@@ -1,5 +1,5 @@
-//! What clients do once the faults have ended. It judges nothing: if it gives up, the checker
-//! finds that the record lacks something.
+//! The audit: what the clients do once the faults have ended. It judges nothing itself. If it gives
+//! up on a step, the checker notices that the record lacks it.
 
 use std::time::Duration;
 
@@ -14,12 +14,13 @@ use crate::caller::RecordingClient;
 use crate::load::Collection;
 use crate::record::{ApiCall, RecordEntry};
 
-/// For each stage. It only ends a run that is stuck, and is no promise of speed.
+/// The time allowed for each stage. It only ends a run that is stuck, and is not a promise of
+/// speed.
 const TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const REPEATS_AT_ONCE: usize = 16;
 const NODES_AT_ONCE: usize = 5;
-/// Each one reads the whole archive.
+/// Only a few receipts are verified, because each verification reads the whole archive.
 const VERIFIED_RECEIPTS: usize = 3;
 
 pub async fn run(load: &Load) {
@@ -30,7 +31,8 @@ pub async fn run(load: &Load) {
     let stage = Stage::begin(caller);
     join_all(nodes.clone().map(|node| stage.with_retries(node, ApiCall::Ready))).await;
 
-    // A write in doubt learns its number now, whether it took effect long ago or does so at last.
+    // Repeating a write whose outcome is unknown reveals its number, whether it took effect long
+    // ago or does so only now.
     let stage = Stage::begin(caller);
     let repeats: Vec<_> = collections.iter().flat_map(|each| each.to_repeat.lock().clone()).collect();
     let repeats = stream::iter(nodes.clone().cycle().zip(repeats));
@@ -50,7 +52,8 @@ pub async fn run(load: &Load) {
     .await;
 }
 
-/// What was backed up under faults has to give the same answers, with no cluster and on other shards.
+/// Checks that an archive which was made under faults gives the same answers, both without a
+/// cluster and after a restore to a different number of shards.
 async fn replace_from_archive(load: &Load, node: usize, collection: &Collection) {
     load.back_up(node, &collection.name).await;
     let reruns = collection.to_rerun.lock().clone();
@@ -79,7 +82,8 @@ impl<'a> Stage<'a> {
     async fn read_back(&self, node: usize, collection: &Collection) {
         let include = Include { text: true, attributes: true, vector: true, highlights: false };
         let everything = Search { count: true, include, ..Search::top(Search::MAX_K, Ranking::Listing) };
-        // With the small thresholds, each document of a shard takes a round trip of its own.
+        // The timeout is long because, with the small thresholds, each document of a shard takes a
+        // round trip of its own.
         let options = SearchOptions { timeout: Some(TIMEOUT), ..SearchOptions::default() };
         self.with_retries(node, collection.search(&everything, &options)).await;
         let reruns = collection.to_rerun.lock().clone();

@@ -1,4 +1,5 @@
-//! Backs the collections up while the faults last, and has the archive stand in for them afterwards.
+//! Backs the collections up repeatedly while faults are injected. Afterwards, the audit verifies
+//! receipts against those archives and restores the collections from them.
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -16,13 +17,14 @@ use crate::Load;
 use crate::record::{ArchiveOutcome, ArchiveStep, Archiving, RecordEntry};
 
 const PAUSE: Duration = Duration::from_secs(1);
-/// No collection of the load has this many.
+/// None of the load's collections has this many shards, so a restore always changes the layout.
 const RESTORED_SHARDS: u32 = 5;
 const DEFAULT_REPLICAS: u32 = 3;
 const IDS_IN_MEMORY: NonZero<u64> = NonZero::new(1 << 24).unwrap();
 
 impl Load {
-    /// One at a time, each adding to the last, so the final archive is made of what all of them read.
+    /// Runs one incremental backup after another, so the final archive is made of what all of them
+    /// read under faults.
     pub(crate) async fn keep_backing_up(&self, mut ended: Receiver<()>) {
         let mut rng = SeededRng::new(&[self.seed]);
         while timeout(PAUSE, ended.changed()).await.is_err() {
@@ -46,7 +48,8 @@ impl Load {
     pub(crate) async fn restore(&self, node: usize, collection: &str) {
         let client = self.caller.client(node);
         let work = async {
-            // A run may end in a drain that has no node to move to. Then the default is refused.
+            // A run may end while a node is draining with nowhere to move to. The default number
+            // of replicas would then be refused.
             let nodes = with_retries(|| client.cluster()).await?.nodes;
             let free = nodes.iter().filter(|node| !node.draining).count() as u32;
             let asked = (free < DEFAULT_REPLICAS).then_some(free);

@@ -1,5 +1,6 @@
-//! Many small writes to one node at the same moment, so that they are committed as a group. Some are
-//! wrong on purpose, since each must get its own number or refusal whatever becomes of its neighbours.
+//! Sends many small writes to one node at the same moment, so that they are committed as a group.
+//! Some are deliberately invalid, because each write must get its own number or error whatever
+//! happens to the others in its group.
 
 use futures::future::join_all;
 use tideline_corpus::SeededRng;
@@ -10,7 +11,8 @@ use crate::client::VirtualUser;
 const WRITES_OF_A_BURST: usize = 24;
 
 impl VirtualUser<'_> {
-    /// The first write adds the document that the others contend for.
+    /// Sends one burst. A first write creates the document that the burst's writes then compete
+    /// for.
     pub async fn write_in_burst(&mut self) -> Option<()> {
         self.send(self.collection.with_marker(vec![self.new_version(&self.label)], &self.label)).await?;
         let node = self.node();
@@ -43,7 +45,8 @@ impl VirtualUser<'_> {
                 return;
             }
             _ => {
-                // Both tries of one write are in the group, and must get the same number.
+                // Two attempts at the same write end up in one group, and must get the same
+                // number.
                 let request = collection.with_marker(Vec::new(), &self.label);
                 let mut twin = VirtualUser {
                     rng: SeededRng::new(&[self.rng.next_u64()]),
@@ -67,8 +70,8 @@ impl VirtualUser<'_> {
     }
 }
 
-/// A document named after a write's key, which nothing overwrites. So a lost write shows for ever, and so
-/// does a refused one that took effect.
+/// A marker document, named after a write's idempotency key. Nothing ever overwrites it, so a lost
+/// write stays detectable for ever, and so does a refused write that took effect.
 pub fn marker(key: &str) -> Change {
     Change::Upsert(Document { id: key.into(), ..Document::default() })
 }

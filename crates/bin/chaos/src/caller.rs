@@ -1,5 +1,6 @@
-//! The only way to a node, so that nothing escapes the record. It speaks HTTP itself, since
-//! `tideline-client` hides the statuses, headers and stray fields that the checker wants to see.
+//! The client through which all requests go, so that every one of them is recorded. It speaks HTTP
+//! directly, because `tideline-client` hides the statuses, headers and unexpected fields that the
+//! checker needs to see.
 
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
@@ -17,14 +18,15 @@ use tokio::task::JoinHandle;
 
 use crate::record::{ApiCall, ApiReply, Exchange, RecordEntry, RecordWriter};
 
-/// Short, so that a paused node doesn't soak up all the clients. A search's own deadline is added.
+/// The timeout is short, so that a paused node doesn't tie up all the clients. A search's own
+/// timeout is added to it.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// The nodes share their time among users, so requests come from several.
+/// Nodes divide their time fairly among users, so requests are sent in the names of several.
 const USERS: usize = 5;
 const MAX_UNWRITTEN_ENTRIES: usize = 1024;
 
 pub struct RecordingClient {
-    /// One client for HTTP/1.1 and one for HTTP/2, which requests take in turn.
+    /// One client for HTTP/1.1 and one for HTTP/2. Requests alternate between them.
     http: [reqwest::Client; 2],
     requests: AtomicUsize,
     urls: Vec<Url>,
@@ -49,7 +51,7 @@ impl RecordingClient {
             file.finish()
         });
         let builder = || reqwest::Client::builder().no_proxy().timeout(TIMEOUT);
-        // Without pings, a connection to a machine that has lost power would be used for ever.
+        // Without pings, a connection to a machine that has lost power would stay in use for ever.
         let http2 = builder().http2_prior_knowledge().http2_keep_alive_interval(TIMEOUT);
         let http = [builder().http1_only().build()?, http2.build()?];
         Ok(Self {
@@ -67,7 +69,8 @@ impl RecordingClient {
         self.urls.len()
     }
 
-    /// For backups and for watching, which make their own entries.
+    /// An ordinary client, for backups and for observing nodes. Those add their own entries to the
+    /// record.
     pub fn client(&self, node: usize) -> &Client {
         &self.clients[node]
     }
@@ -80,13 +83,14 @@ impl RecordingClient {
         self.exchange(node, request, None).await
     }
 
-    /// Sends a request that must be refused with `code`, if it is answered at all.
+    /// Sends a deliberately invalid request. If it gets any answer, that must be an error with
+    /// `code`.
     pub async fn call_expecting_error(&self, node: usize, request: ApiCall, code: ErrorCode) -> ApiReply {
         self.exchange(node, request, Some(code)).await
     }
 
     pub async fn note(&self, entry: RecordEntry) {
-        // If the writer has failed, `finish` says why.
+        // If the writer has failed, `finish` reports why.
         self.entries.send(entry).await.ok();
     }
 

@@ -1,4 +1,4 @@
-//! The errands, each as one client does it.
+//! The actions of the load. Each is a short sequence of requests by one simulated user.
 
 use std::time::Duration;
 
@@ -17,21 +17,21 @@ use crate::caller::RecordingClient;
 use crate::load::{Collection, DEEP_K};
 use crate::record::ApiCall;
 
-/// A write still in doubt after this many tries is left to the audit.
+/// If a write's outcome is still unknown after this many attempts, the audit finds it out.
 const WRITE_TRIES: usize = 3;
 const MAX_KEPT_RECEIPTS: usize = 16;
-/// So few that patches of one document often race.
+/// Only a few marker documents are patched, so that patches of the same document often race.
 const PATCHABLE_MARKERS: usize = 8;
 const WRITES_OF_A_LOAD: usize = 3;
 const RECEIPTS_OF_A_PURGE: usize = 4;
-/// Reruns start this far apart while a purge is under way.
+/// The delay between the starts of the reruns that race with a purge.
 const RERUN_GAP: Duration = Duration::from_millis(2);
 
 pub struct VirtualUser<'a> {
     pub caller: &'a RecordingClient,
     pub collection: &'a Collection,
     pub rng: SeededRng,
-    /// Unique in the run.
+    /// A name for this action that is unique in the run. It serves as its idempotency key.
     pub label: String,
 }
 
@@ -51,7 +51,8 @@ impl VirtualUser<'_> {
         }
     }
 
-    /// Patches a document that other clients patch too, or else one that they replace and delete. The write has a witness, like any other.
+    /// Patches either a document that other users patch too, or one that they replace and delete.
+    /// Like every write, it also adds a marker document.
     pub async fn patch(&mut self) {
         let patchable = self.collection.patchable.lock().clone();
         if patchable.is_empty() {
@@ -72,7 +73,7 @@ impl VirtualUser<'_> {
     pub async fn patch_by_filter(&mut self) {
         let mut body = {
             let mut adversary = self.collection.adversary.lock();
-            // This leaves out the witnesses, whose number grows all through the run.
+            // This leaves out the marker documents, whose number grows throughout the run.
             let filter = Filter::And(vec![Filter::Exists("subject".to_owned()), adversary.filter()]);
             let scope = adversary.scope().map(|scope| scope.value.into());
             PatchRequest { scope, ..PatchRequest::new((&filter).into(), &adversary.edit()) }
@@ -87,7 +88,8 @@ impl VirtualUser<'_> {
         }
     }
 
-    /// Then it writes at once, since that is when another node is likeliest not to know of them.
+    /// Adds attributes and writes straight afterwards, which is when another node is most likely
+    /// not to know of them yet.
     pub async fn add_attributes(&mut self) {
         let attributes = self.collection.adversary.lock().attributes_to_add();
         let body = AddAttributes { attributes: UniqueMap(attributes.clone()) };
@@ -126,7 +128,8 @@ impl VirtualUser<'_> {
         None
     }
 
-    /// The moment after an acknowledgement is when another node is likeliest not to know of it.
+    /// Reads or repeats a write right after it was acknowledged, which is when another node is most
+    /// likely not to know of it yet.
     async fn follow_up(&mut self, acknowledged: ApiCall) {
         let node = self.node();
         let collection = self.collection.name.clone();
@@ -163,7 +166,8 @@ impl VirtualUser<'_> {
         }
     }
 
-    /// Enters the receipt for the audit's draw, and returns its rerun.
+    /// Adds the receipt to the random sample that the audit reruns, and returns the request that
+    /// reruns it.
     fn keep_receipt(&mut self, search: Search, answer: SearchResponse) -> ApiCall {
         let search = Search { snapshot: Some(answer.snapshot), ..search };
         let original = SearchRequest::new(&search, &SearchOptions::default());
@@ -185,8 +189,8 @@ impl VirtualUser<'_> {
         self.caller.call(self.node(), self.collection.search(&search, &SearchOptions::default())).await;
     }
 
-    /// Writes and patches a document, gets receipts at a snapshot that shows it, deletes it, and then purges it
-    /// while they are rerun.
+    /// Writes and patches a document, collects receipts at a snapshot that shows it, and deletes
+    /// it. It then purges the document while those receipts are being rerun.
     pub async fn purge_during_reruns(&mut self) -> Option<()> {
         let caller = self.caller;
         let collection = self.collection;
@@ -245,7 +249,8 @@ impl VirtualUser<'_> {
         });
     }
 
-    /// Asks for a report, of the present or the past, and now and then reruns it on another node.
+    /// Asks for a report on the newest or an older snapshot, and sometimes reruns it on a random
+    /// node.
     pub async fn report(&mut self) {
         let snapshot = self.rng.percent(30).then(|| self.old_snapshot());
         let report = Report { snapshot, ..self.collection.adversary.lock().report() };
@@ -275,7 +280,8 @@ impl VirtualUser<'_> {
         self.caller.call(self.node(), request).await;
     }
 
-    /// It stops at the first step that fails, since that step might still take effect later.
+    /// Creates a collection, drops it and creates it again. It stops at the first step that fails,
+    /// because that step might still take effect later.
     pub async fn drop_and_remake(&mut self) {
         let caller = self.caller;
         let collection = format!("{}-{}", self.collection.name, self.label);

@@ -1,4 +1,4 @@
-//! What can befall a node's data folder.
+//! Faults of a node's data folder: going back to an old copy, and flipped bits.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -9,7 +9,7 @@ use tideline_corpus::SeededRng;
 
 const MAX_FLIPS: u64 = 6;
 
-/// Makes `to` a copy of `from`, which nothing may be writing to.
+/// Replaces `to` by a copy of `from`. Nothing may be writing to `from` meanwhile.
 pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     fs::remove_dir_all(to)?;
@@ -22,7 +22,8 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Flips a bit in each of a few files, in place, so that a running node's maps see it too.
+/// Flips one bit in each of a few files. It writes in place, so that a running node's memory maps
+/// see the change too.
 pub fn flip_bits(folder: &Path, rng: &mut SeededRng) -> io::Result<()> {
     let files = files(folder);
     for _ in 0..(1 + rng.below(MAX_FLIPS)).min(files.len() as u64) {

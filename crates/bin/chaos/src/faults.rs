@@ -1,5 +1,6 @@
-//! Hurts a local cluster. Faults overlap freely, with one exception, which is the limit of what
-//! Tideline promises: once a disk has lost synced data, no other does until its node is ready again.
+//! Injects faults into a local cluster. Faults overlap freely, with one exception that marks the
+//! limit of what Tideline promises: once one disk has lost synced data, no other does until that
+//! node is ready again.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -17,11 +18,12 @@ use crate::upgrade::Upgrade;
 
 const MAX_GAP_MS: u64 = 1_500;
 const MAX_HOLD_MS: u64 = 2_500;
-/// One fault in this many lasts ten times as long, so that the cluster starts to repair around it.
+/// One fault in this many lasts ten times as long, so that the cluster starts to move replicas away
+/// from the node.
 const LONG_HOLD_ODDS: u64 = 25;
 const MAX_ADDED_NODES: usize = 2;
 const TIMEOUT: Duration = Duration::from_millis(500);
-/// Long enough for an election and a few writes.
+/// The length of one stage of a scripted fault, which is enough for an election and a few writes.
 const STAGE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +39,8 @@ pub enum Fault {
     StaleVoter,
     Drain,
     AddNode,
-    /// The only replica of a shard that is up loses its disk. Chance seldom does that, so it ends every run.
+    /// The only running replica of a shard loses its disk. Random faults seldom cause that, so
+    /// every run ends with it.
     LoneReplica,
 }
 
@@ -54,8 +57,8 @@ const FAULTS: [(Fault, u32); 10] = [
     (Fault::AddNode, 1),
 ];
 
-/// Strikes for about `duration`, and leaves every node running. Returns the faults that struck.
-/// It fails if a node ends by itself.
+/// Injects faults for about `duration`, and leaves every node running. Returns how often each fault
+/// was injected. It fails if a node exits by itself.
 pub async fn inject_faults(
     cluster: &mut LocalCluster,
     seed: u64,
@@ -104,7 +107,7 @@ struct FaultInjector<'a> {
     cluster: &'a mut LocalCluster,
     founders: usize,
     rng: SeededRng,
-    /// The nodes under a fault, and when and how it ends.
+    /// The nodes that are killed or paused, each with when and how that ends.
     held: BTreeMap<usize, (Instant, Release)>,
     /// The node that has lost synced data and has not been ready since.
     damaged: Option<usize>,
@@ -112,7 +115,7 @@ struct FaultInjector<'a> {
 }
 
 impl FaultInjector<'_> {
-    /// `false` if the fault doesn't fit the moment.
+    /// Injects one fault. Returns false if it is not possible in the cluster's current state.
     async fn inject(&mut self, fault: Fault, node: usize) -> Result<bool> {
         let (data, backup) = self.folders(node);
         match fault {
@@ -142,7 +145,8 @@ impl FaultInjector<'_> {
             Fault::OldDisk if !backup.exists() => return Ok(false),
             Fault::OldDisk => self.restore(node)?,
             Fault::FlippedBits => {
-                // It runs on with the damage for a while. The restart makes it look at every file.
+                // The node keeps running with the damage for a while. It is then restarted, which
+                // makes it read every file.
                 disk::flip_bits(&data, &mut self.rng)?;
                 self.damage(node);
             }
@@ -160,9 +164,12 @@ impl FaultInjector<'_> {
         Ok(true)
     }
 
-    /// 1. A minority of the voters dies, and the rest go on taking writes.
-    /// 2. The rest die, and one of them gets a disk from before step 1.
-    /// 3. It comes back with the minority. They are a majority, and none has the writes.
+    /// Tries to make the voters forget acknowledged writes:
+    ///
+    /// 1. A minority of the voters is killed, and the rest keep accepting writes.
+    /// 2. The rest are killed, and one of them gets a disk from before step 1.
+    /// 3. That one restarts with the minority. Together they are a majority, and none has the
+    ///    writes.
     async fn stale_voter(&mut self, asked: usize) -> Result<bool> {
         let Some((_, voters)) = self.roles(asked).await.filter(|(_, voters)| voters.len() >= 3) else {
             return Ok(false);
@@ -183,8 +190,12 @@ impl FaultInjector<'_> {
         Ok(true)
     }
 
-    /// 1. All replicas of a shard die but one, and the log goes on. No write to it may be acknowledged now.
-    /// 2. That one loses its disk, before the others are back to fetch what it took.
+    /// Tries to make a shard lose a write:
+    ///
+    /// 1. All its replicas but one are killed, while the log keeps its quorum. No write to the
+    ///    shard may be acknowledged now.
+    /// 2. The remaining replica loses its disk, before the others are back to copy what it
+    ///    accepted.
     async fn lone_replica(&mut self, asked: usize) -> Result<bool> {
         self.release_all().await?;
         self.cluster.wait_ready().await?;
@@ -196,7 +207,8 @@ impl FaultInjector<'_> {
         Ok(true)
     }
 
-    /// One replica of a shard, and the others, which the log can do without.
+    /// Chooses a shard's surviving replica, and the others to kill, so that the log keeps its
+    /// quorum without those.
     async fn choose_lone_replica(&self, asked: usize) -> Option<(usize, Vec<usize>)> {
         let heard = self.heard_by(asked).await?;
         let leader = heard.leader.as_ref().and_then(|name| self.index(name));
@@ -210,7 +222,7 @@ impl FaultInjector<'_> {
         })
     }
 
-    /// Calls off the drain that is on, or starts one.
+    /// Cancels the current drain if there is one, and otherwise starts one.
     async fn toggle_drain(&mut self, node: usize) -> bool {
         let drained = self.draining.unwrap_or(node);
         let on = self.draining.is_none();
@@ -222,7 +234,7 @@ impl FaultInjector<'_> {
         on && done
     }
 
-    /// Ends the faults that are due.
+    /// Ends the faults whose time is up.
     async fn release(&mut self, now: Instant) -> Result<()> {
         if let Some((node, status)) = self.cluster.reap().pop() {
             bail!("{} ended by itself with {status}{}", node.name, node.log_tail());
@@ -275,7 +287,7 @@ impl FaultInjector<'_> {
         self.held.insert(node, (until, release));
     }
 
-    /// The leader and the voters, as `asked` last heard.
+    /// The leader and the voters, as the node `asked` knows them.
     async fn roles(&self, asked: usize) -> Option<(usize, Vec<usize>)> {
         let heard = self.heard_by(asked).await?;
         Some((self.index(heard.leader.as_ref()?)?, self.voters(&heard)))
@@ -293,7 +305,7 @@ impl FaultInjector<'_> {
         self.cluster.nodes().iter().position(|node| node.name == name)
     }
 
-    /// The node's data, and the place for an old copy of it.
+    /// The node's data folder, and the folder for an old copy of it.
     fn folders(&self, node: usize) -> (PathBuf, PathBuf) {
         let data = &self.cluster.nodes()[node].data;
         (data.clone(), data.with_extension("old"))

@@ -1,11 +1,12 @@
-//! Checks Tideline's promises from outside, while nodes fail. `docs/reference/promises.md` lists them.
+//! The fault test behind `tideline chaos`. It checks Tideline's promises from outside while nodes
+//! fail. `docs/reference/promises.md` lists the promises.
 //!
-//! Three parts, which share nothing but the [record](record):
+//! It has three parts, which share nothing but the [record](record):
 //!
-//! - a [`Load`] of clients that use the HTTP API alone, and write down all that they send and get;
-//! - [`inject_faults`], which hurts a local cluster meanwhile, and may [`Upgrade`] it too. Faults
-//!   may come from elsewhere instead;
-//! - [`check`], which holds a record against the brute-force reference and the documented rules.
+//! - A [`Load`] of clients uses only the HTTP API, and records everything that it sends and gets.
+//! - [`inject_faults`] meanwhile kills, pauses and damages the nodes of a local cluster. The faults
+//!   may also come from elsewhere.
+//! - [`check`] compares the record with the brute-force reference and the documented rules.
 
 mod audit;
 mod backups;

@@ -1,5 +1,5 @@
-//! The clients. Errands start on a timer, whether or not earlier ones have ended, and each request
-//! goes to a node picked blindly: dead, paused and rejoining nodes get their share.
+//! The load of a fault test. Actions start on a timer, whether or not earlier ones have finished.
+//! Each request goes to a random node, so dead, paused and rejoining nodes get their share.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -24,21 +24,23 @@ use crate::client::{VirtualUser, listing_at};
 use crate::record::{ApiCall, RecordEntry};
 use crate::watch::watch;
 
-/// Past this, errands are skipped until some have ended.
+/// With this many actions in progress, new ones are skipped.
 const MAX_ACTIONS: usize = 2_000;
 pub(crate) const BULK_CHANGES: usize = 600;
 pub(crate) const DEEP_K: u32 = 10_000;
 const FAR_FUTURE: Snapshot = Snapshot(1 << 50);
 
-/// Each collection's limits, shards and share of the errands: one where writes collide all the
-/// time, one spread thin, one with bulk writes and answers of 10,000 hits and more, and one with purges.
+/// Each collection's limits, number of shards and share of the actions. In the first, writes
+/// collide all the time. The second has few documents on many shards. The third gets bulk writes
+/// and searches for 10,000 hits or more, and the fourth gets purges.
 const COLLECTIONS: [(Limits, u32, u32); 4] = [
     (Limits::SMALL, 3, 5),
     (Limits { ids: 500, changes_per_write: 24, enormous_words: 2_000 }, 12, 5),
     (Limits { ids: 20_000, changes_per_write: 300, enormous_words: 200 }, 7, 1),
     (Limits { ids: 100, ..Limits::SMALL }, 4, 1),
 ];
-/// Patches by filter go to these. The checker keeps a whole version for each document that one chooses.
+/// The collections that get patches by filter. They are the small ones, because the checker keeps a
+/// whole version of each document that such a patch chooses.
 const PATCHED: [usize; 3] = [0, 0, 1];
 const LARGE: usize = 2;
 const PURGED: usize = 3;
@@ -94,18 +96,21 @@ pub struct Load {
 pub(crate) struct Collection {
     pub name: String,
     pub adversary: Mutex<Adversary>,
-    /// Its creation, and its acknowledged writes.
+    /// The snapshots of the collection's creation and of its acknowledged writes.
     pub snapshots: Mutex<Vec<Snapshot>>,
-    /// The first few witnesses that were acknowledged. Nothing deletes them, so they can always be patched.
+    /// The first few marker documents that were acknowledged. Nothing deletes them, so they can
+    /// always be patched.
     pub patchable: Mutex<Vec<DocId>>,
-    /// Writes to send again in the audit: all that are in doubt, and a few that were acknowledged.
+    /// The writes that the audit sends again: all whose outcome is unknown, and a few that were
+    /// acknowledged.
     pub to_repeat: Mutex<Vec<ApiCall>>,
-    /// A few receipts from all through the run, to rerun in the audit: those that drew the lowest lots.
+    /// A uniform sample of the run's receipts, for the audit to rerun. Each receipt draws a random
+    /// key, and those with the lowest keys are kept.
     pub to_rerun: Mutex<BTreeMap<u64, ApiCall>>,
 }
 
 impl Load {
-    /// Begins a record and an archive beside it, and makes collections of its own on the cluster.
+    /// Creates the record, an archive beside it, and the run's own collections on the cluster.
     pub async fn prepare(urls: &[String], seed: u64, record: &Path) -> Result<Self> {
         let caller = RecordingClient::new(urls, record)?;
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
@@ -131,13 +136,13 @@ impl Load {
         self.collections.iter().map(|collection| collection.name.clone()).collect()
     }
 
-    /// Starts `rate` errands a second until `healed` ends, which must be after the last fault has.
-    /// Then it audits the cluster and closes the record.
+    /// Starts `rate` actions a second until `healed` resolves, which must be after the last fault
+    /// has ended. It then audits the cluster and closes the record.
     pub async fn run(self, rate: u32, healed: impl Future<Output = ()>) -> Result<()> {
         let load = Arc::new(self);
         let (end, ended) = tokio::sync::watch::channel(());
         let backups = load.clone();
-        // A task of its own, since it compresses.
+        // Backups run in a task of their own, because compressing would hold up the actions.
         let backups = tokio::spawn(async move { backups.keep_backing_up(ended).await });
         tokio::select! {
             () = load.run_actions(rate, healed) => drop(end),
@@ -207,7 +212,7 @@ impl Load {
 }
 
 impl Collection {
-    /// Besides what the adversary changes, each write adds a [`marker`].
+    /// A random write. It also adds a [`marker`] document.
     pub fn write(&self, key: &str) -> ApiCall {
         self.write_at_least(1, key)
     }

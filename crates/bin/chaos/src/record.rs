@@ -1,8 +1,9 @@
-//! All that the clients of one run sent and got.
+//! The record of a run: everything that its clients sent and received.
 //!
-//! The file is one [`RecordEntry`] a line as JSON, compressed with zstd. Exchanges come in the order in
-//! which they ended. Times are read from one monotonic clock in one process, so the nodes' clocks
-//! play no part: if one exchange ended before another was sent, it really did.
+//! The file has one [`RecordEntry`] on each line as JSON, and is compressed with zstd. Exchanges
+//! are in the order in which they ended. All times come from one monotonic clock in one process, so
+//! the nodes' clocks play no part. If the record says that one exchange ended before another was
+//! sent, it really did.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
@@ -22,11 +23,11 @@ const COMPRESSION_LEVEL: i32 = 1;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordEntry {
-    /// The first entry. Exchanges name a node by its place in `urls`.
+    /// The first entry. Exchanges refer to a node by its index in `urls`.
     Began {
         urls: Vec<String>,
         collections: Vec<String>,
-        /// Only to line the record up with a log of faults.
+        /// The wall-clock time, which is used only to line the record up with a log of faults.
         unix_ms: u64,
     },
     Exchange(Box<Exchange>),
@@ -44,13 +45,13 @@ pub struct Exchange {
     pub sent_us: u64,
     pub ended_us: u64,
     pub request: ApiCall,
-    /// Set for a request that is wrong on purpose.
+    /// For a deliberately invalid request, the error that it must get.
     #[serde(rename = "deserves")]
     pub expected_error: Option<ErrorCode>,
     pub reply: ApiReply,
 }
 
-/// One call of `tideline-archive`, which makes many requests.
+/// One backup, verification or restore, each of which makes many requests.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Archiving {
     pub collection: String,
@@ -64,7 +65,7 @@ pub struct Archiving {
 #[serde(rename_all = "snake_case")]
 pub enum ArchiveStep {
     Backup,
-    /// Of a receipt for this snapshot.
+    /// The verification of a receipt for this snapshot.
     Verify(Snapshot),
     Restore,
 }
@@ -73,12 +74,12 @@ pub enum ArchiveStep {
 #[serde(rename_all = "snake_case")]
 pub enum ArchiveOutcome {
     Reached(Snapshot),
-    /// The node was out of reach or kept refusing.
+    /// The node could not be reached, or kept refusing.
     GaveUp,
     Failed(String),
 }
 
-/// What a node said of itself.
+/// What a node reported about itself at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeObservation {
     pub node: String,
@@ -87,7 +88,7 @@ pub struct NodeObservation {
     pub leads: bool,
     pub silent: Vec<String>,
     pub rejoins_moving_shard: bool,
-    /// Since it started.
+    /// The number of merges since the node started.
     pub merges: u64,
 }
 
@@ -112,7 +113,8 @@ pub enum ApiCall {
         collection: String,
         body: WriteRequest,
     },
-    /// By filter. It always names its snapshot, so that the checker can tell what it chose.
+    /// A patch by filter. It always names its snapshot, so that the checker can work out which
+    /// documents it chose.
     Patch {
         collection: String,
         body: PatchRequest,
@@ -126,7 +128,8 @@ pub enum ApiCall {
         id: DocId,
         snapshot: Option<Snapshot>,
     },
-    /// Only the receipt is sent. `original` is the search that it was issued for, with its snapshot.
+    /// A rerun. Only the receipt is sent; `original` is the search that it was issued for, with its
+    /// snapshot.
     Rerun {
         receipt: Box<Receipt>,
         original: SearchRequest,
@@ -155,7 +158,7 @@ pub enum ApiReply {
     Answered {
         status: u16,
         has_retry_after: bool,
-        /// As it arrived.
+        /// The body exactly as it arrived.
         body: String,
     },
     /// No connection was made, so the request had no effect.
@@ -190,7 +193,7 @@ impl ApiReply {
         matches!(self, ApiReply::Answered { status: 200, .. })
     }
 
-    /// The body of a success.
+    /// The parsed body, if the request succeeded.
     pub fn success<T: DeserializeOwned>(&self) -> Option<T> {
         match self {
             ApiReply::Answered { status: 200, body, .. } => serde_json::from_str(body).ok(),
@@ -205,7 +208,7 @@ impl ApiReply {
         }
     }
 
-    /// Whether a write that got this reply is sure not to have happened, now or later.
+    /// Whether a write that got this reply has certainly not taken effect, and never will.
     pub fn rules_out_effect(&self) -> bool {
         matches!(self, ApiReply::NotSent)
             || self.refusal().is_some_and(|code| code != ErrorCode::OutcomeUnknown)
@@ -231,7 +234,7 @@ impl RecordWriter {
     }
 }
 
-/// Reads a line at a time, since a long record does not fit in memory.
+/// Reads a record one entry at a time, because a long one does not fit in memory.
 pub fn read(path: &Path) -> Result<impl Iterator<Item = Result<RecordEntry>> + Send + use<>> {
     let file = File::open(path).with_context(|| format!("can't read {}", path.display()))?;
     Ok(BufReader::new(zstd::Decoder::new(file)?).lines().map(|line| Ok(serde_json::from_str(&line?)?)))

@@ -1,5 +1,5 @@
-//! Looks at what each node says of itself, so that the checker can count which faults overlapped.
-//! No verdict rests on it.
+//! Polls each node's status, so that the checker can count which faults overlapped with which work.
+//! No verdict depends on these observations.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::record::{NodeObservation, RecordEntry};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
-/// Never returns.
+/// Observes one node, and never returns.
 pub async fn watch(caller: &RecordingClient, node: usize) {
     loop {
         let sent_us = caller.now_us();
@@ -39,7 +39,8 @@ async fn look(client: &Client) -> Option<(ClusterBody, u64)> {
     Some((heard, merges.parse().ok()?))
 }
 
-/// The move's own newcomer doesn't count.
+/// Whether the replica is rejoining while its shard is being moved. The new replica that the move
+/// itself creates doesn't count.
 fn rejoins_moving_shard(heard: &ClusterBody, replica: &LocalReplica) -> bool {
     let mut shards = heard.shards.iter();
     let shard = shards.find(|shard| shard.collection == replica.collection && shard.shard == replica.shard);

@@ -1,4 +1,5 @@
-//! A small honest record passes, and each lie planted in it is caught under its own name.
+//! Tests the checker: a small honest record must pass, and each error planted in it must be
+//! reported as the right kind of breach.
 
 use std::time::SystemTime;
 
@@ -8,7 +9,8 @@ use tideline_chaos::Breach::{self, *};
 use tideline_chaos::record::{ApiReply, ArchiveStep, Archiving, Exchange, RecordEntry, RecordWriter};
 use tideline_signature::SecretKey;
 
-/// Each step's name, request, status and reply. A document's vector is its score.
+/// The name, request, status and reply of each step. The vectors have one dimension, so a
+/// document's vector is also its score.
 fn honest_story() -> Vec<(&'static str, Value, u16, Value)> {
     let upserts = |key, documents: &[(&str, f32)]| {
         let upsert = Vec::from_iter(documents.iter().map(|(id, x)| json!({"id": id, "vector": [x]})));
@@ -81,7 +83,8 @@ fn receipt(search: &Value, answer: &Value) -> Receipt {
     Receipt::new("c", &search, &answer, SystemTime::UNIX_EPOCH).signed(&SecretKey::from_seed(&[1; 32]))
 }
 
-/// A lying node signs its lie, so the receipt never gives it away.
+/// Adds a valid receipt even to a wrong answer, so that the checker has to find the error in the
+/// answer itself.
 fn signed(request: &Value, mut reply: Value) -> Value {
     if reply.get("snapshot").and(reply.get("hits")).is_some() && reply.get("receipt").is_none() {
         let search = request.pointer("/search/body").unwrap_or(&request["rerun"]["original"]);
@@ -95,7 +98,7 @@ fn error(code: &str) -> Value {
     json!({"error": {"code": code, "message": "why", "retryable": retryable}})
 }
 
-/// What the checker finds once the step `tampered` has got this reply instead.
+/// The breaches that the checker finds if the step named `tampered` gets this reply instead.
 fn breaches(tampered: &str, status: u16, body: Value) -> Vec<Breach> {
     let file = tempfile::NamedTempFile::new().unwrap();
     let mut record = RecordWriter::create(file.path()).unwrap();

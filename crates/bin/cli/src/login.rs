@@ -7,13 +7,14 @@ use tideline_client::{Client, Secret};
 
 #[derive(clap::Args)]
 pub struct Login {
-    /// An API key. Prefer the variable: other users of this machine can read a command line
+    /// The API key. Prefer the environment variable, because other users of this machine can read a
+    /// command line
     #[arg(long, env = "TIDELINE_KEY", hide_env_values = true)]
     key: Option<Secret>,
-    /// The person behind a shared key, for the audit log and for fair shares
+    /// The person behind a shared key, for the audit log and for fair scheduling
     #[arg(long, env = "TIDELINE_USER")]
     user: Option<String>,
-    /// For HTTPS, trust only this authority, such as a cluster's authority.pem
+    /// For HTTPS, trust only this certificate authority, such as a cluster's authority.pem
     #[arg(long, env = "TIDELINE_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
 }

@@ -1,3 +1,5 @@
+//! The settings that protect a node's HTTP port: API keys, TLS and the audit log.
+
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -7,13 +9,13 @@ use serde::{Deserialize, Serialize};
 #[serde(default, deny_unknown_fields)]
 #[command(next_help_heading = "Access")]
 pub struct Access {
-    /// Require API keys. The key with this hash may do anything; `tideline key root` makes one
+    /// Require API keys. The key with this hash may do anything; `tideline key root` creates one
     #[arg(long, env = "TIDELINE_ROOT_KEY_HASH", value_name = "HASH", hide_env_values = true)]
     pub root_key_hash: Option<String>,
-    /// The key with this hash may read /metrics and /v1/cluster, also without a quorum
+    /// The key with this hash may read /metrics and /v1/cluster, even without a quorum
     #[arg(long, env = "TIDELINE_MONITOR_KEY_HASH", value_name = "HASH", hide_env_values = true)]
     pub monitor_key_hash: Option<String>,
-    /// Speak HTTPS, with this chain of certificates in PEM
+    /// Serve HTTPS, with this chain of certificates in PEM
     #[arg(long, env = "TIDELINE_TLS_CERTIFICATE", value_name = "FILE")]
     pub tls_certificate: Option<PathBuf>,
     /// That certificate's private key in PEM
@@ -22,13 +24,14 @@ pub struct Access {
     /// Where to keep the audit log [default: with keys, `audit` beside node.toml or in the data folder]
     #[arg(long, env = "TIDELINE_AUDIT", value_name = "FOLDER")]
     pub audit: Option<PathBuf>,
-    /// Listen beyond loopback with no keys: whoever reaches the port may do anything
+    /// Allow listening beyond loopback without API keys. Anyone who can reach the port may then do
+    /// anything
     #[arg(long, env = "TIDELINE_INSECURE")]
     pub insecure: bool,
 }
 
 impl Access {
-    /// This, with `other` for what it leaves out.
+    /// These settings, with those of `other` filling in whatever is not set.
     pub fn or(self, other: Self) -> Self {
         Self {
             root_key_hash: self.root_key_hash.or(other.root_key_hash),

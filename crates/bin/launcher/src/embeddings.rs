@@ -1,3 +1,5 @@
+//! The settings with which a node reaches an embedding model.
+
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -9,11 +11,12 @@ use serde::{Deserialize, Serialize};
 pub struct EmbeddingSettings {
     pub model: String,
     pub url: String,
-    /// Holds a key that is sent as a bearer token.
+    /// A file with a key that is sent to the endpoint as a bearer token.
     pub key_file: Option<PathBuf>,
     pub timeout_ms: Option<u64>,
     pub max_characters: Option<usize>,
-    /// What the model was trained to find before a query, such as `search_query: `.
+    /// Text to put before each query, such as `search_query: `, for a model that was trained to
+    /// expect it.
     #[serde(default)]
     pub query_prefix: String,
     #[serde(default)]

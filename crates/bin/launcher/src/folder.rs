@@ -1,7 +1,7 @@
-//! The files of a cluster:
+//! Writes and reads the folder that holds a cluster's configurations, certificates and keys.
 //!
 //! ```text
-//! authority.pem, authority.key     admit new nodes; no node needs the key
+//! authority.pem, authority.key     issue certificates to new nodes; no node needs the key
 //! root.key, monitor.key            API keys, of which nodes have only the hashes
 //! n1/node.toml                     one folder a node, which can be copied to its machine
 //! n1/authority.pem, node.pem, node.key, https.pem, https.key
@@ -27,23 +27,23 @@ const HTTPS_CERTIFICATE: &str = "https.pem";
 const OWNER_ONLY: u32 = 0o600;
 pub(crate) const ANYONE_READS: u32 = 0o644;
 
-/// Where a new node will run.
+/// The host and ports on which a new node will run.
 #[derive(Clone, Debug)]
 pub struct Site {
-    /// The name or address that others reach it by.
+    /// The name or address by which others reach the node.
     pub host: String,
     pub http_port: u16,
     pub peer_port: u16,
     pub zone: String,
-    /// For a node that shares its machine.
+    /// A limit on the node's threads, for a node that shares its machine.
     pub threads: Option<NonZeroUsize>,
 }
 
-/// What guards the HTTP ports of a new cluster.
+/// How the HTTP ports of a new cluster are protected.
 #[derive(Clone, Copy, Debug)]
 pub enum Security {
     KeysAndTls,
-    /// Nothing, so they may listen on loopback only.
+    /// They are not protected, and may therefore listen only on loopback.
     Loopback,
     Insecure,
 }
@@ -59,7 +59,8 @@ impl ClusterFolder {
         path.join("authority.key").exists()
     }
 
-    /// Writes a new cluster with a node at each site. The first few are its voters.
+    /// Writes the files of a new cluster, with one node at each site. The first few nodes are its
+    /// voters.
     pub fn found(path: &Path, sites: &[Site], security: Security) -> Result<Self> {
         ensure!(!sites.is_empty(), "a cluster needs at least one node");
         ensure!(!Self::exists(path), "{} holds a cluster already", path.display());
@@ -73,7 +74,7 @@ impl ClusterFolder {
             folder.write_node(seeds.clone(), access.clone(), site)?;
         }
         replace(&folder.path.join("authority.pem"), &folder.authority.certificate, ANYONE_READS)?;
-        // Last, since it marks the folder as whole.
+        // This file is written last, because its presence marks the folder as complete.
         replace(&folder.path.join("authority.key"), &folder.authority.key, OWNER_ONLY)?;
         Ok(folder)
     }
@@ -89,7 +90,8 @@ impl ClusterFolder {
         Ok(folder)
     }
 
-    /// Writes the files of one more node, which joins when it is started. Returns its index.
+    /// Writes the files of one more node, and returns its index. The node joins the cluster when it
+    /// is started.
     pub fn add(&mut self, site: &Site) -> Result<usize> {
         let NodeFile { seeds, access, .. } = self.nodes[0].clone();
         self.write_node(seeds, Access { audit: None, ..access }, site)?;
@@ -108,7 +110,7 @@ impl ClusterFolder {
         self.path.join(name_of(index)).join("node.toml")
     }
 
-    /// A client of that node, with the root key if the cluster has one.
+    /// A client of one node, which uses the root key if the cluster has one.
     pub fn client(&self, index: usize) -> Result<Client> {
         let NodeFile { node, access, .. } = &self.nodes[index];
         let mut client = Client::new(&node.url)?;
@@ -134,7 +136,8 @@ impl ClusterFolder {
         })
     }
 
-    /// If `access` has any certificate, the node gets one of its own.
+    /// Writes one node's folder. If `access` names any certificate, the node gets its own for
+    /// HTTPS.
     fn write_node(&mut self, seeds: Vec<Seed>, mut access: Access, site: &Site) -> Result<()> {
         let index = self.nodes.len();
         let mut node = site.member(self.nodes.len());
@@ -175,7 +178,8 @@ impl ClusterFolder {
 }
 
 impl Site {
-    /// A machine often resolves its own name to loopback, so only an address is bound as given.
+    /// The address to bind. A machine often resolves its own name to loopback, so a node whose host
+    /// is a name listens on all interfaces.
     fn listen(&self, port: u16) -> String {
         let as_given = self.host == "localhost" || self.host.parse::<Ipv4Addr>().is_ok();
         format!("{}:{port}", if as_given { &self.host } else { "0.0.0.0" })
@@ -197,8 +201,8 @@ fn name_of(index: usize) -> String {
     format!("n{}", index + 1)
 }
 
-/// An even number tolerates no more failures than the odd one below it, and more than five only
-/// slow each commit.
+/// The number of voters. An even number tolerates no more failures than the odd number below it,
+/// and more than five would only slow each commit down.
 fn voters_among(nodes: usize) -> usize {
     match nodes {
         ..=2 => 1,
@@ -207,7 +211,8 @@ fn voters_among(nodes: usize) -> usize {
     }
 }
 
-/// Draws an API key into a file that only its owner can read, and that must not exist.
+/// Generates an API key and writes it to a file that only its owner can read. The file must not
+/// exist yet.
 pub fn write_new_secret(path: &Path) -> Result<Secret> {
     ensure!(!path.exists(), "{} exists, and may hold a key that is in use", path.display());
     let secret = Secret::generate();
@@ -215,7 +220,7 @@ pub fn write_new_secret(path: &Path) -> Result<Secret> {
     Ok(secret)
 }
 
-/// A reader sees the old file or the whole new one.
+/// Replaces a file atomically, so that a reader sees either the old contents or all of the new.
 pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
         let draft = path.with_added_extension("new");

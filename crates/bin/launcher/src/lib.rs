@@ -1,5 +1,5 @@
 //! Sets clusters up. [`ClusterFolder`] writes the files that each node starts from, and
-//! [`LocalCluster`] runs such a folder as processes on this machine.
+//! [`LocalCluster`] runs the nodes of such a folder as processes on this machine.
 
 mod access;
 mod embeddings;

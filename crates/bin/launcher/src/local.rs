@@ -1,3 +1,5 @@
+//! Runs a cluster as child processes on this machine, and can kill, pause and restart them.
+
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -15,13 +17,13 @@ use crate::ports::Reservation;
 use crate::{ClusterFolder, Security};
 
 const READY_WITHIN: Duration = Duration::from_secs(120);
-/// A node that has not drained by then is killed.
+/// A node that has not exited this long after SIGTERM is killed.
 const STOP_WITHIN: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOG_LINES_IN_ERRORS: usize = 20;
 
-/// `cluster.json`.
+/// The contents of `cluster.json`, from which other programs learn of a running local cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterListing {
     pub nodes: Vec<LocalNode>,
@@ -31,15 +33,16 @@ pub struct ClusterListing {
 pub struct LocalNode {
     pub name: String,
     pub url: String,
-    /// Of its latest start.
+    /// The process id of the node's most recent start.
     pub pid: u32,
     pub data: PathBuf,
-    /// Starts it again at the same address.
+    /// The command that starts the node again, at the same address.
     pub command: Vec<PathBuf>,
     pub log: PathBuf,
 }
 
-/// Node processes on this machine, addressed by index from 0. Dropping it kills them.
+/// The node processes of a cluster on this machine, addressed by their index from 0. Dropping it
+/// kills them.
 pub struct LocalCluster {
     program: PathBuf,
     flags: Vec<PathBuf>,
@@ -49,21 +52,23 @@ pub struct LocalCluster {
 }
 
 struct Process {
-    /// `None` once it is reaped, after which its pid may be another's.
+    /// This is `None` once the process has been reaped, after which its pid may belong to another
+    /// process.
     child: Option<Child>,
     client: Client,
     _ports: Reservation,
 }
 
 impl LocalCluster {
-    /// Starts the cluster in `folder`, founding one if there is none and adding nodes until there
-    /// are `nodes`. Returns once all are ready and `cluster.json` is written. `program` is `tideline`.
+    /// Starts the cluster in `folder`. It creates one if there is none, and adds nodes until there
+    /// are `nodes`. It returns once all are ready and `cluster.json` is written. `program` is the
+    /// path of `tideline`.
     pub async fn start(program: &Path, folder: &Path, nodes: usize) -> Result<Self> {
         Self::start_with(program, folder, nodes, Security::Loopback, &[]).await
     }
 
-    /// `security` matters only to a cluster that is founded now. Its clients have the root key.
-    /// `flags` end each node's command.
+    /// Like [`Self::start`], with `flags` appended to each node's command. `security` applies only
+    /// if the cluster is created by this call. The clients of a secure cluster use its root key.
     pub async fn start_with(
         program: &Path,
         folder: &Path,
@@ -80,7 +85,8 @@ impl LocalCluster {
         Self::launch_all(program, flags, folder, reservations).await
     }
 
-    /// Founds a cluster whose first node has `port`, unless that is taken.
+    /// Creates a cluster whose first node listens on `port`, or on another port if that one is
+    /// taken.
     pub async fn found_on(
         program: &Path,
         flags: &[&str],
@@ -122,7 +128,7 @@ impl LocalCluster {
         self.processes.iter().map(|process| process.client.clone()).collect()
     }
 
-    /// Waits for every node that is running. Fails at once if one exits.
+    /// Waits until every running node is ready. It fails at once if one of them exits.
     pub async fn wait_ready(&mut self) -> Result<()> {
         let deadline = Instant::now() + READY_WITHIN;
         for index in 0..self.nodes.len() {
@@ -155,7 +161,7 @@ impl LocalCluster {
         Ok(index)
     }
 
-    /// SIGKILL. Returns once the process is gone.
+    /// Sends SIGKILL to a node, and returns once its process is gone.
     pub fn kill(&mut self, index: usize) {
         self.signal(index, Signal::KILL);
         if let Some(mut child) = self.processes[index].child.take() {
@@ -163,7 +169,8 @@ impl LocalCluster {
         }
     }
 
-    /// SIGSTOP. Returns once every thread has stopped: on a busy machine, some run on for a while.
+    /// Sends SIGSTOP to a node, and returns once all its threads have stopped. On a busy machine
+    /// some of them keep running for a while.
     pub fn pause(&self, index: usize) {
         self.signal(index, Signal::STOP);
         if let Some(child) = &self.processes[index].child {
@@ -183,14 +190,15 @@ impl LocalCluster {
         Ok(fs::create_dir(&self.nodes[index].data)?)
     }
 
-    /// Kills the node if it runs, and starts it again. It is not ready yet.
+    /// Kills the node if it is running, and starts it again. It does not wait for the node to be
+    /// ready.
     pub fn restart(&mut self, index: usize) -> Result<()> {
         self.kill(index);
         let node = &mut self.nodes[index];
         let log = fs::File::options().create(true).append(true).open(&node.log)?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        // It would override every node's own port.
+        // If the nodes inherited this variable, it would override each one's own port.
         command.env_remove("TIDELINE_LISTEN");
         let child = command.spawn().with_context(|| format!("can't run {}", node.program().display()))?;
         node.pid = child.id();
@@ -204,7 +212,7 @@ impl LocalCluster {
         program.clone_into(&mut self.nodes[index].command[0]);
     }
 
-    /// The nodes that ended by themselves since the last call.
+    /// The nodes that have exited by themselves since the last call.
     pub fn reap(&mut self) -> Vec<(LocalNode, ExitStatus)> {
         let ended = self.nodes.iter().zip(&mut self.processes).filter_map(|(node, process)| {
             let status = process.child.as_mut()?.try_wait().ok()??;
@@ -214,7 +222,7 @@ impl LocalCluster {
         ended.collect()
     }
 
-    /// SIGTERM, and SIGKILL for any node that takes too long.
+    /// Stops all nodes with SIGTERM, and kills any that takes too long.
     pub async fn stop(mut self) {
         for index in 0..self.nodes.len() {
             self.signal(index, Signal::TERM);
@@ -246,7 +254,7 @@ impl LocalCluster {
 
     fn signal(&self, index: usize, signal: Signal) {
         if let Some(child) = &self.processes[index].child {
-            // It can only fail if the process has just ended, which is as good.
+            // This can fail only if the process has just ended, which is just as good.
             rustix::process::kill_process(Pid::from_child(child), signal).ok();
         }
     }
@@ -256,7 +264,8 @@ impl LocalCluster {
         replace(&self.folder.path().join("cluster.json"), &listing, ANYONE_READS)
     }
 
-    /// Whoever finds the file takes it that the nodes are ready, and that its pids are theirs.
+    /// Removes `cluster.json`. Whoever finds that file assumes that the nodes are ready and that
+    /// the pids in it are theirs.
     fn withdraw_listing(&self) {
         fs::remove_file(self.folder.path().join("cluster.json")).ok();
     }
@@ -275,7 +284,8 @@ impl LocalNode {
         &self.command[0]
     }
 
-    /// The end of its log, each line after a line break.
+    /// The last lines of the node's log, each preceded by a line break, for appending to an error
+    /// message.
     pub fn log_tail(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let skipped = log.lines().count().saturating_sub(LOG_LINES_IN_ERRORS);
@@ -314,7 +324,8 @@ fn reopen(path: &Path, nodes: usize) -> Result<(ClusterFolder, Vec<Reservation>)
     Ok((folder, reservations))
 }
 
-/// The usual soft limit of 1,024 is too few for a connection to each of many nodes.
+/// Raises the limit on open files as far as is allowed. The usual soft limit of 1,024 is too low
+/// for a connection to each of many nodes.
 pub fn raise_open_file_limit() {
     let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();

@@ -1,3 +1,5 @@
+//! The format of `node.toml`, the configuration of one node.
+
 use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -9,13 +11,14 @@ use tideline_transport::tls::Credentials;
 
 use crate::{Access, EmbeddingSettings};
 
-/// A node's `node.toml`. Relative paths in it start from its own folder.
+/// A node's `node.toml`. Relative paths in it are resolved from the folder that holds it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeFile {
     pub data: PathBuf,
-    /// A folder for the mark that says the cluster has been founded. It must outlive a lost `data`,
-    /// or an emptied node could found a second cluster.
+    /// The folder for the node's bootstrap state, which records that the cluster has been founded.
+    /// It must survive the loss of `data`, or a node with an empty disk could found a second
+    /// cluster.
     pub marks: PathBuf,
     pub authority: PathBuf,
     pub certificate: PathBuf,
@@ -24,14 +27,15 @@ pub struct NodeFile {
     pub listen: String,
     /// Where to listen for other nodes.
     pub peer_listen: String,
-    /// For searching. One for each core if left out.
+    /// The number of threads for searching. Defaults to one for each core.
     pub threads: Option<NonZeroUsize>,
     #[serde(default)]
     pub access: Access,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub embeddings: Vec<EmbeddingSettings>,
     pub node: Member,
-    /// The first voters, the same on every node. They found the cluster; others join through them.
+    /// The initial voters, which must be the same on every node. They found the cluster, and other
+    /// nodes join through them.
     pub seeds: Vec<Seed>,
 }
 
@@ -42,7 +46,7 @@ pub struct Seed {
     pub peer_address: String,
 }
 
-/// A node as others know it.
+/// A node's identity and addresses, as other nodes and clients know them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
@@ -50,7 +54,7 @@ pub struct Member {
     pub name: String,
     pub url: String,
     pub peer_address: String,
-    /// Replicas of a shard are spread over zones first, then over machines.
+    /// The replicas of a shard are spread over zones first, and then over machines.
     pub machine: String,
     pub zone: String,
 }

@@ -1,8 +1,9 @@
-//! Loopback ports that stay free while a node is down.
+//! Reserves loopback ports that stay free while a node is down.
 //!
-//! A port from `bind(0)` would not: the kernel hands the same range to outgoing connections. So
-//! ports come from below that range. Launchers keep out of each other's way by holding the *UDP*
-//! port of the same number, a machine-wide lock that leaves nothing behind when its holder dies.
+//! A port from `bind(0)` would not stay free, because the kernel assigns ports from the same range
+//! to outgoing connections. So ports are chosen below that range. To keep different launchers from
+//! choosing the same one, each binds the *UDP* port of the same number. That acts as a machine-wide
+//! lock, which disappears when its holder dies.
 
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::num::NonZeroUsize;
@@ -12,11 +13,12 @@ use anyhow::{Context, Result};
 
 use crate::Site;
 
-/// Linux's ephemeral ports start at 32,768, and other systems' later.
+/// These are all below the ephemeral ports, which start at 32,768 on Linux and higher on other
+/// systems.
 const PORTS: Range<u16> = 10_000..32_000;
 const MAX_TRIES: usize = 10_000;
 
-/// An even port for HTTP and the next one for peers.
+/// A pair of ports: an even one for HTTP, and the next one for other nodes.
 pub(crate) struct Reservation {
     first: u16,
     _lock: UdpSocket,
@@ -28,7 +30,7 @@ impl Reservation {
         tries.next().context("no loopback port is free")
     }
 
-    /// `wish` if that is free.
+    /// Reserves `wish` if it is free, and otherwise any port.
     pub fn preferring(wish: Option<u16>) -> Result<Self> {
         wish.and_then(Self::at).map_or_else(Self::any, Ok)
     }
@@ -39,9 +41,10 @@ impl Reservation {
         (is_free(first) && is_free(first + 1)).then_some(Self { first, _lock: lock })
     }
 
-    /// For one of `nodes` nodes on this machine.
+    /// The site of a node with these ports, which is one of `nodes` nodes on this machine.
     pub fn site(&self, nodes: usize) -> Site {
-        // Twice an even share of the cores, since the nodes are seldom all busy at once.
+        // Each node gets twice its even share of the cores, because the nodes are seldom all busy
+        // at once.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = NonZeroUsize::new((2 * cores).div_ceil(nodes).min(cores));
         let host = Ipv4Addr::LOCALHOST.to_string();

@@ -1,4 +1,5 @@
-//! `tideline bench`: its options, and the cluster and corpus that they describe. See `docs/bench.md`.
+//! `tideline bench`: its options, and the cluster and corpus that they describe.
+//! `docs/guides/bench.md` explains them.
 
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
@@ -26,7 +27,7 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 struct ClusterArguments {
-    /// Nodes to send requests to, with commas between. Without it, a local cluster is started
+    /// The nodes to send requests to, separated by commas. Without this, a local cluster is started
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["nodes", "data"])]
     url: Vec<String>,
     #[command(flatten)]
@@ -34,21 +35,23 @@ struct ClusterArguments {
     /// Use HTTP/1.1, with a connection for each request in flight [default: HTTP/2 if the nodes speak it]
     #[arg(long)]
     http1: bool,
-    /// The size of the local cluster
+    /// The number of nodes in the local cluster
     #[arg(long, default_value = "3")]
     nodes: NonZeroUsize,
-    /// Where the local cluster keeps its data, for use again [default: a temporary folder]
+    /// Where the local cluster keeps its data, so that a later run can reuse it [default: a
+    /// temporary folder]
     #[arg(long)]
     data: Option<PathBuf>,
+    /// The collection to load and search
     #[arg(long, default_value = "bench")]
     collection: String,
-    /// [default: the cluster's choice]
+    /// The collection's number of shards [default: the cluster's choice]
     #[arg(long)]
     shards: Option<u32>,
-    /// [default: the cluster's choice]
+    /// The number of replicas of each shard [default: the cluster's choice]
     #[arg(long)]
     replicas: Option<u32>,
-    /// What to divide the headline by [default: the cores of the nodes' machines]
+    /// The number of cores to divide the final rate by [default: the cores of the nodes' machines]
     #[arg(long, value_parser = positive)]
     cores: Option<f64>,
 }
@@ -56,26 +59,30 @@ struct ClusterArguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Corpus")]
 struct CorpusArguments {
+    /// The number of documents
     #[arg(long, default_value = "200000")]
     documents: NonZeroU64,
-    /// 0 for text alone
+    /// The length of the vectors, or 0 for a corpus with only text
     #[arg(long, default_value_t = Settings::default().dimensions)]
     dimensions: u32,
-    /// The mean length of a text
+    /// The mean number of words in a text
     #[arg(long, default_value_t = Settings::default().words)]
     words: u32,
-    /// plain, embedding, hard, winners-last or winners-in-one-matter
+    /// The kind of corpus: plain, embedding, hard, winners-last or winners-in-one-matter
     #[arg(long, default_value = "plain")]
     shape: Shape,
+    /// The seed from which documents and searches are generated
     #[arg(long, default_value_t = Settings::default().seed)]
     seed: u64,
-    /// Load the I-th of N equal slices, from 0, and stop. 0/1 is all
+    /// Only load the I-th of N equal slices of the corpus, counted from 0, and then stop. 0/1 loads
+    /// all of it
     #[arg(long, value_name = "I/N", value_parser = slice, conflicts_with = "skip_load")]
     load_only: Option<(u64, u64)>,
-    /// Slice by the hash of the id. With N the number of shards, each write then goes to one shard
+    /// Slice by the hash of the id. If N is the number of shards, each write then goes to a single
+    /// shard
     #[arg(long, requires = "load_only")]
     by_shard: bool,
-    /// The corpus is loaded already
+    /// Don't load the corpus, because the collection has it already
     #[arg(long)]
     skip_load: bool,
 }
@@ -83,49 +90,55 @@ struct CorpusArguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Traffic")]
 struct TrafficArguments {
-    /// Searches a second to hold [default: find the highest that passes]
+    /// The searches a second to send [default: find the highest rate that passes]
     #[arg(long, value_parser = positive)]
     rate: Option<f64>,
-    /// In place of a rate, keep this many searches in flight, and print only their rate and CPU
+    /// Instead of sending at a rate, keep this many searches in flight, and print only their rate
+    /// and CPU cost
     #[arg(long, conflicts_with_all = ["rate", "record"])]
     clients: Option<NonZeroUsize>,
-    /// Those clients are one user, who sends only these: deep, wildcards, writes or bulk
+    /// Make those clients one user, who sends only one kind of request: deep, wildcards, writes or
+    /// bulk
     #[arg(long, requires = "clients")]
     greedy: Option<GreedyWorkload>,
     /// Spread the searches over this many users
     #[arg(long, default_value_t = 0)]
     users: u64,
-    /// How long each rate is held
+    /// How many seconds each rate is kept up
     #[arg(long, default_value = "10", value_parser = positive)]
     seconds: f64,
-    /// Shares of each ranking [default: text=50,vector=30,sum=10,rrf=10]
+    /// The share of each kind of ranking [default: text=50,vector=30,sum=10,rrf=10]
     #[arg(long, value_delimiter = ',', value_parser = share::<Kind>)]
     kinds: Vec<(Kind, u32)>,
-    /// Shares of each k [default: 10=80,100=15,1000=3,10000=2]
+    /// The share of each value of k [default: 10=80,100=15,1000=3,10000=2]
     #[arg(long, value_delimiter = ',', value_parser = share::<u32>)]
     k: Vec<(u32, u32)>,
-    /// The percentage of searches that are inside one matter
+    /// The percentage of searches that are filtered to one matter
     #[arg(long, default_value_t = Mix::default().in_one_matter_percent)]
     in_one_matter: u32,
-    /// Small writes a second
+    /// The small writes a second to send beside the searches
     #[arg(long, default_value_t = 20)]
     writes: u32,
-    /// Give each machine that shares the work its own, so that their requests differ
+    /// Selects the sequence of requests. Give each machine that shares the work a different number
     #[arg(long, default_value_t = 0)]
     stream: u16,
-    /// Answers to check against the reference, beside the first of each class; 0 checks none
+    /// How many answers to check against the reference, in addition to the first of each class. 0
+    /// checks none
     #[arg(long, default_value_t = 32)]
     checks: usize,
-    /// Save every latency in this folder, and the answers to check in place of checking them
+    /// Save every latency in this folder, and save the sampled answers for --check instead of
+    /// checking them now
     #[arg(long, value_name = "FOLDER")]
     record: Option<PathBuf>,
-    /// Only check the answers in these folders, which needs the corpus's options and no cluster
+    /// Only check the answers that were saved in these folders. This needs the corpus's options,
+    /// but no cluster
     #[arg(long, value_name = "FOLDER", num_args = 1.., conflicts_with = "record")]
     check: Vec<PathBuf>,
     /// Check only every N-th of those answers
     #[arg(long, value_name = "N", default_value = "1", requires = "check")]
     check_every: NonZeroUsize,
-    /// Milliseconds for which each class then runs alone, to find its CPU; 0 skips that
+    /// How many milliseconds each class of search then runs alone, to measure its CPU cost. 0 skips
+    /// that
     #[arg(long, default_value_t = 400)]
     class_ms: u64,
 }

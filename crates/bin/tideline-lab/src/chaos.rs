@@ -1,4 +1,5 @@
-//! `tideline chaos`. `docs/reference/faults.md` describes it.
+//! `tideline chaos`: its options, and how a run's load, faults and check fit together.
+//! `docs/reference/faults.md` explains it.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,11 +12,12 @@ use tokio::sync::oneshot;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Start a local cluster, hurt it under load, and check the record
+    /// Start a local cluster, inject faults while it is under load, and check the record
     Run {
         #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..))]
         nodes: u16,
-        /// A new folder for the cluster and the record. By default a temporary one, kept on failure
+        /// A new folder for the cluster and the record [default: a temporary folder, which is kept
+        /// if the run fails]
         #[arg(long)]
         folder: Option<PathBuf>,
         /// Start the nodes with this program of the previous version, and upgrade them during the faults
@@ -24,29 +26,30 @@ pub enum Command {
         #[command(flatten)]
         load: LoadArguments,
     },
-    /// Put a running cluster under load, while its faults come from elsewhere. SIGINT starts the audit early
+    /// Record a load on a running cluster whose faults are injected by something else. SIGINT ends
+    /// the load early and starts the audit
     Record {
-        /// Every node's URL
+        /// The URLs of all nodes, separated by commas
         #[arg(long, required = true, value_delimiter = ',')]
         url: Vec<String>,
-        /// The file to write
+        /// The file to write the record to
         record: PathBuf,
         #[command(flatten)]
         load: LoadArguments,
     },
-    /// Hold a record against the promises
+    /// Check a record against the promises
     Check { record: PathBuf },
 }
 
 #[derive(clap::Args)]
 pub struct LoadArguments {
-    /// Picks the requests and the faults, but not their timing
+    /// The seed that chooses the requests and the faults. Their timing still varies from run to run
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// How long the load lasts before the audit
+    /// How many seconds the load lasts before the audit
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    /// Errands a second, each of one or a few requests
+    /// How many actions start each second. Each makes one or a few requests
     #[arg(long, default_value_t = 150, value_parser = clap::value_parser!(u32).range(1..=1000))]
     rate: u32,
 }

@@ -1,4 +1,5 @@
-//! Opens the HTTP port as `serve` and `node` are told to, or refuses.
+//! Opens the HTTP listener for `serve` and `node`, and refuses settings that would expose it by
+//! accident.
 
 use std::path::Path;
 
@@ -7,7 +8,8 @@ use tideline_launcher::Access;
 use tideline_model::Digest;
 use tideline_server::{AuditLog, HttpOptions, Listener};
 
-/// Without a folder of its own, the audit log goes in `home`.
+/// Binds `listen` and applies the access settings. If those name no folder for the audit log, it
+/// goes in `home`.
 pub async fn open(listen: &str, access: Access, home: &Path) -> Result<HttpOptions> {
     let root_key_hash = hash("root_key_hash", access.root_key_hash)?;
     let monitor_key_hash = hash("monitor_key_hash", access.monitor_key_hash)?;
@@ -39,7 +41,8 @@ pub async fn open(listen: &str, access: Access, home: &Path) -> Result<HttpOptio
     Ok(HttpOptions { listener, root_key_hash, monitor_key_hash, audit: audit.transpose()? })
 }
 
-/// The error doesn't quote the value, which may be the secret itself by mistake.
+/// Parses the hash of a key. The error doesn't quote the value, in case someone gave the secret
+/// itself by mistake.
 fn hash(setting: &str, hex: Option<String>) -> Result<Option<Digest>> {
     hex.map(|hex| hex.parse()).transpose().with_context(|| format!("{setting} is not a key's hash"))
 }

@@ -1,3 +1,5 @@
+//! `tideline key`, the commands that create, list and revoke API keys.
+
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
@@ -10,11 +12,11 @@ use crate::connection::ConnectionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a key and print its secret, which is shown this once
+    /// Create a key and print its secret, which is never shown again
     Create(Create),
-    /// Print each key that is not revoked, as a line of JSON
+    /// Print each key that has not been revoked, as a line of JSON
     List(ConnectionArguments),
-    /// Make a key fail on every node, for good
+    /// Revoke a key on every node, permanently
     Revoke {
         name: String,
         #[command(flatten)]
@@ -26,21 +28,24 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Create {
-    /// Who it is for. The audit log and receipts show this, and it can't be used again
+    /// The key's name, which appears in the audit log and in receipts. A name can be used only once
     name: String,
+    /// What the key may do. Each role includes the ones before it
     #[arg(long, value_parser = ["read", "write", "admin"])]
     role: String,
-    /// With commas between [default: all, those of the future too]
+    /// The collections that the key may use, separated by commas [default: all, including future
+    /// ones]
     #[arg(long, value_delimiter = ',')]
     collections: Option<Vec<String>>,
-    /// The only documents that it may see or change, such as '{"in": {"matter": ["m1", "m2"]}}'
+    /// A filter for the only documents that the key may see or change, such as '{"in": {"matter":
+    /// ["m1", "m2"]}}'
     #[arg(long)]
     filter: Option<String>,
-    /// The values of cluster_by that it is confined to, with commas between. Integers, true and false are read
-    /// as such unless they are in double quotes
+    /// The values of cluster_by that the key is confined to, separated by commas. Integers, true
+    /// and false are read as such unless they are in double quotes
     #[arg(long, value_delimiter = ',')]
     scopes: Option<Vec<String>>,
-    /// Its share of a busy cluster's time, against those of other keys [default: 1]
+    /// The key's share of a busy cluster's time, relative to other keys [default: 1]
     #[arg(long)]
     weight: Option<NonZeroU16>,
     #[command(flatten)]

@@ -1,4 +1,5 @@
-//! The command line. Each subcommand has a module; `docs/reference/commands.md` describes them.
+//! The `tideline` program: a node, and the commands that use and operate a cluster. Each subcommand
+//! has a module, and `docs/reference/commands.md` describes them.
 
 mod cluster;
 mod connection;
@@ -40,18 +41,18 @@ struct Arguments {
 enum Command {
     /// Start a local cluster with a sample case, and show that its answers are exact
     Demo(demo::Arguments),
-    /// Run everything in one process
+    /// Run a single node that needs no configuration
     Serve(serve::Arguments),
     /// Run one node of a cluster
     Node(node::Arguments),
     #[command(flatten)]
     Data(Box<data::Command>),
-    /// Show nodes, shards, and replicas that don't serve
+    /// Show the cluster's nodes and shards, and any replicas that are not serving
     Status(cluster::status::Arguments),
     /// Start, set up, change or inspect a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
-    /// Make, list and revoke API keys
+    /// Create, list and revoke API keys
     #[command(subcommand)]
     Key(key::Command),
     #[command(flatten)]

@@ -1,4 +1,4 @@
-//! The embedding models that `serve` and `node` are told of.
+//! Turns the flags and configuration for embedding models into the server's endpoints.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use tideline_launcher::EmbeddingSettings;
 use tideline_server::{EmbeddingModels, ModelEndpoint};
 
 const DEFAULT_TIMEOUT_MS: u64 = 20_000;
-/// About 500 tokens of English, which is all that most small models read.
+/// This is about 500 tokens of English, which is as much as most small models read.
 const DEFAULT_MAX_CHARACTERS: usize = 2000;
 
 #[derive(clap::Args)]
@@ -18,7 +18,8 @@ pub struct ModelFlags {
 }
 
 impl ModelFlags {
-    /// A flag replaces the table of the same model in `node.toml`.
+    /// Combines the flags with the tables in `node.toml`. A flag replaces the table for the same
+    /// model.
     pub fn open(self, mut from_file: Vec<EmbeddingSettings>) -> Result<EmbeddingModels> {
         from_file.retain(|table| self.embeddings.iter().all(|flag| flag.model != table.model));
         let endpoints = self.embeddings.into_iter().chain(from_file).map(endpoint);

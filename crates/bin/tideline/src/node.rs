@@ -1,3 +1,5 @@
+//! `tideline node`, which runs one node of a cluster from its `node.toml`.
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,10 +19,10 @@ use crate::tuning::Tuning;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A node.toml, as `cluster init` writes them
+    /// The node's node.toml, as `cluster init` writes it
     #[arg(long, env = "TIDELINE_CONFIG")]
     config: PathBuf,
-    /// In place of the file's `listen`
+    /// The address to listen on for clients, instead of `listen` in the file
     #[arg(long, env = "TIDELINE_LISTEN")]
     listen: Option<String>,
     #[command(flatten)]

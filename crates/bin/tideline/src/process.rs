@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use tideline_runtime::{Memory, joined};
 
-/// More than a node's bounded kinds of heavy work take together, so the log always finds a thread.
+/// The blocking pool has more threads than all of a node's bounded kinds of heavy work can use
+/// together, so the log always finds a free one.
 const BLOCKING_THREADS_A_CORE: usize = 4;
 const SPARE_BLOCKING_THREADS: usize = 40;
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
@@ -22,13 +23,14 @@ pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) 
     let runtime = builder.enable_all().build()?;
     runtime.spawn(return_free_memory());
     let outcome = runtime.block_on(task);
-    // A merge or a copy that is under way is as safe to abandon now as in a crash.
+    // Don't wait for blocking work. A merge or a copy that is in progress can be abandoned as
+    // safely as in a crash.
     runtime.shutdown_background();
     outcome
 }
 
-/// The allocator gives memory back only while it is being used, so a node that falls idle after a
-/// load or a start would keep what those freed.
+/// Returns free memory to the system periodically. The allocator does that only while it is in use,
+/// so a node that goes idle after a load or a start would otherwise keep it.
 async fn return_free_memory() {
     loop {
         tokio::time::sleep(RETURN_MEMORY_EVERY).await;
@@ -36,8 +38,9 @@ async fn return_free_memory() {
     }
 }
 
-/// The allocator keeps what is freed for a second, in case it is needed again. Under a load that is hundreds of
-/// megabytes, which would count against the limit and get writes refused that there is room for.
+/// Returns free memory quickly while the node is near its limit. The allocator keeps freed memory
+/// for a second in case it is needed again. During a load that is hundreds of megabytes, which
+/// would count against the limit and make the node refuse writes that it has room for.
 pub async fn return_memory_promptly_when_short(memory: Memory) {
     loop {
         tokio::time::sleep(RETURN_SHORT_MEMORY_EVERY).await;
@@ -49,6 +52,6 @@ pub async fn return_memory_promptly_when_short(memory: Memory) {
 
 #[allow(unsafe_code)]
 async fn release_free_pages() {
-    // SAFETY: any thread may call it at any time.
+    // SAFETY: `mi_collect` has no preconditions, and any thread may call it at any time.
     joined(tokio::task::spawn_blocking(|| unsafe { libmimalloc_sys::mi_collect(true) })).await;
 }

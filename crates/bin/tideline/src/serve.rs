@@ -1,4 +1,5 @@
-//! A cluster of one node, whose network is a function call.
+//! `tideline serve`, which runs a cluster of one node without any configuration. The node's
+//! messages to itself are function calls.
 
 use std::path::PathBuf;
 
@@ -18,9 +19,10 @@ use crate::tuning::Tuning;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The folder for the node's data
     #[arg(long, env = "TIDELINE_DATA", default_value = "tideline-data")]
     data: PathBuf,
-    /// Port 0 takes any that is free
+    /// The address to listen on. Port 0 chooses any free port
     #[arg(long, env = "TIDELINE_LISTEN", default_value = "127.0.0.1:7700")]
     listen: String,
     #[command(flatten)]

@@ -1,3 +1,5 @@
+//! The flags that set a node's threads, memory and latency goal.
+
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::Path;
 use std::time::Duration;
@@ -17,10 +19,12 @@ pub struct Tuning {
     /// How many cores to use [default: all]
     #[arg(long, env = "TIDELINE_THREADS")]
     pub threads: Option<NonZeroUsize>,
-    /// The most memory to use, such as 16GiB, not counting the page cache [default: the control group's, or all]
+    /// The most memory to use, such as 16GiB, not counting the page cache [default: the control
+    /// group's limit, or all memory]
     #[arg(long, env = "TIDELINE_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_memory_limit)]
     memory_limit: Option<u64>,
-    /// Under a load that would make searches take longer than this, refuse some [default: 1000]
+    /// The latency to aim for. When the load would make searches take longer, some are refused
+    /// [default: 1000]
     #[arg(long, env = "TIDELINE_LATENCY_GOAL_MS")]
     latency_goal_ms: Option<NonZeroU64>,
     /// For tests: checkpoint, merge and compact every few writes
@@ -36,7 +40,8 @@ impl Tuning {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
 
-    /// This machine, with its memory limited and measured. It must be called within the runtime.
+    /// The node's environment on this machine, with the tasks that measure and limit its memory. It
+    /// must be called inside the async runtime.
     pub fn env(&self, data: &Path) -> Result<Env> {
         let env = Env::real(data).with_context(|| format!("can't open {}", data.display()))?;
         env.memory.set_limit(self.memory_limit());

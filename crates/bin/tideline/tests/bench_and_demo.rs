@@ -8,7 +8,7 @@ use tokio::process::Command;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tideline");
 
-/// Whether it succeeded, and all that it printed.
+/// Runs `tideline`, and returns whether it succeeded and everything that it printed.
 async fn run(arguments: &str) -> (bool, String) {
     let output = Command::new(PROGRAM).args(arguments.split(' ')).output().await.unwrap();
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())

@@ -17,7 +17,7 @@ pub(super) const ATTRIBUTES: [(&str, AttributeKind); 8] = [
     ("sent", AttributeKind::Date),
     ("subject", AttributeKind::Text),
 ];
-/// A collection has these only once they have been added to it.
+/// The attributes that a collection has only after they have been added to it.
 pub(super) const ADDED: [(&str, AttributeKind); 5] = [
     ("thread", AttributeKind::Keyword),
     ("issues", AttributeKind::Keywords),
@@ -26,7 +26,8 @@ pub(super) const ADDED: [(&str, AttributeKind); 5] = [
     ("responsive", AttributeKind::Boolean),
 ];
 const KEYWORDS: [&str; 6] = ["m1", "m2", "m3", "", "m10", "ünï"];
-/// For `tags` and `family`. Some differ only in case, and some begin with others.
+/// More keywords, for `tags` and `family`. Some differ only in case, and some are prefixes of
+/// others.
 const MORE_KEYWORDS: [&str; 8] = ["hot", "Hot", "hot\0", "Straße", "a@firm.com", "A@FIRM.COM", "m1 ", "*"];
 const INTEGERS: [i64; 9] = [0, 1, 2, 3, 5, 9, -1, i64::MIN, i64::MAX];
 const DAYS: [&str; 7] =
@@ -36,18 +37,18 @@ const LIKES: [&str; 10] = ["m?", "M1*", "*", "", "ÜN?", "*@firm.com", "stras*",
 const SUBJECTS: [&str; 5] = ["", "the bid", "Re: price fixing", "rigged bids, draft 42", "Café"];
 
 impl Adversary {
-    /// One or two, which the collection may have already.
+    /// One or two attributes to add, which the collection may have already.
     pub fn attributes_to_add(&mut self) -> BTreeMap<String, AttributeKind> {
         let drawn = [*self.rng.pick(&ADDED), *self.rng.pick(&ADDED)];
         drawn.into_iter().map(|(name, kind)| (name.to_owned(), kind)).collect()
     }
 
-    /// From now on its documents have these too, and its filters test them.
+    /// Adds attributes to the schema. From now on, documents have them and filters test them.
     pub fn add_attributes(&mut self, attributes: &BTreeMap<String, AttributeKind>) {
         self.schema = self.schema.with_attributes(attributes).expect("each name has one kind");
     }
 
-    /// An admitted value of the attribute `name`. `None` stands for an empty list.
+    /// A validated value for the attribute `name`, or `None` in place of an empty list.
     pub fn value(&mut self, name: &str) -> Option<Value> {
         let value = match self.schema.attributes[name] {
             AttributeKind::Keywords => {
@@ -58,7 +59,7 @@ impl Adversary {
         self.schema.validate_value(name, value).expect("it is of the attribute's type")
     }
 
-    /// An admitted filter that tests one attribute or the id.
+    /// A validated filter that tests one attribute or the id.
     pub(super) fn comparison(&mut self) -> Filter {
         if self.schema.attributes.len() > ATTRIBUTES.len() && self.rng.percent(20) {
             return self.comparison_of_added();
@@ -83,7 +84,8 @@ impl Adversary {
             6..8 => {
                 let name = *self.rng.pick(&["sent", "sent", "custodian", "_id"]);
                 let lower = self.bound(name);
-                // A range without bounds has another spelling, which JSON would bring it back in.
+                // Avoid a range without any bound, because it comes back from JSON as a different
+                // variant.
                 let upper = match (&lower, self.bound(name)) {
                     (Bound::Unbounded, Bound::Unbounded) => Bound::Included(self.member(name)),
                     (_, upper) => upper,

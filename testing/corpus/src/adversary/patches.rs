@@ -7,12 +7,13 @@ use tideline_model::{Change, Edit, Operation, Patch, Value, Write};
 
 use super::Adversary;
 
-/// Lists come up most, since only what is done to them depends on what they held before.
+/// The attributes to patch. The list comes up most often, because only its operations depend on the
+/// previous value.
 const PATCHED: [&str; 9] =
     ["tags", "tags", "tags", "matter", "custodian", "date", "privileged", "family", "sent"];
 
 impl Adversary {
-    /// An admitted edit of up to three attributes.
+    /// A validated edit of up to three attributes.
     pub fn edit(&mut self) -> Edit {
         let mut operations = BTreeMap::new();
         for _ in 0..1 + self.rng.below(3) {
@@ -24,7 +25,8 @@ impl Adversary {
         Edit::new(operations)
     }
 
-    /// A write in which about half the changes are salted patches, of absent documents too.
+    /// A write in which about half of the changes are salted patches, some of them of documents
+    /// that don't exist.
     pub fn write_with_patches(&mut self) -> Write {
         let mut write = self.write();
         let shared = Arc::new(self.edit());

@@ -1,11 +1,11 @@
-//! Requests for `explain` and for term reports.
+//! The adversary's requests for `explain` and for term reports.
 
 use tideline_model::{Period, Report, Split, Subject, TermReport};
 
 use super::Adversary;
 
 impl Adversary {
-    /// An admitted report of either kind, with no snapshot.
+    /// A validated report of either kind, without a snapshot.
     pub fn report(&mut self) -> Report {
         let subject = match self.rng.percent(30) {
             true => Subject::Expansions(self.expression()),

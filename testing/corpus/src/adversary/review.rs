@@ -1,16 +1,17 @@
-//! Searches that sort, sample, count by value, or bring in relatives.
+//! The adversary's searches that sort, sample, count by value or bring in relatives.
 
 use tideline_model::{Facet, Filter, Period, Query, RankKey, Ranking, Score, Search, Sort, Value};
 
 use super::Adversary;
 
 impl Adversary {
-    /// Like [`Self::search`], but a third of them are a [`Self::review_search`].
+    /// Like [`Self::search`], except that a third of the results are a [`Self::review_search`].
     pub fn any_search(&mut self) -> Search {
         if self.rng.percent(33) { self.review_search() } else { self.search() }
     }
 
-    /// One with a sort, facets or `related`, or several of those. It takes a whole cluster to answer.
+    /// A search with a sort, facets, `related` or several of those. One shard can't answer it
+    /// alone.
     pub fn review_search(&mut self) -> Search {
         let mut search = self.search();
         let features = 1 + self.rng.below(7);
@@ -23,7 +24,8 @@ impl Adversary {
         if features & 4 != 0 {
             search.filter = Some(self.related(2));
         }
-        // Not the whole search, since admitting its vector again could move a bit.
+        // Only the filter is validated, because validating the vector a second time could change a
+        // bit of it.
         search.filter = search.filter.map(|it| self.schema.validate_filter(it).expect("it fits the schema"));
         search
     }
@@ -55,7 +57,7 @@ impl Adversary {
 
     pub(super) fn related(&mut self, depth: u32) -> Filter {
         let to = match self.rng.below(if depth == 0 { 3 } else { 4 }) {
-            // A few documents, so that not every family is found.
+            // Only a few documents, so that not every family is found.
             0 | 1 => {
                 let values = (0..3).map(|_| Value::Keyword(self.id().to_string())).collect();
                 Filter::In { attribute: Filter::ID.to_owned(), values }

@@ -1,7 +1,8 @@
-//! The mail of an invented cement company with five lawsuits, most of it beside the point.
+//! The mail of an invented cement company that faces five lawsuits. Most of it is irrelevant to all
+//! of them.
 //!
-//! No model is involved in the embeddings. [`embed`] knows a short list of words that mean much
-//! the same, which is enough for a vector search to find mail that shares no word with the query.
+//! The embeddings come from no language model. [`embed`] knows a short list of words with similar
+//! meanings, which is enough for a vector search to find mail that shares no word with the query.
 
 mod script;
 
@@ -12,13 +13,14 @@ use tideline_model::{AttributeKind, Date, Document, Metric, Schema, Value, analy
 
 use crate::SeededRng;
 
-/// What the demo calls [`embed`].
+/// The model name under which the demo serves [`embed`].
 pub const MODEL: &str = "stand-in-word-list";
 const DIMENSIONS: usize = 128;
 /// How much more a word's meaning counts than its spelling.
 const CONCEPT_WEIGHT: f32 = 4.0;
 const RELEVANT_PERCENT: u64 = 12;
-/// Documents are numbered in runs of this length, and only the first of a run can have attachments.
+/// Documents are numbered in runs of this length, and only the first document of a run can have
+/// attachments.
 const LARGEST_FAMILY: u64 = 4;
 
 pub fn schema() -> Schema {
@@ -53,7 +55,7 @@ struct Envelope {
     privileged: bool,
     from: &'static str,
     to: Vec<&'static str>,
-    /// In RFC 3339.
+    /// When the message was sent, in RFC 3339.
     sent: String,
 }
 
@@ -90,7 +92,7 @@ impl Envelope {
         )
     }
 
-    /// A first pass of review has reached some of the documents.
+    /// The tags that a first pass of review has given the document, if it has reached it.
     fn tags(&self, rng: &mut SeededRng) -> Vec<String> {
         let tags: &[&str] = match (rng.percent(30), self.is_relevant) {
             (false, _) => &[],
@@ -119,7 +121,7 @@ fn address(name: &str) -> String {
     format!("{}@{domain}", surname.to_lowercase().replace('ø', "o"))
 }
 
-/// An email, or a memo that is attached to one. It is not yet admitted.
+/// The document with this number: an email, or a memo attached to one. It is not validated yet.
 pub fn document(number: u64) -> Document {
     let message = message_of(number);
     let mut rng = SeededRng::new(&[number, 2]);
@@ -155,7 +157,8 @@ pub fn document(number: u64) -> Document {
     }
 }
 
-/// The sum of a random direction for each word and for each word's meaning. It is never zero.
+/// A toy embedding: the sum of one random direction for each word and one for each word's meaning.
+/// It is never the zero vector.
 pub fn embed(text: &str) -> Vec<f32> {
     let mut vector = vec![0.0; DIMENSIONS];
     let mut add =
@@ -172,7 +175,8 @@ pub fn embed(text: &str) -> Vec<f32> {
     vector
 }
 
-/// A subject, and one to three of the thread's sentences, perhaps with an aside.
+/// A subject, and a body of one to three of the thread's sentences, sometimes followed by an
+/// unrelated one.
 fn compose(thread: &Thread, rng: &mut SeededRng) -> (String, String) {
     let subject = (*rng.pick(thread.subjects)).to_owned();
     let mut unused = thread.sentences.to_vec();

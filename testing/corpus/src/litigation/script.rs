@@ -2,7 +2,7 @@
 
 pub struct Thread {
     pub subjects: &'static [&'static str],
-    /// At least three.
+    /// There must be at least three.
     pub sentences: &'static [&'static str],
 }
 
@@ -134,7 +134,7 @@ pub const ROUTINE: &[Thread] = &[
     },
 ];
 
-/// Words of one meaning.
+/// Groups of words that the toy embedding treats as having the same meaning.
 #[rustfmt::skip]
 pub const CONCEPTS: &[&[&str]] = &[
     &["cartel", "collusion", "collude", "conspiracy", "deal", "understanding", "arranged", "shook", "rigged", "rigging"],

@@ -1,4 +1,4 @@
-//! The figures of `explain` and of term reports against the reference.
+//! Checks the figures of `explain` and of term reports against the reference.
 
 use tideline_api::{Receipt, ReportRequest, RerunResponse};
 use tideline_model::Report;
@@ -21,7 +21,7 @@ pub fn judge_rerun(exchange: &Exchange, receipt: &Receipt, collection: &Expected
     }
 }
 
-/// Returns the answer's receipt.
+/// Compares a report's answer with the reference's, and returns its receipt.
 fn compare(
     exchange: &Exchange,
     request: &ReportRequest,

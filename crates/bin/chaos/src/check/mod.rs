@@ -1,5 +1,5 @@
-//! Holds a record against the promises, in two passes. The first learns from the replies to writes
-//! what each snapshot must hold. The second judges every exchange by that.
+//! Checks a record against the promises, in two passes. The first works out, from the replies to
+//! writes, what each snapshot must hold. The second checks every request and reply against that.
 
 mod figures;
 mod overlaps;
@@ -23,7 +23,7 @@ use self::overlaps::Overlaps;
 use self::writes::{ExpectedCollections, Writes};
 use crate::record::{self, ApiCall, ArchiveOutcome, ArchiveStep, Archiving, Exchange, RecordEntry};
 
-/// A breach, and the evidence for it.
+/// The result of one check: either nothing, or a breach with the evidence for it.
 type Verdict = std::result::Result<(), (Breach, String)>;
 
 pub fn check(path: &Path) -> Result<CheckReport> {
@@ -57,7 +57,7 @@ pub fn check(path: &Path) -> Result<CheckReport> {
     Ok(report.into_inner())
 }
 
-/// What the record says of the run as a whole.
+/// What the record says about the run as a whole.
 #[derive(Default)]
 struct Run {
     urls: Vec<String>,
@@ -65,12 +65,12 @@ struct Run {
     healed_us: Option<u64>,
     /// The searches whose cancellation was acknowledged.
     cancelled: BTreeSet<String>,
-    /// What each node last said of itself.
+    /// Whether each node was ready when it was last asked.
     is_ready: BTreeMap<usize, bool>,
-    /// What each node has done since the faults ended, in the words of [`duties`].
+    /// Which of the [`duties`] each node has performed since the faults ended.
     done: BTreeSet<(usize, String)>,
     archivings: Vec<Archiving>,
-    /// The collections that were restored, and whether they have been listed since.
+    /// The collections that were restored, and whether each has been listed since.
     restored: BTreeMap<String, bool>,
 }
 
@@ -197,7 +197,7 @@ impl Run {
             }
             _ => Ok(()),
         };
-        // What is still missing when all is healed is gone.
+        // Data that is still missing after all faults have ended is not just stale, but lost.
         verdict.map_err(|(breach, evidence)| match breach {
             Breach::StaleRead | Breach::ShortAnswer if in_audit => (Breach::LostWrite, evidence),
             _ => (breach, evidence),
@@ -205,7 +205,7 @@ impl Run {
     }
 }
 
-/// What every node must manage once the faults have ended.
+/// What every node must succeed in doing once the faults have ended.
 fn duties(collections: &[String]) -> impl Iterator<Item = String> {
     let on_each = collections.iter().flat_map(|name| [format!("write to {name}"), format!("list {name}")]);
     on_each.chain(["become ready".to_owned()])

@@ -1,5 +1,5 @@
-//! Counts how often a fault met the work that it is likeliest to spoil. Nodes are only seen now and
-//! then, so short overlaps are missed.
+//! Counts how often a fault coincided with the work that it is most likely to break, which shows
+//! how hard a run was. Nodes are observed only now and then, so short overlaps are missed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,19 +9,19 @@ use crate::record::{
     ApiCall, ApiReply, ArchiveOutcome, ArchiveStep, Archiving, Exchange, NodeObservation, RecordEntry,
 };
 
-/// A node that has answered clients for this long is neither paused nor starting. If it is silent
-/// to its peers, the network is at fault.
+/// A node that has answered clients for this long is neither paused nor starting. If the leader
+/// can't hear it, the network must be partitioned.
 const STEADY_US: u64 = 3_000_000;
-/// A longer gap between two sightings of a node breaks that run.
+/// A longer gap between two observations of a node means that it was not answering steadily.
 const MAX_GAP_US: u64 = 500_000;
 
 type Spans = Vec<Range<u64>>;
 
 #[derive(Default)]
 pub struct Overlaps {
-    /// Each node's last sighting, and since when they have had no gap.
+    /// Each node's last observation, and the time since which it has been observed without a gap.
     last: BTreeMap<String, (NodeObservation, u64)>,
-    /// Who last claimed to lead, and when.
+    /// The node that last claimed to be the leader, and when.
     leader: Option<(String, u64)>,
     rejoins_during_moves: usize,
     elections: Spans,
@@ -88,7 +88,8 @@ impl Overlaps {
             self.partitions.push(now.sent_us..now.ended_us);
         }
         match self.leader.take() {
-            // A leader that is cut off goes on claiming to lead for a while.
+            // A leader that is cut off keeps claiming to lead for a while, so two claims close
+            // together are not an election.
             Some((old, at_us)) if old != now.node && now.sent_us < at_us + MAX_GAP_US => {
                 self.leader = Some((old, at_us));
                 return;

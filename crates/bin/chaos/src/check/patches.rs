@@ -1,4 +1,5 @@
-//! A write with patches is `not_found` if one of their documents is missing, and only then.
+//! Checks that a write with patches fails with `not_found` exactly when one of the patched
+//! documents is missing.
 
 use tideline_api::WriteRequest;
 use tideline_model::{DocId, Snapshot};
@@ -7,7 +8,7 @@ use super::writes::ExpectedCollection;
 use super::{Breach, Verdict};
 use crate::record::Exchange;
 
-/// For a write that was refused as `not_found`.
+/// Checks a write that was refused with `not_found`.
 pub fn judge_not_found(exchange: &Exchange, body: &WriteRequest, collection: &ExpectedCollection) -> Verdict {
     let key = body.idempotency_key.clone().unwrap_or_default();
     if collection.acknowledged_us.get(&key).is_some_and(|&at_us| at_us < exchange.sent_us) {
@@ -23,7 +24,8 @@ pub fn judge_not_found(exchange: &Exchange, body: &WriteRequest, collection: &Ex
     Ok(())
 }
 
-/// Whether a write that began at `began_us` can have found its documents. The history must end just before it.
+/// Whether a write that began at `began_us` could have found all its documents. The collection's
+/// history must end just before that write.
 pub fn may_have_found(ids: &[DocId], began_us: u64, collection: &ExpectedCollection) -> bool {
     collection.snapshots_during(began_us, u64::MAX).any(|at| all_exist(ids, at, collection))
 }

@@ -1,7 +1,8 @@
-//! What a purge must withhold, and what it must not.
+//! Checks that a purge hides what it must, and nothing else.
 //!
-//! The load deletes a document before it purges it. So a purge changes no snapshot's content, and one
-//! that is in doubt needs no number: it only decides which reads are refused.
+//! The load always deletes a document before it purges it, so a purge changes no snapshot's
+//! content. A purge whose outcome is unknown therefore needs no number: it only affects which reads
+//! are refused.
 
 use tideline_api::{SearchRequest, SearchResponse};
 use tideline_model::{DocId, ErrorCode, Query, Scope, Snapshot};
@@ -13,7 +14,7 @@ use crate::record::{ApiCall, Exchange};
 #[derive(Clone, Copy)]
 pub struct Purge {
     pub began_us: u64,
-    /// When it was acknowledged; `u64::MAX` if never.
+    /// When the purge was acknowledged, or `u64::MAX` if it never was.
     pub acknowledged_us: u64,
 }
 
@@ -46,7 +47,8 @@ pub fn judge(exchange: &Exchange, truth: &ExpectedCollections) -> Verdict {
             let is_in_scope = |id: &DocId| is_in_scope(id, report.scope.clone(), report.snapshot, collection);
             judge_read(exchange, collection, report.snapshot, is_in_scope, is_in_scope)
         }
-        // If it is answered, its figures are held against those of the whole snapshot in any case.
+        // Nothing forbids an answer here, because any answer is compared with the figures of the
+        // whole snapshot anyway.
         ApiCall::RerunReport { receipt } => {
             let Ok((_, report)) = receipt.report() else { return Ok(()) };
             let collection = &truth[&receipt.collection];
@@ -58,7 +60,8 @@ pub fn judge(exchange: &Exchange, truth: &ExpectedCollections) -> Verdict {
     }
 }
 
-/// Of the purged documents that the snapshot showed, some `forbid` an answer, and some `excuse` a refusal.
+/// Checks one read against the purged documents that its snapshot showed. `forbids` says which of
+/// them make an answer wrong, and `excuses` says which make a refusal right.
 fn judge_read(
     exchange: &Exchange,
     collection: &ExpectedCollection,
@@ -66,7 +69,8 @@ fn judge_read(
     forbids: impl Fn(&DocId) -> bool,
     excuses: impl Fn(&DocId) -> bool,
 ) -> Verdict {
-    // A read of the newest snapshot can only meet a purge that overtook it.
+    // A read of the newest snapshot can be affected only by a purge that was still in progress
+    // when the read was sent.
     let mut met = collection.purges.iter().filter(|(id, purge)| match snapshot {
         Some(snapshot) => collection.history.document(id, snapshot).is_some(),
         None => purge.acknowledged_us >= exchange.sent_us,
@@ -88,7 +92,8 @@ fn scope_of(request: &SearchRequest) -> Option<Scope> {
     request.scope.clone().map(|value| Scope::new(value.into()))
 }
 
-/// Whether a read can see the document at all. A purge from another scope must not disturb it.
+/// Whether the document is in the read's scope. A purge from another scope must not affect the
+/// read.
 fn is_in_scope(
     id: &DocId,
     scope: Option<Scope>,
@@ -102,8 +107,8 @@ fn is_in_scope(
         .is_some_and(|(scope, document)| scope.contains(document))
 }
 
-/// A rerun has to survive unless the document was a hit, or may have been counted, fused or followed
-/// to its relatives.
+/// Whether purging the document may stop a rerun. It may only if the document was a hit, or could
+/// have been counted, fused or followed to its relatives.
 fn may_matter(
     id: &DocId,
     request: &SearchRequest,
@@ -120,7 +125,7 @@ fn may_matter(
     })
 }
 
-/// Whether any purge reached back into this snapshot.
+/// Whether the snapshot showed any document that was later purged.
 pub fn reach(collection: &ExpectedCollection, snapshot: Snapshot) -> bool {
     collection.purges.keys().any(|id| collection.history.document(id, snapshot).is_some())
 }

@@ -1,5 +1,6 @@
-//! Each answer against the reference. Since the reference applies a write whole, once and for good,
-//! this also catches one that is torn across shards, and an old snapshot that has changed.
+//! Checks each search, rerun and fetch against the reference. The reference applies each write
+//! atomically and only once, so this also catches a write that only some shards show, and an old
+//! snapshot that has changed.
 
 use tideline_api::{DocumentBody, HitBody, Receipt, SearchRequest, SearchResponse};
 use tideline_model::{Answer, DocId, Document, Hit, RankKey, Search, Snapshot, highlights};
@@ -79,7 +80,8 @@ fn compare(search: &Search, answer: SearchResponse, collection: &ExpectedCollect
     Ok(())
 }
 
-/// Whether the receipt is signed, and for this very search and answer. Few are ever rerun.
+/// Whether the receipt is signed, and is for exactly this search and answer. This is checked for
+/// every answer, since few are ever rerun.
 fn is_receipt_for(
     receipt: &Receipt,
     answer: &Answer,
@@ -114,7 +116,8 @@ fn is_exact(hit: HitBody, key: &RankKey, document: &Document, search: &Search) -
         && marked == spans.unwrap_or_default()
 }
 
-/// A fetch doesn't say which snapshot it read, so any that was possible at the time will do.
+/// Checks a fetch. Its reply doesn't say which snapshot it read, so any snapshot that was possible
+/// at the time is accepted.
 pub fn judge_fetch(
     exchange: &Exchange,
     id: &DocId,

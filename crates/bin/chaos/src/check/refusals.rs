@@ -1,4 +1,5 @@
-//! Each error against the table in `docs/reference/api.md`, which is written out again here on purpose.
+//! Checks each error against the table in `docs/reference/api.md`. The table is deliberately
+//! written out again here, so that the check doesn't depend on the server's code.
 
 use serde::Deserialize;
 use tideline_api::ErrorDetail;
@@ -7,7 +8,7 @@ use tideline_model::ErrorCode::{self, *};
 use super::{Breach, Verdict};
 use crate::record::{ApiCall, ApiReply, Exchange};
 
-/// Nothing may stand beside the error, least of all hits.
+/// The body of an error. It may hold nothing else, and in particular no hits.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct OnlyAnError {
@@ -31,7 +32,8 @@ pub fn judge(Exchange { request, expected_error, reply, .. }: &Exchange) -> Verd
     Ok(())
 }
 
-/// `corrupt_data` is never allowed: it says that no intact copy is left, and the faults leave one.
+/// Whether this kind of request may fail with this code. `corrupt_data` is never allowed: it means
+/// that no intact copy is left, and the faults always leave one.
 fn may_get(request: &ApiCall, code: ErrorCode) -> bool {
     use ApiCall::*;
     let is_read =
@@ -52,14 +54,14 @@ fn may_get(request: &ApiCall, code: ErrorCode) -> bool {
                     | Drop { .. }
             )
         }
-        // Whether a purge explains it is judged in `purges`.
+        // `purges.rs` checks whether a purge explains a `snapshot_purged`.
         Incomplete | SnapshotPurged => is_read,
-        // Whether a patched document was missing is judged in `patches`.
+        // `patches.rs` checks whether a patched document really was missing.
         NotFound => match request {
             Write { body, .. } => !body.patch.is_empty(),
             _ => matches!(request, Fetch { .. } | Cancel { .. }),
         },
-        // No run is short of memory, or has a model.
+        // No run is short of memory or uses an embedding model.
         MemoryFull | ModelUnavailable => false,
         InvalidRequest | Unauthorized | Forbidden | Conflict | TooLarge | CorruptData => false,
     }

@@ -1,3 +1,5 @@
+//! The checker's report: the kinds of broken promise, and the counts of what happened in a run.
+
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -9,47 +11,51 @@ use crate::record::{ApiCall, ApiReply, ArchiveOutcome, ArchiveStep, Archiving, E
 const EXAMPLES_OF_EACH: usize = 5;
 const EXAMPLE_CHARS: usize = 700;
 
+/// The ways in which a promise can be broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Breach {
-    /// Not the reference's documents, order, bits or count.
+    /// The documents, their order, the score bits or the count differ from the reference's.
     WrongAnswer,
-    /// Fewer hits than the reference has.
+    /// An answer has fewer hits than the reference's.
     ShortAnswer,
     /// An acknowledged write is missing after the faults have ended.
     LostWrite,
     /// A read missed a write that was acknowledged before it began.
     StaleRead,
-    /// A write's number is another's too, or is not above those acknowledged before it began.
+    /// Two writes have the same number, or a write's number is not above those that were
+    /// acknowledged before it began.
     WrongNumber,
-    /// One key got two numbers.
+    /// One idempotency key got two different numbers.
     RepeatedWrite,
     /// A search was answered although its cancellation was acknowledged.
     IgnoredCancel,
     /// A document was read although its purge was acknowledged.
     IgnoredPurge,
-    /// A backup was short or failed for good, or its archive did not verify or restore.
+    /// A backup was incomplete or failed permanently, or its archive could not be verified or
+    /// restored.
     BadArchive,
-    /// An error of the wrong shape or name, or none where one was due.
+    /// An error had the wrong shape or code, or a request that should have failed did not.
     BadRefusal,
-    /// The cluster did not come back by itself.
+    /// The cluster did not recover by itself after the faults.
     NoRecovery,
 }
 
-/// What a record shows. Besides breaches it counts outcomes, since a run in which nothing was
-/// answered breaches nothing either.
+/// What a record shows. It counts outcomes as well as breaches, because a run in which nothing was
+/// answered has no breaches either.
 #[derive(Debug, Default)]
 pub struct CheckReport {
-    /// How many there were of each kind, and a few of them.
+    /// For each kind of breach, how many there were and a few examples.
     pub breaches: BTreeMap<Breach, (u64, Vec<String>)>,
-    /// By kind of request, then by outcome.
+    /// The number of requests, by their kind and then by their outcome.
     pub outcomes: BTreeMap<&'static str, BTreeMap<String, u64>>,
-    /// Distinct writes that took effect.
+    /// The number of distinct writes that took effect.
     pub writes: usize,
-    /// Searches answered by a node whose last word was that it was not ready, or no word at all.
+    /// The number of searches that were answered by a node that was not ready, or did not answer,
+    /// when it was last asked.
     pub answered_while_unready: u64,
-    /// From the start of the audit until every node was ready.
+    /// The time from the start of the audit until every node was ready.
     pub recovery_us: u64,
-    /// Top-10,000 searches that had as many hits.
+    /// The number of searches for the top 10,000 that returned that many hits.
     pub full_deep_answers: u64,
     pub overlaps: Vec<(&'static str, usize)>,
 }

@@ -1,8 +1,9 @@
-//! From the replies to writes, what each collection must hold.
+//! Works out what each collection must hold, from the replies to writes.
 //!
-//! Every write has a key, and one that is in doubt is sent again in the audit. So by the end of
-//! the record each has either a number, or only replies that rule out any effect. A patch may
-//! also learn in the audit that it never took effect, and that its document has gone since.
+//! Every write has an idempotency key, and the audit repeats each write whose outcome is unknown.
+//! So by the end of the record, each write either has a number, or has had only replies that rule
+//! out any effect. One exception is a patch, which may learn in the audit that it never took effect
+//! and that its document has been deleted since.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,7 @@ use super::purges::Purge;
 use super::{Breach, CheckReport, patches};
 use crate::record::{ApiCall, Exchange};
 
-/// By the collection's name.
+/// What each collection must hold, by its name.
 pub type ExpectedCollections = BTreeMap<String, ExpectedCollection>;
 
 #[derive(Default)]
@@ -23,14 +24,14 @@ pub struct ExpectedCollection {
     pub schema: Schema,
     pub history: History,
     pub acknowledged: Acknowledged,
-    /// When each write was first sent in a way that could take effect.
+    /// For each write, the time of its first attempt that could have taken effect.
     pub began_us: BTreeMap<Snapshot, u64>,
-    /// When each key was first acknowledged.
+    /// When each idempotency key was first acknowledged.
     pub acknowledged_us: BTreeMap<String, u64>,
     pub purges: BTreeMap<DocId, Purge>,
 }
 
-/// When each number was acknowledged, keeping only those that raised the highest so far.
+/// The times at which the highest acknowledged number rose, each with that number.
 #[derive(Default)]
 pub struct Acknowledged(Vec<(u64, Snapshot)>);
 
@@ -50,18 +51,18 @@ impl Acknowledged {
 #[derive(Default)]
 pub struct Writes {
     truth: ExpectedCollections,
-    /// By collection and key.
+    /// The attempts at each write, by collection and idempotency key.
     tries: BTreeMap<(String, String), Tries>,
 }
 
-/// The tries of one write that may have taken effect.
+/// Those attempts at one write that may have taken effect.
 struct Tries {
     body: Body,
     began_us: u64,
     acknowledged: Vec<(u64, Snapshot)>,
-    /// What the replies to a patch by filter said that it chose.
+    /// For a patch by filter, the number of documents that each reply said it chose.
     counts: Vec<u64>,
-    /// Whether the last try was `not_found`.
+    /// Whether the last attempt failed with `not_found`.
     is_too_late: bool,
 }
 
@@ -71,14 +72,16 @@ enum Body {
 }
 
 impl ExpectedCollection {
-    /// The snapshots that a fresh read between these two times may have had.
+    /// The snapshots that a read of the newest data could have used, if it ran between these two
+    /// times.
     pub fn snapshots_during(&self, sent_us: u64, ended_us: u64) -> impl Iterator<Item = Snapshot> {
         let floor = self.acknowledged.highest_before(sent_us);
         let racing = self.began_us.range(floor..).filter(move |&(_, &began_us)| began_us <= ended_us);
         std::iter::once(floor).chain(racing.map(|(&number, _)| number))
     }
 
-    /// What a request comes to. The history must be complete up to the snapshot that a patch by filter names.
+    /// The write that a request amounts to. For a patch by filter, the history must be complete up
+    /// to the snapshot that it names.
     fn resolve(&self, body: Body) -> Result<Write> {
         let write = match body {
             Body::Write(body) => body.into_parts()?.0,
@@ -102,7 +105,8 @@ impl Writes {
             ApiCall::Create { collection, settings } => {
                 self.truth.entry(collection).or_default().schema = settings.into_schema();
             }
-            // The load uses them only after this, so a refusal that calls one unknown is a breach.
+            // The load uses the attributes only after this reply, so a later error that calls one
+            // of them unknown is a breach.
             ApiCall::AddAttributes { collection, body } if reply.is_success() => {
                 self.truth.entry(collection).or_default().schema.attributes.extend(body.attributes.0);
             }
@@ -129,7 +133,7 @@ impl Writes {
                     tries.counts.push(count);
                 }
             }
-            // The load sends each purge once.
+            // The load never retries a purge, so this is its only attempt.
             ApiCall::Purge { collection, id } if !reply.rules_out_effect() => {
                 let acknowledged_us = if reply.is_success() { ended_us } else { u64::MAX };
                 let purge = Purge { began_us: sent_us, acknowledged_us };
@@ -153,7 +157,8 @@ impl Writes {
         tries
     }
 
-    /// Checks the numbers against each other, and builds each collection's history.
+    /// Checks that the writes' numbers are consistent with each other, and builds each collection's
+    /// history.
     pub fn settle(mut self, report: &mut CheckReport) -> Result<ExpectedCollections> {
         let anywhere = self.acknowledged(|_| true);
         for name in self.truth.keys().cloned().collect::<Vec<_>>() {

@@ -1,3 +1,5 @@
+//! The commands that change a cluster's members: `drain`, `remove` and `force-recovery`.
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +12,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Drain {
     /// The node's name
     node: String,
-    /// Let the node be given replicas again
+    /// Stop the drain, so that the node can be given replicas again
     #[arg(long)]
     cancel: bool,
     #[command(flatten)]
@@ -27,7 +29,7 @@ pub struct Remove {
 
 #[derive(clap::Args)]
 pub struct ForceRecovery {
-    /// Say that you know: writes that only the lost logs held are gone for good
+    /// Confirm that any writes which only the lost logs held are gone for good
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

@@ -1,3 +1,5 @@
+//! `tideline cluster`, the commands that set up, run and change a cluster.
+
 mod membership;
 mod setup;
 pub mod status;
@@ -7,17 +9,18 @@ use anyhow::Result;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run node processes on this machine until SIGINT or SIGTERM
+    /// Run a cluster's nodes on this machine, until SIGINT or SIGTERM
     Up(up::Arguments),
-    /// Write the configurations and certificates for a list of hosts
+    /// Write the configurations and certificates of a new cluster, for a list of hosts
     Init(setup::Init),
-    /// Write the configurations and certificates for more hosts
+    /// Write the configurations and certificates for more hosts of an existing cluster
     Add(setup::Arguments),
     /// Move a node's replicas to other nodes, and wait until they have moved
     Drain(membership::Drain),
-    /// Take a drained node out of the cluster for good
+    /// Remove a drained node from the cluster permanently
     Remove(membership::Remove),
-    /// Let a voter go on although too many others lost their logs. It may lose acknowledged writes
+    /// Let a voter continue although too many others have lost their logs. Acknowledged writes may
+    /// be lost
     ForceRecovery(membership::ForceRecovery),
     /// The same as `tideline status`
     Status(status::Arguments),

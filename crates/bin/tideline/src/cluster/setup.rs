@@ -1,3 +1,6 @@
+//! `tideline cluster init` and `add`, which write the files that nodes on other machines start
+//! from.
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -7,10 +10,11 @@ use crate::connection::DEFAULT_PORT;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The cluster's folder. Keep it safe: its key admits new nodes
+    /// The cluster's folder. Keep it safe, because the key in it can add nodes to the cluster
     #[arg(long, default_value = "tideline-cluster")]
     folder: PathBuf,
-    /// Clients use PORT (7700 if left out) and other nodes the next one
+    /// The hosts to run nodes on. Clients connect to PORT, which defaults to 7700, and other nodes
+    /// to the port after it
     #[arg(required = true, value_name = "HOST[:PORT][@ZONE]", value_parser = site)]
     hosts: Vec<Site>,
 }
@@ -19,7 +23,7 @@ pub struct Arguments {
 pub struct Init {
     #[command(flatten)]
     arguments: Arguments,
-    /// No API keys and no HTTPS: whoever reaches a node may do anything
+    /// Use neither API keys nor HTTPS. Anyone who can reach a node may then do anything
     #[arg(long)]
     insecure: bool,
 }

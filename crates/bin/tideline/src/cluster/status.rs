@@ -1,3 +1,6 @@
+//! `tideline status`, which prints tables of the cluster's nodes and shards, and of the replicas
+//! that are not serving.
+
 use anyhow::Result;
 use tideline_api::{ClusterBody, LocalReplica, ReplicaState, ReplicasBody};
 
@@ -6,7 +9,7 @@ use crate::table::{print_json, print_table};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Print what GET /v1/cluster returns
+    /// Print the JSON of GET /v1/cluster instead of tables
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -42,7 +45,7 @@ pub async fn run(Arguments { json, connection }: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Says nothing unless some nodes run a later program than others.
+/// Lists the nodes that still have to be upgraded, if some nodes run a newer program than others.
 fn print_upgrade(cluster: &ClusterBody) {
     let newest = cluster.nodes.iter().map(|node| node.supports_version).max().unwrap_or(0);
     let older = cluster.nodes.iter().filter(|node| node.supports_version < newest);
@@ -59,7 +62,8 @@ fn node_rows(cluster: &ClusterBody, replicas: &ReplicasBody) -> impl Iterator<It
             (false, true) => "voter",
             (false, false) => "follower",
         };
-        // Without a leader nobody keeps `alive` true to life, so the node must also have answered.
+        // `alive` is not kept up to date while there is no leader, so the node must also have
+        // answered just now.
         let state = match (node.alive && replicas.nodes.contains_key(&node.name), node.draining) {
             (false, _) => "silent",
             (true, true) => "draining",

@@ -1,3 +1,5 @@
+//! `tideline cluster up`, which runs a cluster on this machine.
+
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -9,13 +11,13 @@ use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// More than the folder has so far adds nodes
+    /// The number of nodes. If the folder has fewer, the missing ones are added
     #[arg(long, default_value = "3")]
     nodes: NonZeroUsize,
     /// The folder for every node's configuration, log and data
     #[arg(long, env = "TIDELINE_DATA", default_value = "tideline-cluster")]
     data: PathBuf,
-    /// Found the cluster with API keys and HTTPS
+    /// Create the cluster with API keys and HTTPS
     #[arg(long)]
     secure: bool,
 }
@@ -43,7 +45,7 @@ pub async fn run(Arguments { nodes, data, secure }: Arguments) -> Result<()> {
     supervise(cluster, stop).await
 }
 
-/// Reports nodes that die, without restarting them, and stops the rest when `stop` ends.
+/// Logs each node that exits, without restarting it, and stops the others when `stop` resolves.
 pub async fn supervise(mut cluster: LocalCluster, stop: impl Future<Output = ()>) -> Result<()> {
     let mut stop = pin!(stop);
     let mut deaths = signal(SignalKind::child())?;

@@ -1,3 +1,5 @@
+//! `tideline collection`, the commands that create, change, list and drop collections.
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
@@ -10,37 +12,39 @@ use crate::table::{print_json, print_table};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make one. Attributes and replicas can be added later, and nothing else can change
+    /// Create a collection. Attributes and replicas can be added later, but nothing else can change
     Create(Create),
-    /// Add attributes to one. Earlier documents have no value for them
+    /// Add attributes to a collection. Existing documents have no value for them
     AddAttributes {
         name: String,
-        /// KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or `text`
+        /// The attributes to add. KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or
+        /// `text`
         #[arg(required = true, value_name = "NAME:KIND", value_delimiter = ',', value_parser = attribute)]
         attributes: Vec<(String, AttributeKind)>,
         #[command(flatten)]
         output: Output,
     },
-    /// Give each of its shards more replicas. They are copied in the background, as `status` shows
+    /// Give each shard of a collection more replicas. They are copied in the background, as
+    /// `status` shows
     RaiseReplicas {
         name: String,
-        /// How many each shard should have in all. It can't be lowered again
+        /// How many replicas each shard should have in all. The number can't be lowered again
         replicas: u32,
         #[command(flatten)]
         output: Output,
     },
-    /// List them all
+    /// List all collections
     List(Output),
-    /// Show one's settings and its last snapshot
+    /// Show a collection's settings and its last snapshot
     Show {
         name: String,
         #[command(flatten)]
         output: Output,
     },
-    /// Delete one, with all its snapshots
+    /// Delete a collection with all its snapshots
     Drop {
         name: String,
-        /// Say that you know: its receipts can't be rerun afterwards
+        /// Confirm that the collection's receipts can't be rerun afterwards
         #[arg(long)]
         yes: bool,
         #[command(flatten)]
@@ -50,26 +54,30 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Create {
+    /// The collection's name
     name: String,
-    /// Of its vectors. Leave it out for a collection without them
+    /// The length of the vectors. Leave it out for a collection without vectors
     #[arg(long)]
     dimensions: Option<u32>,
-    /// An embedding model that the nodes are configured for. It gives the dimensions, and embeds what you import
+    /// An embedding model that the nodes are configured for. It sets the dimensions, and embeds the
+    /// documents that you import
     #[arg(long, value_name = "NAME")]
     model: Option<String>,
-    /// `cosine` or `dot`
+    /// How vectors are compared: `cosine` or `dot`
     #[arg(long, default_value = "cosine", value_parser = spelled::<Metric>)]
     metric: Metric,
-    /// Something to filter by. KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or `text`
+    /// An attribute to filter by. KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or
+    /// `text`
     #[arg(long = "attribute", value_name = "NAME:KIND", value_delimiter = ',', value_parser = attribute)]
     attributes: Vec<(String, AttributeKind)>,
-    /// The attribute that most searches filter on. It changes speed only
+    /// The attribute that most searches filter on. It makes those faster, and its values can be
+    /// used with --scope
     #[arg(long, value_name = "ATTRIBUTE")]
     cluster_by: Option<String>,
-    /// One a node, but 4 to 32, if left out
+    /// The number of shards [default: one for each node, but at least 4 and at most 32]
     #[arg(long)]
     shards: Option<u32>,
-    /// 3, or as many as there are nodes, if left out
+    /// The number of replicas of each shard [default: 3, or the number of nodes if that is less]
     #[arg(long)]
     replicas: Option<u32>,
     #[command(flatten)]
@@ -78,7 +86,7 @@ pub struct Create {
 
 #[derive(clap::Args)]
 pub struct Output {
-    /// Print JSON, not a table
+    /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -161,7 +169,7 @@ fn attribute(text: &str) -> Result<(String, AttributeKind)> {
     Ok((name.to_owned(), spelled(kind)?))
 }
 
-/// As the API spells it.
+/// Parses the name of an enum's variant, as it is written in the API's JSON.
 pub(super) fn spelled<T: DeserializeOwned>(word: &str) -> Result<T, value::Error> {
     T::deserialize(word.into_deserializer())
 }

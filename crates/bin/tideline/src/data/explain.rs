@@ -1,4 +1,5 @@
-//! Shows how an expression is read, and what its patterns stand for.
+//! `tideline explain`, which shows how an expression is read and which words its patterns stand
+//! for.
 
 use std::path::{Path, PathBuf};
 
@@ -12,6 +13,7 @@ use crate::table::{print_json, print_table};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The collection's name
     collection: String,
     /// A Boolean search, such as 'bid* AND rig~'
     #[arg(value_name = "EXPRESSION")]
@@ -20,7 +22,7 @@ pub struct Arguments {
     options: ReportOptions,
     #[command(flatten)]
     scope: FilterArguments,
-    /// How many of each pattern's commonest words to show, of up to 1,000
+    /// How many of each pattern's most frequent words to show, up to 1,000
     #[arg(short, default_value_t = 20)]
     k: usize,
     #[command(flatten)]
@@ -33,13 +35,13 @@ pub struct ReportOptions {
     /// Save the receipt, for `tideline rerun` and `tideline verify`
     #[arg(long, alias = "receipts", value_name = "FILE")]
     receipt: Option<PathBuf>,
-    /// Print the API's answer, not a table
+    /// Print the API's JSON instead of a table
     #[arg(long)]
     pub json: bool,
 }
 
 impl ReportOptions {
-    /// A long list of terms on a large matter takes minutes.
+    /// The timeout is long, because many terms on a large matter can take minutes.
     pub const TIMEOUT_MS: u32 = 600_000;
 
     pub fn save(&self, receipt: &Receipt) -> Result<()> {

@@ -23,7 +23,8 @@ pub enum Command {
     /// Create, list, show and drop collections
     #[command(subcommand)]
     Collection(collection::Command),
-    /// Load documents from load files, mail, JSONL or Parquet. Run it again to resume
+    /// Load documents from load files, mail, JSONL or Parquet. If it is interrupted, run it again
+    /// to resume
     Import(import::Arguments),
     /// Change some attributes of documents, chosen by id or by filter
     Patch(patch::Arguments),
@@ -33,7 +34,8 @@ pub enum Command {
     Export(export::Arguments),
     /// Show how an expression is read, and the words that its patterns stand for
     Explain(explain::Arguments),
-    /// Report the exact hits of each of a list of search terms: alone, with families, and unique
+    /// Count the exact hits of each term in a list: alone, with their families, and unique to the
+    /// term
     Terms(terms::Arguments),
 }
 
@@ -49,7 +51,7 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-/// A collection, and the nodes to reach it by.
+/// A collection on the cluster, with its schema and the nodes through which it is reached.
 struct Remote {
     nodes: Failover,
     name: String,
@@ -73,7 +75,7 @@ impl Remote {
         Ok(Some(Self { nodes, name, schema: Schema { dimensions, metric, attributes, cluster_by, model } }))
     }
 
-    /// One vector for each text, from the collection's model.
+    /// Returns one vector for each text, from the collection's model.
     async fn embed(&self, texts: Vec<String>, role: TextRole) -> tideline_client::Result<Vec<Vector>> {
         let request = &EmbedRequest { texts, role };
         Ok(self

@@ -1,4 +1,4 @@
-//! Tags documents, by id or by filter, without writing them again.
+//! `tideline patch`, which changes the attributes of documents that are chosen by id or by filter.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +13,10 @@ use crate::connection::ConnectionArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The collection's name
     collection: String,
-    /// The documents to patch. Leave them out to patch those that --where, --match, --term-list and --filter choose
+    /// The ids of the documents to patch. Leave them out to patch the documents that --where,
+    /// --match, --term-list and --filter choose
     ids: Vec<String>,
     #[command(flatten)]
     edit: EditArguments,
@@ -29,16 +31,16 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[group(required = true)]
 struct EditArguments {
-    /// Such as responsive=true. Repeat it to give a list several keywords
+    /// Set an attribute, such as responsive=true. Repeat it to give a list several keywords
     #[arg(long, value_name = "NAME=VALUE")]
     set: Vec<String>,
-    /// Take an attribute's value away
+    /// Remove an attribute's value
     #[arg(long, value_name = "NAME")]
     unset: Vec<String>,
     /// Append a keyword to a list that lacks it, such as tags=hot
     #[arg(long, value_name = "NAME=KEYWORD")]
     add: Vec<String>,
-    /// Drop a keyword from a list
+    /// Remove a keyword from a list
     #[arg(long, value_name = "NAME=KEYWORD")]
     remove: Vec<String>,
 }
@@ -47,7 +49,7 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, connection 
     let remote = Remote::open(&connection, &collection).await?;
     let edit = edit.into_edit(&remote.schema)?;
     let listing = scope.request(&remote.schema)?;
-    // With a key, the patch takes effect once however often it has to be sent.
+    // With an idempotency key, the patch takes effect only once however often it is retried.
     let key = &Secret::generate().hash().to_string();
     let name = &remote.name;
     let (count, snapshot) = match listing.filter {

@@ -14,58 +14,62 @@ use tideline_model::{AttributeKind, DocId, Filter, Match, Schema, Snapshot, Synt
 use super::families::Families;
 use super::{Remote, term_list};
 
-/// Longer ones first, so that `>=` is not read as `>`.
+/// The two-character operators come first, so that `>=` is not read as `>`.
 const OPERATORS: [&str; 7] = ["!=", ">=", "<=", "=", ">", "<", "~"];
 
-/// A document must meet all of these.
+/// The flags that choose documents. A document must meet all of them.
 #[derive(clap::Args)]
 pub struct FilterArguments {
     /// A Boolean search, such as '"price fixing" AND (bid W/5 rig*)'
     #[arg(long = "match", value_name = "EXPRESSION")]
     expression: Option<String>,
-    /// A file of Boolean searches, one a line, of which any will do
+    /// A file with one Boolean search on each line. A document must match at least one
     #[arg(long, value_name = "FILE")]
     term_list: Option<PathBuf>,
-    /// How all Boolean searches are written
+    /// The syntax of all Boolean searches in this command
     #[arg(long, value_parser = ["tideline", "dtsearch"], default_value = "tideline")]
     syntax: String,
-    /// Such as custodian=lay, 'sent>=2001-12-01' or 'to~*@firm.com'. The operators are = != < <= > >= ~
+    /// A condition on an attribute, such as custodian=lay, 'sent>=2001-12-01' or 'to~*@firm.com'.
+    /// The operators are = != < <= > >= ~
     #[arg(long = "where", value_name = "CONDITION")]
     pub conditions: Vec<String>,
-    /// Any filter, as the API takes it
+    /// Any filter, in the API's JSON
     #[arg(long, value_name = "JSON", value_parser = json::<FilterBody>)]
     filter: Option<FilterBody>,
-    /// A value of the collection's cluster_by: search as if there were no other documents
+    /// Search as if the collection held only the documents with this value of its cluster_by
+    /// attribute
     #[arg(long, value_name = "VALUE")]
     scope: Option<String>,
-    /// Search the collection as it was then
+    /// Search the collection as it was at this snapshot
     #[arg(long)]
     snapshot: Option<u64>,
 }
 
 #[derive(clap::Args)]
 pub struct QueryArguments {
-    /// Rank by any of these words. With quotes, operators, wildcards or --syntax dtsearch, it is read as --match is
+    /// Words to rank by, of which a document needs any one. With quotes, operators, wildcards or
+    /// --syntax dtsearch, the text is read as a Boolean search instead, like --match
     text: Option<String>,
-    /// Rank by the vector in this file, a JSON array
+    /// Rank by similarity to the vector in this file, which holds a JSON array
     #[arg(long, value_name = "FILE")]
     vector: Option<PathBuf>,
-    /// Rank by this document's vector
+    /// Rank by similarity to this document's vector
     #[arg(long, value_name = "ID", conflicts_with = "vector")]
     like: Option<String>,
-    /// Rank by likeness in meaning to this sentence, as the collection's model sees it
+    /// Rank by similarity in meaning to this sentence, using the collection's embedding model
     #[arg(long, value_name = "SENTENCE", conflicts_with_all = ["vector", "like"])]
     meaning: Option<String>,
-    /// How to join words and a vector, such as '{"sum": {"text": 1, "vector": 5}}'. RRF if left out
+    /// How to combine words and a vector, such as '{"sum": {"text": 1, "vector": 5}}' [default:
+    /// reciprocal rank fusion]
     #[arg(long, value_name = "JSON", value_parser = json::<Fusion>)]
     fusion: Option<Fusion>,
-    /// Order by this keyword, integer, date or boolean
+    /// Sort by this attribute, which must be a keyword, an integer, a date or a boolean
     #[arg(long, value_name = "ATTRIBUTE")]
     sort: Option<String>,
-    /// With --sort: the greatest value first
+    /// With --sort: put the greatest value first
     #[arg(long, requires = "sort")]
     descending: bool,
-    /// Order at random, in a way that anyone who has this seed can repeat
+    /// Sort in a random order that anyone with this seed can repeat
     #[arg(long, value_name = "SEED", conflicts_with = "sort")]
     sample: Option<String>,
     #[command(flatten)]
@@ -86,7 +90,7 @@ impl FilterArguments {
         if self.syntax == "dtsearch" { SyntaxBody::DtSearch } else { SyntaxBody::Tideline }
     }
 
-    /// A listing of what is in scope, with its count.
+    /// A request that lists and counts the documents that these flags choose.
     pub fn request(self, schema: &Schema) -> Result<SearchRequest> {
         let syntax = self.syntax().into();
         let parse = |text: &String| condition(text, schema).with_context(|| format!("--where {text}"));
@@ -138,7 +142,8 @@ impl QueryArguments {
             let vector = like.await?.vector.with_context(|| format!("{id} has no vector"))?;
             request.vector = Some(Vector::Packed(vector));
         }
-        // Embedded once, here, so that all pages of an export rank by the same vector.
+        // The sentence is embedded once, here, so that all pages of an export rank by the same
+        // vector.
         if let Some(sentence) = self.meaning {
             request.vector = remote.embed(vec![sentence], TextRole::Query).await?.pop();
         }
@@ -149,7 +154,8 @@ impl QueryArguments {
         Ok(Plan { request, before_families })
     }
 
-    /// Takes the text as a Boolean search if it is meant as one, and says how it was read.
+    /// If the text is meant as a Boolean search, removes it and returns it as a filter. It tells
+    /// the user how the text was read.
     fn take_expression(&mut self) -> Result<Option<FilterBody>> {
         if Syntax::from(self.scope.syntax()) == Syntax::DtSearch {
             return self.text.take().map(|text| translated(&text)).transpose();
@@ -172,7 +178,8 @@ impl QueryArguments {
         Ok(Some(FilterBody::Match(text)))
     }
 
-    /// A relative may have no score, and a sort or a sample replaces the order by score.
+    /// Refuses flags that make no sense with a ranking. A relative may have no score, and a sort or
+    /// a sample replaces the order by score.
     fn check_ranking(&self) -> Result<()> {
         let is_ranked =
             self.text.is_some() || self.vector.is_some() || self.like.is_some() || self.meaning.is_some();
@@ -188,20 +195,22 @@ impl QueryArguments {
     }
 }
 
-/// A dtSearch expression as a filter. The translation is printed, because the two syntaxes bind differently.
+/// Translates a dtSearch expression into a filter. The translation is printed, because the two
+/// syntaxes give their operators different precedence.
 fn translated(text: &str) -> Result<FilterBody> {
     let expression = Match::parse_as(text, Syntax::DtSearch)?;
     eprintln!("read as dtSearch, and run as {expression}");
     Ok(FilterBody::Match(expression.to_string()))
 }
 
-/// People who know dtSearch write operators in lower case.
+/// Finds a word that may be meant as an operator. People who know dtSearch write those in lower
+/// case.
 fn lowercase_operator(text: &str) -> Option<&str> {
     let is_operator = |word: &&str| ["and", "or", "not"].iter().any(|it| word.eq_ignore_ascii_case(it));
     text.split_whitespace().find(is_operator)
 }
 
-/// `None` if there is no condition.
+/// Joins filters with `and`. Returns `None` if there are none.
 pub(super) fn all_of(mut parts: Vec<FilterBody>) -> Option<FilterBody> {
     if parts.len() > 1 { Some(FilterBody::And(parts)) } else { parts.pop() }
 }

@@ -1,3 +1,5 @@
+//! `tideline search`, which prints the best hits and any facets as tables.
+
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -16,10 +18,11 @@ const BYTES_BEFORE_HIGHLIGHT: usize = 25;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The collection's name
     collection: String,
     #[command(flatten)]
     query: QueryArguments,
-    /// How many to show
+    /// How many hits to show
     #[arg(short, default_value_t = 10)]
     k: u32,
     /// Count all matches by an attribute, such as custodian, custodian:50 or sent:year
@@ -28,7 +31,7 @@ pub struct Arguments {
     /// Save the receipt, for `tideline rerun`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
-    /// Print the API's answer, not a table
+    /// Print the API's JSON instead of a table
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -70,7 +73,8 @@ pub async fn run(
     Ok(())
 }
 
-/// Left to itself, a date is counted by month, and anything else gives its commonest values.
+/// Parses a `--facet`. By default a date is counted by month, and any other attribute by its most
+/// frequent values.
 fn facet(text: &str, schema: &Schema) -> Result<(String, FacetBody)> {
     let split = text.rsplit_once(':').filter(|_| !schema.attributes.contains_key(text));
     let facet = match (split, schema.attributes.get(text)) {
@@ -91,7 +95,7 @@ fn shown(value: &Attribute) -> String {
     }
 }
 
-/// One line of the text, from the start of a word shortly before the first thing that matched.
+/// One line of the hit's text, which begins at a word shortly before the first highlight.
 fn excerpt(hit: &HitBody) -> String {
     let text = hit.text.as_deref().unwrap_or_default();
     let matched = hit.highlights.iter().flatten().next().map_or(0, |span| span.start);

@@ -1,4 +1,4 @@
-//! A file of search terms, one Boolean expression a line.
+//! Reads a file of search terms, which has one Boolean expression on each line.
 
 use std::path::Path;
 
@@ -6,12 +6,13 @@ use anyhow::{Context, Result, ensure};
 use tideline_model::{Match, Schema, Syntax};
 
 pub struct Term {
-    /// As the file has it.
+    /// The term as it is written in the file.
     pub written: String,
     pub expression: Match,
 }
 
-/// Names every bad line, so that a list can be mended in one go.
+/// Reads and checks all terms. The error names every bad line, so that a user can correct the whole
+/// list at once.
 pub fn read(path: &Path, syntax: Syntax, schema: &Schema) -> Result<Vec<Term>> {
     let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
     let mut terms = Vec::new();

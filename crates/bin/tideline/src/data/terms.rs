@@ -1,4 +1,4 @@
-//! The search-term report that parties exchange.
+//! `tideline terms`, which prints the search-term report that the parties to a case exchange.
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -17,21 +17,24 @@ use crate::table::{print_json, print_rows};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The collection's name
     collection: String,
-    /// One Boolean expression a line. Blank lines, and those that start with # and a space, are skipped
+    /// A file with one Boolean expression on each line. Blank lines are skipped, and so are lines
+    /// that start with # and a space
     terms: PathBuf,
-    /// Also count each term's hits with every document that has the same value of this keyword
+    /// Also count each term's hits together with their families, which are the documents that have
+    /// the same value of this keyword
     #[arg(long, value_name = "ATTRIBUTE")]
     families: Option<String>,
     /// Repeat the figures for each value of this attribute
     #[arg(long, value_name = "ATTRIBUTE")]
     split: Option<String>,
-    /// With --split by a date: the period, in UTC
+    /// With --split by a date: the period to group by, in UTC
     #[arg(long, requires = "split", value_parser = ["year", "month", "day"])]
     per: Option<String>,
     #[command(flatten)]
     options: ReportOptions,
-    /// Print CSV, not a table
+    /// Print CSV instead of a table
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     #[command(flatten)]
@@ -75,7 +78,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(print_rows(std::iter::once(heading).chain(table.rows()))?)
 }
 
-/// A report as rows: first the whole, and then the same rows for each value of a split.
+/// Lays a report out as rows: first those for all documents, and then the same rows for each value
+/// of a split.
 struct Table<'a> {
     request: &'a TermsRequest,
     answer: &'a TermsResponse,
@@ -125,7 +129,7 @@ impl Table<'_> {
         rows
     }
 
-    /// The cells of the columns that were asked for.
+    /// Keeps the cells of those columns that apply to this request.
     fn shown<T>(&self, cells: [T; 7]) -> Vec<T> {
         let TermsRequest { split, syntax, families, .. } = self.request;
         let is_translated = *syntax == Some(SyntaxBody::DtSearch);

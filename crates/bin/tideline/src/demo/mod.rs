@@ -1,4 +1,5 @@
-//! The first thing that a newcomer runs: a cluster, a sample case, and answers shown to be exact.
+//! `tideline demo`, the first thing that a newcomer runs. It starts a cluster, loads a sample case,
+//! and shows that the answers are exact.
 
 mod load;
 mod toy_model;
@@ -32,7 +33,7 @@ pub struct Arguments {
     /// How many emails and memos to load
     #[arg(long, default_value_t = 50_000)]
     documents: u64,
-    /// Stop after the searches, instead of staying up
+    /// Exit after the searches, instead of leaving the cluster running
     #[arg(long)]
     exit: bool,
 }
@@ -94,7 +95,8 @@ async fn show(folder: PathBuf, documents: u64) -> Result<LocalCluster> {
     Ok(cluster)
 }
 
-/// The whole corpus as one write. Nothing is written after the load, so this is every snapshot served.
+/// The reference's copy of the corpus, as a single write. Nothing is written after the load, so it
+/// is right for every snapshot that the demo searches.
 fn reference(documents: u64) -> Result<History> {
     let changes = (0..documents).map(|number| Change::Upsert(litigation::document(number))).collect();
     let mut history = History::default();
@@ -126,7 +128,8 @@ fn searches() -> Result<[(String, Search); 3]> {
 }
 
 async fn show_search(client: &Client, mut search: Search, reference: &History) -> Result<()> {
-    // Only shards that count their matches know what they would have sent without a cutoff.
+    // The search counts its matches, because only then do shards know what they would have sent
+    // without a cutoff.
     search.include.text = true;
     search.count = true;
     let options = SearchOptions { profile: true, ..SearchOptions::default() };
@@ -147,7 +150,7 @@ async fn show_search(client: &Client, mut search: Search, reference: &History) -
     Ok(())
 }
 
-/// The start of the body, which follows the headers and a blank line.
+/// The start of a message's body, which follows the headers and a blank line.
 fn excerpt(document: &Document) -> String {
     let body = document.text.split("\n\n").nth(1).and_then(|body| body.lines().last()).unwrap_or_default();
     match body.char_indices().nth(EXCERPT_CHARACTERS) {

@@ -1,4 +1,5 @@
-//! Serves the sample case's toy embeddings as a real model would be served, so that the demo needs no download.
+//! Serves the sample case's toy embeddings through the same API as a real model, so that the demo
+//! needs no download.
 
 use anyhow::Result;
 use axum::routing::post;
@@ -13,7 +14,7 @@ struct Request {
     input: Vec<String>,
 }
 
-/// Returns its URL. It runs until the process ends.
+/// Starts the server and returns its URL. It runs until the process ends.
 pub async fn start() -> Result<String> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}/v1/embeddings", listener.local_addr()?);

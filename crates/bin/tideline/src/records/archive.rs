@@ -1,3 +1,5 @@
+//! `tideline backup` and `tideline restore`.
+
 use anyhow::{Context, Result, ensure};
 use tideline_archive::{Archive, BackupSummary};
 
@@ -5,9 +7,9 @@ use crate::connection::ConnectionArguments;
 
 #[derive(clap::Args)]
 pub struct Backup {
-    /// All of them if none is named
+    /// The collections to back up [default: all]
     collections: Vec<String>,
-    /// A folder, or s3://bucket/prefix with the usual AWS_* variables
+    /// The archive: a folder, or s3://bucket/prefix with the usual AWS_* environment variables
     #[arg(long)]
     archive: String,
     #[command(flatten)]
@@ -16,21 +18,22 @@ pub struct Backup {
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// All in the archive if none is named
+    /// The collections to restore [default: all in the archive]
     collections: Vec<String>,
-    /// A folder, or s3://bucket/prefix with the usual AWS_* variables
+    /// The archive: a folder, or s3://bucket/prefix with the usual AWS_* environment variables
     #[arg(long)]
     archive: String,
-    /// As for a new collection if left out
+    /// The number of shards [default: as for a new collection]
     #[arg(long)]
     shards: Option<u32>,
+    /// The number of replicas of each shard [default: as for a new collection]
     #[arg(long)]
     replicas: Option<u32>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
-/// One collection's failure does not leave the others without a backup.
+/// Backs up each collection in turn. If one fails, the others are still backed up.
 pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> Result<()> {
     let client = connection.client()?;
     let archive = Archive::create(&archive)?;

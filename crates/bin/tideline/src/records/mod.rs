@@ -1,4 +1,5 @@
-//! The commands of `docs/guides/reruns.md`.
+//! The commands that keep and prove records: reruns, verification, backups, restores, purges and
+//! legal holds. `docs/guides/reruns.md` explains them.
 
 mod archive;
 mod receipt;
@@ -14,9 +15,9 @@ pub enum Command {
     Verify(receipt::Verify),
     /// List or rotate the keys that sign receipts
     Signers(receipt::Signers),
-    /// Add what is new to an archive in a folder or on S3
+    /// Back collections up to an archive in a folder or on S3. Only what is new is copied
     Backup(archive::Backup),
-    /// Bring collections back from an archive, on any number of shards
+    /// Restore collections from an archive, on any number of shards
     Restore(archive::Restore),
     /// Erase documents, with all their versions, from every replica
     Purge(retention::Purge),

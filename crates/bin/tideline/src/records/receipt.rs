@@ -1,3 +1,5 @@
+//! The commands that work with receipts: `rerun`, `verify` and `signers`.
+
 use std::io::{Write, stdout};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -22,20 +24,21 @@ pub struct Rerun {
 pub struct Verify {
     /// A file with one or more receipts in JSON, or with the whole replies that held them
     receipt: PathBuf,
-    /// A folder, or s3://bucket/prefix
+    /// The archive: a folder, or s3://bucket/prefix
     #[arg(long)]
     archive: String,
-    /// Accept only the keys in this file, which `tideline signers` prints
+    /// Trust only the signing keys in this file, which holds the output of `tideline signers`
     #[arg(long)]
     signers: Option<PathBuf>,
-    /// Each takes up to about 60 bytes. A larger archive is read several times
+    /// How many ids to keep in memory, at up to about 60 bytes each. An archive with more is read
+    /// several times
     #[arg(long, default_value = "100000000")]
     ids_in_memory: NonZero<u64>,
 }
 
 #[derive(clap::Args)]
 pub struct Signers {
-    /// First retire the keys in use. Old receipts stay good
+    /// First replace the keys that are in use. Receipts that they signed stay valid
     #[arg(long)]
     rotate: bool,
     #[command(flatten)]
@@ -57,7 +60,7 @@ pub async fn rerun(Rerun { receipt, connection }: Rerun) -> Result<()> {
     failures.into_result()
 }
 
-/// Every receipt gets its verdict, whatever became of those before it.
+/// Verifies each receipt in the file, and carries on after one that fails.
 pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify) -> Result<()> {
     let archive = Archive::open(&archive)?;
     let trusted = signers.as_deref().map(read_keys).transpose()?;
@@ -82,7 +85,7 @@ pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify)
     failures.into_result().context("NOT VERIFIED")
 }
 
-/// The receipts of a file that failed, each with its place in the file.
+/// The errors of the receipts in one file, each with the receipt's position in the file.
 struct Failures {
     receipts: usize,
     errors: Vec<(usize, anyhow::Error)>,
@@ -120,7 +123,8 @@ fn read_keys(path: &Path) -> Result<Vec<String>> {
     Ok(list.signers.into_iter().map(|signer| signer.key).collect())
 }
 
-/// A receipt that can't be read is an error in its place. Nothing is read after JSON that is broken.
+/// Reads all receipts in a file. One that is malformed gives an error in its position, and reading
+/// stops at invalid JSON.
 fn read_receipts(path: &Path) -> Result<Vec<Result<Receipt>>> {
     let json = read(path)?;
     let receipts = serde_json::Deserializer::from_slice(&json).into_iter().map(|value| receipt_in(value?));
@@ -129,7 +133,8 @@ fn read_receipts(path: &Path) -> Result<Vec<Result<Receipt>>> {
     Ok(receipts)
 }
 
-/// A reply's hits or figures are not signed themselves, so they must be those that its receipt is for.
+/// Extracts the receipt from a whole reply, or reads a bare receipt. A reply's hits or figures are
+/// not signed themselves, so this checks that they are the ones that its receipt covers.
 fn receipt_in(json: Value) -> Result<Receipt> {
     if json["terms"].is_array() || json["expansions"].is_object() {
         let reply: RerunResponse = serde_json::from_value(json)?;

@@ -1,3 +1,5 @@
+//! `tideline purge` and `tideline hold`.
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -11,13 +13,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Purge {
+    /// The collection's name
     collection: String,
+    /// The ids of the documents to purge
     #[arg(required = true)]
     ids: Vec<String>,
-    /// Really purge, which can't be undone. Without it, only show what would be lost
+    /// Really purge, which can't be undone. Without this, the command only shows what would be lost
     #[arg(long)]
     yes: bool,
-    /// Return once nobody can read them, without waiting for every node to erase them
+    /// Return as soon as nobody can read the documents, without waiting for every node to erase
+    /// them
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
@@ -26,9 +31,11 @@ pub struct Purge {
 
 #[derive(clap::Args)]
 pub struct Hold {
+    /// The collection's name
     collection: String,
-    /// Names this hold among others, such as a case number
+    /// A name that distinguishes this hold from others, such as a case number
     label: String,
+    /// Release the hold instead of placing it
     #[arg(long)]
     release: bool,
     #[command(flatten)]
@@ -44,7 +51,7 @@ pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -
         bail!("nothing was purged. A purge can't be undone: add --yes to go ahead");
     }
     println!("purged by write {}", client.purge(&collection, &ids).await?);
-    // Asked afterwards, so that it covers every version that was written up to the purge.
+    // Ask after the purge, so that the list covers every version that was written up to it.
     let losses =
         with_retries(preview).await.context("the purge is done, but its snapshots could not be listed")?;
     print_losses(&losses, ids.len(), "are now");

@@ -1,4 +1,4 @@
-//! What one process answers: the same as the reference, in the documented shape.
+//! Checks that a single process gives the same answers as the reference, in the documented shape.
 
 use serde_json::json;
 use tideline_corpus::{Adversary, Limits};

@@ -1,4 +1,5 @@
-//! Bad input gets a 4xx that names its fault, changes nothing, and leaves the process running.
+//! Checks that bad input gets a 4xx that names the problem, changes nothing, and leaves the process
+//! running.
 
 use serde_json::{Value, json};
 
@@ -28,7 +29,7 @@ fn listed_cases() -> Vec<Case> {
     cases.collect()
 }
 
-/// Those that are too long, or not text enough, for the table.
+/// The cases that are too long for `bad_input.txt`, or that are not valid text.
 fn generated_cases() -> Vec<Case> {
     let case = |request, status, naming, body: String| Case { request, status, naming, body: body.into() };
     let deep = |open: &str, close: &str, levels| format!("{}{}", open.repeat(levels), close.repeat(levels));
@@ -65,7 +66,7 @@ fn is_refused_properly(case: &Case, Raw { status, body, .. }: &Raw) -> bool {
 
 async fn state(serve: &Serve) -> [Value; 2] {
     let mut listing = serve.ok(SEARCH, json!({"include": ["text"]})).await;
-    // All of the receipt but its time, and so its signature, must stay the same too.
+    // The receipt must stay the same too, except for its time and therefore its signature.
     listing["receipt"]["asked_at"] = Value::Null;
     listing["receipt"]["signature"] = Value::Null;
     [serve.ok("GET /v1/collections", json!({})).await, listing]

@@ -1,4 +1,4 @@
-//! What the commands leave behind, and how they end.
+//! Checks which files and processes the commands leave behind, and how they exit.
 
 use std::fs;
 use std::path::Path;
@@ -13,7 +13,7 @@ use tideline_model::ErrorCode;
 
 use crate::support::{PROGRAM, Record, cluster_of, eventually};
 
-/// Sends SIGTERM when dropped, and waits.
+/// A child process that gets SIGTERM, and is waited for, when this is dropped.
 struct Running(Child);
 
 impl Drop for Running {
@@ -89,7 +89,7 @@ fn a_flag_overrides_a_variable_which_overrides_the_file() {
     let mut init = Command::new(PROGRAM);
     init.args(["cluster", "init", "a.example", "--folder"]).arg(folder.path());
     assert!(init.output().unwrap().status.success());
-    // Neither is an address, so the node names the one that it took.
+    // Neither value is a valid address, so the node's error shows which one it used.
     let complaint = |flags: &[&str]| {
         let mut node = Command::new(PROGRAM);
         node.args(["node", "--config"]).arg(folder.path().join("n1/node.toml")).args(flags);
@@ -121,7 +121,8 @@ async fn only_an_operators_word_brings_back_a_cluster_that_lost_most_of_its_logs
     };
     assert!(!force(0, &["--accept-data-loss"]), "a node that is ready needs no force");
 
-    // n3 is gone for good, and neither of the others can tell that its own disk is not an old one.
+    // n3 is gone for good, and neither of the others can be sure that its own disk is not an old
+    // copy.
     (0..3).for_each(|node| cluster.kill(node));
     for node in 0..2 {
         cluster.restart(node).unwrap();

@@ -1,4 +1,4 @@
-//! One process and one disk, so no peer can make up for a mistake.
+//! Checks crashes and damage on one process with one disk, where no peer can make up for a mistake.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,7 +12,8 @@ use tideline_model::{ErrorCode, Include, Ranking, Search};
 
 use crate::support::{Record, Serve, with_retries};
 
-/// A few writes then bring a checkpoint, a merge, a new file of parts and a compaction of the log.
+/// With these flags, a few writes cause a checkpoint, a merge, a new file of the write-ahead log
+/// and a compaction of the Raft log.
 const SMALL: &[&str] = &["--small-thresholds"];
 const KILLS: usize = 25;
 const FLIPS_PER_FILE: usize = 3;
@@ -45,7 +46,7 @@ async fn sigkill_at_any_moment_loses_no_acknowledged_write() {
             }
         };
         killer.join().unwrap();
-        // Recovery must survive being cut short too.
+        // Recovery must survive being interrupted too.
         let doomed = Serve::spawn(folder.path(), SMALL);
         tokio::time::sleep(Duration::from_micros(moments.below(30_000))).await;
         drop(doomed);
@@ -78,7 +79,8 @@ async fn a_flipped_bit_in_any_file_gives_the_right_answer_or_corrupt_data() {
     let mut flips = Vec::new();
     for (path, bytes) in files.iter().filter(|(_, bytes)| !bytes.is_empty()) {
         let bits = bytes.len() as u64 * 8;
-        // Damage at the very end of a log is the easiest to mistake for a write that a crash tore.
+        // Always flip the last bit too, because damage at the very end of a log is the easiest to
+        // mistake for a write torn by a crash.
         let places = (1..FLIPS_PER_FILE).map(|_| rng.below(bits)).chain([bits - 1]);
         flips.extend(places.map(|bit| (path, bit as usize)));
     }
@@ -87,7 +89,7 @@ async fn a_flipped_bit_in_any_file_gives_the_right_answer_or_corrupt_data() {
     assert!(refusals.iter().any(|&refused| refused > 0), "no flip hit anything that a search needs");
 }
 
-/// Returns how many of the searches were refused.
+/// Starts a node on damaged files and runs the searches. Returns how many of them were refused.
 async fn search_damaged(
     files: &BTreeMap<PathBuf, Vec<u8>>,
     (damaged, bit): (&PathBuf, usize),

@@ -1,4 +1,5 @@
-//! What only a real process can run out of. `crates/cluster/replication/tests/cluster/exhaustion.rs` has the rest.
+//! Checks the resources that only a real process can run out of.
+//! `crates/cluster/replication/tests/cluster/exhaustion.rs` covers the others.
 
 use std::time::Duration;
 

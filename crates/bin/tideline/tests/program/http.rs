@@ -1,4 +1,5 @@
-//! What surrounds the answers: cancellation, hang-ups, metrics, the description and shutdown.
+//! Checks the HTTP behaviour around the answers: cancellation, hang-ups, metrics, the OpenAPI
+//! description and shutdown.
 
 use std::time::Duration;
 
@@ -122,7 +123,7 @@ async fn sigterm_closes_the_port_and_lets_a_running_request_finish() {
     let mut connection = TcpStream::connect(address).await.unwrap();
     let head = format!("POST /v1/collections/cases/write HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
     connection.write_all(head.as_bytes()).await.unwrap();
-    // That request, and the one for the metric.
+    // The two are that request and the one that reads the metric.
     await_metric(&serve.client, "tideline_requests_in_flight", 2.0).await;
 
     serve.terminate();
@@ -140,7 +141,8 @@ async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
     let serve = Serve::spawn(folder.path(), &["--small-thresholds"]);
     with_retries(|| serve.client.ready()).await.unwrap();
     serve.ok("PUT /v1/collections/cases", json!({"shards": 1})).await;
-    // With small thresholds an answer may hold 32 MiB. The last text is small, but not its highlights.
+    // With the small thresholds an answer may hold 32 MiB. The last text is small, but its
+    // highlights are not.
     for (id, text) in (0..9).map(|id| (id, " ".repeat(4 << 20))).chain([(9, "a ".repeat(600_000))]) {
         let write = Write {
             changes: vec![Change::Upsert(Document {
@@ -162,7 +164,7 @@ async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
 
 #[tokio::test]
 async fn slow_highlights_leave_threads_for_writes_and_for_quick_ones() {
-    // More than the node has blocking threads.
+    // This is more than the node has blocking threads.
     const SEARCHES: u32 = 64;
     let folder = tempfile::tempdir().unwrap();
     let serve = Serve::spawn(folder.path(), &["--latency-goal-ms", "600000"]);

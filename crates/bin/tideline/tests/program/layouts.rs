@@ -1,4 +1,5 @@
-//! An answer depends on the request and the snapshot, not on shards or replicas.
+//! Checks that an answer depends only on the request and the snapshot, and not on shards or
+//! replicas.
 
 use tideline_corpus::{Adversary, Limits};
 use tideline_model::Search;
@@ -38,8 +39,8 @@ async fn one_seven_and_sixty_four_shards_give_the_same_bits() {
     assert!(answers[0] == answers[1] && answers[0] == answers[2]);
 }
 
-/// Each node is dead in turn, and of a pair of replicas only the other can then have answered.
-/// A pair takes no writes while one is dead, so those go to a collection with three replicas.
+/// Kills each node in turn, so that of a pair of replicas only the other one can have answered. A
+/// pair accepts no writes while one is dead, so writes go to a collection with three replicas.
 #[tokio::test]
 async fn every_replica_gives_the_same_bits() {
     let (_folder, mut cluster) = cluster_of(3).await;

@@ -1,4 +1,5 @@
-//! A keyword may be as long as a write, and sorts and facets return keywords.
+//! Checks sorts and facets of very long keywords. They return keywords, and one keyword may be as
+//! long as a whole write.
 
 use serde_json::json;
 

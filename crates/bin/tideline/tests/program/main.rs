@@ -1,4 +1,4 @@
-//! The built program, seen from outside: real processes, sockets and disks.
+//! Tests the built program from outside, with real processes, sockets and disks.
 
 mod access;
 mod answers;

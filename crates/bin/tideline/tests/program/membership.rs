@@ -1,4 +1,4 @@
-//! Nodes come and go under load, through the operator's own commands.
+//! Adds and removes nodes under load, with the commands that an operator would use.
 
 use tideline_corpus::Adversary;
 use tokio::process::Command;

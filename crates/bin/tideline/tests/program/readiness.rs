@@ -1,4 +1,5 @@
-//! What a rejoining node says of itself. An operator takes the next node down on that word.
+//! Checks what a rejoining node reports as its readiness. An operator relies on that to take the
+//! next node down.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tideline_model::{ErrorCode, Ranking, Search};
 
 use crate::support::{Record, cluster_of, eventually, with_retries};
 
-/// The fourth node, which has no vote.
+/// The fourth node, which is not a voter.
 const EMPTIED: usize = 3;
 
 #[tokio::test]

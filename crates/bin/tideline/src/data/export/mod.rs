@@ -1,4 +1,5 @@
-//! A ranking, page by page. The file gets its name only once it holds as many hits as were counted.
+//! `tideline export`, which reads all hits of a search page by page and writes them to a file. The
+//! file gets its final name only once it holds as many hits as the search counted.
 
 mod relatives;
 
@@ -19,10 +20,12 @@ use crate::table::{print_json, progress_bar};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The collection's name
     collection: String,
     #[command(flatten)]
     query: QueryArguments,
-    /// Ends in .dat, .csv, .jsonl or .parquet. The receipts go to FILE.receipts.jsonl
+    /// The file to write, whose name must end in .dat, .csv, .jsonl or .parquet. The receipts go to
+    /// FILE.receipts.jsonl
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
     #[command(flatten)]
@@ -30,10 +33,10 @@ pub struct Arguments {
     /// With --families: also export relatives that are marked as privileged, or that a --where excludes
     #[arg(long, requires = "by")]
     all_relatives: bool,
-    /// Only the best N
+    /// Export only the best N hits
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     limit: Option<u64>,
-    /// Hits to ask for at a time
+    /// How many hits to request at a time
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     page_size: u32,
     /// Print the summary as JSON
@@ -58,7 +61,8 @@ struct Content {
 }
 
 impl Content {
-    /// A misspelt name is an error, because the attribute that was meant would be exported.
+    /// The attributes to export. A misspelt name is an error, because ignoring one in `--omit`
+    /// would export the attribute that was meant.
     fn attributes(&self, schema: &Schema) -> Result<Vec<(String, AttributeKind)>> {
         let with_kind = |name: &String| match schema.attributes.get(name) {
             Some(&kind) => Ok((name.clone(), kind)),
@@ -126,14 +130,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Only its owner can read it, and it is deleted unless it is persisted.
+/// Creates a temporary file beside `path`. Only its owner can read it, and it is deleted unless it
+/// is persisted.
 fn draft_of(path: &Path) -> Result<NamedTempFile> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let draft = NamedTempFile::with_suffix_in(".partial", folder);
     draft.with_context(|| format!("can't write {}", path.display()))
 }
 
-/// Under RRF, `k` may not exceed the window, and a wider window would be another ranking.
+/// The largest page that can be requested. Under rank fusion `k` may not exceed the window, and
+/// widening the window would change the ranking.
 fn largest_k(request: &SearchRequest) -> u32 {
     match request.fusion.unwrap_or(Fusion::Rrf(RrfBody::default())) {
         Fusion::Rrf(rrf) if request.text.is_some() && request.vector.is_some() => rrf.window,

@@ -1,4 +1,5 @@
-//! The records of all files as one sequence, cut in the same places on every run.
+//! Reads the records of all files as one sequence, and cuts it into batches. The cuts fall in the
+//! same places on every run, so a resumed import repeats the same writes.
 
 use std::collections::BTreeMap;
 
@@ -11,11 +12,12 @@ use tideline_model::{Change, Digest, Document, Schema, Write};
 use super::totals::Totals;
 use crate::table::progress_bar;
 
-/// Well under the 64 MiB of a body, even if JSON spells each byte with six.
+/// This keeps a batch well below the 64 MiB limit on a body, even if JSON escapes every byte as
+/// six.
 const BATCH_BYTES: usize = 4 << 20;
 const STEPS_A_FILE: u64 = 1000;
 
-/// A place in the sequence of good records, with a hash of all that came before it.
+/// A position in the sequence of valid records, with a hash of all the records before it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct ImportPosition {
     pub records: u64,
@@ -79,7 +81,7 @@ impl Batches {
         Ok((!write.changes.is_empty()).then_some(ImportBatch { write, end: self.mark }))
     }
 
-    /// Stops early if the files do.
+    /// Skips ahead until `records` records have been read, or the files end.
     pub fn skip_to(&mut self, records: u64) -> Result<()> {
         while self.mark.records < records && self.next_document()?.is_some() {}
         self.bar.reset_eta();

@@ -1,4 +1,5 @@
-//! Reads files into batches, keeps a few writes in flight, and notes how far it has come.
+//! `tideline import`. It reads files into batches, keeps a few writes in flight, and saves its
+//! progress so that it can resume.
 
 mod batches;
 mod progress;
@@ -27,11 +28,13 @@ const WRITES_IN_FLIGHT: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The collection's name
     collection: String,
-    /// .dat, .csv, .jsonl, .parquet, .mbox, .eml, or a folder of mail such as a maildir. Of two records with one id, the later counts
+    /// Files in .dat, .csv, .jsonl, .parquet, .mbox or .eml format, or a folder of mail such as a
+    /// maildir. If two records have the same id, the later one is kept
     #[arg(required = true)]
     files: Vec<PathBuf>,
-    /// Make the collection as the files need it, or add the attributes that it lacks
+    /// Create the collection to fit the files, or add the attributes that it lacks
     #[arg(long, conflicts_with = "check")]
     create: bool,
     /// With --create, the attribute that most searches will filter on, such as the matter
@@ -40,7 +43,7 @@ pub struct Arguments {
     /// With --create, the embedding model of a new collection. It embeds each document that has no vector
     #[arg(long, value_name = "NAME", requires = "create")]
     model: Option<String>,
-    /// Set bad records aside in this JSONL file, each with its reason, and go on
+    /// Write bad records to this JSONL file, each with the reason, and continue
     #[arg(long, value_name = "FILE")]
     rejects: Option<PathBuf>,
     /// Give every document this value, such as custodian=lay
@@ -52,31 +55,36 @@ pub struct Arguments {
     /// How to read a date like 03/04/2001: `month-first` or `day-first`
     #[arg(long, value_name = "ORDER", value_parser = date_order)]
     dates: Option<DateOrder>,
-    /// Of a .dat or .csv file and its text files, such as windows-1252. Detected if left out
+    /// The encoding of a .dat or .csv file and its text files, such as windows-1252 [default:
+    /// detect it]
     #[arg(long, value_name = "NAME")]
     encoding: Option<String>,
     /// The names of the columns of a .dat or .csv file that has no header
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     columns: Vec<String>,
-    /// The folder that a load file's paths of text files start from, if not its own
+    /// The folder that a load file's paths to text files are relative to [default: the load file's
+    /// own]
     #[arg(long, value_name = "FOLDER")]
     text_root: Option<PathBuf>,
     /// A .npy matrix with one row for each record. Give it once for each file
     #[arg(long, value_name = "FILE")]
     vectors: Vec<PathBuf>,
+    /// The field that holds each document's id
     #[arg(long, value_name = "NAME", default_value = "id")]
     id_field: String,
+    /// The field that holds each document's text
     #[arg(long, value_name = "NAME", default_value = "text")]
     text_field: String,
+    /// The field that holds each document's vector
     #[arg(long, value_name = "NAME", default_value = "vector")]
     vector_field: String,
-    /// Fields to leave out. Any other that is not an attribute is an error
+    /// Fields to leave out. Any other field that is not an attribute is an error
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     ignore: Vec<String>,
     /// The most documents in one write
     #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     batch_size: u32,
-    /// Where to note how far it has come. FILE.COLLECTION.progress in this folder if left out
+    /// The file in which to save progress [default: FILE.COLLECTION.progress in the current folder]
     #[arg(long, value_name = "FILE")]
     progress: Option<PathBuf>,
     /// Only check that every record fits the collection
@@ -173,7 +181,7 @@ impl Arguments {
         }
     }
 
-    /// Not beside the file, since evidence is often mounted read-only.
+    /// The progress file is not put beside the input, because evidence is often mounted read-only.
     fn progress_path(&self) -> PathBuf {
         let first = self.files[0].file_name().unwrap_or_default().display();
         self.progress.clone().unwrap_or_else(|| format!("{first}.{}.progress", self.collection).into())
@@ -203,7 +211,7 @@ async fn embed_missing(remote: &Remote, write: &mut Write) -> tideline_client::R
 struct Import {
     remote: Arc<Remote>,
     progress: ProgressFile,
-    /// Oldest first.
+    /// The writes that have not been acknowledged yet, oldest first.
     in_flight: VecDeque<Sent>,
 }
 
@@ -214,7 +222,8 @@ struct Sent {
 }
 
 impl Import {
-    /// Reading blocks this thread, which is not one of those that run the writes.
+    /// Sends every batch. Reading the files blocks this thread, which is fine because the writes
+    /// run on other threads.
     async fn send_all(&mut self, batches: &mut Batches) -> Result<()> {
         let outcome = loop {
             match batches.next() {
@@ -230,7 +239,8 @@ impl Import {
 
     async fn send(&mut self, ImportBatch { mut write, end }: ImportBatch) -> Result<()> {
         let ids: BTreeSet<DocId> = write.changes.iter().map(|change| change.id().clone()).collect();
-        // Writes in flight commit in any order, so two of them must not name the same document.
+        // Writes in flight may commit in any order, so no two of them may change the same
+        // document.
         while self.in_flight.len() == WRITES_IN_FLIGHT
             || self.in_flight.iter().any(|it| !it.ids.is_disjoint(&ids))
         {
@@ -241,7 +251,8 @@ impl Import {
         let outcome = tokio::spawn(async move {
             if remote.schema.model.is_some() {
                 embed_missing(&remote, &mut write).await?;
-                // After a resume the model may give other bits, and the old key would then be a conflict.
+                // After a resume the model may return slightly different vectors, and reusing the
+                // key for those would be a conflict.
                 key = format!("{key}-{}", write.digest());
             }
             let name = &remote.name;

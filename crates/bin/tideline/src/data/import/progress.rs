@@ -1,7 +1,8 @@
-//! The progress file: one JSON object, replaced after each acknowledged write and deleted at the end.
+//! The progress file, from which an interrupted import resumes. It is one JSON object, which is
+//! replaced after each acknowledged write and deleted at the end.
 //!
-//! It is never ahead of the cluster, and may be a few writes behind. Those are sent again under the
-//! keys that they had before, so they take effect once.
+//! The file is never ahead of the cluster, but may be a few writes behind. Those writes are sent
+//! again with the same idempotency keys as before, so they take effect only once.
 
 use std::io::{ErrorKind, Write as _};
 use std::path::PathBuf;
@@ -21,16 +22,19 @@ pub struct ProgressFile {
 
 #[derive(Serialize, Deserialize)]
 struct SavedProgress {
-    /// Part of every key, so that a later import of the same file is not taken for a retry.
+    /// A random number that is part of every idempotency key, so that a later import of the same
+    /// file is not mistaken for a retry.
     run: u64,
     done: ImportPosition,
-    /// A document, and the highest snapshot so far. Another collection of this name won't have both.
+    /// One imported document, and the highest snapshot so far. Fetching it shows that the
+    /// collection has not been replaced by another of the same name.
     #[serde(rename = "witness")]
     last_written: Option<(DocId, Snapshot)>,
 }
 
 impl ProgressFile {
-    /// Moves `batches` past what an earlier run has imported.
+    /// Loads the progress of an earlier run if there is one, and advances `batches` past what that
+    /// run imported.
     pub async fn resume(path: PathBuf, remote: &Remote, batches: &mut Batches) -> Result<Self> {
         let cant_resume = || format!("can't resume; delete {} to import it all again", path.display());
         let note = match std::fs::read(&path) {
@@ -48,7 +52,8 @@ impl ProgressFile {
         Ok(Self { path, note, is_saved: true })
     }
 
-    /// The run is on the disk before any key that is made from it leaves this process.
+    /// The idempotency key of a write. It first makes sure that the run's number is on disk, so
+    /// that a resumed run uses the same keys.
     pub fn key_of(&mut self, write: &Write, end: ImportPosition) -> Result<String> {
         if !self.is_saved {
             self.save()?;
@@ -69,7 +74,8 @@ impl ProgressFile {
         }
     }
 
-    /// A snapshot that shows every record, unless there were none.
+    /// Deletes the progress file. Returns a snapshot that holds every record, or `None` if there
+    /// were no records.
     pub fn finish(self) -> Result<Option<Snapshot>> {
         if self.is_saved {
             std::fs::remove_file(&self.path)?;

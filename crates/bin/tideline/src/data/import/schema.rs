@@ -1,4 +1,4 @@
-//! Finds the collection to import into, and proposes what it lacks for the files.
+//! Finds the collection to import into, and works out which attributes it needs for the files.
 
 use anyhow::{Result, bail, ensure};
 use tideline_client::{Client, CollectionSettings};
@@ -8,8 +8,9 @@ use tideline_model::Schema;
 use super::Arguments;
 use crate::data::Remote;
 
-/// With `--create` it first makes the collection, or adds attributes to it. Without, a collection that
-/// is missing is an error that says what would be made.
+/// Opens the collection. With `--create`, it first creates the collection or adds the attributes
+/// that it lacks. Without, a missing collection is an error whose message shows the command that
+/// would create it.
 pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
     let name = &arguments.collection;
     let nodes = arguments.connection.failover()?;
@@ -57,11 +58,12 @@ pub async fn open_or_create(arguments: &Arguments) -> Result<Remote> {
     Remote::open(&arguments.connection, name).await
 }
 
-/// As the options of `collection create`.
+/// Writes a proposal as the options of `tideline collection create`.
 fn described(proposal: &Proposal) -> String {
     let spell = |(name, kind)| format!("{name}:{}", serde_json::json!(kind).as_str().unwrap_or_default());
     let attributes = proposal.attributes.iter().map(spell).collect::<Vec<_>>().join(",");
-    // The names come from a file that a stranger may have written, and this line is for pasting into a shell.
+    // The names come from an untrusted file, and this line is meant to be pasted into a shell, so
+    // they must be quoted safely.
     let printable = attributes.replace(char::is_control, " ");
     let attributes =
         (!attributes.is_empty()).then(|| format!("--attribute '{}'", printable.replace('\'', r"'\''")));

@@ -1,4 +1,4 @@
-//! Accounts for every record that is read: it is imported, or it is set aside with its reason.
+//! Accounts for every record that is read: each is either imported, or rejected with a reason.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -13,13 +13,13 @@ use tideline_model::{Digest, DocId};
 pub struct Totals {
     pub good: u64,
     pub rejected: u64,
-    /// Half of the hash of each id so far.
+    /// The first half of the hash of each id so far, for counting distinct documents.
     ids: HashSet<[u8; 16]>,
     rejects: Option<(PathBuf, File)>,
 }
 
 impl Totals {
-    /// A run that resumes reads every record again, so it begins the file of `rejects` anew.
+    /// The file of `rejects` is truncated, because a resumed run reads every record again.
     pub fn new(rejects: Option<&Path>) -> Result<Self> {
         let create = |path: &Path| {
             let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
@@ -34,7 +34,8 @@ impl Totals {
         self.ids.insert(*Digest::of(id.as_str().as_bytes()).0.first_chunk().expect("a digest has 32 bytes"));
     }
 
-    /// Without a file to set it aside in, it is an error.
+    /// Writes a bad record to the file of rejects. If there is no such file, the record is an
+    /// error.
     pub fn reject(&mut self, record: &BadRecord) -> Result<()> {
         let stop = || anyhow!("{record}\nMend it, or give --rejects FILE to set bad records aside there");
         let (path, file) = self.rejects.as_mut().ok_or_else(stop)?;
@@ -52,12 +53,12 @@ impl Totals {
         self.ids.len() as u64
     }
 
-    /// The good records that a later one with the same id replaces.
+    /// How many valid records were replaced by a later one with the same id.
     pub fn replaced(&self) -> u64 {
         self.good - self.documents()
     }
 
-    /// What became of the records, in words.
+    /// A sentence that says what happened to the records.
     pub fn describe(&self) -> String {
         let mut shares = vec![format!("{} documents", self.documents())];
         if self.replaced() > 0 {

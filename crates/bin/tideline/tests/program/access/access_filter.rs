@@ -1,4 +1,4 @@
-//! What a forced filter keeps apart.
+//! Checks that a key's filter confines its searches, fetches, writes and receipts.
 
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -59,14 +59,16 @@ async fn a_write_that_touches_anything_outside_is_refused_whole() {
     let write = json!({"upsert": [document("c", "m1")], "delete": ["a", "z"], "idempotency_key": "k"});
     let first = secure.ok(&key, WRITE, write.clone()).await;
     assert_eq!(ids(&secure.ok(&secure.root, SEARCH, json!({})).await), ["b", "c"]);
-    // Others can neither collide with its idempotency key nor make its retry fail.
+    // Other keys that use the same idempotency key neither collide with this write nor make its
+    // retry fail.
     let moved = json!({"upsert": [document("c", "m2")], "idempotency_key": "k"});
     secure.ok(&secure.root, WRITE, moved.clone()).await;
     secure.ok(&secure.key_for("m2").await, WRITE, moved).await;
     assert_eq!(secure.ok(&key, WRITE, write).await, first);
 }
 
-/// Each finds the id free, and only the cluster state can keep the later ones from overwriting the first.
+/// Every key sees the id as free, so only the check in the replicated state can stop the later ones
+/// from overwriting the first.
 #[tokio::test]
 async fn of_keys_that_race_for_an_id_exactly_one_gets_it() {
     let secure = SecureCluster::start(3).await;
@@ -123,7 +125,7 @@ async fn a_receipt_names_its_asker_and_reruns_only_for_those_who_may_see_its_hit
         secure.send(key, "POST /v1/rerun", json!({"receipt": answer["receipt"]})).await
     };
 
-    // The second names m2's filter, in a place where it binds nothing.
+    // The second filter mentions m2's own, but inside an `or`, where it restricts nothing.
     for filter in [json!(null), json!({"or": [{"eq": {"matter": "m2"}}, {"match": "memo"}]})] {
         let search = json!({"text": "memo m2", "filter": filter});
         let own = secure.ok(&m1, SEARCH, search.clone()).await;
@@ -147,7 +149,7 @@ async fn a_receipt_names_its_asker_and_reruns_only_for_those_who_may_see_its_hit
     }
 }
 
-/// Matter m1 has twelve memos of growing length. Only those of m2 hold the word "merger".
+/// Matter m1 gets twelve memos of increasing length. Only the memos of m2 hold the word "merger".
 async fn write_memos(secure: &SecureCluster, collection: &str) {
     let settings = json!({"dimensions": 2, "metric": "dot", "attributes": {"matter": "keyword"}});
     secure.ok(&secure.root, &format!("PUT /v1/collections/{collection}"), settings).await;
@@ -192,7 +194,7 @@ async fn a_receipt_survives_the_purge_of_what_it_did_not_return_and_tells_of_no_
         first,
     ];
 
-    // The second matches most of the searches, but ranks too low for any of them.
+    // The second document matches most of the searches, but ranks too low to be a hit of any.
     secure.ok(&secure.root, "POST /v1/collections/memos/purge", json!({"ids": ["m2-02", "m1-11"]})).await;
     for reply in &replies {
         for key in [&key, &secure.root] {

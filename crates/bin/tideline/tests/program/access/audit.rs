@@ -1,3 +1,6 @@
+//! Checks what the audit log records, what happens when it can't be written, and that no secret
+//! reaches a log.
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -79,7 +82,8 @@ async fn no_secret_reaches_a_log_or_a_disk_even_at_the_finest_level() {
     let unknown = Secret::generate().expose().to_owned();
     let secrets = [&key, &unknown, &secure.root, &secure.monitor];
     for secret in secrets {
-        // In its place, and in every other where a careless client might put it.
+        // Send the secret where it belongs, and in every other place where a careless client might
+        // put it.
         secure.send(secret, SEARCH, json!({"request_id": secret, "text": secret, secret: 1})).await;
         secure
             .send(secret, &format!("GET /v1/collections/{secret}/documents/a?key={secret}"), json!({}))

@@ -1,3 +1,5 @@
+//! Checks the commands for keys, and the conditions under which a node agrees to listen.
+
 use std::process::{Command, Output};
 
 use serde_json::json;
@@ -42,7 +44,8 @@ async fn the_https_port_speaks_nothing_else_and_is_not_trusted_unasked() {
 #[tokio::test]
 async fn a_node_listens_beyond_loopback_only_with_keys_or_when_told_to() {
     let folder = tempfile::tempdir().unwrap();
-    // An address of no interface, so that a node which is willing fails to bind and nothing listens.
+    // No interface has this address, so a node that agrees to listen fails to bind, and the test
+    // opens no port.
     let complaint = |flags: &[&str]| {
         let mut command = Command::new(PROGRAM);
         command.args(["serve", "--listen", "192.0.2.1:0", "--data"]).arg(folder.path()).args(flags);

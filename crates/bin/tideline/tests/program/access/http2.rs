@@ -1,3 +1,5 @@
+//! Checks the choice between HTTP/1.1 and HTTP/2, and the limit on streams without a key.
+
 use futures::future::join_all;
 use reqwest::Version;
 use serde_json::json;

@@ -1,4 +1,5 @@
-//! Keys, walls, the audit log and TLS, on clusters that were founded with them.
+//! Checks API keys, their filters and scopes, the audit log and TLS, on clusters that were created
+//! with them.
 
 mod access_filter;
 mod audit;
@@ -22,7 +23,8 @@ use tideline_launcher::{LocalCluster, Security};
 
 use crate::support::{PROGRAM, Raw, eventually};
 
-/// Its collections `cases` and `other` each hold `a` in matter m1 and `b` in matter m2.
+/// A cluster with keys and TLS. Its collections `cases` and `other` each hold the document `a` in
+/// matter m1 and `b` in matter m2.
 struct SecureCluster {
     cluster: LocalCluster,
     folder: TempDir,
@@ -51,7 +53,7 @@ impl SecureCluster {
         secure
     }
 
-    /// `request` is a method and a path. An empty `key` sends none.
+    /// Sends one request. `request` is a method and a path, and an empty `key` sends no key.
     async fn send_to(&self, node: usize, key: &str, request: &str, body: &Value) -> Raw {
         let (method, path) = request.split_once(' ').unwrap();
         let url = format!("{}{path}", self.cluster.nodes()[node].url);
@@ -63,7 +65,7 @@ impl SecureCluster {
         Raw { status, headers, body: response.json().await.unwrap_or_default() }
     }
 
-    /// To the first node, until the answer is not one of bad luck.
+    /// Sends a request to the first node, and repeats it while it fails with a retryable error.
     async fn send(&self, key: &str, request: &str, body: Value) -> Raw {
         let settled = || async {
             Some(self.send_to(0, key, request, &body).await)
@@ -83,7 +85,7 @@ impl SecureCluster {
         made["secret"].as_str().unwrap().to_owned()
     }
 
-    /// A key named after the one matter that it may read and write.
+    /// Creates a key that may read and write only one matter, and is named after it.
     async fn key_for(&self, matter: &str) -> String {
         self.key(matter, json!({"role": "write", "filter": {"eq": {"matter": matter}}})).await
     }

@@ -1,4 +1,4 @@
-//! Patches by a key whose filter tests an attribute that can be patched.
+//! Checks patches by a key whose filter tests an attribute that can itself be patched.
 
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -37,7 +37,8 @@ async fn a_patch_neither_reaches_past_the_filter_nor_moves_a_document_out_of_it(
     assert_eq!(patched["count"], 1);
     assert_eq!(ids_of(&secure, &secure.root, json!({"eq": {"matter": "m3"}})).await, ["a"]);
 
-    // Others' patches move the two documents across the filter. The old snapshot still has the key's own.
+    // Another key's patches swap which of the two documents passes the filter. The old snapshot
+    // still shows the key its old document.
     secure.ok(&secure.root, WRITE, moving("a", "m2")).await;
     secure.ok(&secure.root, WRITE, moving("b", "m1")).await;
     assert_eq!(ids_of(&secure, &key, Value::Null).await, ["b"]);
@@ -53,7 +54,8 @@ async fn a_patch_neither_reaches_past_the_filter_nor_moves_a_document_out_of_it(
     assert_eq!(secure.send(&key, WRITE, json!({"delete": ["a"]})).await.status, 403);
 }
 
-/// Each finds the document unclaimed, and only the cluster state can keep the later ones from taking it too.
+/// Every key sees the document as unclaimed, so only the check in the replicated state can stop the
+/// later ones from taking it too.
 #[tokio::test]
 async fn of_keys_that_race_to_claim_a_document_exactly_one_gets_it() {
     let secure = SecureCluster::start(3).await;

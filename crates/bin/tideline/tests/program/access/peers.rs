@@ -1,4 +1,5 @@
-//! Votes are calls, and cutoffs and candidates are frames. A stranger can deliver neither.
+//! Checks that a process without the cluster's certificate can deliver neither calls, such as
+//! votes, nor frames, such as cutoffs and candidates.
 
 use std::fs;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use crate::support::eventually;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Passes on the number of each attempt that a reply comes for.
+/// Forwards the attempt number of each reply that it receives.
 struct Listener(mpsc::UnboundedSender<u32>);
 
 #[async_trait]
@@ -39,13 +40,14 @@ impl Handler for Listener {
     fn link_lost(&self, _: NodeId) {}
 }
 
-/// Says that it is n3 to n1, with a frame that n1 would answer and a call to each service.
-/// Returns how many of the calls were answered.
+/// Claims to be n3, and sends n1 a frame that it would answer and a call to each service. Returns
+/// how many of the calls were answered.
 async fn impersonate_n3(network: &TlsNetwork, n1: &NodeFile, number: u32) -> usize {
     network.introduce(n1.node.id, &n1.node.peer_address);
     network
         .send(n1.node.id, encode(&Frame::Order(AttemptId { number, ..AttemptId::default() }, Order::Probe)));
-    // A recovering voter's survey, a request for a part, and a cancellation.
+    // The calls are a recovering voter's survey, a request for a part of a write, and a
+    // cancellation.
     let calls = [
         (Service::Log, encode(&LogRequest::Recover(RecoveryRequest::Survey))),
         (Service::Replication, encode(&json!({"Part": vec![0u8; 32]}))),
@@ -70,7 +72,8 @@ async fn a_process_without_the_clusters_certificate_is_heard_by_no_node() {
         network.serve(Arc::new(Listener(sender.clone()))).unwrap();
         network
     };
-    // It stands where n3 stood, so it would hear n1 answer any frame sent in n3's name.
+    // This listens at n3's address, so it would receive n1's answer to any frame that was sent in
+    // n3's name.
     let genuine = start(&n3.peer_listen, n3.credentials().unwrap()).await;
 
     let read = |name| fs::read_to_string(path(name)).unwrap();

@@ -1,4 +1,5 @@
-//! Sorts, facets and `related` show nothing of what lies beyond a key's filter.
+//! Checks that sorts, facets and `related` reveal nothing about the documents that a key's filter
+//! hides.
 
 use serde_json::{Value, json};
 
@@ -6,7 +7,7 @@ use super::{SEARCH, SecureCluster, WRITE};
 
 const ADD_ATTRIBUTES: &str = "PATCH /v1/collections/cases";
 
-/// Family `shared` has a member in each matter, and only the one in m2 mentions a merger.
+/// The family `shared` has a member in each matter, and only the one in m2 mentions a merger.
 async fn with_families() -> SecureCluster {
     let secure = SecureCluster::start(1).await;
     let attributes = json!({"attributes": {"family": "keyword", "sent": "date", "to": "keywords"}});
@@ -49,7 +50,7 @@ async fn a_hidden_document_brings_in_no_relative_and_is_in_no_facet() {
     assert_eq!((&answer["facets"], &answer["hits"][0]["id"]), (&expected, &json!("c")));
 }
 
-/// Every hit of this receipt is within the key's filter, but a hidden document chose them.
+/// Every hit of this receipt passes the key's filter, but a hidden document decided which they are.
 #[tokio::test]
 async fn a_receipt_whose_related_saw_past_the_filter_is_not_rerun() {
     let secure = with_families().await;
@@ -61,7 +62,8 @@ async fn a_receipt_whose_related_saw_past_the_filter_is_not_rerun() {
     assert_eq!(secure.send(&secure.root, "PUT /v1/keys/relating", relating).await.status, 400);
 }
 
-/// Compared as strings, the evening in New York would fall on the day before, and pass.
+/// If dates were compared as strings, the evening in New York would fall on the day before, and
+/// would pass the filter.
 #[tokio::test]
 async fn a_key_can_be_confined_by_dates_and_lists() {
     let secure = with_families().await;

@@ -1,4 +1,4 @@
-//! `explain` and the term report under a key's filter or scopes.
+//! Checks `explain` and the term report under a key's filter or scopes.
 
 use serde_json::{Value, json};
 
@@ -57,7 +57,8 @@ async fn no_token_relative_or_value_beyond_the_key_shows() {
             assert_eq!(rerun(&secure, &key, &answer).await, (200, answer));
         }
 
-        // The second has the key's filter where it doesn't keep relatives out.
+        // The second request has the key's filter, but in a place where it doesn't keep hidden
+        // relatives out.
         let filtered = json!({"terms": ["bid"], "families": "family", "filter": {"eq": {"matter": "m1"}}});
         for (route, asked) in [(EXPLAIN, json!({"match": "bid*"})), (TERMS, filtered)] {
             let whole = secure.ok(&secure.root, route, asked).await;

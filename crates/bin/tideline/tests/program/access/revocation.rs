@@ -1,3 +1,5 @@
+//! Checks that a revoked key stops working on every node at once.
+
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,7 +19,7 @@ async fn a_key_works_everywhere_once_made_and_nowhere_once_revoked() {
         let everywhere =
             async || join_all((0..4).map(|node| secure.send_to(node, &key, SEARCH, &body))).await;
         assert!(everywhere().await.iter().all(|raw| raw.status != 401));
-        // Asleep, it can't have heard of the revocation when the search reaches it.
+        // The node is paused, so it can't have heard of the revocation when the search reaches it.
         secure.cluster.pause(3);
         secure.ok(&secure.root, &format!("DELETE /v1/keys/k{round}"), json!({})).await;
         let wake = async {
@@ -74,7 +76,7 @@ async fn a_request_that_was_held_open_does_not_outlast_its_key() {
          expect: 100-continue\r\nconnection: close\r\n\r\n"
     );
     connection.write_all(head.as_bytes()).await.unwrap();
-    // The node asks for the body only once the gate has let the request in.
+    // The node asks for the body only after it has authenticated the request.
     connection.read_u8().await.unwrap();
     client.revoke_key("leaver").await.unwrap();
     connection.write_all(body.as_bytes()).await.unwrap();

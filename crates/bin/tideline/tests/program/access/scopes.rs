@@ -1,4 +1,4 @@
-//! What a key with scopes can reach.
+//! Checks what a key with scopes can and can't reach.
 
 use serde_json::{Value, json};
 
@@ -7,7 +7,8 @@ use super::{SecureCluster, document};
 const SEARCH: &str = "POST /v1/collections/matters/search";
 const WRITE: &str = "POST /v1/collections/matters/write";
 
-/// Adds the collection `matters`, with one document in each of m1, m2 and m3, and a key for the first two.
+/// Adds the collection `matters`, which has one document in each of m1, m2 and m3, and creates a
+/// key for the first two.
 async fn start() -> (SecureCluster, String) {
     let secure = SecureCluster::start(3).await;
     let settings = json!({"attributes": {"matter": "keyword"}, "cluster_by": "matter"});

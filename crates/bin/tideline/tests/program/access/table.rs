@@ -1,4 +1,4 @@
-//! Every route against every kind of key.
+//! Tries every route with every kind of key.
 
 use std::collections::BTreeSet;
 
@@ -6,8 +6,8 @@ use serde_json::{Value, json};
 
 use super::SecureCluster;
 
-/// The table's columns. The `cases` keys are for that collection alone, and the `m1` keys for that
-/// matter alone.
+/// The columns of the table. The `cases` keys are for that collection only, and the `m1` keys for
+/// that matter only.
 const KEYS: [&str; 15] = [
     "none",
     "unknown",
@@ -26,10 +26,12 @@ const KEYS: [&str; 15] = [
     "read-unfit",
 ];
 
-/// For each key: `y` is let in, `1` gets 401 and `3` gets 403. `{name}` is `cases`.
+/// One character for each key: `y` if it is allowed, `1` if it gets 401 and `3` if it gets 403.
+/// `{name}` is replaced by `cases`.
 #[rustfmt::skip]
 const TABLE: &[(&str, &str)] = &[
-    // Invalid, configured, all collections, cases, m1, other, and a filter that doesn't fit.
+    // The groups of keys are: invalid, from the configuration, for all collections, for `cases`,
+    // for m1, for `other`, and with a filter that doesn't fit.
     ("yyy yy yyy yyy yy y y", "GET /livez"),
     ("yyy yy yyy yyy yy y y", "GET /readyz"),
     ("111 yy yyy 333 33 3 3", "GET /metrics"),
@@ -57,7 +59,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/write"),
     ("111 3y 3yy 3yy 3y 3 3", "POST /v1/collections/{name}/patch"),
     ("111 yy yyy yyy yy y y", "DELETE /v1/searches/{request_id}"),
-    // Whose receipts a key may rerun is tested in `access_filter`.
+    // `access_filter.rs` tests which receipts a key may rerun.
     ("111 yy yyy yyy yy y y", "POST /v1/rerun"),
     ("111 yy yyy yyy yy y y", "GET /v1/signers"),
     ("111 3y 33y 333 33 3 3", "POST /v1/signers/rotate"),
@@ -69,7 +71,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 33y 33 3 3", "GET /v1/collections/{name}/history"),
     ("111 3y 33y 333 33 3 3", "PUT /v1/collections/{name}/restore"),
     ("111 3y 33y 333 33 3 3", "POST /v1/collections/{name}/restore"),
-    // Last, since the others need the collection.
+    // This comes last, because the other routes need the collection.
     ("111 3y 33y 33y 33 3 3", "DELETE /v1/collections/{name}"),
 ];
 

@@ -1,4 +1,4 @@
-//! Users behind a key, the key's weight, and the times in a profile.
+//! Checks the users behind a key, a key's weight, and the times in a profile.
 
 use serde_json::{Value, json};
 

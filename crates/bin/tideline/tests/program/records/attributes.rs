@@ -1,4 +1,5 @@
-//! Attributes that are added later are in restarts, backups, restores and `verify` like any others.
+//! Checks that attributes which were added later survive restarts, backups, restores and `verify`
+//! like any others.
 
 use std::collections::BTreeMap;
 

@@ -1,3 +1,5 @@
+//! Checks backups and restores: under load, after an interruption, and on S3.
+
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Stdio;
@@ -42,7 +44,8 @@ async fn a_backup_under_load_is_restored_on_other_shards_and_its_receipts_hold()
         assert!(verify(folder.path(), reply, &archive).await.unwrap().starts_with("VERIFIED:"));
     }
 
-    // Each cluster is younger than the history that it is given, and adds to the same archive.
+    // Each new cluster's log is shorter than the history that it restores, and each backs up to
+    // the same archive.
     for shards in [1, 13] {
         let (_folder, mut cluster) = small_cluster().await;
         let url = cluster.nodes()[1].url.clone();
@@ -91,7 +94,7 @@ async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
     require_reruns(std::slice::from_ref(&new.client), &replies).await;
     assert!(operate("restore", &old.url).await.unwrap_err().contains("exists"), "it overwrites nothing");
 
-    // The two now go their own ways. Neither may pass for the other.
+    // The two clusters now diverge. Neither may be accepted as the other.
     let fork = work(&mut record, &mut adversary, std::slice::from_ref(&new.client), 1).await;
     operate("backup", &new.url).await.unwrap();
     while old.client.write("cases", &adversary.write(), None).await.unwrap() < fork[0].snapshot {}
@@ -113,7 +116,8 @@ async fn a_backup_that_is_cut_short_leaves_the_last_one_and_the_next_mends_the_a
     work(&mut record, &mut adversary, clients, 4).await;
     let late = super::ask(&serve.client, &adversary.search()).await;
 
-    // A rehearsal gives the name of the next file. A folder in its place then stops the backup.
+    // A trial backup to a copy reveals the name of the next file. A folder with that name then
+    // makes the real backup fail.
     let rehearsal = folder.path().join("rehearsal");
     copy_folder(&archive, &rehearsal);
     tideline(&format!("backup --archive {} --url {}", rehearsal.display(), serve.url)).await.unwrap();

@@ -1,5 +1,6 @@
-//! What earlier versions wrote, in `tests/fixtures`. If one of these fails, the change breaks stored
-//! data or old receipts: teach the program to read the old format, and leave the fixture alone.
+//! Checks that the data folders, archives and receipts of earlier versions, in `tests/fixtures`,
+//! still work. If a test here fails, the change breaks stored data or old receipts. Teach the
+//! program to read the old format, and leave the fixture alone.
 
 use std::path::{Path, PathBuf};
 
@@ -44,14 +45,15 @@ async fn old_data_folders_open_and_rerun() {
     }
 }
 
-/// API keys, their filters and the idempotency keys of their writes, from a snapshot of the log and from its journal.
+/// Covers API keys, their filters, and the idempotency keys of their writes, both from a snapshot
+/// of the log and from its journal.
 #[tokio::test]
 async fn old_keys_still_work_and_old_writes_are_not_made_twice() {
     for fixture in fixtures() {
         let Ok(requests) = std::fs::read_to_string(fixture.join("requests.jsonl")) else { continue };
         let data = tempfile::tempdir().unwrap();
         copy_folder(&fixture.join("data"), data.path());
-        // The second start reads what the first has rewritten in today's format.
+        // The second start reads what the first one has rewritten in the current format.
         for _ in 0..2 {
             let serve = serve_with_keys(data.path());
             with_retries(|| serve.client.ready()).await.unwrap();
@@ -62,7 +64,7 @@ async fn old_keys_still_work_and_old_writes_are_not_made_twice() {
     }
 }
 
-/// The reply may have gained fields since.
+/// Repeats a recorded request and compares the reply, which may have gained fields since.
 async fn require_same_reply(serve: &Serve, line: &str) {
     let (method, path, body, key, old): (String, String, Value, String, Value) =
         serde_json::from_str(line).unwrap();

@@ -1,4 +1,4 @@
-//! What `docs/guides/reruns.md` promises.
+//! Checks what `docs/guides/reruns.md` promises about reruns, archives and purges.
 
 mod attributes;
 mod backups;
@@ -21,7 +21,8 @@ use tokio::process::Command;
 
 use crate::support::{PROGRAM, Record, with_retries};
 
-/// It merges, checkpoints and pages its history after a few writes.
+/// A cluster with small thresholds, so that it merges, checkpoints and pages its history after a
+/// few writes.
 async fn small_cluster() -> (TempDir, LocalCluster) {
     let folder = tempfile::tempdir().unwrap();
     let cluster = LocalCluster::start_with(
@@ -35,7 +36,7 @@ async fn small_cluster() -> (TempDir, LocalCluster) {
     (folder, cluster.unwrap())
 }
 
-/// What the command printed, or what it complained of. The arguments hold no spaces.
+/// Runs `tideline`, and returns its output or its error. `arguments` is split at spaces.
 async fn tideline(arguments: &str) -> Result<String, String> {
     outcome_of(Command::new(PROGRAM).args(arguments.split(' '))).await
 }
@@ -51,7 +52,8 @@ async fn ask(client: &Client, search: &Search) -> SearchResponse {
     with_retries(|| client.search_with_receipt("cases", &request)).await.unwrap()
 }
 
-/// Makes `writes` more writes, and after each a checked search of the newest snapshot and of an old one.
+/// Makes `writes` more writes. After each, it checks a search of the newest snapshot and one of an
+/// older snapshot.
 async fn work(
     record: &mut Record,
     adversary: &mut Adversary,
@@ -87,7 +89,7 @@ async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result
     tideline(&format!("verify {} --archive {}", save(folder, "reply.json", reply), archive.display())).await
 }
 
-/// In order. Files may come and go meanwhile.
+/// All files below a folder, sorted. It tolerates files that appear or disappear meanwhile.
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let mut files: Vec<_> =

@@ -1,4 +1,4 @@
-//! Patches, from the request to the archive.
+//! Checks patches all the way from the request to the archive.
 
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -92,7 +92,8 @@ async fn the_patches_of_reviewers_who_race_all_last() {
     assert_eq!(attributes(&clients[1], "a").await["tags"], json!(expected.collect::<Vec<_>>()));
 }
 
-/// A node's own replica puts off applying small writes, so it still has the document when the patch comes.
+/// A replica delays applying small writes, so the node's own replica may still show the old
+/// document when the patch arrives.
 #[tokio::test]
 async fn a_patch_sees_every_upsert_and_delete_that_was_acknowledged_before_it() {
     let (_folder, cluster) = cluster_of(3).await;

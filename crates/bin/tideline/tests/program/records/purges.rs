@@ -1,3 +1,6 @@
+//! Checks that a purge removes content from every disk and archive, and what it does to reruns,
+//! scopes and holds.
+
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
@@ -9,7 +12,8 @@ use tideline_model::{DocId, ErrorCode, Query, RankKey, Ranking, Search, Snapshot
 use super::{copy_folder, files_under, require_reruns, small_cluster, tideline, verify, work};
 use crate::support::{PROGRAM, Record, Serve, eventually, with_retries};
 
-/// Short texts and attributes are stored as they are, and so is this component of a vector.
+/// Byte strings to look for on disk. Short texts and attributes are stored uncompressed, and so is
+/// this component of a vector.
 const SECRETS: [&[u8]; 4] = [b"xqzwjk", b"vkjqzx", b"jzqxvw", &1234.567f32.to_le_bytes()];
 
 fn leaks(folder: &Path) -> Vec<PathBuf> {
@@ -27,7 +31,7 @@ async fn write(client: &Client, body: Value) {
     with_retries(|| client.write("cases", &write, Some(&key))).await.unwrap();
 }
 
-/// Two versions of a privileged memo, among other documents.
+/// Writes two versions of a privileged memo, among other documents.
 async fn fill(client: &Client) {
     let settings =
         json!({"dimensions": 2, "metric": "dot", "shards": 2, "attributes": {"matter": "keyword"}});
@@ -99,7 +103,8 @@ async fn a_purge_reaches_every_disk_and_the_archive_and_changes_no_rerun() {
     let are_clean = async |disks: &[PathBuf]| disks.iter().all(|disk| leaks(disk).is_empty()).then_some(());
     eventually("their disks to be clean", || are_clean(&disks[..2])).await;
 
-    // First as it was left, then on a disk that is put back after it had been cleaned.
+    // The node restarts twice with the old disk: first as it was left, and then after it has
+    // already erased the content once.
     for _ in 0..2 {
         cluster.wipe(2).unwrap();
         copy_folder(&old_disk, &disks[2]);
@@ -126,7 +131,8 @@ async fn a_purge_reaches_every_disk_and_the_archive_and_changes_no_rerun() {
     require_reruns(std::slice::from_ref(&restored.client), &unchanged).await;
 }
 
-/// Without a count, facets, relatives or ranks to fuse, only a purged hit may stop a rerun.
+/// If a search has no count, facets, relatives or rank fusion, its rerun may fail only when one of
+/// its hits was purged.
 #[tokio::test]
 async fn a_rerun_after_purges_gives_the_same_hits_or_none() {
     let (_folder, serve) = Serve::in_new_folder().await;
@@ -231,7 +237,8 @@ async fn a_purge_leaves_other_scopes_searchable_also_in_archives_unless_its_scop
     tideline(&format!("restore --archive {} --url {}", archive.display(), restored.url)).await.unwrap();
     assert!(is_m1_searchable(&restored.client).await);
 
-    // The same history, as a purge left it before purges kept scopes.
+    // Restore the same history as an older release would have left it, without the scopes of
+    // erased versions.
     let seal = serve.client.seal("cases").await.unwrap();
     let mut writes = serve.client.history("cases", Snapshot(0), seal.last_write).await.unwrap().writes;
     writes.iter_mut().flat_map(|write| &mut write.erased).for_each(|erased| erased.scopes = None);

@@ -1,3 +1,6 @@
+//! Checks that a receipt can be rerun whatever has happened to the cluster since, and that an
+//! altered one is refused.
+
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
@@ -42,7 +45,7 @@ async fn receipts_outlive_writes_merges_restarts_disks_machines_and_keys() {
     assert_eq!(serde_json::from_str::<Value>(&printed).unwrap(), json!(replies[0]));
 }
 
-/// Every way to change one value a little, or to leave one out.
+/// Every way to change one value in some JSON a little, or to leave one out.
 fn alterations(value: &Value) -> Vec<Value> {
     let with = |key: &String, part: Option<Value>| {
         let mut fields = value.as_object().unwrap().clone();
@@ -85,7 +88,8 @@ async fn an_altered_or_foreign_receipt_is_refused() {
     let receipt = &reply["receipt"];
     assert_eq!(receipt["statistics"], json!({"documents": 2, "tokens": 3, "holding": [2, 1]}));
     assert!(receipt["request"].as_str().unwrap().contains("Rigging, BID"), "it keeps the asker's words");
-    // `Value` has sorted its keys, and the large integer and the floats are safe inside a string.
+    // The round trip through `Value` has reordered the keys. The large integer and the floats
+    // survive it, because they are inside a string.
     assert_eq!(serve.ok("POST /v1/rerun", json!({"receipt": receipt})).await, reply);
 
     let genuine: Receipt = serde_json::from_value(receipt.clone()).unwrap();

@@ -1,4 +1,4 @@
-//! A forger who can rewrite the whole archive, and knows its format.
+//! Checks `verify` against a forger who knows the archive's format and can rewrite all of it.
 
 use std::path::Path;
 
@@ -12,7 +12,7 @@ use crate::support::Serve;
 
 type Edit = fn(&mut Vec<Value>);
 
-/// How much of the rest the forger makes agree with the edit.
+/// How much of the rest of the archive the forger adjusts to agree with the edit.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 enum Care {
     None,
@@ -21,7 +21,7 @@ enum Care {
     NewSeal,
 }
 
-/// The archive has one run.
+/// Applies an edit to an archive, which must have exactly one run.
 fn forge(archive: &Path, edit: Edit, care: Care) {
     let [run_path, manifest_path] = &files_under(archive)[..] else { panic!("two files") };
     let lines = zstd::decode_all(&*std::fs::read(run_path).unwrap()).unwrap();
@@ -62,7 +62,7 @@ fn upserts(write: &mut Value) -> &mut Vec<Value> {
     write["upsert"].as_array_mut().unwrap()
 }
 
-/// It leaves the hash chain as it was.
+/// Replaces a document by its erased form, which leaves the hash chain unchanged.
 fn erase_b(writes: &mut [Value], id: &str) {
     upserts(&mut writes[0]).remove(1);
     let content = Document { text: "lunch".into(), vector: Some(vec![0.0, 1.0]), ..Document::default() }
@@ -70,7 +70,8 @@ fn erase_b(writes: &mut [Value], id: &str) {
     writes[0]["erased"] = json!([{"id": id, "content": content.to_string()}]);
 }
 
-/// None of them touches a hit, a word count or a length.
+/// None of these edits affects a hit, a term's frequency or a length, so only the hashes can reveal
+/// them.
 const EDITS: [(&str, Edit); 8] = [
     ("a changed text", |writes| writes[0]["upsert"][1]["text"] = json!("lunck")),
     ("a changed vector", |writes| writes[0]["upsert"][1]["vector"] = json!([1e-30, 1])),
@@ -120,7 +121,8 @@ async fn an_archive_with_anything_changed_added_or_missing_fails() {
     let restore = format!("restore --archive {} --url {}", unexplained.path().display(), other.url);
     assert!(tideline(&restore).await.unwrap_err().contains("no purge explains it"));
 
-    // Only the seal's key stands against a purge that is made up. The verdict owns up to both.
+    // Only the seal's key can reveal an invented purge. The verdict says both that something was
+    // purged and that the key was not checked.
     let invent_purge: Edit = |writes| {
         erase_b(writes, "b");
         writes[2]["purge"] = json!(["b"]);

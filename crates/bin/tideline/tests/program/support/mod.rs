@@ -1,3 +1,5 @@
+//! What these tests share: starting clusters, waiting for conditions, and retrying requests.
+
 mod record;
 mod serve;
 
@@ -11,11 +13,12 @@ use tideline_client::Failure;
 use tideline_launcher::LocalCluster;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tideline");
-/// Far beyond what anything takes, so that only a hang reaches it.
+/// This is far longer than anything takes, so only a hang reaches it.
 const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The cluster comes last, so that `let (_folder, cluster)` drops it first.
+/// The cluster comes last in the result, so that `let (_folder, cluster)` drops it before its
+/// folder.
 pub async fn cluster_of(nodes: usize) -> (TempDir, LocalCluster) {
     let folder = tempfile::tempdir().unwrap();
     let cluster = LocalCluster::start(Path::new(PROGRAM), folder.path(), nodes).await.unwrap();

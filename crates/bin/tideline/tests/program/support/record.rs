@@ -1,3 +1,5 @@
+//! Records a collection's acknowledged writes, and checks answers against the reference.
+
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -11,12 +13,12 @@ use tideline_reference::History;
 
 use super::with_retries;
 
-/// One collection's acknowledged writes, to hold answers against.
+/// One collection's acknowledged writes, against which answers are checked.
 pub struct Record {
     pub name: String,
     pub schema: Schema,
     history: History,
-    /// The creation, then each write.
+    /// The snapshot of the collection's creation, followed by that of each write.
     pub snapshots: Vec<Snapshot>,
 }
 
@@ -36,7 +38,8 @@ impl Record {
         *self.snapshots.last().unwrap()
     }
 
-    /// After a failure, the next call must be for the same write, since it gets the same key.
+    /// Makes one attempt at a write. After a failure, the next call must be for the same write,
+    /// because it uses the same idempotency key.
     pub async fn try_write(&mut self, client: &Client, write: &Write) -> Result<(), Failure> {
         self.acknowledge(client.write(&self.name, write, Some(&self.next_key())).await?, write);
         Ok(())
@@ -47,7 +50,7 @@ impl Record {
         self.acknowledge(with_retries(|| client.write(&self.name, write, Some(&key))).await.unwrap(), write);
     }
 
-    /// A write whose patches are all of documents that exist.
+    /// A random write that patches only documents that exist.
     pub fn write_with_patches(&self, adversary: &mut Adversary) -> Write {
         let mut write = adversary.write_with_patches();
         write
@@ -56,7 +59,8 @@ impl Record {
         write
     }
 
-    /// Patches what passes `filter` at `at`, and requires the reference's count, also from a repeat.
+    /// Patches the documents that pass `filter` at the snapshot `at`. It checks the count against
+    /// the reference, also when the patch is repeated.
     pub async fn patch(&mut self, client: &Client, filter: Filter, at: Option<Snapshot>, edit: Edit) {
         let mut request = PatchRequest::new((&filter).into(), &edit);
         request.snapshot = at;
@@ -80,14 +84,16 @@ impl Record {
         self.snapshots.push(number);
     }
 
-    /// Searches, and requires the reference's answer. No write may be in doubt.
+    /// Searches, and checks the answer against the reference. The outcome of every write must be
+    /// known.
     pub async fn verify(&self, client: &Client, search: &Search) -> Answer {
         let answer = ask(client, &self.name, search).await.unwrap();
         self.check(search, &answer, self.latest());
         answer
     }
 
-    /// `owed` is the last write that was acknowledged before the search began.
+    /// Checks an answer against the reference. `owed` is the last write that was acknowledged
+    /// before the search began.
     pub fn check(&self, search: &Search, answer: &Answer, owed: Snapshot) {
         let fits = search.snapshot.map_or(answer.snapshot >= owed, |asked| answer.snapshot == asked);
         assert!(fits, "got snapshot {} after write {owed}, for {search:?}", answer.snapshot);
@@ -126,7 +132,7 @@ fn check_content(hit: &Hit, stored: &Document, search: &Search) {
     assert_eq!(hit.highlights, spans);
 }
 
-/// One writer and one searcher at once, each going round the given nodes.
+/// One writer and one searcher that run at the same time, each using the given nodes in turn.
 pub struct Workload<'a> {
     pub record: &'a mut Record,
     pub adversary: &'a mut Adversary,
@@ -136,7 +142,7 @@ pub struct Workload<'a> {
 impl Workload<'_> {
     const MIN_SEARCHES: usize = 40;
 
-    /// Runs until `events` is over, and then checks every answer.
+    /// Runs until `events` resolves, and then checks every answer.
     pub async fn during(self, events: impl Future<Output = ()>) {
         let Self { record, adversary, clients } = self;
         let name = record.name.clone();

@@ -1,3 +1,5 @@
+//! Runs `tideline serve` as a child process, and sends it raw HTTP requests.
+
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -10,23 +12,24 @@ use tideline_client::Client;
 
 use super::{PROGRAM, with_retries};
 
-/// A `tideline serve` process. Dropping it is SIGKILL.
+/// A `tideline serve` process. Dropping it sends SIGKILL.
 pub struct Serve {
     child: Child,
     pub url: String,
     pub client: Client,
 }
 
-/// A response as it came.
+/// A response exactly as it arrived.
 pub struct Raw {
     pub status: u16,
     pub headers: HeaderMap,
-    /// Null if it is not JSON.
+    /// The body, or null if it is not JSON.
     pub body: Value,
 }
 
 impl Serve {
-    /// The process comes last, so that `let (_folder, serve)` drops it first.
+    /// Starts a process on an empty folder and waits until it is ready. The process comes last in
+    /// the result, so that `let (_folder, serve)` drops it before its folder.
     pub async fn in_new_folder() -> (TempDir, Self) {
         let folder = tempfile::tempdir().unwrap();
         let serve = Self::spawn(folder.path(), &[]);
@@ -34,7 +37,7 @@ impl Serve {
         (folder, serve)
     }
 
-    /// Returns once it listens, which is before it is ready.
+    /// Returns once the process listens, which is before it is ready.
     pub fn spawn(data: &Path, flags: &[&str]) -> Self {
         let mut command = Command::new(PROGRAM);
         command.args(["serve", "--listen", "127.0.0.1:0", "--threads", "2", "--data"]).arg(data).args(flags);
@@ -57,7 +60,7 @@ impl Serve {
         self.child.wait().unwrap()
     }
 
-    /// `request` is a method and a path, such as `GET /livez`.
+    /// Sends one request. `request` is a method and a path, such as `GET /livez`.
     pub async fn send(&self, request: &str, body: impl Into<reqwest::Body>) -> Raw {
         let (method, path) = request.split_once(' ').unwrap();
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -68,7 +71,7 @@ impl Serve {
         Raw { status, headers, body: response.json().await.unwrap_or_default() }
     }
 
-    /// The body of a request that must succeed.
+    /// Sends a request that must succeed, and returns the body of its response.
     pub async fn ok(&self, request: &str, body: Value) -> Value {
         let Raw { status, body, .. } = self.send(request, body.to_string()).await;
         assert_eq!(status, 200, "{request}: {body}");
