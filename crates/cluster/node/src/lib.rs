@@ -1,5 +1,8 @@
-//! One node, assembled. The program, the tests and the simulation all start nodes this way, and
-//! differ only in the [`Env`] and the [`Network`] that they pass.
+//! One whole node: the log, replication, the searcher and a scan engine, connected to each other.
+//!
+//! The program, the tests and the simulation all start nodes through [`Node::start`]. They differ only in the
+//! [`Env`] and the [`Network`] that they pass. The HTTP server is a layer above this crate, and calls the
+//! methods of [`Node`].
 
 mod preconditions;
 mod retention;
@@ -22,7 +25,7 @@ use tideline_state::{ApiKey, ClusterState, Collection, CollectionSpec, Command, 
 use tideline_transport::{Handler, Network, Service};
 pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
 
-/// The first four fields are those of [`tideline_consensus::Config`].
+/// What a node is started with. The first four fields are explained in [`tideline_consensus::Config`].
 pub struct Config {
     pub me: NodeSpec,
     pub seeds: BTreeMap<NodeId, String>,
@@ -32,6 +35,7 @@ pub struct Config {
     pub settings: Settings,
 }
 
+/// The thresholds of the crates that make up a node.
 #[derive(Clone, Default)]
 pub struct Settings {
     pub log: tideline_consensus::Settings,
@@ -40,7 +44,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Reaches compaction, merging, copying and repair with a few dozen small writes.
+    /// Settings for tests, under which a few dozen small writes cause compaction, merges, copies and repair.
     pub fn small() -> Self {
         Self {
             log: tideline_consensus::Settings::small(),
@@ -60,7 +64,8 @@ pub struct Node {
 }
 
 impl Node {
-    /// Returns at once. The caller hands the node to its network, and it catches up from there.
+    /// Starts a node and returns at once. The caller must then make it the [`Handler`] of its network, after
+    /// which it catches up in the background.
     pub fn start(env: Env, network: Arc<dyn Network>, config: Config) -> Arc<Node> {
         let Config { me, seeds, voters, bootstrap_disk, engine, settings } = config;
         let env = env.with_scheduler(engine.scheduler().clone());
@@ -85,18 +90,19 @@ impl Node {
         Arc::new(Node { env, log, replication, searcher, engine, signer })
     }
 
-    /// Whether every replica here serves, and the node votes if it is a voter.
+    /// Whether every replica on this node is serving, and the node votes if it is a voter.
     pub fn is_ready(&self) -> bool {
         self.log.is_ready() && self.replication.is_ready()
     }
 
-    /// Fine if the collection exists already with these settings.
+    /// Creates a collection. It also succeeds if the collection exists already with these settings.
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         let cluster_state = self.log.read_index().await?;
         if cluster_state.collection(&spec.name).is_err() {
             spec.schema.attributes.keys().try_for_each(|name| Schema::check_new_name(name))?;
-            // Every node keeps every collection in its cluster state, so this one's memory stands for the others'.
+            // Every node keeps every collection in its cluster state. So if this node has no memory for
+            // another one, the other nodes probably have none either.
             let shards = u64::from(spec.shards.unwrap_or(1).min(Collection::MAX_SHARDS));
             drop(self.env.memory.reserve(shards * EMPTY_REPLICA_BYTES, Purpose::Growth)?);
         }
@@ -128,21 +134,23 @@ impl Node {
     pub async fn raise_replicas(&self, name: &str, replicas: u32) -> Result<Arc<Collection>> {
         let cluster_state = self.log.read_index().await?;
         let collection = cluster_state.collection(name)?.id;
-        // A request that changes nothing must not raise the cluster's version, since that ends the way back.
+        // A request that changes nothing must not raise the cluster's version, because after that no node can
+        // go back to the earlier program.
         if cluster_state.would_raise_replicas(collection, replicas)? {
             self.commit(Command::RaiseReplicas { collection, replicas }).await?;
         }
         self.log.cluster_state().collection_by_id(collection).cloned()
     }
 
-    /// Fine for those that the collection has already with the same types.
+    /// Adds attributes to a collection's schema. Those that exist already with the same type are ignored.
     pub async fn add_attributes(
         &self,
         name: &str,
         attributes: BTreeMap<String, AttributeKind>,
     ) -> Result<Arc<Collection>> {
         let collection = self.collection(name).await?;
-        // The log would refuse it too, but only after it had stored up to 64 MiB of names.
+        // The rules would refuse a bad request too, but only after up to 64 MiB of names had been written to
+        // the log.
         collection.schema.with_attributes(&attributes)?;
         self.commit(Command::AddAttributes { collection: collection.id, attributes }).await?;
         self.log.cluster_state().collection_by_id(collection.id).cloned()
@@ -160,12 +168,12 @@ impl Node {
         self.commit(Command::DropCollection(self.collection(name).await?.id)).await.map(drop)
     }
 
-    /// A draining node's replicas and vote move to others in the background.
+    /// Starts or stops draining a node. Its replicas and its vote move to other nodes in the background.
     pub async fn drain_node(&self, name: &str, draining: bool) -> Result<()> {
         self.commit(Command::DrainNode { node: self.node_named(name).await?, draining }).await.map(drop)
     }
 
-    /// Refused until the node holds no replica.
+    /// Removes a node for good. This is refused while the node holds a replica.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
         self.commit(Command::RemoveNode(self.node_named(name).await?)).await.map(drop)
     }

@@ -1,5 +1,7 @@
-//! What is looked up between storing a write and committing it: that the documents which it patches
-//! exist, and that a key with a filter stays within it.
+//! The checks that run after a write's parts are stored and before it is committed.
+//!
+//! The documents that the write patches must exist. If the API key has an access filter, every document that
+//! the write touches must pass that filter, both before and after the change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +14,8 @@ use tideline_state::ClusterState;
 
 use crate::Node;
 
-/// No more ids than this are looked up in the node's own replicas, on the thread of the request.
+/// Up to this many ids may be looked up in the node's own replicas. That happens on the request's async
+/// thread, so it must be quick.
 const MAX_LOCAL_LOOK_UPS: usize = 16;
 
 pub(crate) struct Preconditions<'a> {
@@ -22,12 +25,14 @@ pub(crate) struct Preconditions<'a> {
     ids: Vec<DocId>,
     required: usize,
     access_filter: Option<ValidatedAccessFilter<'a>>,
-    /// The patches that name an attribute which the wall tests, and so may move a document across it.
+    /// The patches that change an attribute which the access filter tests, and so could move a document
+    /// outside the filter.
     moving: BTreeMap<DocId, Patch>,
 }
 
 impl<'a> Preconditions<'a> {
-    /// Fails at once if an upsert is outside the wall. `required` is either all the write's patches, or none.
+    /// Fails at once if the new version of a document is outside the access filter. `required` must hold
+    /// either the ids of all the write's patches, or none.
     pub fn new(
         node: &'a Node,
         collection: &'a str,
@@ -62,7 +67,11 @@ impl<'a> Preconditions<'a> {
         Ok(this)
     }
 
-    /// Without a wall, nothing has to stay as it was found: a patch of a document that is deleted next does nothing.
+    /// Checks the documents at the newest snapshot of `cluster_state`, and returns what must still be true at
+    /// the commit.
+    ///
+    /// Without an access filter nothing has to stay true, because a patch of a document that is deleted in
+    /// the meantime simply does nothing.
     pub async fn check(&self, cluster_state: Arc<ClusterState>) -> Result<Option<Checked>> {
         if self.access_filter.is_none() && self.are_all_here(&cluster_state)? {
             return Ok(None);
@@ -70,7 +79,8 @@ impl<'a> Preconditions<'a> {
         let filter = self.access_filter.as_ref().map(ValidatedAccessFilter::filter);
         let (at, presence) =
             self.node.searcher.presence(&cluster_state, self.collection, &self.ids, filter).await?;
-        // A document beyond the wall is absent, in the same words as one that is.
+        // A document outside the access filter is reported in the same words as one that doesn't exist, so
+        // that the error reveals nothing.
         if let Some(index) = presence[..self.required].iter().position(|&it| it != Presence::Passes) {
             let message = format!("{} has no document {:?}", self.collection, self.ids[index].as_str());
             return Err(Error::new(ErrorCode::NotFound, message).within(format_args!("patch[{index}]")));
@@ -83,14 +93,18 @@ impl<'a> Preconditions<'a> {
         Ok(Some(Checked { at, attributes: access_filter.attributes() }))
     }
 
-    /// Saves a small patch its round to the shards, where this node has replicas of them.
+    /// Whether this node's own replicas show that all the documents exist. That saves a small patch its round
+    /// trip to the shards.
     fn are_all_here(&self, cluster_state: &ClusterState) -> Result<bool> {
         let collection = cluster_state.collection(self.collection)?;
         let is_here = |id| self.node.replication.surely_has(collection, id);
         Ok(self.ids.len() <= MAX_LOCAL_LOOK_UPS && self.ids.iter().all(is_here))
     }
 
-    /// This reads a fresh snapshot. If that differs from the checked one in what matters, the commit is refused.
+    /// Checks that the documents still pass the access filter once they are patched.
+    ///
+    /// This may read a newer snapshot than the one that was checked. If the two differ in anything that
+    /// matters here, the commit is refused anyway.
     async fn require_patched_within(&self, access_filter: &ValidatedAccessFilter<'_>) -> Result<()> {
         if self.moving.is_empty() {
             return Ok(());

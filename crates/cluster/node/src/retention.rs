@@ -1,4 +1,5 @@
-//! An administrator's calls on a collection's history.
+//! The administrator's operations on a collection's history: purges, legal holds, restores, and the rotation
+//! of signing keys.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,8 +10,9 @@ use tideline_state::{Collection, CollectionSpec, Command, Origin};
 use crate::Node;
 
 impl Node {
-    /// Deletes the documents and withholds all their versions at once. Replicas erase them from their
-    /// disks soon after: see [`Collection::erasing`]. Refused under a legal hold.
+    /// Deletes the documents, and at once hides all their old versions too. Replicas erase them from their
+    /// disks soon afterwards, and [`Collection::erasing`] tells which have yet to. A purge is refused under a
+    /// legal hold.
     pub async fn purge(&self, collection: &str, ids: BTreeSet<DocId>) -> Result<Snapshot> {
         if ids.is_empty() {
             return Err(Error::invalid("ids: name at least one"));
@@ -24,20 +26,21 @@ impl Node {
         self.commit(Command::PlaceHold { collection, label }).await.map(drop)
     }
 
-    /// Fine if there is no such hold.
+    /// Releases a legal hold. It also succeeds if there is no such hold.
     pub async fn release_hold(&self, collection: &str, label: String) -> Result<()> {
         let collection = self.collection(collection).await?;
         let Some(&placed_at) = collection.holds.get(&label) else { return Ok(()) };
         self.commit(Command::ReleaseHold { collection: collection.id, label, placed_at }).await.map(drop)
     }
 
-    /// Every node makes a new key before it signs again.
+    /// Retires all signing keys. Every node makes a new one before it signs another receipt.
     pub async fn rotate_signers(&self) -> Result<()> {
         let seen = self.log.read_index().await?.position();
         self.commit(Command::RotateSigners { seen }).await.map(drop)
     }
 
-    /// Makes the collection that an archive is restored into, or finds the one that was begun.
+    /// Creates the collection that an archive is restored into. If a restore of the same archive was
+    /// interrupted, this returns its collection.
     pub async fn begin_restore(&self, spec: CollectionSpec, origin: Origin) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         let cluster_state = self.log.read_index().await?;

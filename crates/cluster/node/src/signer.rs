@@ -1,8 +1,10 @@
-//! The node's signing key. The secret never leaves the node; the public half is in the cluster state for
-//! good before it signs anything.
+//! The key with which a node signs receipts.
 //!
-//! `signing-key`, beside the node's marks, is the 32 bytes of an Ed25519 seed. A node that has lost
-//! the file, or whose key was retired, simply makes another.
+//! The secret key never leaves the node. The public key is committed to the cluster state before it signs
+//! anything, and stays there for good, so that any node can verify the receipt years later.
+//!
+//! The file `signing-key`, on the node's bootstrap disk, holds the 32 bytes of an Ed25519 seed. A node that
+//! has lost the file, or whose key was retired, simply makes a new key.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,13 +19,16 @@ use tideline_state::Command;
 const FILE: &str = "signing-key";
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// Holds this node's signing key, and replaces it when it is retired.
 pub struct ReceiptSigner {
     env: Env,
     bootstrap_disk: Arc<dyn Disk>,
     log: Arc<Log>,
     me: NodeId,
-    /// Every search reads it, so its lock must not be an async one: see `journal/the-door.md`.
+    /// Every search reads this. The lock must not be an async one, whose waiters would each have to be woken
+    /// in turn on a busy node.
     key: Mutex<Option<Arc<SecretKey>>>,
+    /// Held while a key is loaded or made, so that concurrent searches don't each make one.
     replacing: tokio::sync::Mutex<()>,
 }
 
@@ -41,7 +46,8 @@ impl ReceiptSigner {
         signer
     }
 
-    /// The key to sign with. After a fresh read of the log, it is none that was retired before that.
+    /// Returns the key to sign with. If the caller has just read the log, this is never a key that was
+    /// retired before that read.
     pub async fn key(&self) -> Result<Arc<SecretKey>> {
         let key = match self.held() {
             Some(key) => key,
@@ -63,7 +69,7 @@ impl ReceiptSigner {
         cluster_state.signer(&key.public()).is_some_and(|signer| cluster_state.is_retired(signer))
     }
 
-    /// Takes the saved key, or a new one if that is lost or retired.
+    /// Loads the saved key, or makes a new one if that is missing or retired.
     async fn replace(&self) -> Arc<SecretKey> {
         let _guard = self.replacing.lock().await;
         if let Some(key) = self.held() {
@@ -76,7 +82,8 @@ impl ReceiptSigner {
         self.key.lock().insert(key).clone()
     }
 
-    /// Spares the first search a commit, and lets the list of keys be complete before any receipt.
+    /// Registers the key as soon as the node has joined. That spares the first search a commit, and makes the
+    /// list of keys complete before any receipt exists.
     async fn register_key(self: Arc<Self>) {
         _ = self.log.changes().wait_for(|cluster_state| cluster_state.node(self.me).is_some()).await;
         while let Err(error) = self.key().await {

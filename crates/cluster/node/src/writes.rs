@@ -1,4 +1,7 @@
-//! A client's writes. Patches get their salts here, and a patch by filter becomes patches by id.
+//! Takes a client's write to `tideline-replication`.
+//!
+//! On the way, each patch gets a random salt, a patch by filter is turned into patches by id, and the write's
+//! preconditions are attached.
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
@@ -15,17 +18,21 @@ use crate::preconditions::Preconditions;
 
 /// The most documents that one patch by filter may choose.
 pub const MAX_PATCHED_DOCUMENTS: u64 = 1 << 20;
-/// The most that their ids may take in JSON. A write is never divided, so it must fit in one file of an archive.
+/// The limit on the total size of their ids in JSON. A write is never divided, so it must fit in one file of
+/// an archive.
 const MAX_PATCHED_ID_BYTES: usize = 128 << 20;
-/// The most values that it may give them in all, since replicas hold each one in memory.
+/// The limit on the number of values that such a patch sets in all its documents together, since replicas
+/// hold each value in memory.
 const MAX_PATCHED_VALUES: u64 = 32 * MAX_PATCHED_DOCUMENTS;
-/// What a patch takes on its coordinator, beside its id: as a change, and again in its shard's share and part.
+/// The memory that one patch takes on the coordinator, besides its id. It is held as a change, then among its
+/// shard's changes, and then in the encoded part.
 const BYTES_PER_PATCH: usize = 384;
 const COPIES_OF_AN_ID: usize = 3;
-/// Hashing a write of no more changes than this takes less time than a change of threads.
+/// A write of up to this many changes is hashed on the async thread, because that takes less time than
+/// handing it to another thread.
 const QUICK_CHANGES: usize = 16;
 
-/// Where a write goes, and under whose keys.
+/// The collection that a write goes to, and the idempotency key and access filter that it comes with.
 #[derive(Clone, Copy)]
 pub struct WriteTarget<'a> {
     pub collection: &'a str,
@@ -35,7 +42,8 @@ pub struct WriteTarget<'a> {
 }
 
 impl WriteTarget<'_> {
-    /// Behind another wall the same key is another key, or a conflict would tell of its use.
+    /// The idempotency key, qualified by the access filter. Clients with different filters thus never
+    /// collide, and a conflict can't reveal to one of them which keys another has used.
     fn key(&self) -> Option<String> {
         let key = self.idempotency_key?;
         Some(
@@ -46,8 +54,10 @@ impl WriteTarget<'_> {
 }
 
 impl Node {
-    /// Refused whole if a document to patch doesn't exist. Behind a wall it is also refused unless the wall
-    /// admits each new version, and each that is replaced or deleted.
+    /// Commits a write and returns its number.
+    ///
+    /// The whole write is refused if a document to patch doesn't exist. With an access filter it is also
+    /// refused unless the filter passes each new version, and each version that is replaced or deleted.
     pub async fn write(&self, target: WriteTarget<'_>, write: Write) -> Result<Snapshot> {
         let name = target.key();
         let required: Vec<DocId> = write.patches().map(|patch| patch.id.clone()).collect();
@@ -61,7 +71,8 @@ impl Node {
         self.commit_write(target, write, key, required).await
     }
 
-    /// Returns the write's number, and how many documents the filter chose.
+    /// Patches every document that passes a filter, as one write. Returns the write's number, and how many
+    /// documents were patched.
     pub async fn patch_by_filter(
         &self,
         target: WriteTarget<'_>,
@@ -80,7 +91,8 @@ impl Node {
             }
             Err(error) => self.first_answer_or(error, target, key).await?,
         };
-        // The number may be that of an earlier try, which chose other documents.
+        // With an idempotency key, the number may be that of an earlier try, which may have chosen other
+        // documents. So the shards are asked for the count.
         let count = self.searcher.write_size(target.collection, number).await.map_err(|error| {
             let message = format!("the patch is write {number}, but it could not be counted: {error}");
             Error::new(ErrorCode::OutcomeUnknown, message)
@@ -88,7 +100,8 @@ impl Node {
         Ok((number, count))
     }
 
-    /// The write with salts in its patches, and its digest without them, which is the same for every try.
+    /// Salts the write's patches. It also returns the digest that the write had before, which is the same for
+    /// every try and so identifies a retry.
     async fn salted(&self, mut write: Write) -> (Write, Digest) {
         let is_quick = write.changes.len() <= QUICK_CHANGES && write.patches().count() == write.changes.len();
         let seed = self.replication.salt();
@@ -100,7 +113,8 @@ impl Node {
         if is_quick { salt() } else { self.env.compute_in(Lane::Long, salt).await }
     }
 
-    /// The salted patches of the documents that the filter chooses, and the memory for coordinating them.
+    /// Builds a write with a salted patch for each document that the filter chooses. It also returns the
+    /// memory that was reserved for coordinating that write.
     async fn resolve(&self, collection: &str, patch: PatchByFilter) -> Result<(Write, Vec<Charge>)> {
         let edit = self.collection(collection).await?.schema.validate_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
@@ -119,7 +133,8 @@ impl Node {
         self.env.compute_in(Lane::Long, patches).await
     }
 
-    /// All ids of a listing, from one snapshot, unless there are more than `most`.
+    /// Pages through a listing at one snapshot and returns all its ids. It fails with `too_large` if there
+    /// are more than `most`.
     async fn list(&self, collection: &str, listing: Search, most: u64) -> Result<(Vec<DocId>, Vec<Charge>)> {
         let is_fresh = listing.snapshot.is_none();
         let mut page = Search { k: Search::MAX_K, count: true, ..listing };
@@ -148,7 +163,8 @@ impl Node {
         }
     }
 
-    /// Choosing the documents can fail on a retry although it passed on the first try, which then took effect.
+    /// Returns the number of an earlier try with the same key if there was one, and otherwise `error`.
+    /// Choosing the documents can fail on a retry although the first try succeeded and took effect.
     async fn first_answer_or(
         &self,
         error: Error,
@@ -163,7 +179,8 @@ impl Node {
         self.replication.first_answer(target.collection, key).await.unwrap_or(Err(error))
     }
 
-    /// The documents in `required` must exist.
+    /// Commits the write, provided that the documents in `required` exist and that the access filter allows
+    /// it.
     async fn commit_write(
         &self,
         target: WriteTarget<'_>,
@@ -189,7 +206,8 @@ impl Node {
     }
 }
 
-/// `incomplete` is for searches. To a writer, a look-up that was cut off is a shard that did not answer.
+/// Only searches fail with `incomplete`. For a write, a look-up that was cut off is reported as a shard that
+/// did not answer.
 fn as_write_error(error: Error) -> Error {
     match error.code {
         ErrorCode::Incomplete => Error { code: ErrorCode::ShardUnavailable, ..error },

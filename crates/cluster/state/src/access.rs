@@ -1,5 +1,7 @@
-//! API keys. A key never changes, except that it can be revoked, and its name is never used again.
-//! So a late duplicate can't revive one, and a name in the audit log means one grant for good.
+//! The rules for API keys.
+//!
+//! A key never changes, except that it can be revoked, and its name is never used again. So a late duplicate
+//! of its creation can't revive a revoked key, and a name in the audit log always means the same grant.
 
 use std::sync::Arc;
 
@@ -7,20 +9,22 @@ use tideline_model::{Digest, Error, ErrorCode, Snapshot};
 
 use crate::{ApiKey, ClusterState, Outcome};
 
-/// Every node holds them all. Revoked keys count, though only their names are kept.
+/// The number of keys is limited because every node holds them all. Revoked keys count too, although only
+/// their names are kept.
 const MAX_KEYS: usize = 100_000;
 
 impl ClusterState {
-    /// `None` for a revoked key as for an unknown one.
+    /// Looks a key up by the hash of its secret. A revoked key gives `None`, just like an unknown one.
     pub fn api_key(&self, hash: Digest) -> Option<&Arc<ApiKey>> {
         self.api_keys.valid.get(&hash)
     }
 
-    /// Those that are valid, in the order of their names.
+    /// The keys that have not been revoked, in the order of their names.
     pub fn api_keys(&self) -> impl Iterator<Item = &Arc<ApiKey>> {
         self.api_keys.names.values().filter_map(|&hash| self.api_key(hash))
     }
 
+    /// Whether any key was ever created, even if all have been revoked since.
     pub fn has_had_api_keys(&self) -> bool {
         !self.api_keys.names.is_empty()
     }

@@ -1,3 +1,5 @@
+//! The cluster state and the queries on it. The commands that change it are in `rules`.
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -8,28 +10,32 @@ use tideline_signature::PublicKey;
 use crate::credentials::ApiKeys;
 use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
-/// The cluster's state at one position of the log. A clone shares all that doesn't change later.
+/// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything
+/// that later commands don't change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterState {
     pub(crate) position: Snapshot,
     #[serde(default)]
     pub(crate) version: Version,
+    /// See [`Self::placed_at`].
     pub(crate) placed_at: Snapshot,
     pub(crate) ticks: u64,
     pub(crate) nodes: Arc<BTreeMap<NodeId, Arc<NodeState>>>,
     pub(crate) removed_nodes: Arc<BTreeSet<NodeId>>,
     pub(crate) collections: BTreeMap<CollectionId, Arc<Collection>>,
     pub(crate) names: Arc<BTreeMap<String, CollectionId>>,
-    /// When each name was last dropped.
+    /// The position at which a collection of each name was last dropped.
     pub(crate) dropped: Arc<BTreeMap<String, Snapshot>>,
-    /// How far positions are ahead of the log's indices.
+    /// How far positions are ahead of Raft's log indices. A restore makes them skip past the numbers of the
+    /// writes in its archive.
     pub(crate) skipped: u64,
     pub(crate) discarded_at: Snapshot,
-    /// Every key that has signed receipts here.
+    /// Every key that has been registered to sign receipts in this cluster.
     pub(crate) signers: Arc<BTreeMap<PublicKey, SignerRecord>>,
+    /// Signing keys that were registered before this position are retired.
     pub(crate) rotated_at: Snapshot,
     pub(crate) api_keys: Arc<ApiKeys>,
-    /// Expiries up to this one count as reached, even if the position is still short of them.
+    /// Commits whose `expires` is at most this are refused, even if the position has not reached it yet.
     #[serde(default)]
     pub(crate) expired_through: Snapshot,
 }
@@ -40,36 +46,38 @@ impl ClusterState {
         self.position
     }
 
-    /// The position that last gave any node a replica or took one away.
+    /// The position of the last command that gave any node a replica or took one away.
     pub fn placed_at(&self) -> Snapshot {
         self.placed_at
     }
 
-    /// The position of the command at this index of the log, if it is the next to be applied.
+    /// The position that the command at this index of Raft's log gets, if it is the next to be applied.
     pub fn position_of(&self, index: u64) -> Snapshot {
         Snapshot(index + self.skipped)
     }
 
-    /// Whether commits with this expiry are refused. Once they are, they always will be.
+    /// Whether a commit with this expiry would be refused. Once that is true, it stays true.
     pub fn has_expired(&self, expires: Snapshot) -> bool {
         expires <= self.position.max(self.expired_through)
     }
 
-    /// The expiry for a write that begins now, and may wait `lifetime` positions for its commit.
+    /// The expiry for a write that begins now, and whose commit may come up to `lifetime` positions later.
     pub fn expiry_after(&self, lifetime: u64) -> Snapshot {
         Snapshot((self.position.0 + lifetime).max(self.expired_through.0 + 1))
     }
 
+    /// How many [`crate::Command::Tick`]s have taken effect. This is the only clock that the rules have.
     pub fn ticks(&self) -> u64 {
         self.ticks
     }
 
-    /// In the order of their ids.
+    /// The nodes, in the order of their ids.
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = &NodeState> {
         self.nodes.values().map(Arc::as_ref)
     }
 
-    /// Whether `other` surely has the same nodes. It is cheap, and may say no when they are equal.
+    /// A cheap test of whether `other` has the same nodes. It can return false although they are equal, but
+    /// never true when they differ.
     pub fn shares_nodes_with(&self, other: &ClusterState) -> bool {
         Arc::ptr_eq(&self.nodes, &other.nodes)
     }
@@ -82,23 +90,24 @@ impl ClusterState {
         self.node(node)?.incarnation
     }
 
-    /// In the order of their names.
+    /// The collections, in the order of their names.
     pub fn collections(&self) -> impl Iterator<Item = &Arc<Collection>> {
         self.names.values().map(|id| &self.collections[id])
     }
 
-    /// Fails with `not_found`.
+    /// Looks a collection up by name, and fails with `not_found` if there is none.
     pub fn collection(&self, name: &str) -> Result<&Arc<Collection>> {
         let absent = || Error::new(ErrorCode::NotFound, format!("there is no collection named {name}"));
         self.names.get(name).map(|id| &self.collections[id]).ok_or_else(absent)
     }
 
-    /// Fails with `not_found`.
+    /// Looks a collection up by id, and fails with `not_found` if it has been dropped.
     pub fn collection_by_id(&self, id: CollectionId) -> Result<&Arc<Collection>> {
         self.collections.get(&id).ok_or_else(|| Error::new(ErrorCode::NotFound, "the collection was dropped"))
     }
 
-    /// Those that have been created, dropped or changed. It may also name some that are equal.
+    /// The collections that were created, dropped or changed since the state `before`. It compares addresses,
+    /// so it may also name some that are unchanged.
     pub fn collections_changed_since(&self, before: &ClusterState) -> Vec<CollectionId> {
         let mut changed = Vec::new();
         let mut old = before.collections.iter().peekable();
@@ -128,7 +137,7 @@ impl ClusterState {
         self.shards().filter(move |(_, shard)| shard.holder(node).is_some())
     }
 
-    /// How many shards each node holds or is being given. One with none is absent.
+    /// How many shards each node holds or is being given. Nodes with none are left out.
     pub fn replicas_by_node(&self) -> BTreeMap<NodeId, usize> {
         let mut held = BTreeMap::new();
         for replica in self.shards().flat_map(|(_, shard)| shard.holders()) {
@@ -137,8 +146,10 @@ impl ClusterState {
         held
     }
 
-    /// The snapshot that a request reads: the one it `asked` for, or else the newest. Only a fresh
-    /// cluster state can tell that a snapshot doesn't exist yet, or which is the newest.
+    /// The snapshot that a request reads: the one that it `asked` for, or else the newest.
+    ///
+    /// This must be called on a state from a linearizable read of the log. An older state could miss the
+    /// newest snapshot, or claim that an existing one doesn't exist yet.
     pub fn snapshot_for(&self, collection: &Collection, asked: Option<Snapshot>) -> Result<Snapshot> {
         collection.require_whole()?;
         let Some(asked) = asked else { return Ok(collection.last_write) };

@@ -1,3 +1,5 @@
+//! A collection as the cluster state records it: its schema, its shards, and the hash chain of its writes.
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -12,18 +14,19 @@ use crate::{ShardRef, ShardState};
 pub struct CollectionSpec {
     pub name: String,
     pub schema: Schema,
-    /// By default one for each node, but from 4 to 32.
+    /// The number of shards. The default is one for each node, but at least 4 and at most 32.
     pub shards: Option<u32>,
-    /// By default 3, or as many as there are nodes.
+    /// The number of replicas of each shard. The default is 3, or the number of nodes if that is less.
     pub replicas: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Collection {
+    /// The position that created the collection. One that is dropped and made again therefore has a new id.
     pub id: CollectionId,
     pub name: Arc<str>,
     pub schema: Arc<Schema>,
-    /// The schema's attributes that it was not created with.
+    /// The attributes that were added to the schema after the collection was created.
     #[serde(default)]
     pub added_attributes: Arc<BTreeSet<String>>,
     /// How many replicas each shard should have. Shards have fewer for a while after it has been raised.
@@ -33,16 +36,17 @@ pub struct Collection {
     pub replicas_at_creation: Option<u32>,
     /// The newest write's number, or the position that created the collection.
     pub last_write: Snapshot,
-    /// [`Digest::then`] over the number and digest of every write that has a change. It doesn't
-    /// depend on the sharding.
+    /// A hash chain, built with [`Digest::then`], over the number and digest of every write that changed
+    /// something. It doesn't depend on the number of shards.
     pub chain: Digest,
-    /// Indexed by [`ShardId`].
+    /// The shards, indexed by [`ShardId`].
     pub shards: Vec<Arc<ShardState>>,
     /// The legal holds, each with the position that placed it.
     pub holds: Arc<BTreeMap<String, Snapshot>>,
     /// The archive that it was restored from, if any.
     pub origin: Option<Arc<Origin>>,
-    /// Some of that archive's writes have yet to arrive, so it can be neither read nor written.
+    /// Whether some of that archive's writes have yet to arrive. Until then the collection can be neither
+    /// read nor written.
     pub is_restoring: bool,
 }
 
@@ -62,7 +66,8 @@ impl Collection {
         (0..).map(shard_ref).zip(&self.shards)
     }
 
-    /// Whether `spec` asks for nothing but what this collection already is, or was created as.
+    /// Whether a repeated request to create the collection should succeed. It does if `spec` describes the
+    /// collection either as it is now or as it was created.
     pub(crate) fn satisfies(&self, spec: &CollectionSpec) -> bool {
         let mut created = (*self.schema).clone();
         created.attributes.retain(|name, _| !self.added_attributes.contains(name));
@@ -74,16 +79,16 @@ impl Collection {
     }
 }
 
-/// What an archive says of its collection, besides the schema and the writes.
+/// What an archive says about its collection, besides the schema and the writes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
     /// The position that first created the collection, on whichever cluster that was.
     pub created: Snapshot,
     pub last_write: Snapshot,
-    /// The newest snapshot that existed. Later writes must be numbered above it.
+    /// The newest snapshot that existed when the archive was made. Later writes must be numbered above it.
     pub through: Snapshot,
     pub chain: Digest,
-    /// The keys whose receipts the collection honours.
+    /// The keys whose receipts the restored collection accepts, besides those of its new cluster.
     pub signers: BTreeSet<PublicKey>,
     pub holds: BTreeSet<String>,
 }

@@ -1,3 +1,5 @@
+//! The commands that the log orders, and the outcomes that they can have.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -9,37 +11,47 @@ use tideline_signature::PublicKey;
 
 use crate::{ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, NodeSpec, Origin, ShardRef};
 
-/// A record of the log. Fields that quote the cluster state make a late duplicate harmless.
+/// One record of the log.
+///
+/// A command may be delivered twice, or very late. So many of them quote the state that their sender saw, in
+/// fields such as `seen` and `placed_at`, and are refused or ignored once that has changed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Command {
-    /// Adds nodes, or changes what is said of known ones. A removed id never comes back.
+    /// Adds nodes, or updates the description of known ones. The id of a removed node is ignored, so it never
+    /// comes back.
     AddNodes(Vec<NodeSpec>),
+    /// Starts or stops moving a node's replicas and its vote to other nodes.
     DrainNode {
         node: NodeId,
         draining: bool,
     },
-    /// Refused while the node holds a replica.
+    /// Removes a node for good. It is refused while the node holds a replica.
     RemoveNode(NodeId),
-    /// Gives a node that has just started its incarnation, if `replaces` is still the latest.
+    /// Gives a node that has just started a new [`Incarnation`], provided that `replaces` is still its latest
+    /// one.
     Register {
         node: NodeId,
         replaces: Option<Incarnation>,
-        /// Drawn once for each start.
+        /// A random number that the node draws once for each start. It tells a duplicate of this command from
+        /// that of another start.
         nonce: u64,
-        /// The newest that the node's program supports.
+        /// The newest version that the node's program supports.
         #[serde(default)]
         supports: Version,
     },
-    /// Refused unless every node supports it. Fine if the cluster is there already.
+    /// Raises the cluster's version. It is refused unless every node supports the new one, and succeeds if
+    /// the cluster has it already.
     RaiseVersion(Version),
-    /// Only in old logs, which must replay as they ran: a `CreateCollection` that may place in groups.
+    /// An earlier form of `CreateCollection`, which placed replicas in another order. It occurs only in old
+    /// logs, which must replay exactly as they first ran.
     CreateInGroups {
         spec: CollectionSpec,
         seen: Snapshot,
     },
-    /// Fine if it is gone already. Refused under a legal hold.
+    /// Drops a collection. It succeeds if the collection is gone already, and is refused under a legal hold.
     DropCollection(CollectionId),
-    /// Fine for those that it has with the same type, and refused whole if one has another.
+    /// Adds attributes to a schema. One that exists with the same type is ignored. If one exists with another
+    /// type, the whole command is refused.
     AddAttributes {
         collection: CollectionId,
         attributes: BTreeMap<String, AttributeKind>,
@@ -50,7 +62,11 @@ pub enum Command {
         collection: CollectionId,
         replicas: u32,
     },
+    /// Commits a write whose parts are stored on their replicas. The command's position becomes the write's
+    /// number.
     Commit(Commit),
+    /// Tells how far the checkpoints of a node's replicas go, so that older writes can be trimmed from the
+    /// shards' queues.
     Report {
         node: NodeId,
         incarnation: Incarnation,
@@ -58,8 +74,8 @@ pub enum Command {
         /// How much of each shard's queue to keep for replicas that have fallen behind.
         keep: Backlog,
     },
-    /// Starts a move, in place of any that is under way. It ends by itself, once reports show that
-    /// `from` is no longer needed.
+    /// Starts moving a replica to another node, in place of any move that is under way. The move ends by
+    /// itself, once reports show that `from` is no longer needed.
     MoveReplica {
         shard: ShardRef,
         /// The shard's `placed_at` when the move was planned.
@@ -74,64 +90,75 @@ pub enum Command {
         placed_at: Snapshot,
         to: NodeId,
     },
+    /// Abandons the move that is under way, if the shard's `placed_at` is still this one.
     CancelMove {
         shard: ShardRef,
         placed_at: Snapshot,
     },
-    /// The leader proposes `ticks() + 1` once it has seen `ticks()` for [`crate::TICK_INTERVAL`].
+    /// Advances the clock by which idempotency keys expire. The leader proposes `ticks() + 1` once `ticks()`
+    /// has stayed the same for [`crate::TICK_INTERVAL`].
     Tick(u64),
-    /// Only in old logs: likewise a `BeginRestore`.
+    /// An earlier form of `BeginRestore`. Like `CreateInGroups`, it occurs only in old logs.
     BeginRestoreInGroups {
         spec: CollectionSpec,
         seen: Snapshot,
         origin: Origin,
     },
+    /// Appends a batch of an archive's writes to the collection that is being restored.
     Restore(RestoreBatch),
+    /// Places a legal hold, which forbids purging from the collection and dropping it.
     PlaceHold {
         collection: CollectionId,
         label: String,
     },
+    /// Releases a hold, if it is still the one that was placed at `placed_at`.
     ReleaseHold {
         collection: CollectionId,
         label: String,
         placed_at: Snapshot,
     },
+    /// Registers the public key with which a node signs receipts.
     AddSigner {
         key: PublicKey,
         node: NodeId,
     },
-    /// Retires every signing key, unless that has been done since the fresh position `seen`.
+    /// Retires every signing key, unless that has already been done since the position `seen`.
     RotateSigners {
         seen: Snapshot,
     },
     CreateKey(Arc<ApiKey>),
-    /// By its name. Fine if it is revoked already.
+    /// Revokes the API key with this name. It succeeds if the key is revoked already.
     RevokeKey(String),
-    /// Its outcome is the collection's id, also if it was there already.
+    /// Creates a collection. The outcome is the collection's id, also if it existed already with these
+    /// settings.
     CreateCollection {
         spec: CollectionSpec,
-        /// The position of a fresh cluster state. Refused if the name has been dropped since.
+        /// The position that the sender had just read. The command is refused if a collection of this name
+        /// has been dropped since, so that a late duplicate can't bring it back.
         seen: Snapshot,
     },
-    /// Like `CreateCollection`, but for an archive's history, which `RestoreBatch`s then bring in.
+    /// Like `CreateCollection`, but the collection stays closed until `Restore` commands have brought in the
+    /// archive's writes.
     BeginRestore {
         spec: CollectionSpec,
         seen: Snapshot,
         origin: Origin,
     },
-    /// A write that purges. See [`Command::commit`].
+    /// Commits a write that purges documents. See [`Command::commit`].
     Purge(Commit),
-    /// Refuses from now on every commit whose `expires` is this or less, so that its parts can be collected.
+    /// From now on, every commit whose `expires` is at most this position is refused. The parts of those
+    /// writes can then be deleted.
     Expire(Snapshot),
 }
 
 impl Command {
-    /// The command for a write. Old logs have purges as `Commit`, which also expires every write in flight.
+    /// Returns the right command for a write. A purge has its own, because a `Commit` that purges is the form
+    /// in old logs, and also expires every write in flight.
     pub fn commit(commit: Commit) -> Self {
         if commit.purges { Self::Purge(commit) } else { Self::Commit(commit) }
     }
 
-    /// About its size when encoded, for those who fill a message with commands.
+    /// Estimates the command's encoded size, for callers that fill a message of limited size with commands.
     pub fn rough_bytes(&self) -> usize {
         const BYTES_PER_ITEM: usize = 200;
         let items = match self {
@@ -148,33 +175,36 @@ impl Command {
     }
 }
 
-/// A run of an archive's writes, under their old numbers. Each part holds its share of all of them.
+/// Consecutive writes of an archive, under their old numbers. Each part of the commit holds one shard's
+/// changes from all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RestoreBatch {
     pub commit: Commit,
-    /// The collection's chain before the run, so that it takes effect once and in its turn.
+    /// The collection's hash chain before these writes. It makes the batch take effect only once, and only in
+    /// its turn.
     pub after: Digest,
-    /// The collection's chain after the run.
+    /// The collection's hash chain after these writes.
     pub head: ChainLink,
-    /// The same for the shard of each part.
+    /// For each part of the commit, its shard's hash chain after these writes.
     pub shard_heads: Vec<ChainLink>,
 }
 
-/// A replica's checkpoint holds every write to its shard numbered up to `durable`, and its files
-/// hold nothing that those writes purged.
+/// Says that a replica's checkpoint holds every write to its shard up to `durable`, and that its files hold
+/// nothing that those writes purged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CheckpointProgress {
     pub shard: ShardRef,
-    /// The replica's `since`: a node may lose a shard, delete it, and be given it again.
+    /// The position that gave the shard to the node. A node may lose a shard, delete it and be given it
+    /// again, and a late report about the deleted data must not count.
     pub since: Snapshot,
     pub durable: Snapshot,
 }
 
-/// A position by which the command's effect is in the cluster state. For a commit it is the write's
-/// number, for a creation the collection's id, and for a registration the incarnation.
+/// If a command succeeds, its outcome is a position by which its effect is in the state. For a commit that is
+/// the write's number, for a creation the collection's id, and for a registration the incarnation.
 pub type Outcome = Result<Snapshot, Refusal>;
 
-/// Why this delivery of a command changed nothing.
+/// Why a command changed nothing. Another delivery of the same command may have had an effect.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("shard {0} has the write on too few of its current replicas")]
@@ -185,7 +215,7 @@ pub enum Refusal {
     Outdated,
     #[error("other writes to shard {0} kept overtaking this one")]
     Overtaken(ShardId),
-    /// Planning the command again from a newer cluster state would not help.
+    /// A refusal that would be repeated if the command were planned again from a newer state.
     #[error(transparent)]
     Other(#[from] Error),
 }

@@ -7,45 +7,55 @@ use tideline_model::{CollectionId, Digest, DocId, NodeId, ShardId, Snapshot};
 
 use crate::Incarnation;
 
-/// A write whose parts are stored. The default has none, and has expired.
+/// A write whose parts are stored on their replicas. A *part* is one shard's share of a write.
+///
+/// The default has no parts and has expired, so it can never take effect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Commit {
     pub collection: CollectionId,
+    /// A second commit with the same key gets the outcome of the first.
     pub key: IdempotencyHash,
-    /// The whole write's digest.
+    /// The digest of the whole write, which extends the collection's hash chain.
     pub digest: Digest,
-    /// Once [`crate::ClusterState::has_expired`] holds for this, holders may have collected the parts.
+    /// The commit is refused once [`crate::ClusterState::has_expired`] holds for this, because the replicas
+    /// may then have deleted the parts.
     pub expires: Snapshot,
-    /// One for each shard that the write touches, in the shards' order.
+    /// One entry for each shard that the write touches, in the order of the shards.
     pub parts: Vec<PartCopies>,
     pub purges: bool,
-    /// The snapshot at which its ids were found fit to change. Refused if one may have changed since.
+    /// If the write has preconditions, the snapshot at which they were checked. The commit is refused if one
+    /// of its documents may have changed since.
     pub checked_at: Option<Snapshot>,
-    /// The only attributes that that finding rests on, if they are known. Patches of others don't refuse it.
+    /// The attributes that the preconditions depend on, if they are known. A rival write that only patches
+    /// other attributes then causes no refusal.
     pub checked_attributes: Option<BTreeSet<String>>,
-    /// For a write that has nothing but patches: the attributes that they name.
+    /// If the write consists only of patches, the attributes that they change.
     pub patched: Option<AttributeBits>,
-    /// What its key remembers in place of `digest`. A write with patches needs one, since each try has new salts.
+    /// What is remembered with the idempotency key, in place of `digest`, to recognise a retry. A write with
+    /// patches needs this, because each try gives the patches new salts and so has another digest.
     pub fingerprint: Option<Digest>,
-    /// The length at which a shard's queue refuses it, if not [`crate::ShardState::MAX_PENDING`].
+    /// Overrides [`crate::ShardState::MAX_PENDING`], so that a simulation can reach that limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_pending: Option<usize>,
 }
 
-/// One shard's share of a write, and who has it on disk.
+/// Describes one part of a write, and says which nodes have it on their disks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartCopies {
     pub shard: ShardId,
-    /// The hash of the part's bytes.
+    /// The hash of the part's bytes, by which replicas look it up.
     pub name: Digest,
     pub bytes: u64,
-    /// [`Digest::of_set`] of its changes, which extends the shard's chain.
+    /// The [`Digest::of_set`] of the part's changes, which extends the shard's hash chain.
     pub changes: Digest,
+    /// The documents that the part changes.
     pub ids: IdBits,
+    /// The nodes that confirmed that they had synced the part, each with the incarnation in which it did so.
     pub holders: Vec<(NodeId, Incarnation)>,
 }
 
-/// A set of ids, as one hashed bit for each. Sets that share no bit share no id.
+/// A summary of a set of document ids, in which each id sets one of 128 bits. Two sets that have no bit in
+/// common have no id in common.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdBits(#[serde(with = "serde_bytes")] [u8; 16]);
 
@@ -60,7 +70,7 @@ impl IdBits {
     }
 }
 
-/// A set of attributes' names, as a Bloom filter: it may seem to hold a name that it doesn't.
+/// A Bloom filter of attribute names. It may seem to hold a name that it doesn't, but never the reverse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AttributeBits([u64; 2]);
 
@@ -87,16 +97,18 @@ impl AttributeBits {
 pub struct IdempotencyHash(#[serde(with = "serde_bytes")] [u8; 16]);
 
 impl IdempotencyHash {
+    /// The hash of a key that the client chose.
     pub fn chosen(collection: CollectionId, key: &str) -> Self {
         Self(shorten(Digest::of_fields([&collection.0.to_le_bytes(), key.as_bytes()])))
     }
 
-    /// For a write that came without a key, so that retries within the cluster are safe too.
+    /// A random key, for a write that came without one. It makes the retries inside the cluster safe too.
     pub fn drawn(random: u128) -> Self {
         Self(random.to_le_bytes())
     }
 }
 
+/// The first half of a digest. Voters hold a whole day's keys in memory, and 128 bits are enough.
 pub(crate) fn shorten(digest: Digest) -> [u8; 16] {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }

@@ -6,22 +6,25 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Grant, Snapshot};
 
+/// A key that lets a client in, and what it allows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ApiKey {
     pub name: String,
-    /// Of the secret, which is stored nowhere. It has 256 random bits, so no slow hash is needed.
+    /// The hash of the key's secret, which is itself stored nowhere. The secret has 256 random bits, so a
+    /// fast hash is safe.
     pub hash: Digest,
     pub grant: Grant,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct ApiKeys {
+    /// The keys that have not been revoked, by the hash of their secret.
     pub valid: BTreeMap<Digest, Arc<ApiKey>>,
-    /// The revoked too.
+    /// The name of every key that was ever created, including the revoked ones.
     pub names: BTreeMap<Arc<str>, Digest>,
 }
 
-/// The owner of a signing key.
+/// Which node owns a signing key, and the position at which it registered the key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SignerRecord {
     pub node: String,

@@ -1,3 +1,5 @@
+//! Remembers the outcomes of recent writes, so that a write that is sent again takes effect only once.
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,14 +11,16 @@ use tideline_model::{Error, ErrorCode, Snapshot};
 use crate::commit::shorten;
 use crate::{ClusterState, Command, Commit, IdempotencyHash, Outcome};
 
-/// The least time between two ticks. A slow or restarted timer only makes keys last longer.
+/// The least time between two ticks. If the leader's timer is slow or starts again, keys only last longer.
 pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
 const TICKS_IN_GENERATION: u64 = 6;
-/// 24 hours, and one more for timers that run fast.
+/// Keys are promised to last 24 hours. They are kept for 25, in case timers run fast.
 const TICKS_KEPT: u64 = 25 * TICKS_IN_GENERATION;
 
-/// The idempotency keys of recent writes. Only voters hold them. They are kept by the hour, so a
-/// clone shares all but the newest, and a whole hour expires at once.
+/// The idempotency keys of recent writes. Only voters hold this table.
+///
+/// The keys are grouped in generations of one hour. A clone shares all generations but the newest, and a
+/// whole generation expires at once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdempotencyTable {
     generations: VecDeque<Arc<Generation>>,
@@ -24,16 +28,18 @@ pub struct IdempotencyTable {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Generation {
-    /// Its keys were all committed before this tick.
+    /// All the keys of this generation were committed before this tick.
     ends_at_tick: u64,
-    /// Until this position, only the keys stop a duplicate of one of its commits.
+    /// The latest expiry of its commits. Before this position a duplicate of one of them would be accepted if
+    /// its key were forgotten, so the generation is kept at least until then.
     expires: Snapshot,
-    /// Half of the write's fingerprint or digest, and its number.
+    /// For each key, the first half of the write's fingerprint or digest, and the write's number.
     writes: BTreeMap<IdempotencyHash, (ByteArray<16>, Snapshot)>,
 }
 
 impl IdempotencyTable {
-    /// [`ClusterState::apply`], except that a commit with a known key gets its first answer again.
+    /// Like [`ClusterState::apply`], except that a commit with a known key changes nothing and gets its first
+    /// outcome again.
     pub fn apply(&mut self, state: &mut ClusterState, at: Snapshot, command: &Command) -> Outcome {
         if let Command::Commit(commit) | Command::Purge(commit) = command
             && let Some(outcome) = self.recall(commit)
@@ -51,6 +57,8 @@ impl IdempotencyTable {
         Ok(effective)
     }
 
+    /// The outcome for a commit whose key is known. It is a conflict if the key was used for a different
+    /// write.
     fn recall(&self, commit: &Commit) -> Option<Outcome> {
         let &(digest, number) = self.generations.iter().find_map(|each| each.writes.get(&commit.key))?;
         if *digest != shorten(commit.fingerprint.unwrap_or(commit.digest)) {

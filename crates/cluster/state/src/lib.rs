@@ -1,11 +1,16 @@
-//! The state that the log replicates: nodes, collections, where each shard lives, and the writes
-//! that some replica may still lack. It changes only by [`Command`]s, deterministically.
+//! The state that the log replicates: the nodes, the collections, where each shard lives, and the recent
+//! writes that some replica may still lack.
 //!
-//! Voters apply every command through [`IdempotencyTable::apply`]. A command *took effect* if the cluster state's
-//! position is the command's afterwards. Other nodes need only those commands, and apply them with
-//! [`ClusterState::apply`]. Any command may reach the log twice, or long after its sender died.
+//! [`ClusterState`] changes only by [`Command`]s, and does so deterministically, so every node that applies
+//! the same commands has the same state. A *position* is a command's place in the log. The position at which
+//! a write was committed is that write's number, and searches name their snapshot by it.
 //!
-//! `docs/explanation/safety/writes.md` argues why these rules lose no write.
+//! Voters apply every command through [`IdempotencyTable::apply`]. A command *took effect* if afterwards the
+//! state's position is that of the command. Other nodes need only the commands that took effect, and apply
+//! them with [`ClusterState::apply`]. Any command may reach the log twice, or long after its sender has died,
+//! and every rule has to allow for that.
+//!
+//! This crate does no IO. `docs/explanation/safety/writes.md` argues why its rules lose no write.
 
 mod access;
 mod cluster_state;

@@ -1,12 +1,16 @@
+//! A node as the cluster state records it.
+
 use serde::{Deserialize, Serialize};
 use tideline_model::{NodeId, Snapshot, Version};
 
-/// One start of a node, named by the log position that registered it. Whatever an earlier start
-/// promised to keep may have gone with its disk.
+/// One start of a node, named by the position of the command that registered it.
+///
+/// A node may come back with an old or empty disk. So what it confirmed in an earlier incarnation no longer
+/// counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub Snapshot);
 
-/// What an operator says of a node.
+/// A node's description, as the operator has configured it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeSpec {
     pub id: NodeId,
@@ -15,6 +19,7 @@ pub struct NodeSpec {
     pub address: String,
     /// Where clients reach it.
     pub url: String,
+    /// Replicas of a shard are placed on different machines if possible, and then in different zones.
     pub machine: String,
     pub zone: String,
 }
@@ -22,19 +27,20 @@ pub struct NodeSpec {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeState {
     pub spec: NodeSpec,
-    /// `None` until it first starts.
+    /// Its latest start, or `None` if it has never started.
     pub incarnation: Option<Incarnation>,
-    /// A draining node is given no new replicas.
+    /// A draining node is given no new replicas, and those that it has are moved away.
     pub draining: bool,
-    /// Tells a repeat of the latest registration from a rival one.
+    /// The nonce of its latest registration, which tells a duplicate of that command from the registration of
+    /// another start.
     pub(crate) nonce: u64,
-    /// What its latest registration said.
+    /// The newest version that its program supported at its latest registration.
     #[serde(default)]
     pub(crate) supports: Version,
 }
 
 impl NodeState {
-    /// Nodes in this zone only vote or coordinate, so that no scan delays the log.
+    /// Nodes in this zone only vote or coordinate, so that no scan can delay the log.
     const ZONE_WITHOUT_REPLICAS: &str = "no-replicas";
 
     pub(crate) fn takes_replicas(&self) -> bool {

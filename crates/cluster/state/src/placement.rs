@@ -1,26 +1,34 @@
+//! Decides which nodes get the replicas of a shard.
+
 use tideline_model::NodeId;
 
 use crate::{ClusterState, NodeState};
 
-/// Chooses nodes for replicas: apart first, by machine and then by zone, and evenly after that.
+/// Chooses nodes for replicas. It first keeps a shard's replicas on different machines, then in different
+/// zones, and after that spreads the load evenly.
 pub struct Placer<'a> {
     state: &'a ClusterState,
     candidates: Vec<Candidate<'a>>,
 }
 
-/// How a new collection's replicas are dealt round the nodes.
+/// The order in which a new collection's replicas are handed to the nodes. A *lap* gives every node one
+/// replica.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum PlacementOrder {
-    /// Each lap begins one node later, so the nodes are linked by shards, and can pass work along.
+    /// Each lap begins one node later than the last. All nodes are then linked by the shards that they share,
+    /// so the work of a failed node can be spread over the whole cluster (chained declustering).
     Ring,
-    /// Each lap begins at the first node. Nine nodes become three groups that can't help each other.
+    /// Each lap begins at the first node. With three replicas, nine nodes then form three groups that can't
+    /// take over each other's work. Only old logs use this order.
     Groups,
 }
 
 struct Candidate<'a> {
     node: &'a NodeState,
-    /// Replicas that this placer gave it. They count first, so a collection is even by itself.
+    /// How many replicas this placer has given the node. They count before `held`, so that each collection is
+    /// spread evenly by itself.
     given: usize,
+    /// How many replicas the node held before.
     held: usize,
 }
 
@@ -38,7 +46,8 @@ impl<'a> Placer<'a> {
         }
     }
 
-    /// The best `usable` node that takes replicas, for one more replica of a shard that is on `beside`.
+    /// Chooses the best node for one more replica of a shard whose other replicas are on the nodes `beside`.
+    /// Only nodes that take replicas and are `usable` are considered.
     pub fn place(&mut self, beside: &[NodeId], usable: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let is_free = |id| !beside.contains(&id) && usable(id);
         let free = self.candidates.iter_mut().filter(|candidate| is_free(candidate.node.spec.id));
@@ -49,6 +58,7 @@ impl<'a> Placer<'a> {
         Some(best.node.spec.id)
     }
 
+    /// Chooses the nodes for all replicas of a new shard.
     pub(crate) fn place_shard(&mut self, replicas: u32, order: PlacementOrder) -> Vec<NodeId> {
         let mut chosen = Vec::new();
         for _ in 0..replicas {
@@ -62,7 +72,7 @@ impl<'a> Placer<'a> {
     }
 }
 
-/// How many of `others` share a machine with `node`, and how many a zone.
+/// Counts how many of `others` are on the same machine as `node`, and how many are in the same zone.
 pub(crate) fn crowding(state: &ClusterState, node: NodeId, others: &[NodeId]) -> (usize, usize) {
     let Some(NodeState { spec, .. }) = state.node(node) else { return (0, 0) };
     others.iter().filter_map(|&id| state.node(id)).fold((0, 0), |(machine, zone), other| {

@@ -1,4 +1,6 @@
-//! Plans which votes and replicas to move. A bad plan costs time only: the rules judge each move.
+//! Plans which votes and replicas to move when nodes die, leave or join.
+//!
+//! A bad plan can only cost time, because the rules check each move when its command is applied.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,17 +11,22 @@ use tideline_model::NodeId;
 use crate::placement::crowding;
 use crate::{ClusterState, Command, Move, Placer, ReplicaAssignment, ShardRef, ShardState};
 
+/// What the leader has heard of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     Alive,
-    /// It may well come back, so nothing moves to it or away.
+    /// Nothing has been heard of it for a few seconds. It may well come back, so nothing is moved to it or
+    /// away from it.
     Silent,
+    /// It has been silent for so long that its vote and its replicas are moved to other nodes.
     Dead,
 }
 
-/// The voters that there should be next: `voters` with one that is dead or leaving replaced, and
-/// grown to `count`, as far as there are live nodes for it. A lone voter stays alone, because its
-/// old disk would never ask the others.
+/// Returns the set of voters to change to next. At most one voter that is dead or leaving is replaced, and
+/// the set grows to `count` if there are enough live nodes.
+///
+/// A lone voter stays alone. If it came back with an old disk, it would believe that it was still the only
+/// voter, and would never ask the others.
 pub fn plan_voters(
     state: &ClusterState,
     health: impl Fn(NodeId) -> Health,
@@ -42,8 +49,10 @@ pub fn plan_voters(
     planned.filter(|_| voters.len() > 1).unwrap_or_else(|| voters.clone())
 }
 
-/// Commands that leave at most `limit` moves under way: off dead nodes first, then off draining
-/// ones, then to shards that have too few replicas, and last from full nodes to empty ones.
+/// Returns the commands that cancel hopeless moves and start new ones, so that at most `limit` are under way.
+///
+/// Moves off dead nodes come first, then moves off draining nodes, then new replicas for shards that have too
+/// few, and last moves from full nodes to emptier ones.
 pub fn plan_moves(state: &ClusterState, health: impl Fn(NodeId) -> Health, limit: usize) -> Vec<Command> {
     let mut planner = Planner::new(state, health);
     let mut commands = Vec::new();
@@ -72,6 +81,7 @@ pub fn plan_moves(state: &ClusterState, health: impl Fn(NodeId) -> Health, limit
     commands
 }
 
+/// Why a replica should move.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reason {
     Dead,
@@ -86,7 +96,7 @@ struct Planner<'a> {
     health: BTreeMap<NodeId, Health>,
     /// How many replicas each node will hold when all moves have ended.
     load: BTreeMap<NodeId, usize>,
-    /// The least load, as planning began, of a node that could be given more.
+    /// The lowest load, when planning began, among the nodes that could be given more.
     lightest: usize,
 }
 
@@ -113,6 +123,7 @@ impl<'a> Planner<'a> {
         self.health.get(&node).copied().unwrap_or(Health::Dead)
     }
 
+    /// Whether a live replica exists that a new one could copy.
     fn has_source(&self, shard: &ShardState) -> bool {
         shard.replicas.iter().any(|replica| self.health(replica.node) == Health::Alive)
     }
@@ -155,7 +166,8 @@ impl<'a> Planner<'a> {
         let others: Vec<_> =
             shard.replicas.iter().map(|replica| replica.node).filter(|&id| id != from).collect();
         let Self { state, placer, health, load, .. } = self;
-        // Evening out must lower the difference and crowd no machine or zone, or it would never end.
+        // A move that only evens out the load must narrow the gap between the two nodes, and must not put
+        // more replicas on one machine or in one zone. Otherwise replicas could move back and forth for ever.
         let evens_out = |to| {
             load[&to] + 1 < load[&from] && crowding(state, to, &others) <= crowding(state, from, &others)
         };

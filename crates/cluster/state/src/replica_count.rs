@@ -16,7 +16,7 @@ impl ClusterState {
             return Ok(spec.replicas);
         }
         if self.nodes.is_empty() {
-            // The log works a moment before its first node is in it.
+            // The log starts to work a moment before its first node has added itself to the state.
             return Err(Error::new(ErrorCode::NoQuorum, "the cluster is starting, and has no nodes yet"));
         }
         let all = self.count_nodes(NodeState::may_hold_replicas);

@@ -1,4 +1,5 @@
-//! What keeps old answers provable: signing keys, legal holds and restores. See `docs/guides/reruns.md`.
+//! The rules that keep old answers provable: signing keys, legal holds and restores. `docs/guides/reruns.md`
+//! describes what they promise to users.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,23 +13,26 @@ use crate::{ClusterState, Collection, CollectionSpec, Origin, Outcome, Refusal, 
 const MAX_HOLDS: usize = 1024;
 
 impl Collection {
+    /// Fails with `conflict` while the collection is only partly restored.
     pub fn require_whole(&self) -> Result<(), Error> {
         let message = || format!("{} is only partly restored: finish the restore, or drop it", self.name);
         if self.is_restoring { Err(Error::new(ErrorCode::Conflict, message())) } else { Ok(()) }
     }
 
+    /// Fails with `conflict` if the collection is under a legal hold.
     pub fn require_no_hold(&self) -> Result<(), Error> {
         let Some(label) = self.holds.keys().next() else { return Ok(()) };
         Err(Error::new(ErrorCode::Conflict, format!("{} is under the legal hold {label:?}", self.name)))
     }
 
-    /// The nodes that have yet to say that their replicas hold nothing that was purged.
+    /// The nodes that have not yet reported that the purged documents are gone from their disks.
     pub fn erasing(&self) -> BTreeSet<NodeId> {
         let purged = self.shards.iter().filter(|shard| shard.last_purge > Snapshot(0));
         let owing = purged.flat_map(|shard| shard.holders().filter(|it| it.durable < Some(shard.last_purge)));
         owing.map(|replica| replica.node).collect()
     }
 
+    /// Opens the collection once its hash chain equals that of the archive.
     fn end_restore_if_whole(&mut self) {
         if let Some(origin) = self.origin.as_ref().filter(|origin| origin.chain == self.chain) {
             self.last_write = origin.last_write;
@@ -38,7 +42,8 @@ impl Collection {
 }
 
 impl ClusterState {
-    /// The last position by which parts that may hold purged or dropped content stopped being needed.
+    /// The last position at which parts that may hold purged or dropped documents stopped being needed. When
+    /// this rises, nodes rewrite their files of parts without them.
     pub fn discarded_at(&self) -> Snapshot {
         self.discarded_at
     }
@@ -51,17 +56,20 @@ impl ClusterState {
         self.signers.get(key)
     }
 
-    /// A retired key signs no more, but what it has signed stays good.
+    /// Whether the key was registered before the last rotation. A retired key signs nothing more, but the
+    /// receipts that it has signed stay valid.
     pub fn is_retired(&self, signer: &SignerRecord) -> bool {
         signer.since < self.rotated_at
     }
 
+    /// Whether receipts that `key` has signed are accepted for this collection. The key may be one of this
+    /// cluster's, or may have come with the collection's archive.
     pub fn honours(&self, collection: &Collection, key: &PublicKey) -> bool {
         self.signers.contains_key(key)
             || collection.origin.as_ref().is_some_and(|it| it.signers.contains(key))
     }
 
-    /// What an archive of the collection as it is now would say.
+    /// Describes the collection as it is now, for an archive of it.
     pub fn origin_for(&self, collection: &Collection) -> Origin {
         let earlier = collection.origin.as_deref();
         let inherited = earlier.into_iter().flat_map(|origin| &origin.signers);
@@ -75,7 +83,8 @@ impl ClusterState {
         }
     }
 
-    /// Makes every position after `at` greater than `position`.
+    /// Makes every position after `at` greater than `position`, so that new writes don't reuse the numbers of
+    /// restored ones.
     pub(crate) fn skip_past(&mut self, at: Snapshot, position: Snapshot) {
         self.skipped += position.0.saturating_sub(at.0);
     }

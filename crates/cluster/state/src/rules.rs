@@ -1,4 +1,7 @@
 //! What each command does to the cluster state, and when it is refused.
+//!
+//! Old logs must replay exactly as they first ran, so an existing rule can never change.
+//! `docs/explanation/formats.md` says what to do instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,12 +16,15 @@ use crate::{
     ShardRef, ShardState,
 };
 
-/// A few shards let one node index in parallel and the cluster grow; many make small collections dear.
+/// A few shards let a single node index in parallel, and let the cluster grow later. Many shards would make
+/// small collections expensive.
 const DEFAULT_SHARDS: std::ops::RangeInclusive<u32> = 4..=32;
 
 impl ClusterState {
-    /// Applies the command at log position `at`. If it changes nothing, the position stays too.
-    /// It knows nothing of idempotency keys: voters call [`crate::IdempotencyTable::apply`] instead.
+    /// Applies the command at position `at`. If the command changes nothing, the state's position stays as it
+    /// was.
+    ///
+    /// This doesn't look at idempotency keys. Voters call [`crate::IdempotencyTable::apply`], which does.
     pub fn apply(&mut self, at: Snapshot, command: &Command) -> Outcome {
         assert!(at > self.position, "command {at} comes after position {}", self.position);
         let effective = match command {
@@ -139,6 +145,7 @@ impl ClusterState {
         node.incarnation = Some(Incarnation(at));
         node.nonce = nonce;
         node.supports = supports;
+        // The node may have lost its disk, so what it reported about its checkpoints no longer counts.
         let held: Vec<ShardRef> = self.shards_on(id).map(|(shard_ref, _)| shard_ref).collect();
         for shard_ref in held {
             self.shard_mut(shard_ref).holder_mut(id).expect("the node holds this shard").durable = None;
@@ -205,7 +212,7 @@ impl ClusterState {
         Ok(at)
     }
 
-    /// The numbers of shards and of replicas.
+    /// Returns the numbers of shards and of replicas for a new collection.
     fn layout_for(&self, spec: &CollectionSpec) -> Result<(u32, u32), Error> {
         let nodes = self.count_nodes(NodeState::takes_replicas);
         let shards = spec.shards.unwrap_or(nodes.clamp(*DEFAULT_SHARDS.start(), *DEFAULT_SHARDS.end()));
@@ -230,7 +237,8 @@ impl ClusterState {
         Ok(at)
     }
 
-    /// Only for old logs, whose later positions depend on the skip.
+    /// Applies a purge in the form that old logs have. It also skips the position past the expiry of every
+    /// write in flight, and the later positions in those logs depend on that.
     fn purge_and_skip(&mut self, at: Snapshot, commit: &Commit) -> Outcome {
         self.commit(at, commit)?;
         self.skip_past(at, commit.expires);
@@ -265,6 +273,7 @@ impl ClusterState {
         Ok(at)
     }
 
+    /// Checks that the write has not expired, and that each of its shards can accept it.
     pub(crate) fn check_commit(&self, commit: &Commit) -> Result<(), Refusal> {
         let collection = self.collection_by_id(commit.collection)?;
         if self.has_expired(commit.expires) {
@@ -276,6 +285,8 @@ impl ClusterState {
         commit.parts.iter().try_for_each(|part| self.check_part(collection, part, commit))
     }
 
+    /// A shard accepts a part if a majority of its replicas have confirmed it in their current incarnations,
+    /// its queue has room, and no other write has invalidated the preconditions.
     fn check_part(&self, collection: &Collection, part: &PartCopies, commit: &Commit) -> Result<(), Refusal> {
         let shard = collection.shard(part.shard).ok_or_else(|| Error::invalid("no such shard"))?;
         let has_copy = |replica: &ReplicaAssignment| {
@@ -295,6 +306,7 @@ impl ClusterState {
         Ok(())
     }
 
+    /// Records how far a node's checkpoints go. That may end moves, and lets writes be trimmed.
     fn report(
         &mut self,
         at: Snapshot,
@@ -365,6 +377,7 @@ impl ClusterState {
         Ok(at)
     }
 
+    /// Returns the shard, unless its placement has changed since the sender of a command saw it.
     pub(crate) fn placed_shard(
         &self,
         shard_ref: ShardRef,

@@ -1,3 +1,8 @@
+//! A shard as the cluster state records it: where its replicas are, and the queue of its recent writes.
+//!
+//! A committed write stays in the queue until enough replicas have it in their checkpoints. It is then
+//! *trimmed*. Replicas find the writes that they have to apply in this queue.
+
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
@@ -6,7 +11,7 @@ use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
 
 use crate::{AttributeBits, Commit, IdBits, PartCopies};
 
-/// A shard of a particular collection.
+/// Names a shard of a particular collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardRef {
     pub collection: CollectionId,
@@ -21,25 +26,29 @@ impl fmt::Display for ShardRef {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardState {
-    /// The nodes that searches may ask. A move's newcomer is not among them until it ends.
+    /// The replicas that searches may ask. The new replica of a move joins them only when the move ends.
     pub replicas: Vec<ReplicaAssignment>,
     pub moving: Option<Move>,
     /// The position that last changed `replicas` or `moving`.
     pub placed_at: Snapshot,
-    /// The last write that has left `pending`. A replica that lacks it has to copy a peer.
+    /// The last write that was trimmed from `pending`. A replica that lacks it can't catch up from the queue,
+    /// and has to copy a peer.
     pub trimmed: ChainLink,
     /// The writes after `trimmed`, oldest first.
     pub pending: VecDeque<PendingWrite>,
-    /// The newest write that purged here; 0 if none has. No search may overlook it, at any snapshot.
+    /// The number of the newest write that purged documents here, or 0 if none has. A replica must have
+    /// applied it before it serves any snapshot, even an older one.
     pub last_purge: Snapshot,
 }
 
+/// Says that a node holds a replica of the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaAssignment {
     pub node: NodeId,
     /// The position that gave the shard to this node.
     pub since: Snapshot,
-    /// How far its checkpoint goes, by the word of the node's current incarnation.
+    /// The last write in the replica's checkpoint, or `None` if the node has not reported since it last
+    /// started.
     pub durable: Option<Snapshot>,
 }
 
@@ -49,24 +58,28 @@ pub struct Move {
     /// The replica that leaves. If there is none, the shard gains one.
     pub from: Option<NodeId>,
     pub to: ReplicaAssignment,
-    /// The shard's last write before the move: up to here, only the old majority was asked.
+    /// The shard's last write before the move began. Writes up to this one were confirmed only by a majority
+    /// of the old set, so the new set must catch up to it.
     pub through: Snapshot,
 }
 
-/// A shard's history up to one write. The default is that of a shard never written to.
+/// A write's number, and the hash chain up to and including that write. The default stands for no writes at
+/// all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChainLink {
     pub number: Snapshot,
-    /// [`Digest::then`] over the number and the changes of each of the shard's parts.
+    /// Built with [`Digest::then`] over the number and the changes of each write.
     pub chain: Digest,
 }
 
+/// A committed write in a shard's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PendingWrite {
     pub link: ChainLink,
-    /// The collection's chain after this write. The shard keeps it, so that the cluster state need not.
+    /// The collection's hash chain after this write. Replicas store it with the write, so that the cluster
+    /// state need not keep a chain for every old snapshot.
     pub collection_chain: Digest,
-    /// The hash of the part's bytes.
+    /// The hash of the part's bytes, by which a replica looks it up on its own disk or asks a peer for it.
     pub part: Digest,
     pub bytes: u64,
     pub ids: IdBits,
@@ -74,7 +87,7 @@ pub struct PendingWrite {
     pub patched: Option<AttributeBits>,
 }
 
-/// The size of a run of parts.
+/// The number and total size of some writes, or a limit on both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Backlog {
     pub writes: u64,
@@ -88,7 +101,8 @@ impl Backlog {
 }
 
 impl ShardState {
-    /// Commits are refused while the queue is this long, which takes a majority that can't checkpoint.
+    /// Commits are refused while the queue is this long. That happens only if a majority of the replicas
+    /// can't write checkpoints.
     pub const MAX_PENDING: usize = 16_384;
 
     pub(crate) fn new(nodes: Vec<NodeId>, at: Snapshot) -> Self {
@@ -104,11 +118,12 @@ impl ShardState {
         }
     }
 
+    /// The shard's newest write, and its hash chain after that write.
     pub fn head(&self) -> ChainLink {
         self.pending.back().map_or(self.trimmed, |pending| pending.link)
     }
 
-    /// The number of the newest write that touched this shard; 0 if none has.
+    /// The number of the newest write that touched this shard, or 0 if none has.
     pub fn last_write(&self) -> Snapshot {
         self.head().number
     }
@@ -118,7 +133,7 @@ impl ShardState {
         self.last_write().min(snapshot).max(self.last_purge)
     }
 
-    /// The replicas, and a move's newcomer.
+    /// Every node that must store the shard's writes: the replicas, and the new replica of a move.
     pub fn holders(&self) -> impl Iterator<Item = &ReplicaAssignment> {
         self.replicas.iter().chain(self.moving.iter().map(|moving| &moving.to))
     }
@@ -127,12 +142,15 @@ impl ShardState {
         self.holders().find(|replica| replica.node == node)
     }
 
+    /// The writes in the queue that are newer than write `number`, oldest first.
     pub fn pending_after(&self, number: Snapshot) -> impl Iterator<Item = &PendingWrite> {
         self.pending.range(self.pending.partition_point(|pending| pending.link.number <= number)..)
     }
 
-    /// Whether a write after `since` may have replaced or deleted one of `ids`, or patched one of `attributes`
-    /// (any, if `None`) in it. Writes that have left the queue are forgotten, so they may have touched anything.
+    /// Whether a write after `since` may have changed one of the documents `ids`. If `attributes` is given,
+    /// patches that touch none of them are ignored.
+    ///
+    /// Nothing is known about writes that have been trimmed, so they count as having changed everything.
     pub fn may_have_changed(
         &self,
         ids: IdBits,
@@ -152,7 +170,8 @@ impl ShardState {
         self.pending_after(number).map(|pending| pending.bytes).fold(Backlog::default(), add)
     }
 
-    /// Whether those that `count` are a majority of the replicas, before a move and after it.
+    /// Whether the replicas for which `counts` holds are a majority. During a move they must be a majority
+    /// both of the old set and of the new.
     pub fn has_quorum(&self, counts: impl Fn(&ReplicaAssignment) -> bool) -> bool {
         let after_move = self.moving.is_none_or(|moving| self.has_majority_after(&moving, &counts));
         after_move && is_majority(self.replicas.iter(), counts)
@@ -187,7 +206,8 @@ impl ShardState {
         }
     }
 
-    /// Ends the move, if the newcomer and a majority of the new set hold all that came before it.
+    /// Ends the move if the new replica, and a majority of the new set, have checkpoints with every write
+    /// from before the move.
     pub(crate) fn try_to_end_move(&mut self, at: Snapshot) {
         let Some(moving) = self.moving else { return };
         let caught_up = |replica: &ReplicaAssignment| replica.durable >= Some(moving.through);
@@ -199,8 +219,11 @@ impl ShardState {
         }
     }
 
-    /// Forgets the writes that are in every checkpoint, and beyond `keep` those in a majority's.
-    /// Nothing from before a purge is kept for stragglers, since its parts may hold what was purged.
+    /// Removes the writes that every replica has in its checkpoint.
+    ///
+    /// A write that only a majority have is kept for the stragglers, as long as the queue is within `keep`.
+    /// Writes up to a purge are the exception, and go as soon as a majority have the purge, because their
+    /// parts may hold the purged documents.
     pub(crate) fn trim(&mut self, keep: Backlog) {
         let mut backlog = self.backlog_after(Snapshot(0));
         let has_purged = self.has_quorum(|replica| replica.durable >= Some(self.last_purge));

@@ -1,7 +1,7 @@
 //! The cluster's version: the newest one whose commands, messages and stored fields may be used.
 //!
-//! A node could not decode a command that is newer than its program, so no rule here can refuse one.
-//! The sender must ask [`Command::since`] first, and `consensus::Log` does.
+//! A node can't decode a command that is newer than its program, so it is too late to refuse one when it is
+//! applied. The sender must check [`Command::since`] first, as `tideline_consensus::Log` does.
 
 use tideline_model::{Error, ErrorCode, Snapshot, Version};
 
@@ -47,7 +47,8 @@ impl Command {
             | Command::RevokeKey(_)
             | Command::CreateCollection { .. }
             | Command::BeginRestore { .. } => Version::V1,
-            // It is newer, but is the way out of version 1, and every node that can be reached knows it.
+            // This command is newer than version 1, but it is the only way to leave that version, and every
+            // node that can still be reached knows it.
             Command::RaiseVersion(_) => Version::V1,
             Command::AddAttributes { .. } | Command::Purge(_) | Command::Expire(_) => Version::V2,
             Command::RaiseReplicas { .. } | Command::AddReplica { .. } => Version::V3,
@@ -61,21 +62,21 @@ impl Command {
 }
 
 impl NodeState {
-    /// The newest version that its program supports. A node that has not said so can only ever join with a
-    /// program of version 2 or later.
+    /// The newest version that the node's program supports. A node that has not said so counts as version 2,
+    /// because no older program can talk to this one.
     pub fn supported_version(&self) -> Version {
         self.supports.max(Version::V2)
     }
 }
 
 impl ClusterState {
-    /// It never falls.
+    /// The cluster's version, which never decreases.
     pub fn version(&self) -> Version {
         self.version
     }
 
-    /// Fails with `conflict`, and names the nodes in the way, unless all support `version`. Nodes that are down
-    /// count too, since they may come back with the program that they last had.
+    /// Fails with `conflict`, and names the nodes that need an upgrade, unless every node supports `version`.
+    /// Nodes that are down count too, since they may come back with the program that they last had.
     pub fn require_support_for(&self, version: Version) -> Result<(), Error> {
         let older = self.nodes().filter(|node| node.supported_version() < version);
         let names: Vec<&str> = older.map(|node| node.spec.name.as_str()).collect();

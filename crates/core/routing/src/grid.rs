@@ -1,22 +1,26 @@
-//! Who talks to whom. A large cluster is laid out as a square grid, and a node talks only to its row
-//! and its column. So it has about 2 √N links, which all of its searches and small calls share.
+//! Decides which nodes talk to each other directly.
 //!
-//! Any other node is reached through a relay, at one of the two corners of the rectangle between
-//! them. The sender names the relay and replies retrace the path, so nodes need not agree on the grid.
+//! A large cluster is laid out as a square grid, and a node talks only to the nodes in its row and its
+//! column. So it has about 2 √N connections, which all its searches and small calls share. It reaches any
+//! other node through a relay, which is at one of the two remaining corners of the rectangle that the two
+//! nodes span.
+//!
+//! The sender names the relay, and replies retrace the path, so nodes need not agree on the grid.
 
 use tideline_model::NodeId;
 
-/// As one node sees it. By default there is none, and everything goes direct.
+/// The grid as one node sees it. The default is empty, and means that everything goes direct.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Grid {
-    /// Row by row, ascending.
+    /// The nodes in ascending order, which fill the grid row by row.
     nodes: Vec<NodeId>,
     width: usize,
     my_index: usize,
 }
 
 impl Grid {
-    /// `nodes` ascend. A cluster of no more than `direct_nodes` gets no grid.
+    /// Lays out `nodes`, which must be in ascending order. A cluster of no more than `direct_nodes` gets an
+    /// empty grid.
     pub fn new(me: NodeId, nodes: Vec<NodeId>, direct_nodes: usize) -> Self {
         match nodes.binary_search(&me) {
             Ok(my_index) if nodes.len() > direct_nodes => {
@@ -26,25 +30,26 @@ impl Grid {
         }
     }
 
-    /// Empty if there is no grid.
+    /// The nodes on the grid. There are none if everything goes direct.
     pub fn nodes(&self) -> &[NodeId] {
         &self.nodes
     }
 
-    /// The others in this node's row and column.
+    /// The other nodes in this node's row and column.
     pub fn neighbours(&self) -> impl Iterator<Item = NodeId> {
         let (before, after) = self.nodes.split_at(self.my_index);
         let others = after.iter().skip(1).chain(before).copied();
         others.filter(|&node| self.relays_to(node).next().is_none())
     }
 
-    /// Along this node's row and then down a column, and the other way round. A neighbour needs none.
+    /// The relays through which `node` can be reached: first the one in this node's row, and then the one in
+    /// its column. A neighbour needs none.
     pub fn relays_to(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
         let cell = |index: usize| (index / self.width, index % self.width);
         let ends = self.nodes.binary_search(&node).ok().map(|index| (cell(self.my_index), cell(index)));
         let far = ends.filter(|(mine, its)| mine.0 != its.0 && mine.1 != its.1);
         let corners = far.into_iter().flat_map(|(mine, its)| [(mine.0, its.1), (its.0, mine.1)]);
-        // The last row may be short of a corner.
+        // The last row may be incomplete, so one of the corners may not exist.
         corners.filter_map(|(row, column)| self.nodes.get(row * self.width + column).copied())
     }
 }

@@ -1,11 +1,13 @@
+//! Counts bytes that are in use, such as memory or reserved disk space, and releases them automatically.
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// The sum of some [`Charge`]s, in bytes. Clones share it.
+/// The sum of all [`Charge`]s that were made to it and still exist. Clones share the sum.
 #[derive(Clone, Debug, Default)]
 pub struct ByteAccount(Arc<AtomicU64>);
 
-/// Counts in its account until it is dropped.
+/// A number of bytes that count in their account until this is dropped.
 #[derive(Debug)]
 #[must_use]
 pub struct Charge {
@@ -18,12 +20,13 @@ impl ByteAccount {
         self.0.load(Relaxed)
     }
 
+    /// Adds `bytes` to the account, however much it holds already.
     pub fn charge(&self, bytes: u64) -> Charge {
         self.0.fetch_add(bytes, Relaxed);
         Charge { account: self.clone(), bytes }
     }
 
-    /// `None` if the sum would then exceed `limit_bytes`.
+    /// Adds `bytes` to the account, or returns `None` if the sum would then exceed `limit_bytes`.
     pub fn charge_within(&self, bytes: u64, limit_bytes: u64) -> Option<Charge> {
         let add = |sum: u64| sum.checked_add(bytes).filter(|&sum| sum <= limit_bytes);
         self.0.fetch_update(Relaxed, Relaxed, add).ok()?;
@@ -36,13 +39,13 @@ impl Charge {
         self.bytes
     }
 
-    /// No limit applies: this is for what is in use already.
+    /// Changes the size of the charge. No limit applies, because this only records what is already in use.
     pub fn resize(&mut self, bytes: u64) {
         self.account.0.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
         self.bytes = bytes;
     }
 
-    /// Takes over another charge to the same account.
+    /// Takes over the bytes of `other`, which must be a charge to the same account.
     pub fn merge(&mut self, mut other: Charge) {
         debug_assert!(Arc::ptr_eq(&self.account.0, &other.account.0));
         self.bytes += std::mem::take(&mut other.bytes);

@@ -1,4 +1,5 @@
-//! Threads that give way to all others, so that checkpoints and merges leave searches their cores.
+//! Low-priority threads for bulk work, so that checkpoints and merges don't take the cores that searches
+//! need.
 
 use std::ops::Deref;
 use std::sync::LazyLock;
@@ -9,30 +10,33 @@ use tideline_scheduler::lower_thread_priority;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
-/// Work on fewer bytes ends before its priority could matter, and someone may be waiting for it.
+/// Work on at least this many bytes counts as bulk. Smaller work ends before its priority could matter, and
+/// someone may be waiting for it.
 pub const BULK_BYTES: u64 = 1 << 20;
-/// After so long without a search, bulk work may have every core again.
+/// When there has been no search for this long, bulk work may use every core again.
 const SEARCHING_SECONDS: u64 = 2;
 
 static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
-/// In seconds since `STARTED`.
+/// Until when bulk work is kept to a few cores, in seconds since `STARTED`.
 static SEARCHING_UNTIL: AtomicU64 = AtomicU64::new(0);
 
-/// Only its pool for blocking work is used. A thread may lower its priority but not raise it again,
-/// so these can't be the ordinary ones.
+/// A separate runtime, of which only the pool for blocking work is used. A thread may lower its priority but
+/// not raise it again, so bulk work can't borrow the ordinary blocking threads.
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     let pool =
         Builder::new_current_thread().thread_name("bulk").on_thread_start(lower_thread_priority).build();
     pool.expect("a runtime without drivers needs nothing of the system")
 });
 
-/// Keeps bulk work that begins in the next moments off most cores.
+/// Says that searches are running. Bulk work that begins in the next two seconds then keeps off most cores.
 pub fn expect_searches() {
     SEARCHING_UNTIL.store(STARTED.elapsed().as_secs() + SEARCHING_SECONDS, Relaxed);
 }
 
-/// Linux takes a core that runs a nice thread for busy, and would queue searches behind each other on
-/// the rest. So while there are searches, this thread keeps to a quarter of the process's cores.
+/// Keeps the current thread to a quarter of the process's cores while there are searches.
+///
+/// A low priority alone is not enough. Linux regards a core that runs a low-priority thread as busy, and
+/// would queue searches behind each other on the remaining cores.
 #[cfg(target_os = "linux")]
 fn choose_cores() -> std::io::Result<()> {
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -41,7 +45,7 @@ fn choose_cores() -> std::io::Result<()> {
     if STARTED.elapsed().as_secs() < SEARCHING_UNTIL.load(Relaxed) {
         let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
         let quarter = all.len().div_ceil(4);
-        // Several nodes may share a machine, and should not all choose the same.
+        // Several nodes may share a machine, so the process id decides which quarter this one takes.
         let first = std::process::id() as usize % 4 * quarter;
         cores.clear();
         all.iter().cycle().skip(first).take(quarter).for_each(|core| cores.set(*core));
@@ -49,7 +53,7 @@ fn choose_cores() -> std::io::Result<()> {
     Ok(sched_setaffinity(None, &cores)?)
 }
 
-/// Like `spawn_blocking`, but giving way if it is work on many `bytes`.
+/// Like tokio's `spawn_blocking`, but work on at least [`BULK_BYTES`] runs on a low-priority thread.
 pub fn spawn_sized<T: Send + 'static>(
     bytes: u64,
     work: impl FnOnce() -> T + Send + 'static,
@@ -64,7 +68,10 @@ pub fn spawn_sized<T: Send + 'static>(
     })
 }
 
-/// To unmap a buffer or a removed file is to free its pages, and the last to let go of it may be a search.
+/// A memory map that, if it is large, is unmapped on a low-priority thread when it is dropped.
+///
+/// Unmapping a buffer or a deleted file frees all its pages, which takes time, and the last holder of the map
+/// may be a search.
 pub(crate) struct DeferredUnmap<M: Deref<Target = [u8]> + Send + 'static>(pub Option<M>);
 
 impl<M: Deref<Target = [u8]> + Send> AsRef<[u8]> for DeferredUnmap<M> {

@@ -1,54 +1,61 @@
+//! The file operations that a node may use, and what each of them promises after a power loss.
+
 use std::io;
 
 use bytes::Bytes;
 use tideline_model::{Error, ErrorCode};
 
-/// Files that only grow, under paths like `shards/3/manifest`. Folders come and go as needed.
+/// A folder of append-only files, with paths like `shards/3/manifest`. Subfolders are created as they are
+/// needed.
 ///
-/// After a power loss, a file keeps the bytes before its last `sync` and any prefix of the rest,
-/// and a folder keeps the creations, renames and removals before its last `sync_folder` and any
-/// prefix of the rest. After a failed `append` or `sync`, only the bytes synced earlier are known.
+/// After a power loss, a file keeps the bytes before its last `sync`, and may keep any prefix of the rest. In
+/// the same way, a folder keeps the creations, renames and removals before its last `sync_folder`, and may
+/// keep any prefix of the rest. After a failed `append` or `sync`, only the bytes that were synced earlier
+/// can be relied on.
 pub trait Disk: Send + Sync {
-    /// An empty file, in place of any that had this path.
+    /// Creates an empty file, which replaces any file that had this path.
     fn create(&self, path: &str) -> io::Result<Box<dyn File>>;
 
-    /// An existing file, cut to `length` and ready to be appended to.
+    /// Opens an existing file for appending, after cutting it to `length`.
     fn reopen(&self, path: &str, length: u64) -> io::Result<Box<dyn File>>;
 
-    /// The whole file, memory-mapped unless it is small, and aligned to at least 64 bytes. It outlives the
-    /// file's removal. Only for files that are never cut by `reopen` while mapped.
+    /// Returns the whole file, aligned to at least 64 bytes and memory-mapped unless it is small. The bytes
+    /// stay valid if the file is removed, but the file must not be cut by `reopen` while they are in use.
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
-    /// Like `map`, for small reads in no order: touching a page does not read its neighbours.
+    /// Like `map`, for a file that is read in small pieces in no order. Touching a page does not read its
+    /// neighbours.
     fn map_scattered(&self, path: &str) -> io::Result<Bytes> {
         self.map(path)
     }
 
-    /// A copy of `length` bytes from `offset`, or fewer if the file ends first.
+    /// Copies `length` bytes from `offset`, or fewer if the file ends first.
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes>;
 
-    /// Like `read_at`, but from the device where that is possible: it neither trusts the page cache
-    /// nor pushes anything out of it.
+    /// Like `read_at`, but reads from the device where that is possible. It neither trusts the page cache nor
+    /// pushes anything out of it.
     fn read_uncached(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
         self.read_at(path, offset, length)
     }
 
     fn length(&self, path: &str) -> io::Result<u64>;
 
-    /// Within one folder, replacing any file at `to`.
+    /// Renames a file within its folder, and replaces any file at `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
-    /// Removes a file, or a folder and all in it. Fine if it is absent.
+    /// Removes a file, or a folder with all that is in it. It succeeds if there is nothing at `path`.
     fn remove(&self, path: &str) -> io::Result<()>;
 
-    /// The sorted names of the files and folders directly in `folder`; none if it is absent.
+    /// Returns the sorted names of the files and folders directly in `folder`. An absent folder counts as
+    /// empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
 
+    /// Makes the earlier creations, renames and removals in `folder` durable.
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
 
     fn free_bytes(&self) -> io::Result<u64>;
 
-    /// The whole file, or `None` if it is absent.
+    /// Returns the whole file, or `None` if it is absent.
     fn read(&self, path: &str) -> io::Result<Option<Bytes>> {
         match self.length(path) {
             Ok(length) => self.read_at(path, 0, length as usize).map(Some),
@@ -57,7 +64,8 @@ pub trait Disk: Send + Sync {
         }
     }
 
-    /// Durably replaces a small file: a crash leaves the old content or the new.
+    /// Replaces a small file atomically and durably, so that a crash leaves either the old content or the
+    /// new.
     fn replace(&self, path: &str, content: &[u8]) -> io::Result<()> {
         let draft = format!("{path}.draft");
         let mut file = self.create(&draft)?;
@@ -68,14 +76,17 @@ pub trait Disk: Send + Sync {
     }
 }
 
+/// A file that is open for appending.
 pub trait File: Send {
-    /// Unbuffered: readers see the bytes once this returns.
+    /// Appends without buffering, so readers see the bytes as soon as this returns.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
 
+    /// Makes all the bytes that were appended so far durable.
     fn sync(&mut self) -> io::Result<()>;
 }
 
-/// Whether the process was short of descriptors, memory or maps. That says nothing about the file.
+/// Whether the error only means that the process was short of file descriptors, memory or maps. Such an error
+/// is no evidence that the file is damaged or missing.
 pub fn is_shortage(error: &io::Error) -> bool {
     Error::code_for(error) != ErrorCode::DiskFull
 }

@@ -1,4 +1,4 @@
-//! Errors of background tasks, which have no client to tell.
+//! Collects the errors of background tasks, which have no client to return them to.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode};
 use tokio::time::Instant;
 
-/// Thousands of replicas may each retry twice a second, so errors of one kind share a line of the log.
+/// Errors of one kind are logged as a warning at most this often, because thousands of replicas may each
+/// retry twice a second.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Logs and counts a node's background errors. Clones share the counts.
@@ -25,7 +26,7 @@ struct Record {
 }
 
 impl Failures {
-    /// `task` is a word such as `merge`. It becomes the label of a metric.
+    /// Counts and logs an error. `task` is a word such as `merge`, and becomes the label of a metric.
     pub fn report(&self, task: &'static str, error: &Error) {
         let mut records = self.0.lock();
         let record = records.entry((task, error.code)).or_default();
@@ -38,7 +39,7 @@ impl Failures {
         tracing::warn!(task, %error, code = ?error.code, count = record.count, "a background task failed");
     }
 
-    /// How often each task has failed with each code since this start.
+    /// How often each task has failed with each code since the node started.
     pub fn counts(&self) -> BTreeMap<Kind, u64> {
         self.0.lock().iter().map(|(&kind, record)| (kind, record.count)).collect()
     }

@@ -1,7 +1,8 @@
-//! What a node needs of its machine: a disk, memory, threads to block on, and chance.
+//! What a node needs from its machine: a disk, memory, threads to block on, and random numbers.
 //!
-//! Cluster code reaches these only through [`Env`], and time only through `tokio::time`, so the
-//! simulation can run the same code on one thread and replay it from a seed.
+//! Cluster code reaches all of these only through [`Env`], and reads the time only through `tokio::time`.
+//! That is what allows the simulation to run the same code on one thread, and to replay a run exactly from
+//! its seed.
 
 mod account;
 mod bulk;
@@ -32,29 +33,32 @@ pub use memory_disk::{DiskFault, MemoryDisk};
 pub use pages::{aligned_bytes, prefer_huge_pages, read_ahead};
 pub use real_disk::RealDisk;
 
-/// Work on more bytes than this can take longer than a short turn should.
+/// Work on more bytes than this may outlast a short turn of the scheduler, so it goes in the long lane.
 const SHORT_TURN_BYTES: u64 = 256 << 10;
 
+/// One node's environment, which is either the real machine or a simulated one. Clones share everything.
 #[derive(Clone)]
 pub struct Env {
     pub disk: Arc<dyn Disk>,
-    /// It has no limit until one is set.
+    /// The node's account of memory. It has no limit until one is set.
     pub memory: Memory,
+    /// Where background tasks report their errors.
     pub failures: Failures,
     rng: Arc<Mutex<ChaCha8Rng>>,
+    /// Runs the CPU work of requests. Without one, that work runs on the threads for blocking work.
     scheduler: Option<Scheduler>,
     simulated: bool,
-    /// Only a simulation sets it.
+    /// While this is true, simulated work waits as if every thread were busy.
     threads_are_taken: Arc<watch::Sender<bool>>,
 }
 
 impl Env {
-    /// This machine, with `data` as the root of the disk.
+    /// The real machine, with the folder `data` as the root of the disk.
     pub fn real(data: impl Into<PathBuf>) -> std::io::Result<Self> {
         Ok(Self::new(Arc::new(RealDisk::open(data.into())?), ChaCha8Rng::from_os_rng(), false))
     }
 
-    /// A host that starts no thread and draws only from `seed`.
+    /// An environment that starts no threads, and derives all its random numbers from `seed`.
     pub fn simulated(disk: Arc<dyn Disk>, seed: u64) -> Self {
         Self::new(disk, ChaCha8Rng::seed_from_u64(seed), true)
     }
@@ -76,7 +80,7 @@ impl Env {
         Self { scheduler: Some(scheduler), ..self }
     }
 
-    /// Simulates that every thread is busy, or that they are free again. Meanwhile work waits for one.
+    /// Simulates that every thread is busy, or that they are free again. Work waits while they are busy.
     pub fn take_threads(&self, are_taken: bool) {
         self.threads_are_taken.send_replace(are_taken);
     }
@@ -85,8 +89,8 @@ impl Env {
         self.rng.lock().next_u64()
     }
 
-    /// Runs CPU work on about so many bytes as one turn of the current request, which is charged for it.
-    /// It is skipped if the caller stops waiting before its turn.
+    /// Runs CPU work on about `bytes` bytes as one turn of the scheduler, and charges the current request for
+    /// it. The work is skipped if the caller stops waiting before its turn comes.
     pub async fn compute<T: Send + 'static>(
         &self,
         bytes: u64,
@@ -95,7 +99,7 @@ impl Env {
         self.compute_in(if bytes > SHORT_TURN_BYTES { Lane::Long } else { Lane::Short }, work).await
     }
 
-    /// Likewise, for work whose bytes don't tell how long it takes.
+    /// Like [`Self::compute`], for work whose duration can't be told from a number of bytes.
     pub async fn compute_in<T: Send + 'static>(
         &self,
         lane: Lane,
@@ -106,13 +110,14 @@ impl Env {
         scheduler.run(lane, work).await
     }
 
-    /// Runs disk IO, or upkeep that no request pays for, off the async threads. Once polled, `work` may go on to
-    /// its end even if the caller stops waiting.
+    /// Runs disk IO, or maintenance that no request pays for, off the async threads. Once this future has
+    /// been polled, `work` may run to its end even if the caller stops waiting.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.blocking_on(0, work).await
     }
 
-    /// Likewise, for work on about so many bytes. If they are many, it gives way to searches.
+    /// Like [`Self::blocking`], for work on about `bytes` bytes. Large work runs at a lower priority than
+    /// searches.
     pub async fn blocking_on<T: Send + 'static>(
         &self,
         bytes: u64,
@@ -122,7 +127,8 @@ impl Env {
         if self.simulated { work() } else { joined(spawn_sized(bytes, work)).await }
     }
 
-    /// A simulated thread is mostly prompt and now and then slow, so that tasks and crashes come between.
+    /// Makes simulated work start promptly most of the time and late now and then, as on a real thread pool.
+    /// That gives other tasks, and crashes, the chance to come in between.
     async fn simulate_thread_delay(&self) {
         if !self.simulated {
             return;
@@ -137,7 +143,7 @@ impl Env {
     }
 }
 
-/// What a task that nobody aborts returns. Its panic becomes the caller's.
+/// Waits for a task that nobody aborts, and returns its result. If the task panicked, so does the caller.
 pub async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
     match task.await {
         Ok(value) => value,

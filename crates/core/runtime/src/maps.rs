@@ -1,7 +1,8 @@
-//! Memory maps. Linux gives a process `vm.max_map_count` of them, 65,530 by default. Its allocator and its
-//! threads need some too, and the process aborts if they get none.
+//! Rations the process's memory maps.
 //!
-//! So a small file is read to the heap instead, and the fewer maps are left, the larger a file must be to get one.
+//! Linux allows a process `vm.max_map_count` maps, 65,530 by default. The allocator and new threads need some
+//! too, and the process aborts if they get none. So small files are read to the heap instead of being mapped,
+//! and when maps run short, larger files are too.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const DEFAULT_KERNEL_LIMIT: u64 = 65_530;
 /// A file up to this size is never mapped.
 pub const SMALL_FILE_BYTES: u64 = 32 << 10;
-/// Nor is one up to this size, once half of the maps are taken.
+/// Once half of the maps are taken, a file up to this size is not mapped either.
 const MEDIUM_FILE_BYTES: u64 = 1 << 20;
 
 static IN_USE: AtomicU64 = AtomicU64::new(0);
@@ -18,11 +19,11 @@ static LIMIT: LazyLock<u64> = LazyLock::new(|| {
     setting.trim().parse().unwrap_or(DEFAULT_KERNEL_LIMIT) / 8 * 7
 });
 
-/// The maps of files in this process.
+/// How many files this process has mapped, and how many it may.
 #[derive(Clone, Copy, Debug)]
 pub struct Maps {
     pub in_use: u64,
-    /// Seven eighths of what the kernel allows.
+    /// Seven eighths of what the kernel allows. The rest is left to the allocator and to threads.
     pub limit: u64,
 }
 
@@ -39,7 +40,8 @@ impl Maps {
         Self { in_use: IN_USE.load(Relaxed), limit: *LIMIT }
     }
 
-    /// Whether writes should stop, so that merges and erasures still find maps for their new files.
+    /// Whether new documents should be refused, so that merges and erasures still get maps for their new
+    /// files.
     pub fn are_scarce(self) -> bool {
         self.in_use >= self.limit / 8 * 7
     }

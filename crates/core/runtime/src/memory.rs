@@ -1,8 +1,9 @@
-//! The one account of a node's memory.
+//! Keeps account of a node's memory, so that the node refuses work before the kernel has to kill it.
 //!
-//! Whatever is large is charged to it before it is allocated: the bodies of requests, writes that are being
-//! indexed, merges, and what each replica keeps on the heap. Those charges are estimates, and many small
-//! things have none. So a real node also measures its process, and counts whatever the charges don't explain.
+//! Everything large is charged to the account before it is allocated: the bodies of requests, writes that are
+//! being indexed, merges, and what each replica keeps on the heap. Those charges are estimates, and many
+//! small things are not charged at all. So a real node also measures its process, and counts whatever the
+//! charges don't explain.
 
 use std::fmt::Display;
 use std::fs::File;
@@ -19,23 +20,25 @@ use crate::{ByteAccount, Charge, Maps};
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 const MIB: u64 = 1 << 20;
 
-/// Clones share one account. The default has no limit.
+/// A node's memory limit and its current use. Clones share one account, and the default has no limit.
 #[derive(Clone, Debug)]
 pub struct Memory {
     charged: ByteAccount,
     limit_bytes: Arc<AtomicU64>,
-    /// By how much the process exceeded its charges when it was last measured.
+    /// How much more memory the process used than was charged, when it was last measured.
     uncharged_bytes: Arc<AtomicU64>,
 }
 
-/// What memory is wanted for. That decides how close to the limit it may go.
+/// What memory is wanted for, which decides how close to the limit a reservation may go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// New documents, which stay. They leave a quarter of the limit to everything else.
+    /// New documents, whose memory is not given back. They may use three quarters of the limit.
     Growth,
-    /// A term report, whose tables grow with the corpus. It still runs when writes are refused, and gives way to upkeep.
+    /// A term report, whose tables grow with the corpus. It may use 85% of the limit, so it still runs when
+    /// writes are refused, but leaves room for maintenance.
     Report,
-    /// Work that keeps the node going, such as a merge or catching up. It leaves a tenth to searches.
+    /// Work that keeps the node going, such as a merge or catching up. It may use 90% of the limit, and
+    /// leaves the rest to searches.
     Maintenance,
 }
 
@@ -63,12 +66,14 @@ impl Memory {
         self.charged.bytes() + self.uncharged_bytes.load(Relaxed)
     }
 
-    /// For memory that is in use already, or that the node can't do without.
+    /// Charges memory without checking the limit. This is for memory that is already in use, or that the node
+    /// can't do without.
     pub fn charge(&self, bytes: u64) -> Charge {
         self.charged.charge(bytes)
     }
 
-    /// Fails with `memory_full`.
+    /// Charges memory if the part of the limit that `purpose` may use has room, and otherwise fails with
+    /// `memory_full`.
     pub fn reserve(&self, bytes: u64, purpose: Purpose) -> Result<Charge> {
         let maps = Maps::now();
         if purpose == Purpose::Growth && maps.are_scarce() {
@@ -94,9 +99,10 @@ impl Memory {
         })
     }
 
-    /// Keeps the account in step with the process. Only for a process that runs one node.
+    /// Measures the process again and again, and corrects the account. It must not be used in a process that
+    /// runs several nodes.
     pub async fn keep_measuring(self) {
-        // It stays open, so that measuring goes on when the process has no descriptor to spare.
+        // The file stays open, so that measuring goes on when the process has no descriptor to spare.
         let statm = File::open("/proc/self/statm").ok();
         while let Some(measured_bytes) = statm.as_ref().and_then(anonymous_bytes) {
             self.uncharged_bytes.store(measured_bytes.saturating_sub(self.charged.bytes()), Relaxed);
@@ -106,7 +112,8 @@ impl Memory {
     }
 }
 
-/// The resident memory that no file backs. The kernel can take back the rest when it runs short.
+/// Returns the resident memory that no file backs. The rest doesn't count, because the kernel can take it
+/// back when it runs short.
 fn anonymous_bytes(statm: &File) -> Option<u64> {
     let mut buffer = [0; 256];
     let length = statm.read_at(&mut buffer, 0).ok()?;
@@ -120,7 +127,8 @@ fn full(why: impl Display) -> Error {
     Error::new(ErrorCode::MemoryFull, why.to_string())
 }
 
-/// What the process may use: the lowest limit of its control groups, or else all of the machine's memory.
+/// Returns the memory that the process may use: the lowest limit of its control groups, or else all that the
+/// machine has.
 pub fn available_memory_bytes() -> Option<u64> {
     let read = |path: &Path| std::fs::read_to_string(path).ok();
     let machine = read(Path::new("/proc/meminfo")).and_then(|text| {
@@ -130,7 +138,8 @@ pub fn available_memory_bytes() -> Option<u64> {
     control_group_limit(read).into_iter().chain(machine).min()
 }
 
-/// For both versions of control groups. A container sees its own group as the root.
+/// Returns the lowest limit of the process's control group and its ancestors, in either version of control
+/// groups. The root is read too, because a container sees its own group there.
 fn control_group_limit(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
     let limit_of = |line: &str| {
         let (controllers, group) = line.split_once(':')?.1.split_once(':')?;

@@ -1,4 +1,5 @@
-//! A disk in memory that loses exactly what a real one may lose.
+//! A disk in memory, for tests and the simulation. It can be made to fail, and a simulated power loss drops
+//! exactly what the contract of [`Disk`] allows a real disk to drop.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -13,11 +14,12 @@ use rustix::io::Errno;
 
 use crate::disk::{Disk, File, folder_of};
 
+/// A way in which a [`MemoryDisk`] can be told to fail.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiskFault {
     #[default]
     None,
-    /// Creating and appending fail; an append may leave half of its bytes.
+    /// Creating and appending fail. A failed append leaves half of its bytes in the file.
     Full,
     /// Every sync fails.
     FailingSync,
@@ -25,19 +27,22 @@ pub enum DiskFault {
     NoDescriptors,
     /// The process has no memory map left.
     NoMaps,
-    /// This many more changes succeed, and then none, as if the machine stopped there.
+    /// This many more changes succeed and all later ones fail, as if the machine had stopped at that point.
     StopAfter(u64),
 }
 
-/// Clones share one disk.
+/// A [`Disk`] that keeps its files in memory. Clones share one disk.
 #[derive(Clone, Default)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
+    /// The files as a running process sees them.
     files: BTreeMap<String, Inode>,
+    /// The files whose names have been made durable by `sync_folder`.
     synced_files: BTreeMap<String, Inode>,
-    /// Changes to names since their folder's last sync, oldest first. Each is atomic.
+    /// The creations, renames and removals since their folder's last sync, oldest first. Each is a list of
+    /// names that change together.
     unsynced: Vec<Vec<(String, Option<Inode>)>>,
     fault: DiskFault,
     capacity_bytes: Option<u64>,
@@ -56,8 +61,10 @@ type Inode = Arc<Mutex<Content>>;
 #[derive(Default)]
 struct Content {
     bytes: Vec<u8>,
+    /// How many of the bytes are durable.
     synced: usize,
-    /// What failed syncs dropped. As on Linux, it is still readable and no later sync saves it.
+    /// The ranges that a failed sync has dropped. As on Linux, they can still be read, but no later sync
+    /// saves them.
     dropped: Vec<Range<usize>>,
 }
 
@@ -66,7 +73,8 @@ impl MemoryDisk {
         self.0.lock().fault = fault;
     }
 
-    /// From now on an append stops where the files would hold more than this. Copies of the disk inherit it.
+    /// Limits the total size of the files, so that an append fails where it would pass the limit. Copies of
+    /// the disk inherit the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         let mut state = self.0.lock();
         state.capacity_bytes = bytes;
@@ -82,7 +90,8 @@ impl MemoryDisk {
         self.0.lock().peak_bytes
     }
 
-    /// A separate disk with what this one would hold if the power failed now.
+    /// Returns a separate disk with what this one would hold if the power failed now. `seed` decides how much
+    /// of the unsynced data survives.
     pub fn after_power_loss(&self, seed: u64) -> MemoryDisk {
         let state = self.0.lock();
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -105,7 +114,7 @@ impl MemoryDisk {
         })
     }
 
-    /// A separate disk with all that this one holds, synced or not.
+    /// Returns a separate disk with all that this one holds, synced or not.
     pub fn copy(&self) -> MemoryDisk {
         let state = self.0.lock();
         Self::holding(&state.files, state.capacity_bytes, |content| content.bytes.clone())
@@ -121,7 +130,7 @@ impl MemoryDisk {
             .collect()
     }
 
-    /// Earlier maps of the file do not see the damage.
+    /// Damages one bit of a file. Maps of the file that were made earlier do not see the damage.
     pub fn flip_bit(&self, path: &str, bit: u64) {
         self.0.lock().files[path].lock().bytes[(bit / 8) as usize] ^= 1 << (bit % 8);
     }
@@ -148,7 +157,7 @@ impl MemoryDisk {
         self.0.lock().files.get(path).cloned().ok_or_else(|| ErrorKind::NotFound.into())
     }
 
-    /// How many of the bytes of an append fit.
+    /// Returns how many of the `wanted` bytes of an append fit in the disk's capacity.
     fn take_room(&self, wanted: usize) -> usize {
         let mut state = self.0.lock();
         let Some(capacity_bytes) = state.capacity_bytes else { return wanted };
@@ -162,7 +171,8 @@ impl MemoryDisk {
         if self.0.lock().fault == DiskFault::NoDescriptors { Err(Errno::MFILE.into()) } else { Ok(()) }
     }
 
-    /// Counts one change to the disk, and fails it under the fault `stopped_by`.
+    /// Counts one change to the disk. It fails if the machine has stopped, or if the current fault is
+    /// `stopped_by`.
     fn step(&self, stopped_by: Option<DiskFault>) -> io::Result<()> {
         match &mut self.0.lock().fault {
             DiskFault::StopAfter(0) => return Err(io::Error::other("the machine has stopped")),

@@ -1,4 +1,4 @@
-//! Hints to the operating system about memory. Whether it takes them changes only speed.
+//! Hints to the operating system about pages of memory. It may ignore them, which changes nothing but speed.
 
 use bytes::Bytes;
 use memmap2::MmapMut;
@@ -9,15 +9,15 @@ use crate::bulk::DeferredUnmap;
 const LINE_BYTES: usize = 64;
 const MIN_HUGE_BYTES: usize = 4 << 20;
 
-/// Asks the disk for the pages of a map that hold `bytes`, without waiting.
+/// Asks the kernel to start reading the mapped pages that hold `bytes`, and returns without waiting.
 pub fn read_ahead(bytes: &[u8]) {
     advise(bytes, Advice::WillNeed);
 }
 
-/// `length` bytes that start a cache line, as `fill` leaves them.
+/// Allocates `length` bytes that are aligned to a cache line, and has `fill` write them.
 ///
-/// Many get a map of their own, in huge pages. In the allocator's memory that advice would outlive
-/// them, and whatever small thing came there next would take a whole huge page.
+/// A large buffer gets a map of its own, in huge pages. If it came from the allocator, the request for huge
+/// pages would outlive it, and the next small allocation in its place would take a whole huge page.
 pub fn aligned_bytes<E>(length: usize, fill: impl FnOnce(&mut [u8]) -> Result<(), E>) -> Result<Bytes, E> {
     if length < MIN_HUGE_BYTES {
         let mut buffer = vec![0; length + LINE_BYTES];
@@ -31,7 +31,7 @@ pub fn aligned_bytes<E>(length: usize, fill: impl FnOnce(&mut [u8]) -> Result<()
     Ok(Bytes::from_owner(DeferredUnmap(Some(map))))
 }
 
-/// For a large buffer that is about to be filled, and then read for long.
+/// Asks for huge pages for a large buffer that is about to be filled, and will then be read for a long time.
 pub fn prefer_huge_pages<T>(buffer: &[T]) {
     if size_of_val(buffer) >= MIN_HUGE_BYTES {
         #[cfg(target_os = "linux")]

@@ -1,3 +1,5 @@
+//! The [`Disk`] of a real node, which is a folder of the machine's file system.
+
 use std::fs;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -15,7 +17,7 @@ use crate::pages::aligned_bytes;
 /// A folder of the machine's file system, locked against other processes.
 pub struct RealDisk {
     root: PathBuf,
-    /// Held while making folders, so that none is seen before it is durable.
+    /// Held while folders are made, so that no other thread uses a new folder before it is durable.
     making_folders: Mutex<()>,
     _lock: fs::File,
 }
@@ -26,8 +28,8 @@ impl RealDisk {
         make_folder(&root)?;
         let lock = fs::File::open(&root)?;
         lock.try_lock().map_err(|_| io::Error::other(format!("another process uses {}", root.display())))?;
-        // A process that was killed leaves unsynced bytes in the page cache. Whatever its successor
-        // reads there it will vouch for, so it has to be on the disk first.
+        // A process that was killed leaves unsynced bytes in the page cache. This process will read them and
+        // tell its peers that it has them, so they must reach the disk first.
         sync_tree(&root)?;
         Ok(Self { root, making_folders: Mutex::new(()), _lock: lock })
     }
@@ -41,7 +43,7 @@ fn make_folder(folder: &Path) -> io::Result<()> {
 }
 
 fn sync_tree(path: &Path) -> io::Result<()> {
-    // A disk that is mounted here has this folder, which only the superuser may open.
+    // If a file system is mounted at the root, it has this folder, which only the superuser may open.
     if path.ends_with("lost+found") {
         return Ok(());
     }
@@ -53,7 +55,8 @@ fn sync_tree(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
-/// See `maps` for which files are read instead.
+/// Maps the file, or reads it to the heap if it is too small to deserve one of the scarce maps. See
+/// [`crate::maps`].
 #[allow(unsafe_code)]
 fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
     let mut file = fs::File::open(path)?;
@@ -72,7 +75,8 @@ fn map_or_read(path: &Path, advice: Option<Advice>) -> io::Result<Bytes> {
     Ok(Bytes::from_owner(DeferredUnmap(Some(CountedMap::new(map)))))
 }
 
-/// Direct IO moves whole sectors to aligned memory.
+/// Reads past the page cache. Direct IO only moves whole sectors to aligned memory, so this reads a little
+/// more than was asked for.
 #[cfg(target_os = "linux")]
 fn read_direct(path: &Path, offset: u64, length: usize) -> io::Result<Bytes> {
     use rustix::fs::{Mode, OFlags};
@@ -86,7 +90,8 @@ fn read_direct(path: &Path, offset: u64, length: usize) -> io::Result<Bytes> {
     let start = buffer.as_ptr().align_offset(SECTOR_BYTES);
     let read = rustix::io::pread(&file, &mut buffer[start..][..span], offset - lead as u64)?;
     if length > 0 && read < lead + length {
-        // A short read is no proof of a short file. The caller's ordinary read will tell.
+        // A short read doesn't prove that the file is short. This error makes the caller try an ordinary
+        // read, which will tell.
         return Err(ErrorKind::InvalidInput.into());
     }
     Ok(Bytes::from(buffer).slice(start + lead..start + lead + length))
@@ -98,9 +103,10 @@ impl Disk for RealDisk {
             let _guard = self.making_folders.lock();
             make_folder(&self.root.join(folder_of(path)))?;
         }
-        // Truncating in place would pull the pages from under anyone who has the old file mapped.
+        // The old file is removed first. Truncating it in place would take the pages away from anyone who has
+        // it mapped.
         self.remove(path)?;
-        // Documents and the signing key are for the node's own user alone.
+        // Only the node's own user may read its files, since they hold documents and the signing key.
         Ok(Box::new(
             fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(self.root.join(path))?,
         ))
@@ -200,7 +206,7 @@ mod tests {
     #[test]
     fn a_file_systems_own_folder_is_left_alone() {
         let root = tempfile::tempdir().unwrap();
-        // A link to nothing can't be opened even by the superuser.
+        // A dangling link can't be opened even by the superuser, who may be running this test.
         std::os::unix::fs::symlink("absent", root.path().join("lost+found")).unwrap();
         RealDisk::open(root.path().into()).unwrap();
     }

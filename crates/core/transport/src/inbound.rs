@@ -1,4 +1,5 @@
-//! The listening half of the real network.
+//! The listening half of the real network. It checks who is calling, and hands calls and frames to the node's
+//! [`Handler`].
 
 use std::io;
 use std::sync::Arc;
@@ -21,12 +22,15 @@ use crate::{
     STREAM_WINDOW_BYTES, Service, dispatch,
 };
 
-/// Only frees the connections of peers that vanished; callers notice silence themselves.
+/// This only frees the connections of peers that have vanished. Callers notice silence much sooner, by their
+/// own pings.
 const TCP_KEEPALIVE: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// As when the process has no file descriptor left. tonic would try again at once, and take a core.
+/// Accepting fails when the process has no file descriptor left. Without a pause, tonic would try again at
+/// once and take a whole core.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
+/// Starts the gRPC server for peers, on a task of its own.
 pub(crate) fn listen(listener: TcpListener, credentials: &Credentials, inbound: Inbound) -> io::Result<()> {
     let service = PeerServer::new(inbound).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE));
@@ -43,7 +47,8 @@ pub(crate) fn listen(listener: TcpListener, credentials: &Credentials, inbound: 
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(HTTP2_FRAME_BYTES)
-        // A node that wakes from a pause finds many calls that their senders gave up on.
+        // A node that wakes from a pause finds many calls that their senders have cancelled. With the default
+        // limit, HTTP/2 would take that for an attack and close the connection.
         .http2_max_pending_accept_reset_streams(Some(10_000));
     tokio::spawn(async move {
         let ended = server.serve_with_incoming(service, incoming).await;

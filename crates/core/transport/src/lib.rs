@@ -1,5 +1,11 @@
-//! How nodes reach each other. Cluster code sees only [`Network`] and [`Handler`], so the
-//! simulation can put a hostile network in the place of the real one.
+//! How nodes reach each other.
+//!
+//! There are two kinds of traffic. A *call* is a request with one reply, addressed to a [`Service`]. A
+//! *frame* is a one-way message of the search protocol, and travels in batches on a long-lived stream.
+//!
+//! Cluster code sees only the traits [`Network`] and [`Handler`]. [`TlsNetwork`] implements them with gRPC
+//! over mutual TLS, and [`LocalNetwork`] inside one process. The simulation puts a network of its own in
+//! their place, which loses, delays and repeats messages.
 
 mod handshake;
 mod inbound;
@@ -26,24 +32,28 @@ use tideline_model::{NodeId, Version};
 pub use local::{LocalHub, LocalNetwork};
 pub use outbound::TlsNetwork;
 
-/// The largest call, reply or batch. A 64 MiB write must fit, with room for its encoding.
+/// The size limit of a call, a reply or a batch of frames. A write of 64 MiB must fit, with room for its
+/// encoding.
 const MAX_MESSAGE_BYTES: usize = 512 << 20;
 /// The HTTP/2 flow-control windows, which both ends of a connection use.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// Each HTTP/2 frame is a write of its own, so a batch should fit in one.
+/// Each HTTP/2 frame takes a system call of its own, so one should be able to hold a whole batch.
 const HTTP2_FRAME_BYTES: u32 = 256 << 10;
 
 /// The request header in which a caller names itself. The receiver checks it against the certificate.
 const SENDER_HEADER: &str = "tideline-sender";
 
-/// Who answers a call.
+/// The part of a node that answers a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Service {
+    /// The replicated log. It also takes the calls that a node is asked to relay.
     Log,
+    /// The storing and fetching of writes.
     Replication,
-    /// Copies of whole replicas. They have connections of their own, so they hold up nothing else.
+    /// Copies of whole replicas. They have connections of their own, so that they delay nothing else.
     Copy,
+    /// Calls about running searches, such as a cancellation. The searches themselves use frames.
     Search,
 }
 
@@ -60,19 +70,20 @@ pub enum NoReply {
     Lost,
 }
 
-/// One node's way out. A node may address itself.
+/// Sends one node's calls and frames. A node may address itself.
 #[async_trait]
 pub trait Network: Send + Sync {
     fn me(&self) -> NodeId;
 
-    /// Says where a node listens. Until then it can't be reached.
+    /// Says where `node` listens. A node can't be reached until it has been introduced.
     fn introduce(&self, node: NodeId, address: &str);
 
     /// Says that the cluster is at `version`, so that a peer whose program is older is refused from now on.
     /// A network whose nodes all run in one process has no such peers.
     fn refuse_peers_older_than(&self, _version: Version) {}
 
-    /// The request may be lost, late, or handled twice.
+    /// Sends a request and waits up to `timeout` for its reply. The request may be lost, arrive late, or be
+    /// handled twice.
     async fn call(
         &self,
         to: NodeId,
@@ -86,17 +97,18 @@ pub trait Network: Send + Sync {
     fn send(&self, to: NodeId, frame: Bytes);
 }
 
-/// One node's way in.
+/// Receives one node's calls and frames.
 #[async_trait]
 pub trait Handler: Send + Sync {
-    /// Runs to its end even if the caller gives up. `None` leaves the caller with `NoReply::Lost`.
+    /// Answers a call, and runs to its end even if the caller gives up. If it returns `None`, the caller gets
+    /// [`NoReply::Lost`].
     async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes>;
 
-    /// Must not block.
+    /// Receives a frame. It must not block, since the stream's later frames wait for it.
     fn frame(&self, from: NodeId, frame: Bytes);
 
-    /// A stream to or from `peer` broke or could not be made, so frames were probably lost. It
-    /// saves waiting; a silent peer may never cause it.
+    /// Says that a stream to or from `peer` broke or could not be opened, so frames were probably lost. This
+    /// only saves waiting for a timeout: a peer that merely goes silent may never cause it.
     fn link_lost(&self, peer: NodeId);
 }
 
@@ -111,7 +123,7 @@ async fn dispatch(
 }
 
 impl dyn Network {
-    /// A call with both ends encoded by [`encode`].
+    /// Makes a call whose request and reply are typed messages.
     pub async fn ask<Reply: DeserializeOwned>(
         &self,
         to: NodeId,
@@ -123,15 +135,17 @@ impl dyn Network {
     }
 }
 
+/// Encodes a message for another node.
 pub fn encode(message: &impl Serialize) -> Bytes {
     tideline_codec::encode(message).into()
 }
 
+/// Decodes a message from another node. One that doesn't decode is treated as if it had been lost.
 pub fn decode<Message: DeserializeOwned>(bytes: &[u8]) -> Option<Message> {
     tideline_codec::decode(bytes).inspect_err(|error| tracing::debug!(%error, "can't decode a message")).ok()
 }
 
-/// The message that `bytes` begin with, and the rest of them.
+/// Decodes the message at the start of `bytes`, and returns it with the bytes that follow it.
 pub fn decode_first<Message: DeserializeOwned>(bytes: &[u8]) -> Option<(Message, &[u8])> {
     tideline_codec::decode_first(bytes).ok()
 }

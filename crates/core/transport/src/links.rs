@@ -17,16 +17,18 @@ use crate::proto::Batch;
 use crate::proto::peer_client::PeerClient;
 use crate::stream::StreamEnd;
 
-/// A connection is idle once it has been unused for this long. They are looked over as often.
+/// A connection counts as idle once it has been unused for this long. Idle connections are also looked for at
+/// this interval.
 pub(crate) const IDLE_AFTER: Duration = Duration::from_secs(20);
-/// Idle connections for urgent messages stay open, unless there are more than this in all. A node's
-/// usual links are fewer, also among thousands, so the rest were made to get round failures.
+/// Idle connections for urgent messages stay open, unless the node has more than this many. Even in a cluster
+/// of thousands a node normally needs fewer, so the excess must have been opened to get around failures.
 pub(crate) const KEPT_CONNECTIONS: usize = 128;
 const URGENT_CONNECTION: usize = 0;
 
-/// What the two halves share.
+/// All of a node's connections and streams.
 pub(crate) struct Links {
     pub peers: Mutex<HashMap<NodeId, Peer>>,
+    /// The size of the frames that are waiting to be sent, in all streams together.
     pub queued_bytes: Arc<AtomicUsize>,
     pub handshake: Handshake,
 }
@@ -34,11 +36,13 @@ pub(crate) struct Links {
 #[derive(Default)]
 pub(crate) struct Peer {
     pub address: String,
-    /// By [`connection_index`].
+    /// Indexed by [`connection_index`].
     pub connections: [Option<Connection>; 3],
-    /// Our ends of the latest streams that we opened, and that it did.
+    /// This node's end of the latest stream that it opened to the peer.
     pub ours: Option<Arc<StreamEnd>>,
+    /// This node's end of the latest stream that the peer opened.
     pub theirs: Option<Arc<StreamEnd>>,
+    /// Whether it has been logged that the peer has no version in common with this node.
     pub has_refused_us: bool,
 }
 
@@ -48,7 +52,8 @@ pub(crate) struct Connection {
 }
 
 impl Peer {
-    /// If both have opened a stream, both use that of the lower id, and the other falls idle.
+    /// Returns the stream to send on. If both nodes have opened one, both use the stream of the node with the
+    /// lower id, and the other falls idle. `has_lower_id` says whether that node is the peer.
     pub fn stream(&self, has_lower_id: bool) -> Option<&Arc<StreamEnd>> {
         let ours = || self.ours.as_ref().filter(|end| end.is_open());
         let theirs = || self.theirs.as_ref().filter(|end| end.is_trusted());
@@ -57,14 +62,15 @@ impl Peer {
 }
 
 impl Links {
-    /// Our end of a stream that `from` has opened, and what we send on it.
+    /// Registers a stream that `from` has opened. Returns this node's end of it, and the batches to send
+    /// back.
     pub fn accept(&self, from: NodeId) -> (Arc<StreamEnd>, impl Stream<Item = Batch> + use<>) {
         let end = StreamEnd::new(self.queued_bytes.clone());
         self.peers.lock().entry(from).or_default().theirs = Some(end.clone());
         (end.clone(), end.batches())
     }
 
-    /// A call that is under way keeps its connection open until it ends.
+    /// Drops the idle connections. A call that is under way keeps its connection open until it ends.
     pub fn close_idle(&self, now: Instant) {
         let mut peers = self.peers.lock();
         let urgent = peers.values().filter(|peer| peer.connections[URGENT_CONNECTION].is_some()).count();
@@ -86,7 +92,8 @@ impl Links {
     }
 }
 
-/// Which connection a service uses. Small urgent messages never wait behind a bulk load or a copy.
+/// Says which of the three connections to a peer a service uses. They are separate so that small urgent
+/// messages never wait behind a bulk load or a copy.
 pub(crate) fn connection_index(service: Service) -> usize {
     match service {
         Service::Log | Service::Search => URGENT_CONNECTION,

@@ -12,9 +12,11 @@ use tokio::runtime::Handle;
 
 use crate::{Handler, Network, NoReply, Service, dispatch};
 
+/// Connects the nodes of one process to each other.
 #[derive(Clone, Default)]
 pub struct LocalHub(Arc<RwLock<BTreeMap<NodeId, Arc<dyn Handler>>>>);
 
+/// One node's [`Network`] on a [`LocalHub`].
 pub struct LocalNetwork {
     me: NodeId,
     hub: LocalHub,
@@ -27,7 +29,8 @@ impl LocalHub {
         Arc::new(LocalNetwork { me, hub: self.clone(), runtime: Handle::current(), intercept: None })
     }
 
-    /// The hub and its nodes hold each other, so until this call none of them is ever freed.
+    /// Lets the nodes be freed. The hub and its nodes refer to each other, so without this call they never
+    /// are.
     pub fn remove_all_nodes(&self) {
         self.0.write().clear();
     }
@@ -38,12 +41,13 @@ impl LocalHub {
 }
 
 impl LocalNetwork {
+    /// Starts handing this node's incoming calls and frames to `handler`.
     pub fn serve(&self, handler: Arc<dyn Handler>) {
         self.hub.0.write().insert(self.me, handler);
     }
 
-    /// The same way out, but for its frames. Those go to `intercept`, which is also given this
-    /// network, to send them on late, changed or not at all.
+    /// Returns a network like this one, except that outgoing frames are given to `intercept`. That also gets
+    /// this network, so a test can send each frame on late, changed or not at all.
     pub fn intercepted(
         self: &Arc<Self>,
         intercept: impl Fn(&Arc<Self>, NodeId, Bytes) + Send + Sync + 'static,
@@ -81,7 +85,8 @@ impl Network for LocalNetwork {
         if let Some(intercept) = &self.intercept {
             return intercept(to, frame);
         }
-        // On another task, as over a socket: the sender may hold a lock that the handler takes.
+        // The frame is delivered on another task, as it would be over a socket, because the sender may hold a
+        // lock that the handler takes.
         if let Some(handler) = self.hub.handler(to) {
             let from = self.me;
             self.runtime.spawn(async move { handler.frame(from, frame) });

@@ -1,4 +1,5 @@
-//! The calling half of the real network: tonic over mutual TLS, connected on first use and closed when idle.
+//! The calling half of the real network: gRPC over mutual TLS. A connection is opened when it is first used,
+//! and closed when it has been idle for a while.
 
 use std::error::Error;
 use std::io;
@@ -28,11 +29,12 @@ use crate::{
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A busy connection that stays silent is pinged and then replaced. Left to itself, TCP backs off
-/// for minutes after a partition.
+/// A connection in use that stays silent for this long is pinged, and is replaced if no answer comes. Left to
+/// itself, TCP would back off for minutes after a partition.
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// The [`Network`] of a node in a real cluster.
 pub struct TlsNetwork {
     me: NodeId,
     credentials: Credentials,
@@ -43,11 +45,12 @@ pub struct TlsNetwork {
 }
 
 impl TlsNetwork {
-    /// Takes the port. Peers get no answer until [`serve`](Self::serve).
+    /// Binds the port for peers. They get no answer until [`serve`](Self::serve) is called.
     pub async fn bind(me: NodeId, listen: &str, credentials: Credentials) -> io::Result<Arc<Self>> {
         Ok(Self::on(me, TcpListener::bind(listen).await?, credentials))
     }
 
+    /// Like [`Self::bind`], with a port that is already bound.
     pub fn on(me: NodeId, listener: TcpListener, credentials: Credentials) -> Arc<Self> {
         let listener = Mutex::new(Some(listener));
         let runtime = Handle::current();
@@ -56,6 +59,7 @@ impl TlsNetwork {
         Arc::new(Self { me, credentials, runtime, listener, handler: OnceLock::new(), links })
     }
 
+    /// Starts handing incoming calls and frames to `handler`. It may be called only once.
     pub fn serve(&self, handler: Arc<dyn Handler>) -> io::Result<()> {
         let listener = self.listener.lock().take().expect("a network is served once");
         let handler = self.handler.get_or_init(|| handler).clone();
@@ -63,6 +67,7 @@ impl TlsNetwork {
         inbound::listen(listener, &self.credentials, Inbound { handler, links: self.links.clone() })
     }
 
+    /// Returns the connection that `service` uses to this peer, and prepares a new one if there is none.
     fn connection(&self, to: NodeId, peer: &mut Peer, service: Service) -> Option<PeerClient<Channel>> {
         let slot = &mut peer.connections[connection_index(service)];
         let client = slot.take().map_or_else(|| self.connect(to, &peer.address), |open| Ok(open.client));
@@ -85,6 +90,7 @@ impl TlsNetwork {
         Ok(PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 
+    /// Wraps a message in a request that names this node and the versions that it supports.
     fn with_headers<T>(&self, message: T) -> Request<T> {
         let mut request = Request::new(message);
         self.links.handshake.add_versions_header(&mut request);
@@ -110,7 +116,8 @@ impl TlsNetwork {
         }
     }
 
-    /// Only once for each peer, since every call to it is refused alike.
+    /// Logs that a peer has no version in common with this node. It does so only once for each peer, since
+    /// every call to that peer is refused alike.
     fn report_refusal(&self, peer: NodeId, refusal: &Status) {
         if !std::mem::replace(&mut self.links.peers.lock().entry(peer).or_default().has_refused_us, true) {
             tracing::error!(%peer, cause = refusal.message(), "a peer has no version in common with this node");

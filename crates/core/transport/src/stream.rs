@@ -1,5 +1,7 @@
-//! One end of a stream of frames. Both ends send on it, whichever opened it, so that TCP's
-//! acknowledgements travel with the replies and need no packets of their own.
+//! One end of a stream of frames, with the queue of frames that wait to be sent on it.
+//!
+//! Both nodes send on the same stream, whichever of them opened it. TCP's acknowledgements then travel with
+//! the replies, and need no packets of their own.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,24 +19,30 @@ use tonic::{Status, Streaming};
 use crate::Handler;
 use crate::proto::Batch;
 
-/// An end that sends nothing for this long closes the stream, so that an idle cluster sends no pings.
+/// An end that has sent nothing for this long closes the stream, so that an idle cluster sends no pings.
 const IDLE_LIMIT: Duration = Duration::from_secs(20);
-/// Only the opener pings, so the other end trusts a stream for just this long after it last heard.
+/// Only the node that opened a stream pings it, so the other node would not notice if it broke. That node
+/// therefore sends on it only for this long after it last heard from the opener.
 const TRUSTED_FOR: Duration = Duration::from_secs(2);
-/// For the frames that wait for all peers. A queue drops frames while it holds as much as is free, so one
-/// peer gets half: a page of documents from each of a thousand shards. Any may hold a batch, so that
-/// peers that take nothing can't stop the others.
+/// The limit on the frames that wait to be sent, for all peers together.
+///
+/// A queue drops new frames while it holds as many bytes as are still free of this limit. A single peer can
+/// therefore get half of it, which is enough for a page of documents from each of a thousand shards. Every
+/// queue may hold one batch in any case, so peers that have stopped reading can't starve the others.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
+/// A batch takes frames until it has at least this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
 pub(crate) struct StreamEnd {
     queue: Mutex<Queue>,
+    /// Signalled when the queue gets its first frame, or is closed.
     has_news: Notify,
-    /// In all of this node's queues.
+    /// The bytes in all of this node's queues.
     all_bytes: Arc<AtomicUsize>,
 }
 
-/// Takes an end's frames away. Once it is dropped, they can't be sent.
+/// Held by the task that sends an end's frames. When it is dropped, nothing can send them any more, so it
+/// closes the queue and frees its bytes.
 struct SenderGuard(Arc<StreamEnd>);
 
 #[derive(Default)]
@@ -50,7 +58,7 @@ impl StreamEnd {
         Arc::new(Self { queue: Mutex::default(), has_news: Notify::new(), all_bytes })
     }
 
-    /// Hands the frame back if the stream is closed.
+    /// Queues a frame, or drops it if the queue is full. If the stream is closed, the frame is handed back.
     pub fn push(&self, frame: Bytes) -> Result<(), Bytes> {
         let mut queue = self.queue.lock();
         if queue.is_closed {
@@ -73,11 +81,12 @@ impl StreamEnd {
         !self.queue.lock().is_closed
     }
 
+    /// Whether the peer has been heard on this stream so recently that it probably still works.
     pub fn is_trusted(&self) -> bool {
         self.queue.lock().heard_at.is_some_and(|at| at.elapsed() < TRUSTED_FOR)
     }
 
-    /// What is queued is still sent, if it can be.
+    /// Stops taking frames. Those that are already queued are still sent, if they can be.
     pub fn close(&self) {
         self.queue.lock().is_closed = true;
         self.has_news.notify_one();
@@ -105,7 +114,8 @@ impl StreamEnd {
         }
     }
 
-    /// All that is waiting goes in one batch, so batches grow with the load, and no timer delays them.
+    /// Returns the batches to send. Each takes the frames that are waiting, so batches grow with the load,
+    /// and no timer delays them.
     pub fn batches(self: Arc<Self>) -> impl Stream<Item = Batch> + Send {
         futures::stream::unfold(SenderGuard(self), |outlet| async move {
             if outlet.0.waiting_bytes().await? < BATCH_BYTES {
@@ -117,7 +127,7 @@ impl StreamEnd {
         })
     }
 
-    /// For a node's frames to itself, which take no packets.
+    /// Delivers the frames that a node sends to itself, which need no connection.
     pub async fn loop_back(&self, me: NodeId, handler: &dyn Handler) {
         while self.waiting_bytes().await.is_some() {
             self.take().into_iter().for_each(|frame| handler.frame(me, frame));
@@ -125,7 +135,8 @@ impl StreamEnd {
         }
     }
 
-    /// Waits for a frame. `None`: there will be no more.
+    /// Waits until a frame is queued, and returns the size of the queue. Returns `None` if no frame will come
+    /// any more.
     async fn waiting_bytes(&self) -> Option<usize> {
         loop {
             match *self.queue.lock() {
@@ -139,6 +150,7 @@ impl StreamEnd {
         }
     }
 
+    /// Removes the frames of the next batch from the queue.
     fn take(&self) -> Vec<Bytes> {
         let mut queue = self.queue.lock();
         let mut count = 0;
@@ -161,6 +173,7 @@ impl Drop for SenderGuard {
     }
 }
 
+/// The memory that a queued frame takes. It is never zero, so that the number of empty frames is bounded too.
 fn weight(frame: &Bytes) -> usize {
     size_of::<Bytes>() + frame.len()
 }

@@ -1,10 +1,10 @@
-//! The cluster's certificates. One authority signs one certificate for each node, and the name in
-//! it is the node's id, so a node can neither speak nor listen as another.
+//! The cluster's certificates. One authority signs a certificate for each node, and the name in it is the
+//! node's id. So a node can't pose as another, either as a client or as a server.
 //!
-//! They are valid from 1975 to 4096: a clock that jumps must not cut a node off.
+//! The certificates are valid from 1975 to 4096, because a clock that jumps must not cut a node off.
 //!
-//! Keys are P-256 and are exchanged by X25519, which are as strong as the keys of receipts. The libraries
-//! would take P-384 for both, and a handshake would be several times the work.
+//! Keys are P-256, and the key exchange is X25519. Both are as strong as the keys that sign receipts. By
+//! default the libraries would choose P-384, which makes a handshake several times as expensive.
 
 use std::io;
 
@@ -18,14 +18,14 @@ use rustls_pki_types::{CertificateDer, ServerName};
 use tideline_model::NodeId;
 use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
 
-/// Admits nodes to one cluster. Only whoever adds nodes needs it. All PEM.
+/// The certificate authority of one cluster, in PEM. Only whoever adds nodes needs its key.
 #[derive(Clone)]
 pub struct Authority {
     pub certificate: String,
     pub key: String,
 }
 
-/// What one node shows and trusts. All PEM.
+/// One node's certificate and key, and the certificate of the authority that it trusts, all in PEM.
 #[derive(Clone)]
 pub struct Credentials {
     pub authority: String,
@@ -44,6 +44,7 @@ impl Authority {
         Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
     }
 
+    /// Issues the credentials with which `node` talks to its peers.
     pub fn issue(&self, node: NodeId) -> io::Result<Credentials> {
         self.sign(
             name_of(node),
@@ -51,7 +52,7 @@ impl Authority {
         )
     }
 
-    /// For the HTTP port at a host's name or address. No node takes it for a peer's.
+    /// Issues a certificate for the HTTP port at a host name or an address. No node accepts it from a peer.
     pub fn issue_for_https(&self, host: &str) -> io::Result<Credentials> {
         self.sign(host.to_owned(), vec![ExtendedKeyUsagePurpose::ServerAuth])
     }
@@ -89,11 +90,12 @@ impl Credentials {
     }
 }
 
-/// For every use of TLS. tonic and the HTTP clients take the process's default, so install it as that.
+/// The algorithms for every use of TLS. Install this as the process's default provider, since tonic and the
+/// HTTP clients use that.
 pub fn cryptography() -> CryptoProvider {
     #[allow(deprecated, reason = "ring is the program's one provider, and needs only a C compiler")]
     let mut provider = rustls::crypto::ring::default_provider();
-    // Whatever the order here, a server would take it if it could.
+    // P-384 has to be removed altogether, because a server would choose it wherever it stood in the list.
     provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     provider
 }

@@ -1,3 +1,5 @@
+//! The real network between two nodes on loopback: what arrives, and who is turned away.
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -117,7 +119,8 @@ async fn a_call_that_reaches_the_wrong_node_is_known_to_be_unsent() {
 async fn replies_come_back_on_the_stream_that_the_asker_opened() {
     let authority = Authority::generate().unwrap();
     let (mut one, mut two) = pair(&authority, authority.issue(ONE).unwrap()).await;
-    // Node 2 has no address for node 1. Should it be too late to trust the stream, it is asked again.
+    // Node 2 has no address for node 1, so it can only reply on node 1's stream. On a slow machine it may
+    // have stopped trusting that stream by then, so the exchange is tried several times.
     for _ in 0..10 {
         one.network.send(TWO, "an order".into());
         assert_eq!(two.heard.recv().await, Some(Heard::Frame(ONE, "an order".into())));

@@ -1,4 +1,4 @@
-//! What becomes of search frames between the nodes.
+//! The ways in which this example delays or drops search frames, to show what cutoffs save.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use tideline_transport::{LocalNetwork, Network, decode, encode};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Channel {
-    /// All of it is spent on the way from the coordinator, since timers count whole milliseconds.
+    /// Delays each round trip. The whole delay is spent on the way from the coordinator, because timers count
+    /// whole milliseconds.
     RoundTrip {
         ms: u64,
     },

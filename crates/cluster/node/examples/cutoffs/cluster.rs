@@ -1,3 +1,5 @@
+//! The cluster that is measured: real nodes with real disks in one process, each with one shard.
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -21,7 +21,8 @@ fn is_forwarded(call: &Call) -> bool {
     call.service == Service::Log && matches!(decode(&call.request), Some(LogRequest::Forward(_)))
 }
 
-/// To every shard, and of about so many bytes. Searches are not checked after it.
+/// Sends a write of about `bytes` bytes that touches every shard. The reference doesn't get it, so searches
+/// can't be checked afterwards.
 async fn write(cluster: &Cluster, bytes: usize) -> Result<Snapshot> {
     let text = "bid ".repeat(bytes / 400);
     let document = |n| Document { id: format!("w{n}").into(), text: text.clone(), ..Document::default() };
@@ -29,7 +30,7 @@ async fn write(cluster: &Cluster, bytes: usize) -> Result<Snapshot> {
     cluster.nodes[COORDINATOR].replication.write(CASES, write, None).await
 }
 
-/// Who calls whom from now on, but for the log's own calls.
+/// Records which nodes call which from now on, leaving out the log's own calls.
 fn watch_calls(cluster: &Cluster) -> Arc<Mutex<BTreeSet<(u32, u32)>>> {
     let links = Arc::new(Mutex::new(BTreeSet::new()));
     let seen = links.clone();
@@ -77,11 +78,11 @@ async fn a_write_goes_round_a_silent_relay_and_direct_if_none_is_left() {
     write(&cluster, 10_000).await.unwrap();
 }
 
-/// With one replica, each word that is believed would be an acknowledgement.
+/// With only one replica, a damaged confirmation that was believed would be enough to acknowledge the write.
 #[tokio::test(start_paused = true)]
 async fn a_call_or_a_reply_that_was_changed_on_its_way_counts_for_nothing() {
     let cluster = Cluster::of(NODES, 1, 1).await;
-    // Early in a request are its schema and its expiry, which no part's name covers.
+    // The first bytes of a request hold its schema and its expiry, which the hashes of its parts don't cover.
     let requests = (3..60).map(Delivery::RequestIsChangedAt);
     for delivery in requests.chain((0..8).map(Delivery::ReplyIsChangedAt)) {
         cluster.decide_calls(move |call| {
@@ -106,7 +107,8 @@ async fn a_relay_that_repeats_calls_late_changes_no_answer() {
     }
 }
 
-/// Among three nodes one is asked for every shard, so no others' speed shows that it is late.
+/// With three nodes, one of them is asked for every shard, so the coordinator has no faster node to compare
+/// it with.
 #[tokio::test(start_paused = true)]
 async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
     for nodes in [3, NODES] {

@@ -1,3 +1,6 @@
+//! The test cluster: real nodes in one process, a network that the test controls, and a reference copy of the
+//! corpus to check answers against.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,7 +84,7 @@ pub enum Delivery {
 
 type DeliveryRule = Arc<Mutex<Box<dyn FnMut(&Call) -> Delivery + Send>>>;
 
-/// A node's way in, where calls meet their fates.
+/// Wraps a node's handler, and applies the test's rule to each call that arrives.
 struct Inbound {
     id: NodeId,
     node: Arc<Node>,
@@ -120,7 +123,7 @@ impl Handler for Inbound {
     }
 }
 
-/// Nodes that hold a nasty corpus, and the same corpus on one machine.
+/// Nodes that hold an adversarial corpus, and the same corpus in the reference implementation.
 pub struct Cluster {
     pub nodes: Vec<Arc<Node>>,
     pub adversary: Adversary,
@@ -196,7 +199,7 @@ impl Cluster {
         self.nodes[node].searcher.search(CASES, search.clone(), Options::default()).await
     }
 
-    /// Holds the answer against the reference.
+    /// Runs the search, and asserts that its answer equals that of the reference.
     pub async fn check(&self, node: usize, search: &Search) -> Answer {
         let answer = self.search(node, search).await.unwrap();
         let snapshot = search.snapshot.unwrap_or(*self.snapshots.last().unwrap());

@@ -45,7 +45,8 @@ async fn a_sorted_listing_that_a_forged_cutoff_cut_short_is_repaired() {
     assert!(check_review_searches(&mut cluster, 40).await > 0);
 }
 
-/// The round that collects the values proves nothing itself, so the ranking's proof has to notice.
+/// The round that collects the values of `related` proves nothing by itself, so the proof of the ranking has
+/// to notice a forgery.
 #[tokio::test(start_paused = true)]
 async fn related_is_not_served_with_a_value_missing_or_added() {
     let forgeries: [fn(&Counts) -> Counts; 2] = [

@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::cluster::{CASES, Cluster, SHARDS};
 
 const MS: Duration = Duration::from_millis(1);
-/// A scan without threads lasts three simulated milliseconds. Requests are held back so that every
-/// scan begins this long after the search.
+/// In simulated time a scan lasts three milliseconds. Requests are held back so that all scans begin
+/// together, this long after the search.
 const HELD: Duration = Duration::from_millis(200);
 
 struct MidScan {

@@ -12,7 +12,8 @@ use tideline_state::*;
 
 const KEEP_ALL: Backlog = Backlog { writes: u64::MAX, bytes: u64::MAX };
 
-/// A voter, and a follower that is fed only the commands that take effect.
+/// A voter's state, and that of a follower which is given only the commands that take effect. Each command
+/// checks that the two stay equal.
 #[derive(Default)]
 struct Story {
     state: ClusterState,
@@ -22,7 +23,7 @@ struct Story {
 }
 
 impl Story {
-    /// Nodes from 1, each with a machine and a zone.
+    /// A cluster of nodes that are numbered from 1, each with the given machine and zone.
     fn with_nodes(places: impl IntoIterator<Item = (u32, u32)>) -> Self {
         let mut story = Story::default();
         for (id, (machine, zone)) in (1..).zip(places) {

@@ -20,7 +20,8 @@ fn beginning(story: &Story, origin: Origin) -> Command {
     Command::BeginRestore { spec, seen: story.state.position(), origin }
 }
 
-/// Of an archive whose writes are numbered 101 to 103, each with its number's digest for a chain.
+/// The origin of an archive whose writes are numbered 101 to 103. The digest of each number stands in for the
+/// hash chain.
 fn origin() -> Origin {
     let signers = [signing_key(9)].into();
     let holds = BTreeSet::new();
