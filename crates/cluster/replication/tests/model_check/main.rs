@@ -57,6 +57,7 @@ const QUIET: Scenario = Scenario {
     // Nodes 2 and 3 are alike, so one of them is enough to fail.
     fails_by: &[Crash(NODES[0]), LoseDisk(NODES[0]), Crash(NODES[1]), LoseDisk(NODES[1])],
     moves: 0,
+    adds_replica: false,
     saves_at_once: false,
     late_report: false,
     trims_eagerly: true,
@@ -69,6 +70,8 @@ const MOVE: Scenario = Scenario { moves: 1, trims_eagerly: false, ..QUIET };
 const FAILING_MOVE: Scenario =
     Scenario { moves: 1, failures: 1, fails_by: &[LoseDisk(NODES[1])], saves_at_once: true, ..QUIET };
 const MOVE_AGAIN: Scenario = Scenario { moves: 2, late_report: true, saves_at_once: true, ..QUIET };
+const ADDITION: Scenario = Scenario { adds_replica: true, ..MOVE };
+const FAILING_ADDITION: Scenario = Scenario { adds_replica: true, ..FAILING_MOVE };
 
 /// What the scenarios above leave out, so that they are quick.
 #[test]
@@ -97,12 +100,15 @@ checks! {
     a_move_is_safe: holds(MOVE);
     a_move_with_a_lost_disk_is_safe: holds(FAILING_MOVE);
     a_move_begun_again_is_safe: holds(MOVE_AGAIN);
+    adding_a_replica_is_safe: holds(ADDITION);
+    adding_a_replica_with_a_lost_disk_is_safe: holds(FAILING_ADDITION);
 
     a_commit_needs_a_majority: breaks(TWO_WRITES, Rule::CommitNeedsMajority, SURVIVES);
     a_commit_needs_its_key_checked: breaks(TWO_WRITES, Rule::KeysAreRemembered, ONCE);
     a_commit_needs_current_incarnations: breaks(REJOIN, Rule::CopiesAreOfCurrentStart, SURVIVES);
     a_commit_needs_unexpired_parts: breaks(EXPIRY, Rule::ExpiredCommitIsRefused, SURVIVES);
     a_commit_needs_the_new_majority_too: breaks(MOVE, Rule::CommitNeedsNewMajority, SURVIVES);
+    a_commit_needs_the_larger_majority_too: breaks(ADDITION, Rule::CommitNeedsNewMajority, SURVIVES);
     a_part_must_be_kept_until_it_expires: breaks(EXPIRY, Rule::PartIsKeptUntilExpiry, SURVIVES);
     a_part_must_be_kept_until_it_is_trimmed: breaks(EXPIRY, Rule::PartIsKeptUntilTrimmed, SURVIVES);
     collecting_must_wait_for_registration: breaks(EXPIRY, Rule::CollectAfterRegistering, SURVIVES);

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub failures: u8,
     pub fails_by: &'static [Step],
     pub moves: u8,
+    /// Whether a move adds a fourth replica, and takes none away.
+    pub adds_replica: bool,
     /// Whether a replica checkpoints each write as it applies it.
     pub saves_at_once: bool,
     /// Whether one report may be held up for any time.
@@ -133,6 +135,9 @@ impl World {
         }
         let spec = CollectionSpec { shards: Some(1), ..CollectionSpec::default() };
         world.log(Command::CreateCollection { spec, seen: Snapshot(0) });
+        if scenario.adds_replica {
+            world.log(Command::RaiseReplicas { collection: SHARD.collection, replicas: 4 });
+        }
         if scenario.moves == 0 {
             world.nodes.remove(&NEWCOMER);
         }
@@ -145,7 +150,8 @@ impl World {
         self.committed.iter().all(|&(number, write)| {
             let has_part = |node: &Node| number > shard.trimmed.number && node.parts.contains_key(&write);
             let replicas = shard.replicas.iter().map(|replica| &self.nodes[&replica.node]);
-            replicas.filter(|node| node.has_failed || node.durable >= number || has_part(node)).count() >= 2
+            replicas.filter(|node| node.has_failed || node.durable >= number || has_part(node)).count()
+                > shard.replicas.len() / 2
         })
     }
 
@@ -155,7 +161,7 @@ impl World {
 
     /// All writes are trimmed and collected, after all failures and moves.
     pub fn is_finished(&self, scenario: &Scenario) -> bool {
-        let has_moved = self.shard().holder(LEAVER).is_none();
+        let has_moved = self.shard().replicas.iter().any(|replica| replica.node == NEWCOMER);
         (self.committed.len(), self.failures, self.moves)
             == (scenario.writes.into(), scenario.failures, scenario.moves)
             && has_moved == (scenario.moves > 0)
@@ -343,7 +349,7 @@ impl World {
         };
         // That a replica holds nothing matters only to a move that began before any write.
         let matters = durable > Snapshot(0)
-            || self.shard().moving.is_some_and(|it| it.through == durable && id != LEAVER);
+            || self.shard().moving.is_some_and(|it| it.through == durable && it.from != Some(id));
         let progress = CheckpointProgress { shard: SHARD, since: self.shard().holder(id)?.since, durable };
         matters.then_some((id, node.incarnation?, progress))
     }
@@ -396,6 +402,7 @@ impl World {
         self.shard().holder(LEAVER)?;
         self.moves += u8::from(starts);
         self.log(match starts {
+            true if scenario.adds_replica => Command::AddReplica { shard, placed_at, to: NEWCOMER },
             true => Command::MoveReplica { shard, placed_at, from: LEAVER, to: NEWCOMER },
             false => Command::CancelMove { shard, placed_at },
         });
