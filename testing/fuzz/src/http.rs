@@ -1,7 +1,7 @@
 use tideline_api::{
-    AddAttributes, BeginRestore, CollectionSettings, KeySettings, PatchRequest, PurgeRequest, Receipt,
-    ReceiptKind, ReportRequest, RerunRequest, RestoreRequest, SearchRequest, SearchResponse, WriteRequest,
-    parse,
+    AddAttributes, BeginRestore, CollectionSettings, KeySettings, PatchRequest, PurgeRequest, RaiseReplicas,
+    Receipt, ReceiptKind, ReportRequest, RerunRequest, RestoreRequest, SearchRequest, SearchResponse,
+    WriteRequest, parse,
 };
 use tideline_model::{Report, ReportResult, Result};
 use tideline_node::{Node, WriteTarget};
@@ -17,6 +17,7 @@ pub fn http(body: &[u8]) {
     _ = parse::<KeySettings>(body).and_then(KeySettings::into_grant);
     _ = parse::<RerunRequest>(body)
         .map(|rerun| (rerun.receipt.check(), rerun.receipt.search(), rerun.receipt.report()));
+    _ = parse::<RaiseReplicas>(body);
     _ = parse::<PurgeRequest>(body);
     _ = parse::<BeginRestore>(body).and_then(|begin| begin.seal.check());
     _ = parse::<RestoreRequest>(body)
@@ -53,7 +54,8 @@ async fn report(node: &Node, request: ReportRequest) -> Result<()> {
 }
 
 async fn search(node: &Node, request: SearchRequest) -> Result<()> {
-    let (essentials, (search, _)) = (request.essentials(), request.into_parts()?);
+    let essentials = request.essentials();
+    let (search, _) = request.into_parts()?;
     let answer = node.searcher.search(COLLECTION, search.clone(), Options::default()).await?;
     let receipt = Receipt::new(COLLECTION, &essentials, &answer, std::time::UNIX_EPOCH);
     let again = receipt.search().expect("a receipt's request can be read");

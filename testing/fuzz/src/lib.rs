@@ -3,10 +3,10 @@
 
 mod expression;
 mod http;
+mod interceptor;
 mod live;
 mod sample;
 mod segment;
-mod tap;
 mod wire;
 
 pub use expression::expression;

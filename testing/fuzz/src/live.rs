@@ -12,31 +12,32 @@ use tideline_state::{CollectionSpec, NodeSpec};
 use tideline_transport::LocalHub;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::interceptor::Interceptor;
 use crate::sample;
-use crate::tap::Tap;
 
 pub const COLLECTION: &str = "cases";
 pub const ME: NodeId = NodeId(1);
-/// A new node for each input would be slow, and one for all would fill up with their writes.
+/// A node is replaced after this many inputs. A new one for each input would be slow, and a single node would fill
+/// up with their writes.
 const INPUTS_PER_NODE: usize = 500;
 
 thread_local! {
-    static LIVE: RefCell<Option<(Runtime, Live, usize)>> = const { RefCell::new(None) };
+    static LIVE: RefCell<Option<(Runtime, LiveNode, usize)>> = const { RefCell::new(None) };
 }
 
-pub struct Live {
+pub struct LiveNode {
     pub node: Arc<Node>,
-    pub tap: Arc<Tap>,
+    pub interceptor: Arc<Interceptor>,
     hub: LocalHub,
 }
 
-impl Drop for Live {
+impl Drop for LiveNode {
     fn drop(&mut self) {
         self.hub.remove_all_nodes();
     }
 }
 
-pub fn with_node(work: impl AsyncFnOnce(&Live)) {
+pub fn with_node(work: impl AsyncFnOnce(&LiveNode)) {
     let (runtime, live, inputs) = LIVE.take().filter(|live| live.2 < INPUTS_PER_NODE).unwrap_or_else(|| {
         let runtime = runtime();
         let live = runtime.block_on(start());
@@ -50,7 +51,7 @@ pub fn runtime() -> Runtime {
     Builder::new_current_thread().enable_time().start_paused(true).build().expect("it needs no resource")
 }
 
-async fn start() -> Live {
+async fn start() -> LiveNode {
     let config = Config {
         me: NodeSpec { id: ME, ..NodeSpec::default() },
         seeds: [(ME, String::new())].into(),
@@ -59,10 +60,11 @@ async fn start() -> Live {
         engine: Engine::inline(),
         settings: Settings::default(),
     };
-    let tap = Arc::new(Tap::default());
-    let its_tap = tap.clone();
+    let interceptor = Arc::new(Interceptor::default());
+    let network_interceptor = interceptor.clone();
     let hub = LocalHub::default();
-    let network = hub.join(ME).intercepted(move |plain, to, frame| its_tap.carry(plain, to, frame));
+    let network =
+        hub.join(ME).intercepted(move |plain, to, frame| network_interceptor.deliver(plain, to, frame));
     let node = Node::start(Env::simulated(Arc::new(MemoryDisk::default()), 0), network.clone(), config);
     network.serve(node.clone());
     while !node.is_ready() {
@@ -74,5 +76,5 @@ async fn start() -> Live {
     for write in sample::writes() {
         node.replication.write(COLLECTION, write, None).await.expect("nothing fails here");
     }
-    Live { node, tap, hub }
+    LiveNode { node, interceptor, hub }
 }

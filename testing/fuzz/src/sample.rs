@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tideline_api::{CollectionSettings, ReportRequest, SearchRequest, WriteRequest};
 use tideline_model::{Change, Report, Schema, Search, Write};
 
-/// Enough for a list of postings with two blocks.
+/// These are enough to give a list of postings two blocks.
 const DOCUMENTS: usize = 140;
 
 pub fn schema() -> Schema {

@@ -1,5 +1,5 @@
-//! The input is a list of edits to a true segment, after which every checksum is made valid again.
-//! Random bytes would never get past the first one.
+//! The input is a list of edits to a valid segment, after which every checksum is made valid again.
+//! Random bytes would never get past the first checksum.
 //!
 //! ```text
 //! edit   u8 kind | u8 section | u16 offset | u8 count | that many bytes
@@ -25,7 +25,7 @@ const FOOTER_BYTES: usize = SECTIONS * 12 + 12;
 const ALIGNMENT: usize = 64;
 const LAST_WRITE: Snapshot = Snapshot(4);
 
-static TRUE_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+static VALID_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let shard =
         ShardStore::open(Arc::new(MemoryDisk::default()), "shard", sample::schema(), Settings::default());
     let export = shard.and_then(|shard| {
@@ -54,14 +54,15 @@ pub fn segment(edits: &[u8]) {
         shard.merge_once()?;
         live::runtime().block_on(read(shard.view(shard.applied())))
     });
-    assert!(outcome.is_ok() || !edits.is_empty(), "the true file is refused: {outcome:?}");
+    assert!(outcome.is_ok() || !edits.is_empty(), "the valid file is refused: {outcome:?}");
 }
 
 fn forge(mut edits: &[u8]) -> Vec<u8> {
-    let (mut body, mut old_footer) = TRUE_FILE.split_at(TRUE_FILE.len() - FOOTER_BYTES);
+    let (mut body, mut old_footer) = VALID_FILE.split_at(VALID_FILE.len() - FOOTER_BYTES);
     let mut sections: [Vec<u8>; SECTIONS] = std::array::from_fn(|_| {
-        let (length, _checksum) = (old_footer.get_u64_le() as usize, old_footer.get_u32_le());
-        body.split_off(..length.next_multiple_of(ALIGNMENT)).expect("it is true")[..length].to_vec()
+        let length = old_footer.get_u64_le() as usize;
+        let _checksum = old_footer.get_u32_le();
+        body.split_off(..length.next_multiple_of(ALIGNMENT)).expect("the file is valid")[..length].to_vec()
     });
     while let Some((&[kind, section, low, high, count], rest)) = edits.split_first_chunk() {
         let (bytes, rest) = rest.split_at(rest.len().min(usize::from(count % 16)));
@@ -73,7 +74,8 @@ fn forge(mut edits: &[u8]) -> Vec<u8> {
         );
         edits = rest;
     }
-    let (mut file, mut footer) = (Vec::new(), Vec::new());
+    let mut file = Vec::new();
+    let mut footer = Vec::new();
     for section in sections {
         footer.extend((section.len() as u64).to_le_bytes());
         footer.extend(crc32fast::hash(&section).to_le_bytes());
@@ -92,7 +94,7 @@ fn edit(section: &mut Vec<u8>, kind: u8, offset: usize, bytes: &[u8]) {
         0 => _ = section.splice(start..end, bytes.iter().copied()),
         1 => _ = section.splice(start..start, bytes.iter().copied()),
         2 => _ = section.drain(start..end),
-        // A multiple of the CRC's polynomial, so that a row's own checksum stays valid too.
+        // This flips bits by a multiple of the CRC's polynomial, so that a row's own checksum stays valid too.
         _ => {
             let remainder = crc32fast::hash(bytes) ^ crc32fast::hash(&vec![0; bytes.len()]);
             let flips = bytes.iter().copied().chain(remainder.to_le_bytes());

@@ -1,5 +1,5 @@
 //! Every kind of message is decoded. A live node also acts on frames and on calls, except the log's:
-//! Raft believes its peers, so a forged vote or entry may rightly stop a node.
+//! Raft trusts its peers, so a forged vote or entry may rightly stop a node.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,17 +13,17 @@ use tideline_protocol::{Frame, Order};
 use tideline_search::Options;
 use tideline_transport::{Handler, Service, decode, encode};
 
-use crate::live::{COLLECTION, Live, ME, with_node};
+use crate::live::{COLLECTION, LiveNode, ME, with_node};
 use crate::sample;
 
-/// Long enough for a scan to end.
-const SETTLE: Duration = Duration::from_millis(20);
+/// This is long enough for a scan to end.
+const SCAN_TIME: Duration = Duration::from_millis(20);
 const FRAME: u8 = 0;
 
-/// The first byte says how the message travels.
+/// The first byte says whether the rest is a frame, a call to one of two services, or a message that is only decoded.
 pub fn wire(input: &[u8]) {
-    let Some((way, message)) = input.split_first() else { return };
-    let service = match way % 4 {
+    let Some((kind, message)) = input.split_first() else { return };
+    let service = match kind % 4 {
         FRAME => return frame(message),
         1 => Service::Replication,
         2 => Service::Search,
@@ -36,30 +36,31 @@ fn frame(message: &[u8]) {
     match decode(message) {
         Some(Frame::Order(attempt, order)) => with_node(async |live| {
             live.node.frame(ME, encode(&Frame::Order(attempt, order)));
-            tokio::time::sleep(SETTLE).await;
+            tokio::time::sleep(SCAN_TIME).await;
             live.node.frame(ME, encode(&Frame::Order(attempt, Order::Cancel)));
         }),
-        // A coordinator drops replies to attempts that it didn't make, so this borrows real ones' ids.
+        // A coordinator drops replies to attempts that it didn't make, so the forged reply takes the id of a real attempt.
         Some(Frame::Reply(attempt, reply)) => with_node(async |live| {
-            *live.tap.forged_reply() = Some(reply);
-            let (searches, reports) = (sample::searches(), sample::reports());
+            *live.interceptor.forged_reply() = Some(reply);
+            let searches = sample::searches();
+            let reports = sample::reports();
             match attempt.number as usize % (searches.len() + reports.len()) {
                 choice if choice < searches.len() => _ = search(live, searches[choice].clone()).await,
                 choice => _ = report(live, reports[choice - searches.len()].clone()).await,
             }
-            *live.tap.forged_reply() = None;
+            *live.interceptor.forged_reply() = None;
         }),
         Some(_) => with_node(async |live| live.node.frame(ME, Bytes::copy_from_slice(message))),
         None => {}
     }
 }
 
-async fn search(live: &Live, search: Search) -> Result<Answer> {
+async fn search(live: &LiveNode, search: Search) -> Result<Answer> {
     let search = Search { include: Include { text: true, ..Include::default() }, ..search };
     live.node.searcher.search(COLLECTION, search, Options::default()).await
 }
 
-async fn report(live: &Live, report: Report) -> Result<ReportResult> {
+async fn report(live: &LiveNode, report: Report) -> Result<ReportResult> {
     live.node.searcher.report(COLLECTION, report, Options::default()).await
 }
 
@@ -84,7 +85,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         for each in sample::searches() {
             search(live, each).await.expect("nothing fails here");
         }
-        let frames = live.tap.take_frames().into_iter().map(|frame| (FRAME, frame));
+        let frames = live.interceptor.take_frames().into_iter().map(|frame| (FRAME, frame));
         let cluster_state = live.node.log.cluster_state();
         let (shard, _) = cluster_state.shards().next().expect("there is a shard");
         // Replication's requests are private, so they are spelled out. A struct may be given as a tuple.
@@ -100,7 +101,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         ];
         let others = [(2, variant("Cancel", ["request"])), (3, variant("Whole", cluster_state))];
         let all = frames.chain(calls.map(|call| (1, call))).chain(others);
-        seeds = all.map(|(way, message)| [&[way], &message[..]].concat()).collect();
+        seeds = all.map(|(kind, message)| [&[kind], &message[..]].concat()).collect();
     });
     seeds
 }

@@ -1,4 +1,4 @@
-//! Holds what the clients saw against the promises.
+//! Checks what the clients recorded against the promises, with the brute-force reference for the right answers.
 
 use std::collections::BTreeMap;
 
@@ -33,7 +33,7 @@ pub struct Counted {
 
 /// Requests are kept as they were sent, before admission.
 pub struct Record {
-    /// With every attribute that has been added.
+    /// The collection's schema, with every attribute that has been added.
     pub schema: Schema,
     pub writes: Vec<Acknowledged>,
     pub searches: Vec<Served>,
@@ -47,12 +47,14 @@ impl Record {
     }
 
     pub fn summary(&self) -> Summary {
-        let (writes, served) = (self.writes.len() as u64, self.searches.len() as u64);
+        let writes = self.writes.len() as u64;
+        let served = self.searches.len() as u64;
         Summary { writes, served, refused: self.refused, ..Summary::default() }
     }
 
     pub fn check(&self) -> Result<(), String> {
-        let (history, chains) = (self.history()?, self.chains());
+        let history = self.history()?;
+        let chains = self.chains();
         for Counted { report, reported, began_ms } in &self.reports {
             let ReportResult { snapshot, chain, figures } = reported;
             let context = |why| format!("the report at {began_ms} ms, at snapshot {snapshot}, {why}");
@@ -72,7 +74,9 @@ impl Record {
     }
 
     fn history(&self) -> Result<History, String> {
-        let (mut numbers, mut keys, mut history) = (BTreeMap::new(), BTreeMap::new(), History::default());
+        let mut numbers = BTreeMap::new();
+        let mut keys = BTreeMap::new();
+        let mut history = History::default();
         for &Acknowledged { key, ref write, number, began_ms, .. } in &self.writes {
             if *numbers.entry(key).or_insert(number) != number {
                 return Err(format!("key {key} took effect twice, as {} and {number}", numbers[&key]));
@@ -88,7 +92,8 @@ impl Record {
         Ok(history)
     }
 
-    /// A patch by filter is its edit of what passed at the snapshot that it named, or at a fresh one.
+    /// A patch by filter must have edited exactly the documents that passed its filter, at the snapshot that it
+    /// named. If it named none, any snapshot from while it was under way will do.
     fn check_patch(&self, acknowledged: &Acknowledged, history: &History) -> Result<(), String> {
         let Acknowledged { write, patch: Some(patch), number, began_ms, .. } = acknowledged else {
             return Ok(());
@@ -97,10 +102,13 @@ impl Record {
         let snapshots: Vec<Snapshot> = match listing.snapshot {
             Some(named) => vec![named],
             None => {
-                let owed = self.newest_before(*began_ms);
-                let later =
-                    self.writes.iter().map(|write| write.number).filter(|it| owed < *it && it < number);
-                later.chain([owed]).collect()
+                let newest_acknowledged = self.newest_before(*began_ms);
+                let later = self
+                    .writes
+                    .iter()
+                    .map(|write| write.number)
+                    .filter(|it| newest_acknowledged < *it && it < number);
+                later.chain([newest_acknowledged]).collect()
             }
         };
         let mut patched: Vec<_> =
@@ -145,9 +153,9 @@ impl Record {
         (snapshot, chain): (Snapshot, Digest),
         chains: &BTreeMap<Snapshot, Digest>,
     ) -> Result<(), String> {
-        let owed = self.newest_before(began_ms);
-        if asked.map_or(snapshot < owed, |asked| snapshot != asked) {
-            return Err(format!("asked for {asked:?} after write {owed} was acknowledged"));
+        let newest_acknowledged = self.newest_before(began_ms);
+        if asked.map_or(snapshot < newest_acknowledged, |asked| snapshot != asked) {
+            return Err(format!("asked for {asked:?} after write {newest_acknowledged} was acknowledged"));
         }
         if chain != chains.range(..=snapshot).next_back().map(|(_, chain)| *chain).unwrap_or_default() {
             return Err("named another hash chain than its snapshot's".to_owned());

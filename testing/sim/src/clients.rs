@@ -18,16 +18,16 @@ use tokio::task::AbortHandle;
 use crate::check::{Acknowledged, Counted, Record, Served};
 use crate::cluster::Cluster;
 
-const COLLECTION: &str = "cases";
+pub const COLLECTION: &str = "cases";
 const WRITERS: usize = 3;
 const SEARCHERS: usize = 3;
-const LONGEST_THOUGHT_MS: u64 = 500;
-const PATIENCE_MS: u64 = 4_000;
+const MAX_THINK_TIME_MS: u64 = 500;
+const TIMEOUT_MS: u64 = 4_000;
 
 #[derive(Clone)]
 enum Request {
     Create(CollectionSpec),
-    /// Once it is acknowledged, writes and searches use them at once, on any node.
+    /// As soon as this is acknowledged, writes and searches use the new attributes, on any node.
     AddAttributes(BTreeMap<String, AttributeKind>),
     /// Sent again until it is acknowledged, so every write's number is known in the end.
     Write {
@@ -35,7 +35,7 @@ enum Request {
         write: Write,
         began_ms: u64,
     },
-    /// Likewise. What it came to is read back from the collection's history.
+    /// Also sent until it is acknowledged. The write that it became is read back from the collection's history.
     Patch {
         key: u64,
         patch: PatchByFilter,
@@ -84,34 +84,35 @@ pub struct Clients {
     keys_used: u64,
     /// `Some` after the faults: the nodes that have since served the whole collection.
     audited: Option<BTreeSet<NodeId>>,
+    /// The next node that has yet to do so.
     unaudited: Option<NodeId>,
     last_refusal: Option<Error>,
 }
 
 impl Clients {
-    pub fn new(seed: u64, cluster: &Cluster) -> Self {
-        let (adversary, mut rng) = (Adversary::new(seed), SeededRng::new(&[seed, 2]));
+    /// The first client begins by creating the collection, with this many replicas.
+    pub fn new(seed: u64, replicas: u32) -> Self {
+        let adversary = Adversary::new(seed);
+        let mut rng = SeededRng::new(&[seed, 2]);
         let schema = adversary.schema().clone();
         let spec = CollectionSpec {
             name: COLLECTION.to_owned(),
             schema: schema.clone(),
             shards: Some(*rng.pick(&[1, 2, 3, 5])),
-            replicas: Some(cluster.machines.len().min(3) as u32),
+            replicas: Some(replicas),
         };
         let mut clients: Vec<Client> = (0..WRITERS + SEARCHERS).map(|_| Client::default()).collect();
         clients[0].request = Some(Request::Create(spec));
-        let (record, unaudited) = (Record::new(schema), Some(NodeId(1)));
-        let (audited, last_refusal) = (None, None);
         Self {
             clients,
             adversary,
             rng,
-            record,
+            record: Record::new(schema),
             created: false,
             keys_used: 0,
-            audited,
-            unaudited,
-            last_refusal,
+            audited: None,
+            unaudited: Some(NodeId(1)),
+            last_refusal: None,
         }
     }
 
@@ -139,7 +140,7 @@ impl Clients {
         }
         for index in 0..self.clients.len() {
             if self.clients[index].call.is_some() {
-                self.listen(index, cluster.now_ms)?;
+                self.poll_reply(index, cluster.now_ms)?;
             } else if cluster.now_ms >= self.clients[index].wakes_ms {
                 self.send(index, cluster);
             }
@@ -152,20 +153,21 @@ impl Clients {
     }
 
     fn send(&mut self, index: usize, cluster: &Cluster) {
-        let request = self.clients[index].request.take().or_else(|| self.think_of(index, cluster.now_ms));
+        let request = self.clients[index].request.take().or_else(|| self.next_request(index, cluster.now_ms));
         self.clients[index].request = request.clone();
         let any = *self.rng.pick(&cluster.ids());
         let to = self.unaudited.filter(|_| index >= WRITERS && self.audited.is_some()).unwrap_or(any);
         let (Some(request), Some(process)) = (request, &cluster.machines[&to].process) else { return };
-        let (node, (sender, reply)) = (process.node.clone(), oneshot::channel());
+        let node = process.node.clone();
+        let (sender, reply) = oneshot::channel();
         let timeout = Duration::from_millis(self.rng.weighted(&[(2_000, 9), (30, 1)]));
         let task =
             process.runtime.spawn(async move { _ = sender.send(perform(node, request, timeout).await) });
         self.clients[index].call = Some(Call { to, reply, task: task.abort_handle() });
-        self.clients[index].wakes_ms = cluster.now_ms + PATIENCE_MS;
+        self.clients[index].wakes_ms = cluster.now_ms + TIMEOUT_MS;
     }
 
-    fn think_of(&mut self, index: usize, began_ms: u64) -> Option<Request> {
+    fn next_request(&mut self, index: usize, began_ms: u64) -> Option<Request> {
         if !self.created || self.audited.is_some() && (index < WRITERS || self.is_writing()) {
             return None;
         }
@@ -204,19 +206,20 @@ impl Clients {
     fn patch_by_filter(&mut self) -> PatchByFilter {
         let writes = &self.record.writes;
         let snapshot = (!writes.is_empty() && self.rng.percent(30)).then(|| self.rng.pick(writes).number);
-        let (filter, scope) = (Some(self.adversary.filter()), self.adversary.scope());
+        let filter = Some(self.adversary.filter());
+        let scope = self.adversary.scope();
         let listing = Search { filter, scope, snapshot, ..Search::top(Search::MAX_K, Ranking::Listing) };
         PatchByFilter { listing, edit: self.adversary.edit().into(), request: Digest::default() }
     }
 
-    fn listen(&mut self, index: usize, now_ms: u64) -> Result<(), String> {
+    fn poll_reply(&mut self, index: usize, now_ms: u64) -> Result<(), String> {
         let client = &mut self.clients[index];
         let reply = match client.call.as_mut().map(|call| call.reply.try_recv()) {
             Some(Err(TryRecvError::Empty)) if now_ms < client.wakes_ms => return Ok(()),
             reply => reply.and_then(Result::ok),
         };
         let (Some(call), Some(request)) = (client.call.take(), client.request.take()) else { return Ok(()) };
-        client.wakes_ms = now_ms + self.rng.below(LONGEST_THOUGHT_MS);
+        client.wakes_ms = now_ms + self.rng.below(MAX_THINK_TIME_MS);
         match (request, reply) {
             (Request::Create(_), Some(Ok(Reply::Created))) => self.created = true,
             (Request::AddAttributes(attributes), Some(Ok(Reply::Added))) => {
@@ -275,7 +278,7 @@ impl Clients {
         // While the cluster is being founded, there may be too few nodes for the replicas.
         let is_early = matches!(request, Request::Create(_)) && error.code == ErrorCode::InvalidRequest;
         if !(error.code.is_retryable() || error.code == ErrorCode::CorruptData || is_early) {
-            return Err(format!("a sound request was refused for good: {error:?}"));
+            return Err(format!("a valid request got an error that is not retryable: {error:?}"));
         }
         self.last_refusal = Some(error);
         Ok(())

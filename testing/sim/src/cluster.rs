@@ -9,9 +9,9 @@ use tideline_scan::Engine;
 
 use crate::machine::Machine;
 use crate::network::SimulatedNetwork;
-use crate::{Resources, shortages};
+use crate::{Scenario, shortages};
 
-/// Also the least time that a message takes.
+/// How far simulated time moves in one step. It is also the least time that a message takes.
 pub const STEP_MS: u64 = 5;
 
 pub struct Cluster {
@@ -25,13 +25,14 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(mut rng: SeededRng, resources: Resources) -> Self {
+    pub fn new(mut rng: SeededRng, scenario: Scenario) -> Self {
+        // Numbers of nodes and of voters, each with its weight.
         let shapes = [((1, 1), 1), ((3, 3), 6), ((4, 3), 6), ((5, 3), 2), ((5, 5), 4), ((6, 5), 3)];
         let (nodes, voters) = rng.weighted(&shapes);
         tracing::info!(nodes, voters, "cluster");
         let mut network = SimulatedNetwork::new(SeededRng::new(&[rng.next_u64()]));
         let mut settings = Settings::small();
-        if resources == Resources::Scarce {
+        if scenario == Scenario::Shortages {
             network.max_log_reply_bytes = shortages::MAX_LOG_REPLY_BYTES;
             settings = shortages::settings();
         }
@@ -59,6 +60,11 @@ impl Cluster {
         self.start(id);
     }
 
+    /// Three replicas, or one on each machine if there are fewer.
+    pub fn usual_replicas(&self) -> u32 {
+        self.machines.len().min(3) as u32
+    }
+
     pub fn ids(&self) -> Vec<NodeId> {
         self.machines.keys().copied().collect()
     }
@@ -70,7 +76,9 @@ impl Cluster {
     /// Does nothing if the node is running.
     pub fn start(&mut self, id: NodeId) {
         if self.machines[&id].process.is_none() {
-            let (port, seeds, seed) = (self.network.port(id), self.seeds.clone(), self.rng.next_u64());
+            let port = self.network.port(id);
+            let seeds = self.seeds.clone();
+            let seed = self.rng.next_u64();
             self.machine(id).start(port, seeds, seed);
         }
     }
@@ -82,7 +90,7 @@ impl Cluster {
         self.now_ms += STEP_MS;
     }
 
-    /// What a healthy cluster would have done by now, if this one has not.
+    /// Describes a node that is not ready or a replica that is still moving, if there is one.
     pub fn unsettled(&self) -> Option<String> {
         self.machines.iter().find_map(|(id, machine)| {
             let node = &machine.process.as_ref()?.node;

@@ -8,7 +8,7 @@ use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, MemoryDisk};
 
 use crate::cluster::Cluster;
-use crate::network::Weather;
+use crate::network::NetworkConditions;
 
 const MAX_MACHINES: usize = 7;
 
@@ -27,7 +27,7 @@ enum Fault {
     FailingSync,
     Partition,
     OneWayPartition,
-    BadWeather,
+    BadNetwork,
     SkewedClock,
     Drain,
     NewNode,
@@ -46,69 +46,72 @@ const FAULTS: [(Fault, u32); 16] = [
     (Fault::FailingSync, 3),
     (Fault::Partition, 6),
     (Fault::OneWayPartition, 5),
-    (Fault::BadWeather, 5),
+    (Fault::BadNetwork, 5),
     (Fault::SkewedClock, 2),
     (Fault::Drain, 3),
     (Fault::NewNode, 1),
 ];
 
+/// What happens some time after a fault has begun, usually to end it.
 #[derive(Debug)]
-enum Sequel {
+enum FollowUp {
     Start(NodeId),
     LosePower(NodeId),
     Resume(NodeId, u64),
-    MendDisk(NodeId),
+    RepairDisk(NodeId),
     Reconnect(Vec<(NodeId, NodeId)>),
-    CalmWeather,
+    RestoreNetwork,
     Undrain(NodeId),
 }
 
+/// Whether some disk counts as having lost synced data. While one does, no other may.
 #[derive(Clone, Copy, PartialEq)]
-enum Amnesia {
+enum DataLoss {
     None,
+    /// It counts until this node is ready again.
     Until(NodeId),
-    /// Damage may lie unseen for long, so no disk is lost after it.
-    Lasting,
+    /// A flipped bit may go unnoticed for long, so it counts for the rest of the run.
+    Permanent,
 }
 
 pub struct Faults {
-    pub struck: u64,
+    pub injected: u64,
     rng: SeededRng,
-    /// Each run has only some kinds, so that those strike often enough to meet.
+    /// Each run uses only some kinds of fault, so that those come often enough to overlap.
     kinds: Vec<(Fault, u32)>,
     mean_gap_ms: u64,
     next_ms: u64,
-    sequels: Vec<(u64, Sequel)>,
+    follow_ups: Vec<(u64, FollowUp)>,
     old_disks: BTreeMap<NodeId, MemoryDisk>,
-    amnesia: Amnesia,
+    data_loss: DataLoss,
 }
 
 impl Faults {
     pub fn new(mut rng: SeededRng) -> Self {
         let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| rng.percent(55)).collect();
         kinds.push((Fault::PowerLoss, 1));
-        // Some runs strike while the cluster is being founded.
+        // In some runs the faults begin while the cluster is being founded.
         let next_ms = *rng.pick(&[0, 2_000, 2_000, 2_000]);
-        let (mean_gap_ms, amnesia) = (*rng.pick(&[500, 1_200, 1_200, 2_500]), Amnesia::None);
+        let mean_gap_ms = *rng.pick(&[500, 1_200, 1_200, 2_500]);
         Self {
-            struck: 0,
+            injected: 0,
             rng,
             kinds,
             mean_gap_ms,
             next_ms,
-            sequels: Vec::new(),
+            follow_ups: Vec::new(),
             old_disks: BTreeMap::new(),
-            amnesia,
+            data_loss: DataLoss::None,
         }
     }
 
     pub fn step(&mut self, cluster: &mut Cluster) {
         let now_ms = cluster.now_ms;
         let _span = tracing::error_span!("at", ms = now_ms).entered();
-        let due: Vec<_> = self.sequels.extract_if(.., |(at_ms, _)| *at_ms <= now_ms).collect();
-        due.into_iter().for_each(|(_, sequel)| self.follow_up(sequel, cluster));
-        if matches!(self.amnesia, Amnesia::Until(id) if cluster.machines[&id].is_ready()) {
-            self.amnesia = Amnesia::None;
+        let due: Vec<_> = self.follow_ups.extract_if(.., |(at_ms, _)| *at_ms <= now_ms).collect();
+        due.into_iter().for_each(|(_, follow_up)| self.follow_up(follow_up, cluster));
+        if matches!(self.data_loss, DataLoss::Until(id) if cluster.machines[&id].is_ready()) {
+            self.data_loss = DataLoss::None;
         }
         if now_ms < self.next_ms {
             return;
@@ -118,22 +121,23 @@ impl Faults {
         if cluster.machines[&kept].is_ready() {
             self.old_disks.insert(kept, cluster.machines[&kept].disk.copy());
         }
-        let (fault, id) = (self.rng.weighted(&self.kinds), self.victim(cluster));
-        if self.strike(fault, id, cluster).is_some() {
+        let fault = self.rng.weighted(&self.kinds);
+        let id = self.victim(cluster);
+        if self.inject(fault, id, cluster).is_some() {
             tracing::warn!(?fault, node = id.0, "fault");
-            self.struck += 1;
+            self.injected += 1;
         }
     }
 
     pub fn heal(&mut self, cluster: &mut Cluster) {
         tracing::warn!("healing");
-        while let Some((_, sequel)) = self.sequels.pop() {
-            self.follow_up(sequel, cluster);
+        while let Some((_, follow_up)) = self.follow_ups.pop() {
+            self.follow_up(follow_up, cluster);
         }
         cluster.machines.values_mut().for_each(|machine| machine.clock_rate = 100);
     }
 
-    /// The leader, more often than the others.
+    /// Picks a node at random, and the leader more often than the others.
     fn victim(&mut self, cluster: &Cluster) -> NodeId {
         let id = *self.rng.pick(&cluster.ids());
         let leader =
@@ -141,31 +145,31 @@ impl Faults {
         leader.filter(|_| self.rng.percent(25)).unwrap_or(id)
     }
 
-    /// `None` if this fault can't strike now.
-    fn strike(&mut self, fault: Fault, id: NodeId, cluster: &mut Cluster) -> Option<()> {
+    /// Returns `None` if this fault is not possible now.
+    fn inject(&mut self, fault: Fault, id: NodeId, cluster: &mut Cluster) -> Option<()> {
         let lasting_ms = self.rng.weighted(&[(50, 4), (600, 8), (3_000, 6), (16_000, 2)]);
         let lasting_ms = lasting_ms / 2 + self.rng.below(lasting_ms);
-        let sequel = match fault {
+        let follow_up = match fault {
             Fault::Kill => {
                 cluster.machine(id).stop(MemoryDisk::copy);
-                Sequel::Start(id)
+                FollowUp::Start(id)
             }
             Fault::PowerLoss => self.cut_power(id, cluster),
             Fault::PowerLossWhileWriting => {
                 cluster.machine(id).disk.set_fault(DiskFault::StopAfter(self.rng.below(12)));
-                self.sequels.push((cluster.now_ms + 200, Sequel::LosePower(id)));
+                self.follow_ups.push((cluster.now_ms + 200, FollowUp::LosePower(id)));
                 return Some(());
             }
             Fault::PowerLossEverywhere => {
-                cluster.ids().into_iter().for_each(|id| self.follow_up(Sequel::LosePower(id), cluster));
+                cluster.ids().into_iter().for_each(|id| self.follow_up(FollowUp::LosePower(id), cluster));
                 return Some(());
             }
             Fault::Pause => {
                 cluster.machine(id).paused = true;
                 // A stopped process sees its clock jump. A suspended machine does not.
-                Sequel::Resume(id, *self.rng.pick(&[lasting_ms, 0]))
+                FollowUp::Resume(id, *self.rng.pick(&[lasting_ms, 0]))
             }
-            Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit => self.spoil_disk(fault, id, cluster)?,
+            Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit => self.damage_disk(fault, id, cluster)?,
             Fault::FullDisk | Fault::FailingSync => {
                 let is_full = matches!(fault, Fault::FullDisk);
                 cluster.machine(id).disk.set_fault(if is_full {
@@ -173,13 +177,13 @@ impl Faults {
                 } else {
                     DiskFault::FailingSync
                 });
-                Sequel::MendDisk(id)
+                FollowUp::RepairDisk(id)
             }
             Fault::Partition => self.partition(id, true, cluster),
             Fault::OneWayPartition => self.partition(id, false, cluster),
-            Fault::BadWeather => {
-                cluster.network.weather = self.weather();
-                Sequel::CalmWeather
+            Fault::BadNetwork => {
+                cluster.network.conditions = self.conditions();
+                FollowUp::RestoreNetwork
             }
             Fault::SkewedClock => {
                 cluster.machine(id).clock_rate = *self.rng.pick(&[30, 70, 150, 400]);
@@ -187,53 +191,54 @@ impl Faults {
             }
             Fault::Drain => {
                 self.drain(id, true, cluster);
-                Sequel::Undrain(id)
+                FollowUp::Undrain(id)
             }
             Fault::NewNode => {
                 return (3..MAX_MACHINES).contains(&cluster.machines.len()).then(|| cluster.add_machine());
             }
         };
-        self.sequels.push((cluster.now_ms + lasting_ms, sequel));
+        self.follow_ups.push((cluster.now_ms + lasting_ms, follow_up));
         Some(())
     }
 
-    fn follow_up(&mut self, sequel: Sequel, cluster: &mut Cluster) {
-        tracing::warn!(?sequel, "fault");
-        match sequel {
-            Sequel::Start(id) => cluster.start(id),
-            Sequel::LosePower(id) => {
+    fn follow_up(&mut self, follow_up: FollowUp, cluster: &mut Cluster) {
+        tracing::warn!(?follow_up, "fault");
+        match follow_up {
+            FollowUp::Start(id) => cluster.start(id),
+            FollowUp::LosePower(id) => {
                 let start = self.cut_power(id, cluster);
-                self.sequels.push((cluster.now_ms + self.rng.below(1_500), start));
+                self.follow_ups.push((cluster.now_ms + self.rng.below(1_500), start));
             }
-            Sequel::Resume(id, jump_ms) => {
+            FollowUp::Resume(id, jump_ms) => {
                 if std::mem::take(&mut cluster.machine(id).paused) {
                     cluster.machine(id).jump_clock(jump_ms);
                 }
             }
-            Sequel::MendDisk(id) => cluster.machine(id).disk.set_fault(DiskFault::None),
-            Sequel::Reconnect(links) => cluster.network.cut.retain(|link| !links.contains(link)),
-            Sequel::CalmWeather => cluster.network.weather = Weather::default(),
-            Sequel::Undrain(id) => self.drain(id, false, cluster),
+            FollowUp::RepairDisk(id) => cluster.machine(id).disk.set_fault(DiskFault::None),
+            FollowUp::Reconnect(links) => cluster.network.cut.retain(|link| !links.contains(link)),
+            FollowUp::RestoreNetwork => cluster.network.conditions = NetworkConditions::default(),
+            FollowUp::Undrain(id) => self.drain(id, false, cluster),
         }
     }
 
-    fn cut_power(&mut self, id: NodeId, cluster: &mut Cluster) -> Sequel {
+    fn cut_power(&mut self, id: NodeId, cluster: &mut Cluster) -> FollowUp {
         let seed = self.rng.next_u64();
         cluster.machine(id).stop(|disk| disk.after_power_loss(seed));
-        Sequel::Start(id)
+        FollowUp::Start(id)
     }
 
-    fn spoil_disk(&mut self, fault: Fault, id: NodeId, cluster: &mut Cluster) -> Option<Sequel> {
-        if self.amnesia != Amnesia::None || cluster.machines.len() < 3 {
+    fn damage_disk(&mut self, fault: Fault, id: NodeId, cluster: &mut Cluster) -> Option<FollowUp> {
+        if self.data_loss != DataLoss::None || cluster.machines.len() < 3 {
             return None;
         }
-        let (disk, amnesia) = match fault {
-            Fault::OldDisk => (self.old_disks.get(&id)?.copy(), Amnesia::Until(id)),
-            Fault::FlippedBit => (self.with_flipped_bit(&cluster.machines[&id].disk)?, Amnesia::Lasting),
-            _ => (MemoryDisk::default(), Amnesia::Until(id)),
+        let (disk, data_loss) = match fault {
+            Fault::OldDisk => (self.old_disks.get(&id)?.copy(), DataLoss::Until(id)),
+            Fault::FlippedBit => (self.with_flipped_bit(&cluster.machines[&id].disk)?, DataLoss::Permanent),
+            _ => (MemoryDisk::default(), DataLoss::Until(id)),
         };
         let start = self.cut_power(id, cluster);
-        (cluster.machine(id).disk, self.amnesia) = (disk, amnesia);
+        cluster.machine(id).disk = disk;
+        self.data_loss = data_loss;
         Some(start)
     }
 
@@ -247,7 +252,7 @@ impl Faults {
     }
 
     /// Cuts `id` and perhaps others from the rest, but sometimes leaves a node that reaches both.
-    fn partition(&mut self, id: NodeId, both_ways: bool, cluster: &mut Cluster) -> Sequel {
+    fn partition(&mut self, id: NodeId, both_ways: bool, cluster: &mut Cluster) -> FollowUp {
         let (mut near, mut far): (Vec<_>, Vec<_>) =
             cluster.ids().into_iter().partition(|&other| other == id || self.rng.percent(20));
         if self.rng.percent(30) && !far.is_empty() {
@@ -262,16 +267,19 @@ impl Faults {
         }
         tracing::warn!(?near, ?far, both_ways, "cutting");
         cluster.network.cut.extend(&links);
-        Sequel::Reconnect(links)
+        FollowUp::Reconnect(links)
     }
 
-    fn weather(&mut self) -> Weather {
+    fn conditions(&mut self) -> NetworkConditions {
         let mut chance = || *self.rng.pick(&[0, 10, 50, 200]);
-        let (lost, repeated, straggling, forged) = (chance(), chance(), chance(), 5 * chance());
-        Weather { lost, repeated, straggling, forged, jitter_ms: *self.rng.pick(&[0, 10, 40, 300]) }
+        let lost = chance();
+        let repeated = chance();
+        let straggling = chance();
+        let forged = 5 * chance();
+        NetworkConditions { lost, repeated, straggling, forged, jitter_ms: *self.rng.pick(&[0, 10, 40, 300]) }
     }
 
-    /// As an operator would, through any node, and without waiting to hear whether it worked.
+    /// Begins or ends a drain as an operator would: through any node, and without waiting to hear whether it worked.
     fn drain(&mut self, id: NodeId, draining: bool, cluster: &Cluster) {
         let name = cluster.machines[&id].spec.name.clone();
         if let Some(process) = &cluster.machines[self.rng.pick(&cluster.ids())].process {

@@ -1,17 +1,18 @@
 //! Runs real nodes on one thread, over a simulated network and disk, while clients write and search
-//! and faults strike. Then it heals everything, requires progress, and checks every answer.
+//! and faults are injected. Then it heals everything, requires progress, and checks every answer.
 //!
-//! The seed decides all: the cluster's shape, the requests, the faults and every delay.
+//! The seed decides everything: the cluster's shape, the requests, the faults and every delay.
 
 mod check;
 mod clients;
 mod cluster;
-mod custodian;
 mod faults;
 mod links;
 mod load;
 mod machine;
 mod network;
+mod replica_growth;
+mod retention;
 mod shortages;
 
 use std::panic::catch_unwind;
@@ -21,14 +22,15 @@ use tideline_model::Digest;
 
 use crate::clients::Clients;
 use crate::cluster::Cluster;
-use crate::custodian::Custodian;
 use crate::faults::Faults;
 pub use crate::links::run_with_broken_links;
 pub use crate::load::{BusyCluster, Outcomes, Pace, Senders};
+use crate::replica_growth::ReplicaGrowth;
+use crate::retention::RetentionClient;
 use crate::shortages::Shortages;
 
 /// The share of runs that also restore and purge.
-const CUSTODIAN_PERCENT: u64 = 40;
+const RETENTION_PERCENT: u64 = 40;
 const FAULTY_MS: u64 = 25_000;
 /// How long a healed cluster may take to finish all writes and serve from every node.
 const RECOVERY_MS: u64 = 120_000;
@@ -40,50 +42,52 @@ pub struct Summary {
     pub writes: u64,
     pub served: u64,
     pub refused: u64,
-    /// Of every delivery and its time. Two runs of one seed must agree on it.
+    /// A digest of every packet's delivery and its time. Two runs of one seed must agree on it.
     pub trace: Digest,
 }
 
-/// The error says which promise was broken, and how to replay the run.
-pub fn run(seed: u64) -> Result<Summary, String> {
-    run_with(seed, Resources::Ample)
+/// What happens in a run besides the ordinary faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Nothing else.
+    Ordinary,
+    /// The nodes also run short of disk, memory, descriptors, maps, threads, and room in queues and messages.
+    Shortages,
+    /// The collection begins with two replicas, and is given up to five.
+    MoreReplicas,
 }
 
-/// Likewise, but the nodes also run short of disk, memory, descriptors, maps and room in messages.
-pub fn run_with_shortages(seed: u64) -> Result<Summary, String> {
-    run_with(seed, Resources::Scarce)
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Resources {
-    Ample,
-    Scarce,
-}
-
-fn run_with(seed: u64, resources: Resources) -> Result<Summary, String> {
-    let flag = if resources == Resources::Scarce { " --shortages" } else { "" };
+/// Simulates one run. The error says which promise was broken, and how to replay the run.
+pub fn run(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     let outcome =
-        catch_unwind(|| simulate(seed, resources)).unwrap_or_else(|_| Err("a node panicked".to_owned()));
+        catch_unwind(|| simulate(seed, scenario)).unwrap_or_else(|_| Err("a node panicked".to_owned()));
     outcome.map_err(|why| {
-        format!("seed {seed}: {why}\n  replay: cargo run -p tideline-sim -- {seed}{flag} --log info")
+        let name = clap::ValueEnum::to_possible_value(&scenario).expect("no scenario is hidden");
+        let replay = format!("cargo run -p tideline-sim -- {seed} --scenario {} --log info", name.get_name());
+        format!("seed {seed}: {why}\n  replay: {replay}")
     })
 }
 
-fn simulate(seed: u64, resources: Resources) -> Result<Summary, String> {
-    let mut cluster = Cluster::new(SeededRng::new(&[seed, 0]), resources);
-    let mut shortages = (resources == Resources::Scarce).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
+fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
+    let mut cluster = Cluster::new(SeededRng::new(&[seed, 0]), scenario);
+    let mut shortages = (scenario == Scenario::Shortages).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
+    let mut growth =
+        (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(SeededRng::new(&[seed, 5])));
     let mut faults = Faults::new(SeededRng::new(&[seed, 1]));
-    let mut clients = Clients::new(seed, &cluster);
+    let replicas =
+        cluster.usual_replicas().min(if growth.is_some() { ReplicaGrowth::FIRST_REPLICAS } else { u32::MAX });
+    let mut clients = Clients::new(seed, replicas);
     let mut rng = SeededRng::new(&[seed, 3]);
-    let mut custodian = rng.percent(CUSTODIAN_PERCENT).then(|| Custodian::new(rng, &cluster));
+    let mut retention = rng.percent(RETENTION_PERCENT).then(|| RetentionClient::new(rng, &cluster));
     while cluster.now_ms < FAULTY_MS {
         faults.step(&mut cluster);
         shortages.iter_mut().for_each(|shortages| shortages.step(&mut cluster));
+        growth.iter_mut().for_each(|growth| growth.step(&cluster));
         clients.step(&cluster)?;
-        custodian
+        retention
             .iter_mut()
             .filter(|_| clients.created)
-            .try_for_each(|custodian| custodian.step(&cluster))?;
+            .try_for_each(|retention| retention.step(&cluster))?;
         cluster.step();
     }
     faults.heal(&mut cluster);
@@ -91,14 +95,16 @@ fn simulate(seed: u64, resources: Resources) -> Result<Summary, String> {
         Shortages::heal(&mut cluster);
     }
     clients.wind_down();
-    custodian.iter_mut().for_each(Custodian::wind_down);
+    retention.iter_mut().for_each(RetentionClient::wind_down);
     loop {
         clients.step(&cluster)?;
-        custodian.iter_mut().try_for_each(|custodian| custodian.step(&cluster))?;
+        retention.iter_mut().try_for_each(|retention| retention.step(&cluster))?;
         cluster.step();
         let unsettled = cluster.unsettled().or_else(|| clients.unsettled());
         let unsettled = unsettled.or_else(|| shortages.as_ref().and_then(|_| Shortages::unsettled(&cluster)));
-        match unsettled.or_else(|| custodian.as_ref()?.unsettled(&cluster)) {
+        let unsettled =
+            unsettled.or_else(|| growth.as_ref().and_then(|_| ReplicaGrowth::unsettled(&cluster)));
+        match unsettled.or_else(|| retention.as_ref()?.unsettled(&cluster)) {
             None => break,
             Some(why) if cluster.now_ms > FAULTY_MS + RECOVERY_MS => {
                 return Err(format!("after healing, {why}"));
@@ -108,5 +114,5 @@ fn simulate(seed: u64, resources: Resources) -> Result<Summary, String> {
     }
     let record = clients.into_record();
     record.check()?;
-    Ok(Summary { faults: faults.struck, trace: cluster.network.trace, ..record.summary() })
+    Ok(Summary { faults: faults.injected, trace: cluster.network.trace, ..record.summary() })
 }

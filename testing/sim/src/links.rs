@@ -1,9 +1,9 @@
-//! A run in which some links never work. Nothing is healed, and yet every node must get on.
+//! A run in which some links never work. Nothing is healed, and yet every node must become ready and serve.
 
 use tideline_corpus::SeededRng;
 use tideline_runtime::MemoryDisk;
 
-use crate::Resources;
+use crate::Scenario;
 use crate::clients::Clients;
 use crate::cluster::Cluster;
 
@@ -14,14 +14,14 @@ const BUSY_MS: u64 = 3_000;
 /// Each node has at most one broken link, so every shard has a majority within its reach. The cluster
 /// is founded, takes requests, and then has one node at a time come back with an empty disk.
 pub fn run_with_broken_links(seed: u64) -> Result<(), String> {
-    let (mut cluster, mut rng) =
-        (Cluster::new(SeededRng::new(&[seed, 0]), Resources::Ample), SeededRng::new(&[seed, 1]));
+    let mut cluster = Cluster::new(SeededRng::new(&[seed, 0]), Scenario::Ordinary);
+    let mut rng = SeededRng::new(&[seed, 1]);
     let mut ids = cluster.ids();
     ids.sort_by_cached_key(|_| rng.next_u64());
     for &[one, other] in ids.as_chunks().0 {
         cluster.network.cut.extend([(one, other), (other, one)]);
     }
-    let mut clients = Clients::new(seed, &cluster);
+    let mut clients = Clients::new(seed, cluster.usual_replicas());
     settle(&mut cluster, &mut clients, |_| None)?;
     for &id in ids.iter().skip(1).take(2) {
         cluster.machine(id).stop(|_| MemoryDisk::default());
@@ -36,13 +36,13 @@ pub fn run_with_broken_links(seed: u64) -> Result<(), String> {
 fn settle(
     cluster: &mut Cluster,
     clients: &mut Clients,
-    owed: fn(&Clients) -> Option<String>,
+    unfinished: fn(&Clients) -> Option<String>,
 ) -> Result<(), String> {
     let began_ms = cluster.now_ms;
     loop {
         clients.step(cluster)?;
         cluster.step();
-        match (cluster.unsettled().or_else(|| owed(clients)), cluster.now_ms - began_ms) {
+        match (cluster.unsettled().or_else(|| unfinished(clients)), cluster.now_ms - began_ms) {
             (None, BUSY_MS..) => return Ok(()),
             (Some(why), READY_MS..) => return Err(format!("from {began_ms} ms on, {why}")),
             _ => {}

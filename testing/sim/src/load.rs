@@ -22,7 +22,8 @@ const NODES: u32 = 3;
 const CORES: usize = 2;
 const TURN: Duration = Duration::from_millis(1);
 const DOCUMENTS: u64 = 1200;
-/// Of each kind. They are sent over and over, so that the reference need answer only these.
+/// How many light searches there are, and how many heavy ones. They are sent over and over, so that the
+/// reference has to answer only these.
 const DISTINCT_SEARCHES: u64 = 50;
 const GOAL_MS: u64 = 1000;
 
@@ -47,7 +48,7 @@ pub enum Pace {
 /// What became of the searches of one group of senders.
 #[derive(Debug, Default)]
 pub struct Outcomes {
-    /// Ascending.
+    /// The latencies of the searches that were served, in ascending order.
     pub served_after_ms: Vec<u64>,
     pub refused_after_ms: Vec<u64>,
     /// How many were served before the senders stopped.
@@ -68,7 +69,7 @@ impl Outcomes {
 pub struct BusyCluster {
     cluster: Cluster,
     rng: SeededRng,
-    /// The light ones and the heavy ones, each with its answer.
+    /// The light searches and the heavy ones, each with its right answer.
     searches: [Vec<(Search, Arc<Vec<RankKey>>)>; 2],
 }
 
@@ -101,14 +102,14 @@ impl BusyCluster {
         let mut history = History::default();
         history.apply(
             snapshot,
-            &corpus.schema().validate_write(corpus.write(0..DOCUMENTS)).expect("it is sound"),
+            &corpus.schema().validate_write(corpus.write(0..DOCUMENTS)).expect("it is valid"),
         );
         let light = Mix { depths: vec![(10, 1)], ..Mix::default() };
         let heavy = Mix { kinds: vec![(Kind::Sum, 1)], depths: vec![(10_000, 1)], in_one_matter_percent: 0 };
         busy.searches = [light, heavy].map(|mix| {
             let with_answer = |number| {
                 let search = corpus.search(&mix, number).1;
-                let admitted = corpus.schema().validate_search(search.clone()).expect("it is sound");
+                let admitted = corpus.schema().validate_search(search.clone()).expect("it is valid");
                 (search, Arc::new(history.search(&admitted, snapshot).hits))
             };
             (0..DISTINCT_SEARCHES).map(with_answer).collect()
@@ -116,7 +117,7 @@ impl BusyCluster {
         busy
     }
 
-    /// Lets the groups send for so long, and then waits for all their searches to end.
+    /// Lets the groups send for `seconds`, and then waits for all their searches to end.
     pub fn run(&mut self, seconds: u64, groups: &[Senders]) -> Vec<Outcomes> {
         let mut outcomes = Vec::from_iter(groups.iter().map(|_| Outcomes::default()));
         let mut pending = Vec::<Pending>::new();
@@ -168,7 +169,7 @@ impl BusyCluster {
         }
     }
 
-    /// How many of a Poisson process fall in one step.
+    /// Draws how many arrivals of a Poisson process fall in one step.
     fn arrivals(&mut self, per_second: f64) -> usize {
         let mut left = per_second * STEP_MS as f64 / 1000.0;
         let next = || {
@@ -205,7 +206,7 @@ impl BusyCluster {
 }
 
 impl Pending {
-    /// Returns whether the search has ended. Panics if its answer is wrong, or it failed but for load.
+    /// Returns whether the search has ended. Panics if its answer is wrong, or if it failed with another error than `overloaded`.
     fn settle(&mut self, now_ms: u64, is_sending: bool, outcomes: &mut [Outcomes]) -> bool {
         let Ok(answer) = self.answer.try_recv() else { return false };
         let outcomes = &mut outcomes[self.group];

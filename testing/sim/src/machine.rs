@@ -24,7 +24,7 @@ pub struct Machine {
     /// How fast its clock runs, in percent.
     pub clock_rate: u64,
     /// Time that has passed but is less than the millisecond that timers count in.
-    owed_us: u64,
+    remainder_us: u64,
     settings: Settings,
     engine: fn() -> Engine,
     memory_limit_bytes: u64,
@@ -42,15 +42,14 @@ impl Machine {
         let zone = format!("z{}", id.0 % 3);
         let spec =
             NodeSpec { id, address: name.clone(), url: name.clone(), machine: name.clone(), name, zone };
-        let (disk, bootstrap_disk) = Default::default();
         Self {
             spec,
-            disk,
-            bootstrap_disk,
+            disk: MemoryDisk::default(),
+            bootstrap_disk: MemoryDisk::default(),
             process: None,
             paused: false,
             clock_rate: 100,
-            owed_us: 0,
+            remainder_us: 0,
             settings,
             engine,
             memory_limit_bytes: u64::MAX,
@@ -85,14 +84,18 @@ impl Machine {
         self.process = Some(Process { runtime, node, port });
     }
 
-    /// The disks and the network are taken before the process is dropped, since a real crash runs no destructor.
+    /// Crashes the process. `surviving` gives what is left on a disk.
+    ///
+    /// The disks and the network are taken away before the process is dropped, since a real crash runs no destructor.
     pub fn stop(&mut self, surviving: impl Fn(&MemoryDisk) -> MemoryDisk) {
-        (self.disk, self.bootstrap_disk) = (surviving(&self.disk), surviving(&self.bootstrap_disk));
-        self.process.iter().for_each(|process| process.port.unplug());
-        (self.process, self.paused) = (None, false);
+        self.disk = surviving(&self.disk);
+        self.bootstrap_disk = surviving(&self.bootstrap_disk);
+        self.process.iter().for_each(|process| process.port.disconnect());
+        self.process = None;
+        self.paused = false;
     }
 
-    /// It holds across restarts.
+    /// The limit also applies after a restart.
     pub fn limit_memory(&mut self, bytes: u64) {
         self.memory_limit_bytes = bytes;
         self.process.iter().for_each(|process| process.node.env.memory.set_limit(bytes));
@@ -100,9 +103,9 @@ impl Machine {
 
     pub fn run_for(&mut self, ms: u64) {
         let Some(process) = self.process.as_ref().filter(|_| !self.paused) else { return };
-        self.owed_us += ms * 10 * self.clock_rate;
-        let whole = Duration::from_millis(self.owed_us / 1000);
-        self.owed_us %= 1000;
+        self.remainder_us += ms * 10 * self.clock_rate;
+        let whole = Duration::from_millis(self.remainder_us / 1000);
+        self.remainder_us %= 1000;
         let _span = tracing::error_span!("node", id = self.spec.id.0).entered();
         process.runtime.block_on(async { tokio::time::sleep(whole).await });
     }

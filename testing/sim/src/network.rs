@@ -15,12 +15,12 @@ use tokio::sync::mpsc;
 
 use crate::machine::Machine;
 
-/// A straggler is late enough to outlive elections and restarts.
+/// The longest delay of a straggling packet, which is long enough to outlast elections and restarts.
 const STRAGGLER_MS: u64 = 8_000;
 
-/// Chances in 1,000.
+/// How badly the network behaves. Each field but `jitter_ms` is the number of packets in 1,000 that it happens to.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct NetworkConditions {
     pub lost: u64,
     pub repeated: u64,
     pub straggling: u64,
@@ -47,10 +47,10 @@ enum Body {
 }
 
 pub struct SimulatedNetwork {
-    pub weather: Weather,
-    /// What the first sends the second never gets.
+    pub conditions: NetworkConditions,
+    /// Pairs of a sender and a receiver between which every packet is lost.
     pub cut: BTreeSet<(NodeId, NodeId)>,
-    /// A larger one never arrives, as on a link that is too slow for the call's timeout.
+    /// A larger reply of the log never arrives, as on a link that is too slow for the call's timeout.
     pub max_log_reply_bytes: usize,
     pub trace: Digest,
     rng: SeededRng,
@@ -62,8 +62,16 @@ pub struct SimulatedNetwork {
 
 impl SimulatedNetwork {
     pub fn new(rng: SeededRng) -> Self {
-        let (weather, cut, trace, outbox, in_flight) = Default::default();
-        Self { weather, cut, max_log_reply_bytes: usize::MAX, trace, rng, outbox, in_flight, sent: 0 }
+        Self {
+            conditions: NetworkConditions::default(),
+            cut: BTreeSet::new(),
+            max_log_reply_bytes: usize::MAX,
+            trace: Digest::default(),
+            rng,
+            outbox: Outbox::default(),
+            in_flight: BTreeMap::new(),
+            sent: 0,
+        }
     }
 
     pub fn port(&self, me: NodeId) -> Port {
@@ -88,7 +96,7 @@ impl SimulatedNetwork {
         if from == to {
             return self.schedule(now_ms, packet);
         }
-        if self.cut.contains(&(from, to)) || self.happens(self.weather.lost) {
+        if self.cut.contains(&(from, to)) || self.happens(self.conditions.lost) {
             return;
         }
         if machines[&to].process.is_none() {
@@ -100,13 +108,16 @@ impl SimulatedNetwork {
             return self.schedule(now_ms, Packet { from: to, to: from, body });
         }
         if let Body::Frame(frame) = &mut packet.body
-            && self.happens(self.weather.forged)
+            && self.happens(self.conditions.forged)
         {
             self.forge(frame);
         }
-        for _ in 0..1 + u8::from(self.happens(self.weather.repeated)) {
-            let longest =
-                if self.happens(self.weather.straggling) { STRAGGLER_MS } else { self.weather.jitter_ms };
+        for _ in 0..1 + u8::from(self.happens(self.conditions.repeated)) {
+            let longest = if self.happens(self.conditions.straggling) {
+                STRAGGLER_MS
+            } else {
+                self.conditions.jitter_ms
+            };
             let arrival_ms = now_ms + self.rng.below(longest + 1);
             self.schedule(arrival_ms, packet.clone());
         }
@@ -137,7 +148,8 @@ impl SimulatedNetwork {
     /// All that reaches a paused process waits in its runtime, as it would in its sockets.
     fn deliver(&self, machine: &Machine, Packet { from, to, body }: Packet) {
         let Some(process) = &machine.process else { return };
-        let (node, outbox) = (process.node.clone(), self.outbox.clone());
+        let node = process.node.clone();
+        let outbox = self.outbox.clone();
         let max_log_reply_bytes = self.max_log_reply_bytes;
         process.runtime.spawn(async move {
             match body {
@@ -163,7 +175,7 @@ pub struct Port {
 }
 
 impl Port {
-    pub fn unplug(&self) {
+    pub fn disconnect(&self) {
         self.known.lock().clear();
     }
 
@@ -194,7 +206,7 @@ impl Network for Port {
         timeout: Duration,
     ) -> Result<Bytes, NoReply> {
         let (caller, mut replies) = mpsc::unbounded_channel();
-        // The sender that stays here makes a lost request cost the whole timeout.
+        // This keeps a sender of the channel alive, so that a lost request costs the whole timeout.
         self.post(to, Body::Call(service, request, caller.clone()))?;
         tokio::time::timeout(timeout, replies.recv()).await.ok().flatten().unwrap_or(Err(NoReply::Lost))
     }

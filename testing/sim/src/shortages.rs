@@ -1,8 +1,8 @@
 //! Runs in which nodes also run out of things, on top of the other faults.
 //!
 //! Three limits hold throughout: no reply of the log may be large, a shard's queue of writes is short, and parts
-//! never expire by position. Disks, memory, descriptors, maps and threads run short for a while, on one node or on all at once. In the end the cluster
-//! must also have freed every part, and have carried out every erasure.
+//! never expire by position. Disks, memory, descriptors, maps and threads run short for a while, on one node or
+//! on all at once. In the end the cluster must also have freed every part, and have carried out every erasure.
 
 use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
@@ -11,7 +11,7 @@ use tideline_runtime::DiskFault;
 
 use crate::cluster::Cluster;
 
-/// A ledger is often larger than this, and so is a run of commands.
+/// A whole cluster state is often larger than this, and so is a run of commands.
 pub const MAX_LOG_REPLY_BYTES: usize = 4 << 10;
 /// About as much as a few writes take.
 const RESERVE_BYTES: u64 = 16 << 10;
@@ -48,7 +48,7 @@ pub fn settings() -> Settings {
 pub struct Shortages {
     rng: SeededRng,
     next_ms: u64,
-    /// When each one that has begun ends.
+    /// The shortages that are on, each with the time at which it ends.
     endings: Vec<(u64, Resource, NodeId)>,
 }
 
@@ -69,7 +69,7 @@ impl Shortages {
         self.next_ms = now_ms + self.rng.below(2 * MEAN_GAP_MS);
         let resource = self.rng.weighted(&RESOURCES);
         let ends_ms = now_ms + self.rng.weighted(&[(500, 2), (4_000, 2), (15_000, 1)]);
-        // The nodes of a cluster are alike and hold alike, so they often run out together.
+        // The nodes of a cluster have the same hardware and about as much data, so they often run out together.
         let ids = if self.rng.percent(30) { cluster.ids() } else { vec![*self.rng.pick(&cluster.ids())] };
         for id in ids {
             self.begin(resource, id, cluster);
@@ -77,14 +77,14 @@ impl Shortages {
         }
     }
 
-    /// On every node, since an old disk may have brought an old capacity back.
+    /// Ends every shortage on every node, since an old copy of a disk may have brought its old capacity back.
     pub fn heal(cluster: &mut Cluster) {
         for id in cluster.ids() {
             RESOURCES.into_iter().for_each(|(resource, _)| end(resource, id, cluster));
         }
     }
 
-    /// What a cluster that has recovered would have freed by now, if this one has not.
+    /// Describes parts that are not freed yet or an erasure that is not finished, if there are any.
     pub fn unsettled(cluster: &Cluster) -> Option<String> {
         cluster.machines.iter().find_map(|(id, machine)| {
             let node = &machine.process.as_ref()?.node;
@@ -92,8 +92,8 @@ impl Shortages {
                 return Some(format!("node {id} still has {bytes} bytes of parts"));
             }
             let cluster_state = node.log.cluster_state();
-            let owing = cluster_state.collections().find(|collection| !collection.erasing().is_empty())?;
-            Some(format!("{} is still being erased by {:?}", owing.name, owing.erasing()))
+            let unerased = cluster_state.collections().find(|collection| !collection.erasing().is_empty())?;
+            Some(format!("{} is still being erased by {:?}", unerased.name, unerased.erasing()))
         })
     }
 

@@ -1,22 +1,32 @@
 use rayon::prelude::*;
-use tideline_sim::{run, run_with_broken_links, run_with_shortages};
+use tideline_sim::{Scenario, run, run_with_broken_links};
 
 #[test]
 fn every_promise_holds_on_300_seeds() {
-    let failures: Vec<String> = (0..300).into_par_iter().filter_map(|seed| run(seed).err()).collect();
+    let failures: Vec<String> =
+        (0..300).into_par_iter().filter_map(|seed| run(seed, Scenario::Ordinary).err()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn nodes_that_run_out_of_things_keep_every_promise_and_recover() {
     let failures: Vec<String> =
-        (0..150).into_par_iter().filter_map(|seed| run_with_shortages(seed).err()).collect();
+        (0..150).into_par_iter().filter_map(|seed| run(seed, Scenario::Shortages).err()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_collection_that_gains_replicas_keeps_every_promise() {
+    let failures: Vec<String> =
+        (0..100).into_par_iter().filter_map(|seed| run(seed, Scenario::MoreReplicas).err()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    (0..12).into_par_iter().for_each(|seed| assert_eq!(run(seed), run(seed), "seed {seed}"));
+    (0..12).into_par_iter().for_each(|seed| {
+        assert_eq!(run(seed, Scenario::Ordinary), run(seed, Scenario::Ordinary), "seed {seed}")
+    });
 }
 
 #[test]
@@ -27,7 +37,9 @@ fn nodes_get_on_although_some_links_never_work() {
 }
 
 fn pass(seeds: &[u64]) {
-    seeds.par_iter().for_each(|&seed| _ = run(seed).unwrap_or_else(|failure| panic!("{failure}")));
+    seeds
+        .par_iter()
+        .for_each(|&seed| _ = run(seed, Scenario::Ordinary).unwrap_or_else(|failure| panic!("{failure}")));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A value on the disk, behind the version of its format.
+//! How a value is stored on the disk: a prefix that names its format, and then its encoding.
 //!
 //! | format | bytes |
 //! |---|---|
@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::DecodeError;
 
 const PREFIX: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\0";
-/// It rises only if the encoding itself changes. New fields and variants don't need that.
+/// The number of the newest format. It rises only if the encoding itself changes. New fields and variants don't need that.
 const FORMAT: u8 = 2;
 
 /// A type that is the whole content of a file, a frame or a section.
@@ -37,14 +37,14 @@ impl<T: Stored> Stored for Vec<T> {
     }
 }
 
-/// In the newest format.
+/// Encodes a value in the newest format.
 pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     let mut bytes = [PREFIX, &[FORMAT]].concat();
     crate::append(value, &mut bytes);
     bytes
 }
 
-/// From any format.
+/// Decodes a value of any format that this program knows.
 pub fn decode<T: Stored>(bytes: &[u8]) -> Result<T, DecodeError> {
     match tagged_part(bytes)? {
         Some(tagged) => crate::decode(tagged),
@@ -61,7 +61,7 @@ pub fn decode_first<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> 
     Ok((T::from_v1(old)?, rest))
 }
 
-/// `None` for format 1.
+/// The tagged encoding that follows the prefix, or `None` for a value of format 1.
 fn tagged_part(bytes: &[u8]) -> Result<Option<&[u8]>, DecodeError> {
     match bytes.strip_prefix(PREFIX).and_then(<[u8]>::split_first) {
         None => Ok(None),

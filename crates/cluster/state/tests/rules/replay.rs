@@ -9,7 +9,7 @@ use tideline_codec::v1;
 use tideline_state::{ClusterState, Command, IdempotencyTable};
 
 /// Each command with the position that it gave, unless it was refused. Then the state after some numbers of them.
-type Fixture = (Vec<(v1::ledger::Command, Option<u64>)>, Vec<(u64, v1::ledger::Ledger, v1::ledger::Keys)>);
+type Fixture = (Vec<(v1::state::Command, Option<u64>)>, Vec<(u64, v1::state::Ledger, v1::state::Keys)>);
 
 const FIXTURE: &[u8] = include_bytes!("../fixtures/log-0.1");
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::ledger::Link;
+use super::state::Link;
 use super::{Digest, Snapshot};
 
 #[derive(Serialize, Deserialize)]

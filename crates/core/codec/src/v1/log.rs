@@ -1,11 +1,11 @@
-//! A voter's journal, snapshot and mark, with the types of openraft 0.10.2 that are in them.
+//! A voter's journal, snapshot and bootstrap state, with the types of openraft 0.10.2 that are in them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::NodeId;
-use super::ledger::{Command, Keys, Ledger};
+use super::state::{Command, Keys, Ledger};
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {

@@ -2,8 +2,8 @@
 //! [`crate::stored`] then finds each field and variant of today's types by the name that it has here.
 
 pub mod data;
-pub mod ledger;
 pub mod log;
+pub mod state;
 
 pub type Digest = [u8; 32];
 pub type Snapshot = u64;

@@ -23,14 +23,14 @@ use crate::cluster::Cluster;
 
 const COLLECTION: &str = "memos";
 const NOTE: &str = "privileged-";
-const PATIENCE_MS: u64 = 4_000;
-const LONGEST_THOUGHT_MS: u64 = 400;
+const TIMEOUT_MS: u64 = 4_000;
+const MAX_THINK_TIME_MS: u64 = 400;
 const RESTORED_RUNS: usize = 3;
 
 #[derive(Clone, Copy)]
 enum Step {
     Upsert,
-    /// Of the next memo to be purged. It holds that memo's note too.
+    /// Patches the next memo to be purged, so that the patch also holds that memo's note.
     Patch,
     Repeat,
     Purge,
@@ -40,8 +40,8 @@ enum Step {
     History,
 }
 
-/// A repeated write leaves parts that are never committed. The first holds the note that is purged;
-/// the second keeps the file that they share from being collected as a whole.
+/// The hardest case for a purge. Each repeated write leaves parts that are never committed. Those of the first
+/// hold the note that is purged, and those of the second keep the file that they share from being deleted whole.
 const HARD_PURGE: &[Step] = &[
     Step::Patch,
     Step::Upsert,
@@ -58,7 +58,7 @@ const PLANS: [&[Step]; 6] =
 enum Request {
     Begin(CollectionSpec, Origin),
     Restore(Vec<(Snapshot, Write)>, Digest),
-    /// With its place among the writes, which is also its key.
+    /// A write and its index in `writes`, which is also its idempotency key.
     Write(Write, usize),
     Search(Snapshot),
     Salvage(Snapshot, Arc<Salvage>),
@@ -73,28 +73,38 @@ enum Reply {
     Page(HistoryPage),
 }
 
-pub struct Custodian {
+pub struct RetentionClient {
     rng: SeededRng,
     plan: VecDeque<Step>,
-    /// The first is sent until it is answered.
+    /// The requests that are waiting. The first is sent again and again until it is answered.
     requests: VecDeque<Request>,
     call: Option<(oneshot::Receiver<Result<Reply>>, AbortHandle)>,
     wakes_ms: u64,
     is_winding_down: bool,
-    /// As they were made, with nothing erased.
+    /// The acknowledged writes as they were sent, with nothing erased.
     writes: Vec<(Snapshot, Write)>,
     /// The newest snapshot that the restored archive knew.
     through: Snapshot,
-    /// Memos are numbered, and a purged one is never written again.
+    /// How many memos have been purged. They are purged in the order of their numbers, and never written again.
     purged: u64,
 }
 
-impl Custodian {
+impl RetentionClient {
     pub fn new(mut rng: SeededRng, cluster: &Cluster) -> Self {
-        let (step, shards) = (*rng.pick(&[1, 3, 1_000]), Some(*rng.pick(&[1, 2, 3])));
+        let step = *rng.pick(&[1, 3, 1_000]);
+        let shards = Some(*rng.pick(&[1, 2, 3]));
         let through = Snapshot((2 * RESTORED_RUNS as u64 + 2) * step);
-        let (plan, requests, call, wakes_ms, is_winding_down, writes, purged) = Default::default();
-        let mut this = Self { rng, plan, requests, call, wakes_ms, is_winding_down, writes, through, purged };
+        let mut this = Self {
+            rng,
+            plan: VecDeque::new(),
+            requests: VecDeque::new(),
+            call: None,
+            wakes_ms: 0,
+            is_winding_down: false,
+            writes: Vec::new(),
+            through,
+            purged: 0,
+        };
         for _ in 0..RESTORED_RUNS {
             for is_patch in [false, this.rng.percent(50)] {
                 let write = if is_patch { this.patch() } else { this.upserts() };
@@ -105,20 +115,27 @@ impl Custodian {
         }
         let schema =
             Schema { attributes: [("note".to_owned(), AttributeKind::Keyword)].into(), ..Schema::default() };
-        let replicas = Some(cluster.machines.len().min(3) as u32);
+        let replicas = Some(cluster.usual_replicas());
         let spec = CollectionSpec { name: COLLECTION.to_owned(), schema, shards, replicas };
-        let (last_write, chain, (signers, holds)) =
-            (this.last_write(), this.chain_at(through), Default::default());
-        let origin = Origin { created: Snapshot(step), last_write, through, chain, signers, holds };
+        let origin = Origin {
+            created: Snapshot(step),
+            last_write: this.last_write(),
+            through,
+            chain: this.chain_at(through),
+            signers: BTreeSet::new(),
+            holds: BTreeSet::new(),
+        };
         this.requests.push_front(Request::Begin(spec, origin));
         this
     }
 
-    /// A restore that has not begun may never: drained nodes can leave too few for its replicas.
+    /// Ends with one more purge. A restore that has not begun is given up, since drains may have left too few nodes for it.
     pub fn wind_down(&mut self) {
         self.is_winding_down = true;
         if matches!(self.requests.front(), Some(Request::Begin(..))) {
-            (self.plan, self.requests, self.call) = Default::default();
+            self.plan.clear();
+            self.requests.clear();
+            self.call = None;
         } else {
             self.plan.extend(HARD_PURGE);
         }
@@ -154,15 +171,16 @@ impl Custodian {
             Err(TryRecvError::Empty) if cluster.now_ms < self.wakes_ms => return Ok(()),
             reply => reply.ok(),
         };
-        // A write that went on could store its notes anew after their purge.
+        // If a write that we gave up on kept running, it could store its notes again after their purge.
         task.abort();
-        let thought_ms = if self.plan.is_empty() || !matches!(reply, Some(Ok(_))) {
-            self.rng.below(LONGEST_THOUGHT_MS)
+        let think_time_ms = if self.plan.is_empty() || !matches!(reply, Some(Ok(_))) {
+            self.rng.below(MAX_THINK_TIME_MS)
         } else {
             0
         };
-        (self.call, self.wakes_ms) = (None, cluster.now_ms + thought_ms);
-        reply.map_or(Ok(()), |reply| self.hear(reply)).map_err(|why| format!("{COLLECTION}: {why}"))
+        self.call = None;
+        self.wakes_ms = cluster.now_ms + think_time_ms;
+        reply.map_or(Ok(()), |reply| self.check_reply(reply)).map_err(|why| format!("{COLLECTION}: {why}"))
     }
 
     fn send(&mut self, cluster: &Cluster) {
@@ -170,18 +188,21 @@ impl Custodian {
             self.plan.extend(*self.rng.pick(&PLANS));
         }
         if let Some(step) = self.plan.pop_front_if(|_| self.requests.is_empty()) {
-            let request = self.think(step);
+            let request = self.request_for(step);
             self.requests.push_back(request);
         }
         let process = &cluster.machines[self.rng.pick(&cluster.ids())].process;
         let (Some(request), Some(process)) = (self.requests.front().cloned(), process) else { return };
-        let (node, (sender, reply)) = (process.node.clone(), oneshot::channel());
+        let node = process.node.clone();
+        let (sender, reply) = oneshot::channel();
         let task = process.runtime.spawn(async move { _ = sender.send(perform(&node, request).await) });
-        (self.call, self.wakes_ms) = (Some((reply, task.abort_handle())), cluster.now_ms + PATIENCE_MS);
+        self.call = Some((reply, task.abort_handle()));
+        self.wakes_ms = cluster.now_ms + TIMEOUT_MS;
     }
 
-    fn think(&mut self, step: Step) -> Request {
-        let (at, count) = (self.rng.pick(&self.writes).0, self.writes.len());
+    fn request_for(&mut self, step: Step) -> Request {
+        let at = self.rng.pick(&self.writes).0;
+        let count = self.writes.len();
         match step {
             Step::Upsert => Request::Write(self.upserts(), count),
             Step::Patch => Request::Write(self.patch(), count),
@@ -197,7 +218,7 @@ impl Custodian {
         }
     }
 
-    /// One of them is the next to be purged.
+    /// Writes one or two memos, among them the next to be purged.
     fn upserts(&mut self) -> Write {
         let numbers = BTreeSet::from([self.purged, self.purged + self.rng.below(6)]);
         let upsert = |number| {
@@ -215,7 +236,7 @@ impl Custodian {
         write
     }
 
-    fn hear(&mut self, reply: Result<Reply>) -> Result<(), String> {
+    fn check_reply(&mut self, reply: Result<Reply>) -> Result<(), String> {
         match (self.requests[0].clone(), reply) {
             (_, Err(error)) if error.code.is_retryable() || error.code == ErrorCode::CorruptData => {
                 return Ok(());
@@ -223,7 +244,9 @@ impl Custodian {
             (Request::Begin(..), Err(error)) if error.code == ErrorCode::InvalidRequest => return Ok(()),
             (Request::Search(at), Err(error))
                 if error.code == ErrorCode::SnapshotPurged && self.has_lost(at) => {}
-            (_, Err(error)) => return Err(format!("a sound request was refused for good: {error:?}")),
+            (_, Err(error)) => {
+                return Err(format!("a valid request got an error that is not retryable: {error:?}"));
+            }
             (Request::Write(_, place), Ok(Reply::Written(number))) if place < self.writes.len() => {
                 let again = || format!("a repeated write took effect again, as {number}");
                 (number == self.writes[place].0).then_some(()).ok_or_else(again)?;
@@ -298,7 +321,7 @@ fn memo(number: u64) -> DocId {
     format!("memo-{number:04}").into()
 }
 
-/// Parts and segments store it as it is.
+/// A keyword that parts and segments store uncompressed, so a search of the disk's bytes finds it.
 fn note(number: u64) -> String {
     format!("{NOTE}{number:04}")
 }
@@ -308,7 +331,8 @@ fn search(at: Snapshot) -> Search {
 }
 
 async fn perform(node: &Node, request: Request) -> Result<Reply> {
-    let (Node { replication, searcher, .. }, options) = (node, Options::default());
+    let Node { replication, searcher, .. } = node;
+    let options = Options::default();
     match request {
         Request::Begin(spec, origin) => node.begin_restore(spec, origin).await.map(|_| Reply::Done),
         Request::Restore(writes, chain) => {

@@ -1,4 +1,4 @@
-//! Overhears a node's frames, and forestalls them.
+//! Records the frames that a node sends, and can deliver a forged reply ahead of each real one.
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -9,22 +9,22 @@ use tideline_transport::{LocalNetwork, Network, decode, encode};
 const FRAMES_KEPT: usize = 150;
 
 #[derive(Default)]
-pub struct Tap {
+pub struct Interceptor {
     frames: Mutex<Vec<Bytes>>,
     forged_reply: Mutex<Option<Reply>>,
 }
 
-impl Tap {
+impl Interceptor {
     pub fn take_frames(&self) -> Vec<Bytes> {
         std::mem::take(&mut self.frames.lock())
     }
 
-    /// It arrives just ahead of each true reply.
+    /// While this is set, it is delivered just ahead of each real reply.
     pub fn forged_reply(&self) -> MutexGuard<'_, Option<Reply>> {
         self.forged_reply.lock()
     }
 
-    pub fn carry(&self, network: &LocalNetwork, to: NodeId, frame: Bytes) {
+    pub fn deliver(&self, network: &LocalNetwork, to: NodeId, frame: Bytes) {
         let forged = self.forged_reply().clone();
         if let (Some(mut forged), Some(Frame::Reply(attempt, _))) = (forged, decode(&frame)) {
             if let Reply::Ended(_, _, ending) = &mut forged {
