@@ -20,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-import rig
+from harness import rig
 
 COLLECTION = "/v1/collections/bench"
 WRITE_DOCUMENTS = 10_000

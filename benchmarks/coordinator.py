@@ -15,7 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from rig import CHECKPOINT_SECONDS, ROOT, local_cluster, output, pinned, wait_until_ready
+from harness.rig import CHECKPOINT_SECONDS, ROOT, local_cluster, output, pinned, wait_until_ready
 
 VOTERS = 5
 DOCUMENTS_A_SHARD = 1000

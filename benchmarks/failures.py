@@ -15,10 +15,10 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import LOAD_SHARE, Cluster, cluster_options
-from machines import isolate
-from rig import output, wait_until
-from timeline import read_rows
+from harness.cluster import LOAD_SHARE, Cluster, cluster_options
+from harness.machines import isolate
+from harness.records import read_rows
+from harness.rig import output, wait_until
 
 FAULTS = ["killed", "paused", "cut_off", "late", "starved"]
 WINDOW_SECONDS = 10

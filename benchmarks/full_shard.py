@@ -19,7 +19,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig import ROOT, Rig, pinned
+from harness.rig import ROOT, Rig, pinned
 
 CLIENT = ROOT / "target/release/tideline"
 # The quotas for k = 10, 100, 1,000 and 10,000. Each side of a fusion asks for 1,000 at least.

@@ -19,8 +19,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from rig import CHECKPOINT_SECONDS, ROOT, Member, kill, output, pinned, wait_until
-from timeline import outcome, read_rows
+from harness.records import outcome, read_rows
+from harness.rig import CHECKPOINT_SECONDS, ROOT, Member, kill, output, pinned, wait_until
 
 GREEDS = ["deep", "wildcards", "writes", "bulk"]
 USERS, IN_FLIGHT = 500, 300

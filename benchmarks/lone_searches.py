@@ -12,7 +12,7 @@ import os
 from pathlib import Path
 
 import boolean
-import rig
+from harness import rig
 
 
 def phrase(words):

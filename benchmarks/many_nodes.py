@@ -17,7 +17,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from rig import CHECKPOINT_SECONDS, ROOT, Member, kill, local_cluster, wait_until_ready
+from harness.rig import CHECKPOINT_SECONDS, ROOT, Member, kill, local_cluster, wait_until_ready
 
 WITHOUT_REPLICAS = 6
 DOCUMENTS_A_SHARD = 100

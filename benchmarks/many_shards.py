@@ -11,7 +11,7 @@ import os
 import re
 from pathlib import Path
 
-import rig
+from harness import rig
 
 DOCUMENTS = 200_000
 

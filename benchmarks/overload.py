@@ -11,10 +11,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from cluster import LOAD_SHARE, Cluster, cluster_options
-from machines import isolate
-from rig import output
-from timeline import OUTCOMES, outcome, read_rows
+from harness.cluster import LOAD_SHARE, Cluster, cluster_options
+from harness.machines import isolate
+from harness.records import OUTCOMES, outcome, read_rows
+from harness.rig import output
 
 LEAD_IN_SECONDS = 5
 SECONDS = 15

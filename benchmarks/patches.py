@@ -22,8 +22,8 @@ from pathlib import Path
 
 import numpy as np
 
+from harness.rig import ROOT, Rig, clone, local_cluster, wait_until_ready
 from review import COLLECTION, MATTERS, Mail, ask, load
-from rig import ROOT, Rig, clone, local_cluster, wait_until_ready
 
 HOSTS = ["127.0.0.1:17810", "127.0.0.1:17820", "127.0.0.1:17830"]
 TENTH = 10

@@ -21,8 +21,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-import rows
-from rig import ROOT, Rig, output
+from harness import rows
+from harness.rig import ROOT, Rig, output
 
 CLIENT = ROOT / "target/release/tideline"
 DIMENSIONS = 768

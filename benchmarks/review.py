@@ -17,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-from rig import ROOT, Rig
+from harness.rig import ROOT, Rig
 
 COLLECTION = "/v1/collections/mail"
 ATTRIBUTES = {

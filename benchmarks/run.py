@@ -17,9 +17,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import report
-from rig import ROOT, Rig, build
-from rows import ROWS
+from harness import report
+from harness.rig import ROOT, Rig, build
+from harness.rows import ROWS
 
 SLOW_ROWS = ("mix", "scale")
 

@@ -19,7 +19,7 @@ import tempfile
 import time
 from pathlib import Path
 
-import rig
+from harness import rig
 
 COLLECTION = "/v1/collections/writes"
 VOCABULARY = 50_000

@@ -25,7 +25,16 @@ from pathlib import Path
 
 import pymysql
 
-from rig import CHECKPOINT_SECONDS, ROOT, cpu_seconds, local_cluster, output, pinned, wait_until, wait_until_ready
+from harness.rig import (
+    CHECKPOINT_SECONDS,
+    ROOT,
+    cpu_seconds,
+    local_cluster,
+    output,
+    pinned,
+    wait_until,
+    wait_until_ready,
+)
 
 PROGRAM = ROOT / "target/release/tideline"
 TEXTS = ROOT / "target/release/examples/texts"

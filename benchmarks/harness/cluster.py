@@ -6,8 +6,8 @@ import re
 import time
 from pathlib import Path
 
-from machines import Machine, address
-from rig import CHECKPOINT_SECONDS, ROOT, local_cluster, output, pinned, wait_until_ready
+from harness.machines import Machine, address
+from harness.rig import CHECKPOINT_SECONDS, ROOT, local_cluster, output, pinned, wait_until_ready
 
 # Of the highest rate, before anything goes wrong.
 LOAD_SHARE = 0.7

@@ -3,7 +3,7 @@
 import fcntl
 import os
 
-from rig import clone, output
+from harness.rig import clone, output
 
 GROWTH_STEPS = 3
 MEMORY_AFTER_LOADING = "memory-after-loading"

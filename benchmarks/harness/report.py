@@ -1,15 +1,13 @@
-"""Turns figures into the table and the plots of docs/explanation/performance.md."""
+"""Turns figures into a table of targets and plots, in benchmarks/results/."""
 
 import json
-import re
 from pathlib import Path
 from statistics import median
 
-from rig import ROOT
-from targets import TARGETS
+from harness.rig import ROOT
+from harness.targets import TARGETS
 
 RESULTS = ROOT / "benchmarks/results"
-PAGE = ROOT / "docs/explanation/performance.md"
 # Results are kept apart by the instructions that multiply codes.
 MACHINES = ("vnni", "avx2")
 
@@ -72,7 +70,7 @@ def table(machines):
 
 def save(machine, results):
     # Only this needs matplotlib.
-    import plots
+    from harness import plots
 
     (RESULTS / machine).mkdir(parents=True, exist_ok=True)
     for row, figures in results.items():
@@ -81,7 +79,5 @@ def save(machine, results):
     machines = {
         name: {path.stem: json.loads(path.read_text()) for path in (RESULTS / name).glob("*.json")} for name in MACHINES
     }
-    PAGE.write_text(
-        re.sub(r"^\| row \|.*\n(\|.*\n)*", lambda _: table(machines) + "\n", PAGE.read_text(), count=1, flags=re.M)
-    )
+    (RESULTS / "targets.md").write_text(table(machines) + "\n")
     plots.draw(machines)

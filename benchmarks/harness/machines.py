@@ -17,7 +17,7 @@ import threading
 import time
 from pathlib import Path
 
-from rig import kill, output, pinned
+from harness.rig import kill, output, pinned
 
 ROUTER = "10.200.0.1"
 # Short, so that a machine which has used up its share seems slow and not stopped.

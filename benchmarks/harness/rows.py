@@ -15,9 +15,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-import inputs
-from page_cache import vectors_kept_out
-from rig import ROOT, Node, clone, output, pinned
+from harness import inputs
+from harness.page_cache import vectors_kept_out
+from harness.rig import ROOT, Node, clone, output, pinned
 
 # What the vector scan's ceiling is stated for, twice over, so that a pass is seldom short of searches.
 SEARCHES_AT_ONCE = 96

@@ -4,8 +4,8 @@ from statistics import median
 
 import matplotlib.pyplot as plt
 
-from report import RESULTS, goal, is_met, measured
-from targets import TARGETS, TEXT_CASES
+from harness.report import RESULTS, goal, is_met, measured
+from harness.targets import TARGETS, TEXT_CASES
 
 MET, MISSED, OURS, THEIRS = "#2a7f62", "#c0392b", "#1f5f8b", "#aaaaaa"
 

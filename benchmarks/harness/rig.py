@@ -12,7 +12,7 @@ import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 # A node checkpoints 20 s after a write at the latest, and merges after that.
 CHECKPOINT_SECONDS = 21
 RETURN_MEMORY_SECONDS = 6

@@ -1,0 +1,1 @@
+"""What the scripts in benchmarks/ share. Nothing here is run by itself."""
